@@ -162,6 +162,7 @@ async fn issue(dir: &Path, kind: Kind) -> Result<()> {
 }
 
 async fn list(operator: &Operator) -> Result<()> {
+    operator.check_for_loss().await?;
     let revoked = operator.revoked().await;
     for line in operator.issued()? {
         let state = match &revoked {

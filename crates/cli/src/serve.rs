@@ -1,8 +1,8 @@
 //! Runs one server role from its folder.
 
 use std::{
-    env, net::SocketAddr, os::unix::process::CommandExt, path::PathBuf, process::Command,
-    time::Duration,
+    backtrace::Backtrace, env, net::SocketAddr, os::unix::process::CommandExt, path::PathBuf,
+    process::Command, time::Duration,
 };
 
 use anyhow::{Result, ensure};
@@ -85,7 +85,8 @@ pub async fn run(
 /// Keeps the process's id and standard streams, so a supervisor sees nothing. It returns only if
 /// that fails.
 fn start_over() -> anyhow::Error {
-    tracing::info!("starting again, to go on to another chain");
+    tracing::info!("starting again");
+    logs::flush();
     let run = |program| Command::new(program).args(env::args_os().skip(1)).exec();
     env::current_exe().map_or_else(|error| error, run).into()
 }
@@ -111,9 +112,9 @@ fn exit_with_supervisor() {
 
 /// A node that lost one task would look alive and do half its job; a dead one is failed over.
 fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    std::panic::set_hook(Box::new(|panic| {
+        logs::say(format_args!("{panic}\n{}", Backtrace::capture()));
+        logs::flush();
         std::process::abort();
     }));
 }

@@ -36,13 +36,17 @@ pub async fn run(args: Args) -> Result<()> {
         tokio::time::sleep(POLL).await;
         survey = operator.survey().await;
     }
+    let loss = operator.check_for_loss().await;
+    if loss.is_err() {
+        survey = operator.survey().await;
+    }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&survey.reports)?);
     } else {
         println!("{}.\n", survey.verdict());
         print_table(&survey.reports);
     }
-    check(&survey)
+    loss.and_then(|()| check(&survey))
 }
 
 fn check(survey: &Survey) -> Result<()> {

@@ -47,6 +47,9 @@ pub struct Config {
     /// no checkpoint. The default is over two minutes at 15,000 transactions a second.
     pub retained_bytes: u64,
     pub stash: Stash,
+    /// The chain and height of a block that was committed, by the word of something that outlives
+    /// the replica's disk. The log only passes it on, in [`Status`](crate::Status).
+    pub high_water: (u64, u64),
 }
 
 impl Config {
@@ -57,6 +60,7 @@ impl Config {
             folder: folder.into(),
             stash: Stash::default(),
             retained_bytes: 1 << 30,
+            high_water: (0, 0),
         }
     }
 

@@ -38,6 +38,7 @@ mod wire {
 
 pub use config::{Config, MAX_PAYLOAD_BYTES, MAX_REPLICAS};
 pub use consensus::Consensus;
+pub use disk::LogUnreadable;
 pub use disk::{read_index, reset_voters};
 pub use grpc::Service;
 pub use log::{CheckpointMissing, Recovered};
@@ -45,6 +46,6 @@ pub use machine::{Checkpoint, Committed, Machine, Position};
 pub use members::ReplicaSet;
 pub use proposal::{Proposal, ProposeError};
 pub use stash::Stash;
-pub use status::{Phase, Progress, ReplicaIndex, Status};
+pub use status::{Phase, Progress, ReplicaIndex, Status, Witnessed};
 use tally_files as files;
 pub use tally_files::{Bodies, BodyWriter, Location};

@@ -3,11 +3,11 @@
 //! An emptied disk or a volume's snapshot cannot tell that it is old, and nor can all of them
 //! together. The replica's own folder and the backups in its store can.
 
-use std::{fs, io, os::unix::fs::FileExt, sync::Arc, sync::mpsc, thread};
+use std::{fs, io, os::unix::fs::FileExt};
 
+use anyhow::Result;
 use tally_node::NodeFolder;
 use tally_protocol::Header;
-use tally_timing::SLOWEST_ANSWER;
 
 use crate::{Backup, Store, backups::digest};
 
@@ -28,19 +28,21 @@ impl HighWater {
         Self { chain, height }
     }
 
-    /// The highest that is witnessed, for a replica whose disk is on `chain`. Call it before the
-    /// replica joins the others. A store that is slow or down is no witness.
-    pub fn find(folder: &NodeFolder, store: Option<Arc<Store>>, chain: u64) -> Self {
-        let (found, backed_up) = mpsc::channel();
-        thread::spawn(move || {
-            // Another chain's may be a drill's.
-            let mut backups = Backup::all(&*store?).ok()?.into_iter();
-            let Backup { chain, height, .. } = backups.rfind(|it| it.chain == chain)?;
-            found.send(Self { chain, height }).ok()
-        });
+    /// By the file beside the replica's data folder.
+    pub fn noted(folder: &NodeFolder) -> Self {
         let noted = fs::read_to_string(folder.path().join(FILE)).ok();
-        let noted = noted.and_then(|line| Self::parse(&line, folder));
-        (noted.max(backed_up.recv_timeout(SLOWEST_ANSWER).ok())).unwrap_or_default()
+        (noted.and_then(|line| Self::parse(&line, folder))).unwrap_or_default()
+    }
+
+    /// By the backups of `chain`. Another chain's may be a drill's. It fails unless the store is the
+    /// one that the replica has used, since an empty mount point lists no backup either.
+    pub fn backed_up(store: &Store, chain: u64) -> Result<Self> {
+        store.check_mark()?;
+        let last = Backup::all(store)?
+            .into_iter()
+            .rfind(|it| it.chain == chain);
+        let of = |Backup { chain, height, .. }| Self { chain, height };
+        Ok(last.map(of).unwrap_or_default())
     }
 
     /// It is not synced: an older value, or none, only witnesses less.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::FutureExt;
 use tally_archive::Archive;
-use tally_consensus::{CheckpointMissing, Config, Consensus, MAX_REPLICAS, ReplicaSet};
+use tally_consensus::{Config, Consensus, MAX_REPLICAS, ReplicaSet};
 use tally_history::Keeper;
 use tally_node::{InternalServer, NodeFolder, Role, status};
 use tally_proof::Verifier;
@@ -33,21 +33,19 @@ use crate::{
     reads::Reads,
     restore::{self, Restore, StartOver},
     service::{self, Service},
-    storage::{self, Storage},
+    storage::{self, LogFault, Storage},
 };
 
 /// Runs a replica until `shutdown`, and then hands over the lead if it has it. It fails with
-/// [`StartOver`] when the operator has announced a loss of blocks.
+/// [`StartOver`] when it needs a new process.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let mut stages = Stages::default();
     restore::finish_replacing(&folder.data_dir())?;
-    let consensus = match start(&folder, &mut stages, &shutdown, false).await {
-        Err(error)
-            if error.is::<CheckpointMissing>() && storage::lost_its_ledger(&folder.data_dir()) =>
-        {
-            start(&folder, &mut stages, &shutdown, true).await?
-        }
-        started => started?,
+    let started = start(&folder, &mut stages, &shutdown, LogFault::None).await;
+    let fault = (started.as_ref().err()).and_then(|it| LogFault::behind(it, &folder.data_dir()));
+    let consensus = match fault {
+        Some(fault) => start(&folder, &mut stages, &shutdown, fault).await?,
+        None => started?,
     };
     let Some(consensus) = consensus else {
         return Ok(());
@@ -114,7 +112,7 @@ async fn start(
     folder: &NodeFolder,
     stages: &mut Stages,
     shutdown: &CancellationToken,
-    lacks_checkpoint: bool,
+    log: LogFault,
 ) -> Result<Option<Consensus>> {
     let settings: Settings = folder.settings()?;
     let opened = (folder.clone(), settings.clone());
@@ -124,7 +122,7 @@ async fn start(
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
     let signer = folder.keep_reading(apply::read_signer)?;
-    let joining = Restore::wait_to_join(folder, &storage, lacks_checkpoint);
+    let joining = Restore::wait_to_join(folder, &storage, log);
     let Some((restore, listener)) = shutdown.run_until_cancelled(joining).await.transpose()? else {
         return Ok(None);
     };
@@ -135,10 +133,11 @@ async fn start(
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
     let (driver, work) = Driver::new(index, tip);
     driver.tell(|machine, _| machine.copy_from(settings.copy_bytes_per_second));
-    if let Some(alarm) = storage.alarm {
+    if let Some(alarm) = storage.alarm.or(log.alarm(&folder.data_dir())) {
         driver.tell(|machine, _| machine.raise_alarm(alarm));
     }
-    restore.start(&driver)?;
+    history::recall_clock(folder, &driver);
+    let high_water = restore.start(&driver)?;
     let verifier = Arc::new(Verifier::new(genesis.clone()));
 
     let intake = Intake {
@@ -148,6 +147,7 @@ async fn start(
     let config = Config {
         retained_bytes: settings.retained_log_bytes,
         stash: driver.stash.clone(),
+        high_water,
         ..Config::new(index, links::members(folder), storage.log_dir)
     };
     let dialer = new_links();
@@ -156,6 +156,7 @@ async fn start(
     let consensus = consensus.await.context("cannot open the log")?;
     tracing::info!(after = ?began.elapsed(), "opened the log");
     stages.task(history::note_high_water(folder.clone(), driver.clone()));
+    stages.task(history::note_clock(folder.clone(), driver.clone()));
     stages.task(restore.clone().hold(driver.clone()));
     stages.task(restore.clone().watch_peers());
     let (damage, mut damaged) = mpsc::channel(1);

@@ -9,7 +9,8 @@ use std::{
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_archive::{Archive, Limits};
-use tally_consensus::{Bodies, Position};
+use tally_consensus::{Bodies, CheckpointMissing, LogUnreadable, Position};
+use tally_files::read_twice_if;
 pub use tally_files::{ARCHIVE, BODIES, LEDGER};
 use tally_history::Store;
 use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError, View};
@@ -86,15 +87,51 @@ pub struct Storage {
     pub log_dir: PathBuf,
     /// Damage that an operator should hear of.
     pub alarm: Option<String>,
+    /// The ledger was set aside for a file that could not be read, which may pass.
+    pub is_unreadable: bool,
+}
+
+/// Why the log could not be opened, where the peers can replace it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LogFault {
+    None,
+    /// It begins after the ledger's last block.
+    LacksCheckpoint,
+    Unreadable,
+}
+
+impl LogFault {
+    pub fn behind(error: &anyhow::Error, data_dir: &Path) -> Option<Self> {
+        if error.is::<LogUnreadable>() {
+            tracing::error!("{error:#}");
+            return Some(Self::Unreadable);
+        }
+        (error.is::<CheckpointMissing>() && lost_its_ledger(data_dir))
+            .then_some(Self::LacksCheckpoint)
+    }
+
+    /// Once the replica has joined the others.
+    pub fn alarm(self, data_dir: &Path) -> Option<String> {
+        (self == Self::Unreadable).then(|| {
+            format!(
+                "the log was damaged by an unreadable sector, and is rebuilt from a peer; the old \
+                 index is in {}",
+                log_dir(data_dir).with_extension(DAMAGED).display()
+            )
+        })
+    }
 }
 
 impl Storage {
     pub fn open(folder: &NodeFolder, settings: &Settings) -> Result<Self> {
         let dir = folder.data_dir();
-        let (checkpoints, restored) = match open_ledger(folder, settings) {
+        let mut damage = take_ledger_back(&dir)?;
+        let opened = read_twice_if(is_ledger_damage, || open_ledger(folder, settings));
+        let (checkpoints, restored) = match opened {
             Err(error) if is_ledger_damage(&error) => {
                 tracing::error!("the ledger's checkpoint is damaged: {error:#}");
                 set_ledger_aside(&dir)?;
+                damage = error.downcast().ok();
                 open_ledger(folder, settings)?
             }
             opened => opened?,
@@ -122,6 +159,7 @@ impl Storage {
             restored,
             log_dir: log_dir(&dir),
             alarm,
+            is_unreadable: matches!(damage, Some(StorageError::Unreadable { .. })),
         })
     }
 }
@@ -140,6 +178,27 @@ fn open_ledger(folder: &NodeFolder, settings: &Settings) -> Result<(Checkpoints,
     };
     checkpoints.prune()?;
     Ok((checkpoints, restored))
+}
+
+/// Undoes the last repair if nothing has taken the ledger's place, and its fault has passed. Returns
+/// what is still wrong with it.
+fn take_ledger_back(data_dir: &Path) -> Result<Option<StorageError>> {
+    let ledger = data_dir.join(LEDGER);
+    let aside = ledger.with_extension(DAMAGED);
+    tally_files::create_folder(&ledger)?;
+    if !lost_its_ledger(data_dir) {
+        return Ok(None);
+    }
+    let verify = |it: Checkpoints| it.latest().map(Checkpoint::verify).transpose();
+    match Checkpoints::open(&aside).and_then(verify) {
+        Ok(Some(())) => {
+            fs::rename(&aside, &ledger).context("cannot take the ledger back")?;
+            tally_files::sync_folder(data_dir)?;
+            tracing::warn!("the checkpoint that was set aside can be read again, and is used");
+            Ok(None)
+        }
+        other => Ok(other.err()),
+    }
 }
 
 pub fn is_ledger_damage(error: &anyhow::Error) -> bool {

@@ -98,7 +98,8 @@ impl Operator {
             Ok(())
         };
         let confirmed = self.keep_trying(limit, attempt).await;
-        confirmed.with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))
+        confirmed.with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))?;
+        self.check_for_loss().await
     }
 
     async fn chain(&self) -> Result<ChainState> {

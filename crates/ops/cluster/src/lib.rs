@@ -23,6 +23,7 @@ mod retry;
 mod survey;
 mod tls_authority;
 mod turn;
+mod witness;
 
 pub use controls::accounts_in;
 pub use credentials::Issued;

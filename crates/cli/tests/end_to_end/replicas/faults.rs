@@ -98,6 +98,67 @@ async fn a_passing_error_on_every_replicas_log_cuts_nothing() {
     }
 }
 
+/// The name of the largest file in one of a replica's folders.
+fn largest(replicas: &Replicas, replica: Peer, folder: &str) -> String {
+    let files = replicas.data(replica).join(folder).read_dir().unwrap();
+    let largest = files
+        .flatten()
+        .max_by_key(|it| it.metadata().unwrap().len());
+    largest.unwrap().file_name().into_string().unwrap()
+}
+
+#[tokio::test]
+async fn a_replica_with_an_unreadable_checkpoint_or_log_rebuilds_it() {
+    let settings = toml::toml! { checkpoint_blocks = 30 };
+    let (replicas, faults) = (Replicas::start_with(settings).await, Faults::new().await);
+    let (victim, mut paid) = (ALL[0], Vec::new());
+    for folder in ["ledger", "bodies", "log/index"] {
+        replicas.pass_blocks(40).await;
+        paid.push(replicas.pay(1).await);
+        replicas.kill(victim);
+        let file = largest(&replicas, victim, folder);
+        let mut tally = faults.failing_reads(&replicas, victim, &file, Errno::IO);
+        let mut running = tally.spawn().unwrap();
+        wait_until_serving(&replicas, victim).await;
+        assert!(replicas.status(victim).await.unwrap().alarm.is_some());
+        running.kill().await.unwrap();
+        replicas.start(victim).unwrap();
+        replicas.assert_keeps(victim, &paid).await;
+    }
+}
+
+#[tokio::test]
+async fn replicas_that_all_cannot_read_for_a_while_lose_nothing_and_go_on_by_themselves() {
+    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
+    let paid = [replicas.pay(30).await];
+    replicas.pass_blocks(60).await;
+    replicas.kill_all();
+    let _running: Vec<_> = (ALL.into_iter().zip([".manifest", ".wal", ".wal"]))
+        .map(|(it, files)| {
+            faults
+                .failing_reads(&replicas, it, files, Errno::IO)
+                .spawn()
+                .unwrap()
+        })
+        .collect();
+    for replica in ALL {
+        let waits = async || {
+            replicas
+                .status(replica)
+                .await
+                .ok()
+                .filter(|it| it.state == "damaged")
+        };
+        eventually("it waits", waits).await;
+    }
+    ALL.iter()
+        .for_each(|it| fs::remove_file(faults.switch(*it)).unwrap());
+    for replica in ALL {
+        replicas.assert_keeps(replica, &paid).await;
+    }
+    assert_eq!(replicas.tip().await.restored_ms, 0);
+}
+
 #[tokio::test]
 async fn a_restart_while_most_dates_are_wrong_moves_the_chain_clock_by_the_outage() {
     const OUTAGE: Duration = Duration::from_secs(3);

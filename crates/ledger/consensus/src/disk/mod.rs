@@ -20,6 +20,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use self::index::{Completion, Index};
+pub use self::repair::LogUnreadable;
 use crate::config::BATCH_BYTES;
 use crate::log::{Disk, Entry, OnDurable, Recovered, Write};
 use crate::members::Roster;

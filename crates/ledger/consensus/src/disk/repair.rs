@@ -16,6 +16,12 @@ use crate::{Bodies, Location, Position, files};
 
 type Wal = ChunkedWal<RaftWalTypes<Records>>;
 
+/// The log has an unreadable sector that no checkpoint covers. Nothing was cut: replicas that share
+/// their storage can all meet that at once, and it may pass.
+#[derive(Debug, thiserror::Error)]
+#[error("the log cannot be read: {0}")]
+pub struct LogUnreadable(io::Error);
+
 /// A blackout can leave a hole in the newest records of every replica at once, and raft-log refuses
 /// to open such a chunk. Keeps a copy in `evidence`, cuts the chunk at its last good record, and
 /// returns the alarms. It cuts only where a second reading finds a bad record too.
@@ -84,6 +90,10 @@ fn scan(config: &Config, lock: &WalLock) -> anyhow::Result<Scan> {
             }
         }
         Ok(())
+    })
+    .map_err(|error| match files::is_damage(&error) {
+        true => LogUnreadable(error).into(),
+        false => anyhow::Error::from(error),
     })?;
     Ok(Scan {
         last_written,
@@ -98,7 +108,7 @@ pub fn drop_damaged_bodies(
     bodies: &Bodies,
     checkpoint: Option<Position>,
     alarms: &mut Vec<String>,
-) -> io::Result<()> {
+) -> anyhow::Result<()> {
     let entries = index.entries()?;
     let covered = entries
         .iter()
@@ -111,6 +121,13 @@ pub fn drop_damaged_bodies(
         alarms.push(format!("dropped the log up to {position}: {error}"));
     }
     if let Some((position, error)) = damaged(bodies, after).next().transpose()? {
+        // A power cut leaves one of these, on every replica at once.
+        let torn = [
+            ErrorKind::InvalidData,
+            ErrorKind::UnexpectedEof,
+            ErrorKind::NotFound,
+        ];
+        ensure!(torn.contains(&error.kind()), LogUnreadable(error));
         index.truncate(position.index)?;
         alarms.push(format!("dropped the log from {position} on: {error}"));
     }
@@ -123,11 +140,9 @@ fn damaged(
 ) -> impl Iterator<Item = io::Result<(Position, io::Error)>> {
     entries.iter().filter_map(|(position, location)| {
         let error = bodies.read((*location)?).err()?;
-        Some(match error.kind() {
-            ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound => {
-                Ok((*position, error))
-            }
-            _ => Err(error),
+        Some(match files::is_damage(&error) {
+            true => Ok((*position, error)),
+            false => Err(error),
         })
     })
 }

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::config::{CALL_TIMEOUT, LEADER_SILENCE, MAX_REPLICAS};
 use crate::members::Roster;
 use crate::wire::{Report, Role};
-use crate::{Phase, Position, ReplicaIndex, ReplicaSet};
+use crate::{Phase, Position, ReplicaIndex, ReplicaSet, Witnessed};
 
 /// How often a round asks again.
 const POLL_INTERVAL: Duration = HICCUP;
@@ -88,6 +88,7 @@ pub struct Gate {
     round: Option<Round>,
     rounds_started: RoundId,
     bounds: Option<Bounds>,
+    witnessed: Witnessed,
     /// Each peer's latest answer, less those that a copy has been tried from.
     sources: BTreeMap<ReplicaIndex, Report>,
     copying_from: Option<ReplicaIndex>,
@@ -119,6 +120,11 @@ impl Gate {
                 .is_some_and(|report| report.last >= floor),
         };
         (0..MAX_REPLICAS).filter(awaited).collect()
+    }
+
+    /// By the peers.
+    pub fn witnessed(&self) -> Witnessed {
+        self.witnessed
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -290,6 +296,11 @@ impl Gate {
         let led = reports().any(|r| r.role() == Role::Leader && r.term == term);
         self.leader_reported_at = led.then_some(now);
         self.bounds = Some(Bounds { term, floor });
+        // Round two covers only the terms of what was committed before it began.
+        let earlier = round.first.iter().flat_map(BTreeMap::values);
+        let marks = earlier.filter_map(|it| it.high_water.map(|it| (it.chain, it.height)));
+        let high_water = marks.fold(self.witnessed.high_water, Ord::max);
+        self.witnessed = Witnessed { high_water, term };
         self.hold_again();
     }
 

@@ -45,7 +45,7 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
                 gate.handle_copy_ended();
             }
             Some(Action::Open) => {
-                node.open();
+                node.open(gate.witnessed());
                 return Ok(());
             }
             None => tokio::select! {

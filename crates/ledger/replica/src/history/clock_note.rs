@@ -22,7 +22,7 @@ const UPTIME: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const UPTIME: ClockId = ClockId::Monotonic;
 
-/// A note that is missing or damaged counts as none.
+/// Call it before the log is opened. A note that is missing or damaged counts as none.
 pub fn recall_clock(folder: &NodeFolder, driver: &Driver) {
     if let Some(note) = read(folder) {
         let reckoning = note.reckon(system_clocks());

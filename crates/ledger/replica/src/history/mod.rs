@@ -10,7 +10,7 @@ use tally_history::HighWater;
 use tally_node::NodeFolder;
 use tokio::task::spawn_blocking;
 
-use self::clock_note::{note_clock, recall_clock};
+pub use self::clock_note::{note_clock, recall_clock};
 use crate::driver::Driver;
 
 pub struct Host {
@@ -38,18 +38,8 @@ impl tally_history::Host for Host {
     }
 }
 
-/// Call it before the machine hears from the log. What it returns never ends by itself.
-pub fn note_high_water(
-    folder: NodeFolder,
-    driver: Arc<Driver>,
-) -> impl Future<Output = Result<()>> {
-    recall_clock(&folder, &driver);
-    let clock = note_clock(folder.clone(), driver.clone());
-    async { tokio::try_join!(note_blocks(folder, driver), clock).map(drop) }
-}
-
-/// Notes each block that the replica serves.
-async fn note_blocks(folder: NodeFolder, driver: Arc<Driver>) -> Result<()> {
+/// Notes each block that the replica serves. It never ends by itself.
+pub async fn note_high_water(folder: NodeFolder, driver: Arc<Driver>) -> Result<()> {
     let (folder, mut tips) = (Arc::new(folder), driver.tip.subscribe());
     loop {
         tips.changed().await?;

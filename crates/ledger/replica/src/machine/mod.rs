@@ -14,6 +14,7 @@ mod lead;
 mod members;
 mod permit;
 mod streams;
+mod witness;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -24,7 +25,10 @@ use tally_history::HighWater;
 use tally_ledger::View;
 use tally_protocol::{FIRST_VERSION, Genesis};
 
-use self::{attest::Attesting, health::Health, intake::Intake, lead::Lead, streams::Streams};
+use self::{
+    attest::Attesting, health::Health, intake::Intake, lead::Lead, streams::Streams,
+    witness::Replay,
+};
 pub use self::{
     attest::{ATTESTATIONS_PER_STREAM, Attestations, EARLY_BLOCKS, REOPEN_ATTESTATIONS_AFTER},
     blocks::{AppliedBlock, AttestedBlock, ClosedBlock, Tip},
@@ -89,8 +93,10 @@ pub struct Replica {
     log: Status,
     /// The ledger has passed all that this replica may have signed before its start.
     is_caught_up: bool,
-    /// A block that was committed before the start, until the ledger is known to have reached it.
-    high_water: Option<HighWater>,
+    /// Until then.
+    replay: Option<Replay>,
+    /// A block that was committed before the start, and that the log has turned out to lack.
+    lost_block: Option<HighWater>,
     /// Of the blocks that the ledger has applied.
     timeline: Timeline,
     streams: Streams,
@@ -114,7 +120,8 @@ impl Replica {
             soon_counted: ReplicaSet::default(),
             log: Status::default(),
             is_caught_up: false,
-            high_water: None,
+            replay: Some(Replay::from_checkpoint(tip.header())),
+            lost_block: None,
             timeline: timeline(now, tip),
             streams: Streams::default(),
             lead: Lead::default(),
@@ -138,9 +145,8 @@ impl Replica {
     pub fn handle_log(&mut self, now: Duration, log: Status) {
         if !self.is_caught_up && (log.caught_up || log.leading) {
             self.is_caught_up = true;
-            let reached = HighWater::of(self.timeline.last());
-            self.high_water.take_if(|it| *it <= reached);
-            if self.high_water.is_some() {
+            self.lost_block = self.replay.take().and_then(|it| it.lacks(log.witnessed));
+            if self.lost_block.is_some() {
                 self.handle_hold(Some("committed blocks are missing"));
             }
         }
@@ -156,6 +162,7 @@ impl Replica {
     /// awaited their proofs are dropped, and fetched later like the rest of the gap.
     pub fn handle_installed(&mut self, now: Duration, view: &View) {
         self.timeline = timeline(now, view);
+        self.replay = (self.replay.take()).map(|_| Replay::from_checkpoint(view.header()));
         self.follow_members(now, view);
         self.intake = Intake::new(view.height());
         self.attesting
@@ -184,14 +191,9 @@ impl Replica {
         self.log.leader
     }
 
-    /// Call it before the log is opened. If the log ends below that block, the replica is held.
-    pub fn handle_high_water(&mut self, high_water: HighWater) {
-        self.high_water = Some(high_water);
-    }
-
     /// The committed block that the log has turned out to lack, once.
     pub fn poll_lost_block(&mut self) -> Option<HighWater> {
-        self.high_water.take_if(|_| self.is_caught_up)
+        self.lost_block.take()
     }
 
     pub fn is_caught_up(&self) -> bool {

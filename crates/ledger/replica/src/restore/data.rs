@@ -31,12 +31,12 @@ impl Data {
         Self(path)
     }
 
-    /// `lacks_checkpoint` says that the log has turned out to begin after the ledger's last block.
-    pub fn read(&self, blocks: &Blocks, lacks_checkpoint: bool) -> Result<(Disk, Loss)> {
+    /// `is_log_unusable` says that the log is unreadable, or begins after the ledger's last block.
+    pub fn read(&self, blocks: &Blocks, is_log_unusable: bool) -> Result<(Disk, Loss)> {
         let loss = self.read_file(ANNOUNCED_LOSS)?.unwrap_or_default();
         let loss = Loss::decode(&*loss).with_context(|| self.cannot_read(ANNOUNCED_LOSS))?;
         let is_restored = self.has(RESTORED_MARK)?;
-        let is_lost = self.must_ask()? || self.has(CATCHING_UP)? || lacks_checkpoint;
+        let is_lost = self.must_ask()? || self.has(CATCHING_UP)? || is_log_unusable;
         let has_history = is_restored || blocks.height() > 0 || self.has_entries()?;
         let label = self.read_label()?;
         let chain = label.unwrap_or_else(|| blocks.newest_restored_ms());
@@ -48,7 +48,7 @@ impl Data {
         let mut disk = Disk {
             is_lost,
             has_history,
-            is_damaged: lacks_checkpoint || is_rebuilding,
+            is_damaged: is_log_unusable || is_rebuilding,
             chain: Some(chain),
             restored_ms: blocks.checkpoint.restored_ms,
             ..Disk::default()

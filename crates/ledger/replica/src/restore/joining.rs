@@ -5,63 +5,73 @@ use std::{
     time::Instant,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tally_api::{
     adopt_charter,
     pb::{Disk, Loss},
 };
 use tally_consensus::ReplicaSet;
-use tally_history::HighWater;
 use tally_node::{
     FirstStart, InternalServer, NodeFolder, NodeStatus,
     disks::{Disks, Joining},
     status,
 };
-use tokio::{net::TcpListener, task::spawn_blocking, time::sleep};
+use tally_timing::RESTART;
+use tokio::{net::TcpListener, time::sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::{CALLERS, Restore, StartOver, WHAT_TO_DO, high_water, show_loss};
+use super::{CALLERS, Restore, StartOver, WHAT_TO_DO, high_water, show_loss, witness::StoresWord};
 use crate::{
     links::Links,
     machine::stalled,
     rules::{LOOK_EVERY, STALLED_AFTER},
-    storage::Storage,
+    storage::{LogFault, Storage},
 };
 
 const NO_BLOCKS: &str = "no replica that answers has any block. If the network has never run, \
     `tally status --wait 60` on the operator's machine begins it. If it has, restore a backup, \
     start every replica, and run `tally backup resume` there";
-const DAMAGED: &str = "the ledger's checkpoint was damaged: this replica rebuilds from its peers \
-    as soon as a majority of the replicas answer with sound disks";
+const DAMAGED: &str = "the ledger's checkpoint or the log was damaged: this replica rebuilds from \
+    its peers as soon as a majority of the replicas answer with sound disks";
 
 impl Restore {
     /// Returns once this replica may join the others. Call it before its log is opened, and serve on
-    /// the listener that it returns. `lacks_checkpoint` says that the log could not be opened, since
-    /// it begins after the ledger's last block.
+    /// the listener that it returns.
     pub async fn wait_to_join(
         folder: &NodeFolder,
         storage: &Storage,
-        lacks_checkpoint: bool,
+        log: LogFault,
     ) -> Result<(Arc<Self>, TcpListener)> {
         let listener = folder.bind()?.into_std()?;
-        let restore = Arc::new(Self::open(folder, storage, lacks_checkpoint)?);
+        let is_damaged = log != LogFault::None;
+        let restore = Arc::new(Self::open(folder, storage, is_damaged)?);
         adopt_charter(folder.genesis(), &restore.disk.borrow().1.charter)?;
-        let witnesses = (folder.clone(), storage.store.clone(), restore.chain().0);
-        let find = move || HighWater::find(&witnesses.0, witnesses.1, witnesses.2);
-        restore.raise_high_water(spawn_blocking(find).await?);
-        if restore.data.must_ask()? || restore.disk().is_leaving || lacks_checkpoint {
+        let mut word = StoresWord::ask(storage.store.clone(), restore.chain().0);
+        let needs_store = restore.hear_witnesses(&mut word).await?;
+        let must_ask =
+            || anyhow::Ok(restore.data.must_ask()? || restore.disk().is_leaving || is_damaged);
+        if needs_store || must_ask()? {
             let stop = CancellationToken::new();
             let server = InternalServer::new(&folder.tls).service(restore.service(), CALLERS);
             let _stops_server = stop.drop_guard_ref();
             let meanwhile = TcpListener::from_std(listener.try_clone()?)?;
             tokio::spawn(server.serve(meanwhile, stop.clone()));
-            restore.ask_until_joined().await?;
+            if needs_store {
+                restore.wait_for_store(&word).await;
+            }
+            if must_ask()? {
+                let may_heal = storage.is_unreadable || log == LogFault::Unreadable;
+                restore.ask_until_joined(may_heal).await?;
+            }
         }
+        restore.spend_leave();
+        restore.forget_foreign_mark().await;
         FirstStart::of(folder).spend(folder.peer())?;
         Ok((restore, TcpListener::from_std(listener)?))
     }
 
-    async fn ask_until_joined(&self) -> Result<()> {
+    /// If its files `may_heal`, it has the replica start over now and then to try them again.
+    async fn ask_until_joined(&self, may_heal: bool) -> Result<()> {
         let (began, links) = (Instant::now(), Links::to_any_chain(&self.folder));
         let me = self.folder.config.index;
         loop {
@@ -73,6 +83,7 @@ impl Restore {
             {
                 return Ok(());
             }
+            ensure!(!may_heal || began.elapsed() < RESTART, StartOver);
             let waiting = self.waiting(&disks, may_begin, began);
             status::publish(move || waiting.clone());
             sleep(LOOK_EVERY).await;

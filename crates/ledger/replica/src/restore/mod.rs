@@ -13,6 +13,7 @@ mod data;
 mod joining;
 mod peers;
 mod service;
+mod witness;
 
 use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 
@@ -34,10 +35,10 @@ const WHAT_TO_DO: &str = "too many replicas have restored, old or empty disks, s
     may be lost: restore a backup if a newer one exists, start every replica, and run \
     `tally backup resume` on the operator's machine";
 
-/// The replica has stopped to go on to another chain. Run it again in a new process, in which
-/// nothing of the last chain is open or on its way.
+/// The replica has stopped to go on to another chain, or to try its unreadable files again. Run it
+/// in a new process, in which nothing of this one is open or on its way.
 #[derive(Debug, thiserror::Error)]
-#[error("the replica must start again, to go on to another chain")]
+#[error("the replica must start again")]
 pub struct StartOver;
 
 pub struct Restore {
@@ -67,9 +68,9 @@ fn is_recorded(loss: &Loss, view: &View) -> bool {
 }
 
 impl Restore {
-    fn open(folder: &NodeFolder, storage: &Storage, lacks_checkpoint: bool) -> Result<Self> {
+    fn open(folder: &NodeFolder, storage: &Storage, is_log_unusable: bool) -> Result<Self> {
         let (data, blocks) = (Data::new(folder.data_dir()), Blocks::new(storage));
-        let disk = data.read(&blocks, lacks_checkpoint)?;
+        let disk = data.read(&blocks, is_log_unusable)?;
         Ok(Self {
             folder: folder.clone(),
             data,
@@ -126,11 +127,10 @@ impl Restore {
         }
     }
 
-    /// Call it once, before the log is opened.
-    pub fn start(&self, driver: &Driver) -> Result<()> {
-        let high_water = high_water(&self.disk());
-        driver.tell(|machine, _| machine.handle_high_water(high_water));
-        self.check(driver)
+    /// Call it once, before the log is opened. Returns the highest mark, which the log passes on.
+    pub fn start(&self, driver: &Driver) -> Result<(u64, u64)> {
+        let HighWater { chain, height } = high_water(&self.disk());
+        self.check(driver).map(|()| (chain, height))
     }
 
     fn check(&self, driver: &Driver) -> Result<()> {

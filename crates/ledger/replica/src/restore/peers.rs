@@ -19,13 +19,15 @@ use crate::links::Links;
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 
 impl Restore {
-    /// Keeps the alarm about other chains current. Its calls also bring the newest charter to a
+    /// Keeps the alarm about other chains current, and takes up a loss that a peer has found.
+    /// Its calls also bring the newest charter to a
     /// replica that waits and knows nobody's address. It never ends by itself.
     pub async fn watch_peers(self: Arc<Self>) -> Result<()> {
         let links = Links::to_any_chain(&self.folder);
         loop {
             let disks = self.ask_peers(&links).await;
             *self.alarm.lock() = self.name_strangers(&disks);
+            self.hear_verdicts(&disks)?;
             sleep(WATCH_EVERY).await;
         }
     }

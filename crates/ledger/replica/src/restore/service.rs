@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tally_api::{
     adopt_charter,
     pb::{
-        BeginRequest, Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss,
+        BeginRequest, Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss, ReportLossRequest,
         restore_server::{self, RestoreServer},
     },
 };
@@ -104,6 +104,14 @@ impl restore_server::Restore for Service {
             held.context("its newest block cannot be read")
         };
         self.for_operator(request, read).await
+    }
+
+    async fn report_loss(&self, request: Request<ReportLossRequest>) -> Served<Disk> {
+        let take = |restore: &Restore, lost: ReportLossRequest| {
+            restore.take_verdict(lost.chain.saturating_add(1))?;
+            restore.describe()
+        };
+        self.for_operator(request, take).await
     }
 
     async fn announce(&self, request: Request<Loss>) -> Served<Disk> {

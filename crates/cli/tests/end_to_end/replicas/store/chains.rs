@@ -119,6 +119,74 @@ async fn snapshots_of_every_whole_folder_wait_for_resume_if_the_store_has_later_
     assert_a_rollback_waits_for_resume(text(store.path()), "").await;
 }
 
+/// Rolls every whole folder back past `later`, and leaves the replicas stopped. Returns the marks that
+/// were beside the data folders.
+async fn roll_all_back(replicas: &Replicas, later: impl AsyncFnOnce()) -> [Vec<u8>; 3] {
+    replicas.pay_and_back_up().await;
+    let roll_back = replicas.snapshot();
+    replicas.restart_all().await;
+    replicas.pass_blocks(20).await;
+    later().await;
+    replicas.kill_all();
+    let marks = ALL.map(|it| fs::read(replicas.folder_path(it).join("high-water")).unwrap());
+    roll_back("");
+    marks
+}
+
+#[tokio::test]
+async fn one_replicas_witness_of_a_rollback_stops_them_all() {
+    let mut replicas = Replicas::start_with(settings(None)).await;
+    let [mark, ..] = roll_all_back(&replicas, async || _ = replicas.pay(1).await).await;
+    fs::write(replicas.folder_path(ALL[0]).join("high-water"), mark).unwrap();
+    replicas.resume_restored().await;
+    assert!(replicas.tip().await.restored_ms > 0);
+}
+
+#[tokio::test]
+async fn a_store_that_is_mounted_late_is_waited_for_and_shows_a_rollback() {
+    let volume = tempfile::tempdir().unwrap();
+    let [store, unmounted] = ["store", "unmounted"].map(|it| volume.path().join(it));
+    fs::create_dir(&store).unwrap();
+    let replicas = Replicas::start_with(settings(Some(text(&store)))).await;
+    roll_all_back(&replicas, async || _ = replicas.pay_and_back_up().await).await;
+    fs::rename(&store, &unmounted).unwrap();
+    fs::create_dir(&store).unwrap();
+    ALL.iter().for_each(|node| replicas.start_node(*node));
+    for replica in ALL {
+        replicas.alarm_with(replica, "start-without-store").await;
+    }
+
+    // The operator's leave for one of them is no leave for the others.
+    let leave = replicas.folder_path(ALL[0]).join("start-without-store");
+    fs::write(&leave, "").unwrap();
+    crate::harness::eventually("it goes on", async || (!leave.exists()).then_some(())).await;
+    assert!(replicas.reader.tip().await.is_err());
+    fs::rename(&unmounted, &store).unwrap();
+    for replica in ALL {
+        replicas.alarm_with(replica, "tally backup resume").await;
+    }
+}
+
+#[tokio::test]
+async fn the_operators_folder_shows_a_rollback_that_no_replica_can_see() {
+    let mut replicas = Replicas::start_with(settings(None)).await;
+    let stolen = tally_protocol::testing::key(77).public();
+    let revoke = async || _ = replicas.operator().revoke(stolen).await.unwrap();
+    roll_all_back(&replicas, revoke).await;
+    replicas.restart_all().await;
+    replicas.forget_heights();
+    replicas.pass_blocks(60).await;
+
+    let dir = replicas.dir().to_owned();
+    let list = ["credential", "--dir", text(&dir), "list"];
+    run(list).await.fails_with("tally backup resume");
+    replicas.kill_all();
+    replicas.resume_restored().await;
+    let (_, revoked) = replicas.operator().revoked().await.unwrap();
+    assert!(revoked.contains(&stolen));
+    run(list).await.success();
+}
+
 #[tokio::test]
 async fn emptying_every_disk_starts_no_new_chain_and_the_default_store_brings_the_old_one_back() {
     let mut replicas = Replicas::start_with(settings(None)).await;

@@ -1,0 +1,112 @@
+//! The operator's folder as a witness. It outlives the replicas' snapshots, so it remembers a block,
+//! and stops a network that serves a chain without it.
+
+use anyhow::{Result, bail};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tally_api::{
+    BlockPage, Call,
+    pb::{ReportLossRequest, restore_client::RestoreClient},
+};
+use tally_protocol::{CheckedHeader, Hash};
+use tally_timing::{SLOWEST_ANSWER, STALL};
+use tokio::time::{sleep, timeout};
+
+use crate::Operator;
+
+const RECORD: &str = "last-block.json";
+/// Every tip that is served holds the blocks that were served this long before.
+const STALEST_TIP: std::time::Duration = STALL.saturating_mul(2);
+
+/// The newest block that this folder has seen served.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Seen {
+    chain: u64,
+    height: u64,
+    hash: Hash,
+}
+
+impl Seen {
+    fn of(tip: &CheckedHeader) -> Self {
+        Self {
+            chain: tip.restored_ms,
+            height: tip.height,
+            hash: tip.hash(),
+        }
+    }
+
+    fn place(self) -> (u64, u64) {
+        (self.chain, self.height)
+    }
+}
+
+impl Operator {
+    /// Fails if the replicas serve a chain that has lost the block that this folder saw last, and
+    /// tells them so. Otherwise it remembers their tip. It does nothing while they cannot show which.
+    pub async fn check_for_loss(&self) -> Result<()> {
+        let seen: Option<Seen> = self.read_file(RECORD)?;
+        let Some(mut tip) = self.served_tip().await else {
+            return Ok(());
+        };
+        if seen.is_some_and(|seen| tip.place() < seen.place()) {
+            sleep(STALEST_TIP).await;
+            let Some(later) = self.served_tip().await else {
+                return Ok(());
+            };
+            tip = later;
+        }
+        if let Some(seen) = seen {
+            match self.holds(tip, seen).await {
+                Some(true) => {}
+                Some(false) => return self.report_loss(seen).await,
+                None => return Ok(()),
+            }
+        }
+        let remember = |seen: &mut Option<Seen>| {
+            if seen.is_none_or(|seen| seen.place() < tip.place()) {
+                *seen = Some(tip);
+            }
+        };
+        // A folder that cannot be written goes on witnessing what it has.
+        _ = self.amend_file(RECORD, remember);
+        Ok(())
+    }
+
+    async fn served_tip(&self) -> Option<Seen> {
+        Some(Seen::of(&self.read_chain().await.ok()?.tip))
+    }
+
+    /// Whether the chain of `tip` holds that block, or has recorded a loss since.
+    async fn holds(&self, tip: Seen, seen: Seen) -> Option<bool> {
+        if tip.chain != seen.chain || tip.height < seen.height {
+            return Some(tip.chain > seen.chain);
+        }
+        let folder = self.folder();
+        let replicas = folder.tls.replica_client(&folder.config.replicas).ok()?;
+        let call = Call::Block {
+            block: seen.height,
+            from_entry: 0,
+        };
+        let page = timeout(SLOWEST_ANSWER, replicas.ask::<BlockPage>(call.at_least(0))).await;
+        let header = page.ok()?.ok()?.header.header;
+        Some(header.hash() == seen.hash)
+    }
+
+    async fn report_loss(&self, Seen { chain, height, .. }: Seen) -> Result<()> {
+        let tell = async |channel| {
+            let mut replica = RestoreClient::new(channel);
+            timeout(
+                SLOWEST_ANSWER,
+                replica.report_loss(ReportLossRequest { chain }),
+            )
+            .await
+        };
+        // One that hears it tells the others.
+        join_all(self.folder().replica_channels()?.into_iter().map(tell)).await;
+        bail!(
+            "the replicas have lost block {height}, which this folder has seen, so they were rolled \
+             back and must serve nobody: restore a backup if a newer one exists, and run \
+             `tally backup resume`"
+        )
+    }
+}

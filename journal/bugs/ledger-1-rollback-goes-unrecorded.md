@@ -1,0 +1,37 @@
+# Replicas that were rolled back to snapshots went on with no alarm and no record
+
+## Found by
+
+A model that followed up other tests' leads and the journal, on real processes.
+
+## How it showed
+
+A freeze, a revocation and a payment were undone by putting back snapshots of all three replicas' folders. `tally status` said that payments work, and `backup resume` refused.
+It happened even with later backups in a shared store, if that came up four seconds late.
+
+## Cause
+
+A store that failed, listed nothing or took over two seconds counted as having no later backup, and was never asked again. Where the snapshots held every other witness, nothing used the operator's folder, which knew better.
+
+## Fix
+
+- A replica with its own disk [waits for its store](../../crates/ledger/replica/src/restore/witness.rs), known by its mark, unless a peer is running. Its alarm names the file with which an operator lets it go on.
+- [The operator's folder](../../crates/ops/cluster/src/witness.rs) remembers the hash of the last block that it saw. `tally status`, `credential list` and every order compare that with the chain that is served.
+  If it is gone they fail, and tell the replicas, which are then held until the resume.
+
+**What remains.** If the snapshots hold every replica's witnesses, and the store has nothing later, the replicas' disks are exactly those of an honest restart. They serve until the operator's next command, and a rollback to after that folder's last look goes unseen.
+
+## Tried and wrong guesses
+
+- Comparing the folder's revocations and controls with the chain was suggested. The folder records a revocation before it is confirmed, so a command that was cut off would pass for a loss. A block's hash has no such doubt, and covers payments too.
+- A height is not enough, since empty blocks pass it within seconds. And a tip below it is no proof until it has been read again, later than any served tip can lag.
+- Starting at once and asking the store afterwards would keep the old availability, but serves the undone state meanwhile.
+
+## Test
+
+`a_store_that_is_mounted_late_is_waited_for_and_shows_a_rollback` and `the_operators_folder_shows_a_rollback_that_no_replica_can_see` in [chains.rs](../../crates/cli/tests/end_to_end/replicas/store/chains.rs). Both fail on the earlier program.
+
+## Cost
+
+A restart of every replica now waits for the store, or for the operator's leave. `a_store_that_is_gone_or_damaged_raises_an_alarm_and_costs_no_payment_or_block` restarts them with no store, so it now checks that they wait, and gives that leave.
+Those commands make two more reads, and write `last-block.json` in the operator's folder.
