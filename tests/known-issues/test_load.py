@@ -1,0 +1,91 @@
+"""Whole networks under `tally bench`."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.bench import Run
+from harness.network import Network
+from harness.program import until
+from harness.verdict import expect, known
+
+CORES = len(os.sched_getaffinity(0))
+
+
+@known("record-1")
+@pytest.mark.skipif("TALLY_AT_THE_PEAK" not in os.environ, reason="needs 32 idle cores")
+def test_outcomes_come_in_time_after_all_replicas_stop_at_the_peak(tmp_path: Path) -> None:
+    stops = [
+        f'{{ at_s = 20, role = "{role}", action = "kill", for_s = 16 }}'
+        for role in ("leader", "follower", "follower")
+    ]
+    rate = "[[0, 8000], [10, 10000], [110, 10000]]"
+    run = Run(tmp_path, wallets=1_000_000, rate=rate, fault=stops)
+    late, was_valid = run.violations["unresolved_payments"], run.summary["valid"]
+    expect(not late, f"{late} outcomes came late; the load generator kept time: {was_valid}")
+
+
+@known("record-9")
+@pytest.mark.skipif(CORES < 16, reason="needs 16 cores")
+def test_neither_of_two_equally_slow_dispatchers_is_left(tmp_path: Path) -> None:
+    Run(
+        tmp_path,
+        f"--data={tmp_path}/data",
+        wallets=100_000,
+        rate="[[0, 2500], [20, 2500]]",
+        payer_skew=[],
+        payee_skew=[],
+        give_up_s=12,
+        provers="[300, 300, 300]",
+        fault=['{ at_s = 1, role = "coordinator", action = "slow_link" }'] * 2,
+    )
+    left = sum(it.read_text().count("left a dispatcher") for it in tmp_path.glob("data/logs/*"))
+    expect(not left, f"gateways left a dispatcher {left} times")
+
+
+@known("record-10")
+def test_a_background_listener_leaves_a_silent_gateway(tmp_path: Path) -> None:
+    run = Run(
+        tmp_path,
+        wallets=2000,
+        rate="[[0, 5], [20, 5]]",
+        listening=20,
+        background_share=1,
+        payer_skew=[],
+        payee_skew=["[1000, 20, 1]"],
+        claim=[],
+        provers="[2, 2, 2]",
+        fault=['{ at_s = 5, role = "front_door", action = "pause" }'],
+    )
+    paid = [it for it in run.rows("payments") if it["receipt_ms"]]
+    assert paid
+    unheard = sum(not it["noticed_ms"] for it in paid)
+    expect(not unheard, f"{unheard} of {len(paid)} payments were unheard of 20 s later")
+
+
+@known("record-14")
+async def test_reads_go_on_while_the_tls_authority_is_replaced(net: Network) -> None:
+    net.init("--bench-wallets=2000", funded=0, slots=20).start().ready()
+
+    def replace() -> None:
+        until(lambda: net.metric("gateway-0", "transactions_receipted_total"))
+        net.operate("credential replace", "tls-authority")
+        net.ready().operate("credential replace", "tls-authority", "--finish")
+
+    with ThreadPoolExecutor() as thread:
+        replacing = thread.submit(replace)
+        run = Run(
+            net.scratch,
+            f"--cluster={net.folder}/operator",
+            wallets=2000,
+            rate="[[0, 20], [15, 20]]",
+            payer_skew=[],
+            payee_skew=[],
+            reads_per_payment=50,
+            give_up_s=5,
+        )
+        replacing.result()
+    failed = sum(int(second["reads_failed"]) for second in run.rows("seconds"))
+    expect(not failed, f"{failed} reads failed")
