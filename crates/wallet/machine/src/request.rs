@@ -14,6 +14,7 @@ const SCHEME: &str = "tally";
 /// In a note's memo, this stands before the id of the request that the note pays.
 const ID_MARK: char = '\u{1f}';
 const MAX_ID_BYTES: usize = MAX_MEMO_BYTES - ID_MARK.len_utf8();
+const GARBLED: &str = "a field is garbled";
 /// What a sentence puts after a link.
 const PUNCTUATION: [char; 12] = ['.', ',', ';', ':', '!', '?', ')', ']', '>', '\'', '"', '*'];
 
@@ -179,6 +180,8 @@ struct Fields {
     refundable: Option<String>,
     /// The name of the last one, whose value takes in whatever was put after the link.
     last: String,
+    /// A value holds U+FFFD, as bytes that are no UTF-8 are read. Its maker's text may have too.
+    may_be_garbled: bool,
 }
 
 impl Fields {
@@ -196,9 +199,10 @@ impl Fields {
             let name = name.to_ascii_lowercase();
             let name = name.trim_start_matches("amp;");
             let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_.".contains(it);
-            if !name.chars().all(is_plain) || value.contains(char::REPLACEMENT_CHARACTER) {
-                return Err(RequestError::Altered("a field is garbled"));
+            if !name.chars().all(is_plain) {
+                return Err(RequestError::Altered(GARBLED));
             }
+            fields.may_be_garbled |= value.contains(char::REPLACEMENT_CHARACTER);
             name.clone_into(&mut fields.last);
             let field = match name {
                 "amount" => &mut fields.amount,
@@ -222,7 +226,11 @@ impl Fields {
     /// Why a link with no check may not be what its maker wrote.
     fn doubt(&self, link: &str, has_fragment: bool) -> Option<&'static str> {
         let texts = || self.memo.iter().chain(&self.id);
-        if !link.contains(char::is_lowercase) && texts().any(|it| it.contains(char::is_uppercase)) {
+        if self.may_be_garbled {
+            Some(GARBLED)
+        } else if !link.contains(char::is_lowercase)
+            && texts().any(|it| it.contains(char::is_uppercase))
+        {
             Some("it is all in capitals")
         } else if self.last == "memo" && has_fragment {
             Some("a # cuts its memo short")

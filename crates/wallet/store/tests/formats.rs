@@ -225,6 +225,25 @@ fn a_request_survives_its_uri_and_a_doubtful_one_is_refused() {
     );
 }
 
+/// A wallet's file keeps a request as its link.
+#[test]
+fn any_text_that_a_request_takes_comes_back_from_its_link() {
+    let plain = PaymentRequest::new(address(1));
+    let odd = ['\u{200b}', '\u{2028}', '\u{feff}', '\u{fffd}', char::MAX];
+    for letter in ('\0'..='\u{ff}').chain(odd) {
+        for (memo, id) in [(letter, 'a'), ('a', letter)] {
+            let request = PaymentRequest {
+                memo: format!("{memo}Caf{memo}"),
+                id: Some(format!("{id}17{id}")),
+                ..plain.clone()
+            };
+            if request.check_whole().is_ok() {
+                assert_eq!(request.to_string().parse(), Ok(request));
+            }
+        }
+    }
+}
+
 #[test]
 fn a_number_after_an_amount_is_a_memo_where_it_cannot_be_the_amounts_end() {
     for (rows, memo) in [
