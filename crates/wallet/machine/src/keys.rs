@@ -1,11 +1,15 @@
 //! Every key of a wallet, derived from its recovery phrase.
 
+mod later;
+
 use bip39::{Language, Mnemonic};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{CryptoRng, RngExt};
 use tally_kernel::{Address, SealingSecret};
 use tally_protocol::{AccountId, Namespace, NetworkId, PublicKey, SealingKey, SigningKey, Tag};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+
+use self::later::Later;
 
 /// How many times an account's key has been rotated.
 pub type Generation = u8;
@@ -89,7 +93,10 @@ pub struct Keys {
     #[zeroize(skip)]
     first_owner: PublicKey,
     first: Secret,
-    later: Box<[Secret]>,
+    /// Most accounts never rotate. It wipes itself.
+    #[zeroize(skip)]
+    #[borsh(serialize_with = "Later::write", deserialize_with = "Later::read")]
+    later: Option<Box<Later>>,
 }
 
 impl Keys {
@@ -101,7 +108,7 @@ impl Keys {
             account: AccountId::derive(network, &first_owner),
             first_owner,
             first: seed.generation(0),
-            later: Box::default(),
+            later: None,
         }
     }
 
@@ -133,20 +140,7 @@ impl Keys {
         Tag(leading(derive(&self.first, "tag", &self.account.0)))
     }
 
-    pub(crate) fn newest(&self) -> Generation {
-        self.later.len() as Generation
-    }
-
-    /// These keys with those of all generations to come, if `seed` is this account's.
-    pub(crate) fn with_all_generations(&self, seed: &Seed) -> Option<Self> {
-        (seed.generation(0) == self.first)
-            .then(|| self.with_later((1..=Generation::MAX).map(|n| seed.generation(n)).collect()))
-    }
-
-    pub(crate) fn through(&self, generation: Generation) -> Self {
-        self.with_later(self.later[..generation.into()].into())
-    }
-
+    /// The first owner key, or one that an earlier release rotated to.
     pub(crate) fn owner(&self, generation: Generation) -> SigningKey {
         owner_key(self.secret(generation))
     }
@@ -160,16 +154,10 @@ impl Keys {
         Zeroizing::new(derive(self.secret(generation), "record", &self.account.0))
     }
 
-    fn with_later(&self, later: Box<[Secret]>) -> Self {
-        let mut keys = self.clone();
-        std::mem::replace(&mut keys.later, later).zeroize();
-        keys
-    }
-
     fn secret(&self, generation: Generation) -> &Secret {
         match generation.checked_sub(1) {
             None => &self.first,
-            Some(index) => &self.later[usize::from(index)],
+            Some(index) => &self.later().generations[usize::from(index)],
         }
     }
 }

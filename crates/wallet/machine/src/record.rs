@@ -173,6 +173,12 @@ impl Record {
         })
     }
 
+    /// The key of its rotation, if its transaction is one.
+    pub fn rotation(&self) -> Option<&Key> {
+        let rotation = self.orders.iter().find(|(_, it)| *it == Action::Rotate);
+        rotation.map(|(key, _)| key)
+    }
+
     fn write(&self, out: &mut Vec<u8>) -> io::Result<()> {
         (VERSION, self.balance).serialize(out)?;
         let mut moments = self.moments.iter();
@@ -334,7 +340,11 @@ mod tests {
     fn the_documented_vectors_hold() {
         let seed = Seed::from_phrase(&format!("{}about", "abandon ".repeat(11))).unwrap();
         let keys = Keys::new(&seed, &NetworkId([1; 32]));
-        let keys = keys.with_all_generations(&seed).unwrap();
+        let (mut keys, k) = (
+            keys.with_all_generations(&seed).unwrap(),
+            Key::new("k").unwrap(),
+        );
+        keys.learn(&k);
         let envelope = Envelope::new(&keys, 0, [2; 12]);
         let payment = Payment {
             memo: "hi".to_owned(),
@@ -353,6 +363,7 @@ mod tests {
         let vectors = [
             ("owner 0", keys.first_owner().to_string()),
             ("owner 1", keys.owner(1).public().to_string()),
+            ("owner after k", keys.owner_after(&k).unwrap().to_string()),
             ("sealing key 0", keys.address().sealing_key.to_string()),
             ("account", keys.account().to_string()),
             ("tag", keys.tag().to_string()),

@@ -58,11 +58,8 @@ impl Plan {
 
 impl Step<'_> {
     pub fn build(&mut self, old: AccountState, mut plan: Plan, rng: &mut impl CryptoRng) {
-        if plan
-            .orders
-            .first()
-            .is_some_and(|it| it.action == Action::Rotate)
-        {
+        if let Some(order) = plan.orders.first().filter(|it| it.action == Action::Rotate) {
+            self.core.keys.learn(&order.key);
             plan.goal = Goal::Rotation;
             let generation = self
                 .core
@@ -157,7 +154,7 @@ impl Step<'_> {
             match action {
                 Action::Mint(amount) => draft.supply = Supply::Mint(*amount),
                 Action::Redeem(amount) => draft.supply = Supply::Redeem(*amount),
-                Action::Rotate => draft.new_owner = keys.owner(next_generation).public(),
+                Action::Rotate => draft.new_owner = keys.owner_after(key).expect("it was learned"),
                 Action::Pay(payment) => {
                     let moment = |blocks| match self.reclaim_ms(blocks) {
                         0 => Moment::Clock(self.chain_now()),
@@ -177,7 +174,8 @@ impl Step<'_> {
             .zip(addresses)
             .collect();
         record.balance = draft.new_state(genesis)?.balance;
-        draft.sign(genesis, &keys.owner(generation), envelope.seal(&record))
+        let signer = keys.signer(generation, &old.owner);
+        draft.sign(genesis, &signer, envelope.seal(&record))
     }
 
     fn reclaim_ms(&self, blocks: u64) -> u64 {

@@ -159,7 +159,11 @@ impl Step<'_> {
         let lacks = shortfall(state, action) > core.notes.free_worth() && has_looked && is_next();
         match action {
             _ if first.latest_ms <= core.progress.seen_clock_ms => Some(Failure::GaveUp),
-            Action::Rotate if core.keys.newest() == core.progress.generation => {
+            Action::Rotate
+                if !core
+                    .keys
+                    .can_rotate(core.progress.generation, &first.order.key) =>
+            {
                 Some(Failure::NoNextKey)
             }
             Action::Mint(amount) if work.chain.attempts.is_empty() => {

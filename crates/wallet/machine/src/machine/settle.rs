@@ -1,6 +1,6 @@
 //! Moves the wallet past a committed transaction, whichever device made it.
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
 use tally_api::{CommittedTransaction, Refusal};
 use tally_kernel::AccountState;
@@ -83,7 +83,7 @@ impl Step<'_> {
         if self.work.locked_out || opened.intent.nonce() != self.core.nonce() + 1 {
             return !self.work.locked_out;
         }
-        let (keys, progress) = (&self.core.keys, &mut self.core.progress);
+        let (keys, progress) = (&mut self.core.keys, &mut self.core.progress);
         let old = progress.state.filter(|state| state.nonce > 0);
         if old.is_some_and(|it| it.commitment(&keys.account()) != opened.intent.old_commitment()) {
             self.start_over();
@@ -91,19 +91,28 @@ impl Step<'_> {
         }
         let generation = opened.envelope.generation;
         let rotated = generation != progress.generation;
-        let state = AccountState {
-            owner: match progress.state {
-                Some(state) if !rotated => state.owner,
-                _ => keys.owner(generation).public(),
-            },
+        let owner = match opened.record.rotation() {
+            _ if !rotated => progress.state.map(|state| state.owner),
+            Some(rotation) => {
+                keys.learn(rotation);
+                keys.owner_after(rotation)
+            }
+            None => None,
+        };
+        let with_owner = |owner| AccountState {
+            owner,
             nonce: opened.intent.nonce(),
             balance: opened.record.balance,
             salt: opened.envelope.salt(),
         };
-        if state.commitment(&keys.account()) != opened.intent.new_commitment() {
+        let of_generation = iter::once_with(|| keys.owner(generation).public());
+        let mut states = owner.into_iter().chain(of_generation).map(with_owner);
+        let Some(state) =
+            states.find(|it| it.commitment(&keys.account()) == opened.intent.new_commitment())
+        else {
             self.lock_out();
             return false;
-        }
+        };
         (progress.state, progress.generation) = (Some(state), generation);
         progress.last_height = opened.receipt.header().height;
         if rotated {

@@ -274,7 +274,7 @@ impl<'a> Step<'a> {
 
     fn forget_lent_keys(&mut self) {
         let generation = self.core.kept_generation();
-        if self.core.keys.newest() > generation
+        if (self.core.keys.newest() > generation || self.core.keys.are_lent())
             && !(self.is_syncing() || self.work.account.is_behind())
             && !self.work.orders.any(|order| order.action == Action::Rotate)
         {

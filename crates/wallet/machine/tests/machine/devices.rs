@@ -7,7 +7,7 @@ use tally_wallet_machine::{Action, Event, Failure, OrderError, Payment, Proving}
 
 use crate::{
     chain::{OPENING_BALANCE, seed},
-    world::{SECOND, World},
+    world::{Fate, SECOND, World},
 };
 
 #[test]
@@ -132,6 +132,39 @@ fn after_a_rotation_the_thief_is_out_and_old_addresses_and_the_seed_still_work()
         (owner.balance(), owner.progress().generation),
         (OPENING_BALANCE - 4, 2)
     );
+}
+
+#[test]
+fn a_rotation_shuts_out_a_copy_whose_own_was_cut_off_or_lost() {
+    for lost_rotations in 0..3 {
+        let mut world = World::new();
+        let (mut stolen, to) = (world.device(0), world.keys(1).address());
+        world.close(10);
+        for round in 0..lost_rotations {
+            stolen.lend_seed(&seed(0)).unwrap();
+            world.order(&mut stolen, &round.to_string(), Action::Rotate);
+            world.finish(&mut [&mut stolen]);
+        }
+        world.lose_blocks(5, (true, 50));
+        stolen.spoil_attempts(usize::MAX, || Fate::Swallow);
+        stolen.lend_seed(&seed(0)).unwrap();
+        world.order(&mut stolen, "cut off", Action::Rotate);
+        world.run(4, &mut [&mut stolen]);
+        assert!(stolen.attempts().len() > lost_rotations);
+
+        for round in ["first", "second"] {
+            let mut owner = world.restore(0);
+            owner.lend_seed(&seed(0)).unwrap();
+            world.order(&mut owner, round, Action::Rotate);
+            world.finish(&mut [&mut owner]);
+            let mut thief = stolen.restarted();
+            world.tap(&mut thief, "theft", to, 10);
+            world.run(10, &mut [&mut thief]);
+            assert_eq!(thief.count(|it| matches!(it, Event::LockedOut)), 1);
+            world.pay(&mut owner.restarted(), &format!("after {round}"), to, 1);
+        }
+        assert_eq!(world.notes_made(), 2);
+    }
 }
 
 #[test]
