@@ -1,7 +1,13 @@
 //! The `tally` program: one subcommand for each role and tool.
 
-#[macro_use]
+#[macro_use(eprint, println)]
 extern crate anstream;
+
+/// Unlike the standard one, it neither waits nor panics if standard error is full or closed.
+macro_rules! eprintln {
+    () => { eprintln!("") };
+    ($($line:tt)+) => { tally_node::logs::say(format_args!($($line)+)) };
+}
 
 mod control;
 mod credential;

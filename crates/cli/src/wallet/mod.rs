@@ -122,11 +122,12 @@ pub async fn run(Args { wallet, command }: Args) -> Result<()> {
         return Ok(());
     };
     let refusal = ErrorReport::of(&error);
-    _ = writeln!(std::io::stderr(), "error: {}", refusal.error);
+    eprintln!("error: {}", refusal.error);
     if wallet.json {
         // The exit code stands even if nobody reads this.
         _ = print_json(&refusal);
     }
+    tally_node::logs::flush();
     std::process::exit(refusal.exit_code())
 }
 

@@ -169,7 +169,9 @@ pub async fn report_loss(open: &OpenWallet) -> Option<Loss> {
         lost.len()
     );
     if !lost.is_empty() {
-        _ = write_table(std::io::stderr(), &lost[..lost.len().min(NAMED)]);
+        let mut table = Vec::new();
+        _ = write_table(&mut table, &lost[..lost.len().min(NAMED)]);
+        eprintln!("{}", String::from_utf8_lossy(&table).trim_end());
         eprintln!("They are in the history as \"lost\". None is paid again unless you repeat it.");
     }
     if lost

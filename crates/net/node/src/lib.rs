@@ -29,7 +29,7 @@ pub use chain::Chain;
 pub use config::{NodeConfig, ProveMode, ProverConfig};
 pub use first_start::FirstStart;
 pub use folder::NodeFolder;
-pub use listener::{Caller, Connection, bind};
+pub use listener::{Caller, Connection, bind, room_for_strangers};
 pub use reload::Reloaded;
 pub use role::{Peer, Role};
 pub use server::{InternalServer, serve_gateway, serve_public};

@@ -81,6 +81,13 @@ pub fn bind(address: SocketAddr) -> Result<TcpListener> {
     listen().with_context(|| format!("cannot listen on {address}"))
 }
 
+/// How many connections a port that anyone can reach may hold.
+pub fn room_for_strangers() -> usize {
+    let files = getrlimit(Resource::Nofile).current;
+    let files = files.map_or(u64::MAX, |limit| limit - OWN_FILES.min(limit / 4));
+    files.min(MAX_CONNECTIONS as u64) as usize
+}
+
 /// `[::]` means every address of both families, or of IPv4 on a machine that has no IPv6.
 pub(crate) fn socket_for(
     address: SocketAddr,
@@ -124,9 +131,10 @@ pub(crate) fn accept(
 ) -> Result<mpsc::Receiver<Connection>> {
     let mutual = matches!(admit, Admit::Roles(_));
     let (ready, connections) = mpsc::channel(READY_QUEUE);
-    let files = getrlimit(Resource::Nofile).current.filter(|_| !mutual);
-    let files = files.map_or(u64::MAX, |limit| limit - OWN_FILES.min(limit / 4));
-    let capacity = files.min(MAX_CONNECTIONS as u64) as usize;
+    let capacity = match mutual {
+        true => MAX_CONNECTIONS,
+        false => room_for_strangers(),
+    };
     // Strangers' handshakes would hold up the thread that accepts them.
     let workers = match mutual {
         true => Handle::current(),

@@ -2,6 +2,7 @@
 
 mod access;
 mod answers;
+mod connections;
 mod finding;
 mod monitoring;
 mod orders;
@@ -10,7 +11,7 @@ mod webhooks;
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use axum::{
     Router,
     extract::{DefaultBodyLimit, State},
@@ -19,11 +20,16 @@ use axum::{
 };
 use serde_json::json;
 use tally_node::files::beside;
+use tally_timing::RETRY_PAUSE;
 use tally_wallet::OpenWallet;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::finding::Server;
-use self::{access::Tokens, webhooks::Webhook};
+use self::{
+    access::Tokens,
+    connections::{Bounded, Place},
+    webhooks::Webhook,
+};
 use super::{errors::ErrorReport, open::WalletArgs};
 use crate::process::shutdown_token;
 
@@ -96,10 +102,18 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         &json,
         format_args!("Serving {url}, with the token in {}", token_file.display()),
     )?;
+    let routes = routes(api.clone(), tokens).into_make_service_with_connect_info::<Place>();
+    let stopped = async {
+        let cause = api.wallet.stopped().await;
+        // So that the calls under way are told too.
+        sleep(RETRY_PAUSE).await;
+        Err(cause).context("the wallet has stopped")
+    };
     // A caller that is cut off repeats its call under the same key.
     let served = tokio::select! {
         () = shutdown.cancelled() => Ok(()),
-        served = axum::serve(listener, routes(api.clone(), tokens)) => served.map_err(Into::into),
+        served = axum::serve(Bounded::new(listener), routes) => served.map_err(Into::into),
+        stopped = stopped => stopped,
         Some(stopped) = async { Some(webhook?.deliver(&api.wallet).await) } => stopped,
     };
     api.wallet.close().await;

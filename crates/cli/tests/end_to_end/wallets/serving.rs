@@ -1,16 +1,22 @@
 //! `tally wallet serve`, refunds, and requests that expire or are paid twice.
 
+use std::process::Stdio;
+
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
-    net::TcpStream,
-    process::Child,
+    net::{TcpListener, TcpStream},
+    process::{Child, Command},
+    time::timeout,
 };
 
 use super::{Person, Town};
+use crate::harness::{PATIENCE, Ran, TALLY, text};
+
+const SERVE: [&str; 4] = ["serve", "--listen", "127.0.0.1:0", "--json"];
 
 pub(super) struct Server {
-    _process: Child,
+    process: Child,
     address: String,
     token: String,
 }
@@ -21,12 +27,23 @@ impl Server {
     }
 
     pub async fn start_with(merchant: &Person, options: &[&str]) -> Self {
-        let serve = ["serve", "--listen", "127.0.0.1:0", "--json"];
-        let mut process = merchant.spawn(&[&serve, options].concat());
+        Self::of(merchant.spawn(&[&SERVE, options].concat())).await
+    }
+
+    /// With a shell's `setup` before it, such as a limit.
+    async fn start_after(setup: &str, merchant: &Person, options: &[&str]) -> Self {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!(r#"{setup}; exec "$0" "$@""#), TALLY]);
+        shell.args(["wallet", "--wallet", text(&merchant.file)]);
+        shell.args(SERVE).args(options).stdout(Stdio::piped());
+        Self::of(shell.kill_on_drop(true).spawn().unwrap()).await
+    }
+
+    async fn of(mut process: Child) -> Self {
         let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
         let said: Value = serde_json::from_str(&lines.next_line().await.unwrap().unwrap()).unwrap();
         Self {
-            _process: process,
+            process,
             address: said["url"].as_str().unwrap().replace("http://", ""),
             token: std::fs::read_to_string(said["token_file"].as_str().unwrap()).unwrap(),
         }
@@ -183,4 +200,53 @@ async fn a_server_is_healthy_only_while_the_ledger_answers_and_posts_nothing_in_
     town.network.kill_all();
     let (status, answer) = server.ask("GET /health", json!({})).await;
     assert_eq!((status, &answer["code"]), (503, &json!("unavailable")));
+}
+
+#[tokio::test]
+async fn a_server_outlives_any_cursor_and_exits_with_the_cause_once_its_wallet_stops() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.person("ann").await;
+    let payment = json!({"to": ann.address, "amount": 1, "key": "k"});
+    let server = Server::start(&issuer).await;
+    let page = format!("GET /v1/history?cursor=1000.1000.{}", u64::MAX);
+    let (status, answer) = server.ask(&page, json!({})).await;
+    assert_eq!((status, &answer["code"]), (400, &json!("unknown_cursor")));
+    server.ok("POST /v1/payments", payment).await;
+
+    // No write can make its journal from here on.
+    let journal = town.path("issuer-journal");
+    while std::fs::create_dir(&journal).is_err() {
+        std::fs::remove_file(&journal).unwrap();
+    }
+    ann.pay(&issuer, 1, &[]).await;
+    let ended = timeout(PATIENCE, server.process.wait_with_output()).await;
+    Ran(ended.expect("it runs on").unwrap()).fails_with("stopped: cannot use the wallet file");
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn more_callers_than_the_server_has_files_for_wait_their_turn() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.person("ann").await;
+    let server = Server::start_after("ulimit -n 128", &issuer, &[]).await;
+    let payment = |key: u32| json!({"to": ann.address, "amount": 1, "key": key.to_string()});
+    let callers = (0..200).map(|it| server.ok("POST /v1/payments", payment(it)));
+    futures::future::join_all(callers).await;
+    assert_eq!(ann.money().await, [0, 200, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_server_whose_log_cannot_be_written_posts_again_after_a_failure() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let receiver = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", receiver.local_addr().unwrap());
+    let server = Server::start_after("exec 2>/dev/full", &shop, &["--webhook", &url]).await;
+    issuer.pay(&shop, 5, &[]).await;
+    for _hung_up_on in 0..2 {
+        timeout(PATIENCE, receiver.accept()).await.unwrap().unwrap();
+    }
+    assert_eq!(server.ok("GET /v1/balance", json!({})).await["balance"], 5);
+    town.network.finish().await;
 }

@@ -7,7 +7,7 @@ use tally_protocol::AccountId;
 use tally_timing::RETRY_PAUSE;
 use tokio::sync::oneshot;
 
-use super::{Claimed, claims::Wanted};
+use super::{Claimed, OpenWallet, claims::Wanted};
 use crate::{Commit, Done, Error, HeldNote, Key, Settled, Time};
 
 pub(super) type Answer<T> = oneshot::Sender<Result<T, Error>>;
@@ -25,6 +25,8 @@ pub(super) struct Waiters {
     trouble: Option<(Range<Time>, Refusal)>,
     /// Why the wallet has stopped for good.
     pub stopped: Option<Error>,
+    /// These are dropped then.
+    until_stopped: Vec<oneshot::Sender<()>>,
 }
 
 struct Claim {
@@ -39,6 +41,24 @@ pub(super) enum Consumer {
     ThisProcess,
     ThisAccount,
     OtherParty,
+}
+
+impl OpenWallet {
+    /// Waits until the wallet can answer no more calls, and gives the cause. After a write that
+    /// failed, opening it again resumes its orders.
+    pub async fn stopped(&self) -> Error {
+        loop {
+            let (sender, dropped) = oneshot::channel();
+            let waiting = self.with(|driver| {
+                driver.waiters.until_stopped.push(sender);
+                Ok(())
+            });
+            if let Err(cause) = waiting.await {
+                return cause;
+            }
+            _ = dropped.await;
+        }
+    }
 }
 
 impl Waiters {
@@ -190,6 +210,9 @@ impl Waiters {
     }
 
     pub fn fail(&mut self, error: impl Fn(Option<Key>) -> Error) {
+        if self.stopped.is_some() {
+            self.until_stopped.clear();
+        }
         for (key, (_, answers)) in self.orders.drain() {
             let error = error(Some(key));
             for answer in answers {

@@ -190,7 +190,11 @@ impl Book {
         }
         let mut has_more = order.is_some() || note.is_some();
         if !has_more {
-            let (mut lost, before) = (self.lost()?.into_iter().rev().skip(at.lost), entries.len());
+            let lost = self.lost()?;
+            if at.lost > lost.len() {
+                return Err(Error::UnknownPage);
+            }
+            let (mut lost, before) = (lost.into_iter().rev().skip(at.lost), entries.len());
             entries.extend(lost.by_ref().take(limit - before));
             (at.lost, has_more) = (at.lost + entries.len() - before, lost.next().is_some());
         }
