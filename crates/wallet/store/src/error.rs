@@ -1,5 +1,7 @@
 use std::path::PathBuf;
 
+use rusqlite::{ErrorCode, ffi::SQLITE_IOERR_DATA};
+
 use crate::{Commit, Failure, Key, OrderError, ProofError, RequestError};
 
 /// Only `Failed` says that an order will never commit.
@@ -144,8 +146,11 @@ impl Error {
 
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
-        match error.sqlite_error_code() {
-            Some(rusqlite::ErrorCode::DatabaseCorrupt) => Self::Damaged,
+        match error
+            .sqlite_error()
+            .map(|it| (it.code, it.extended_code.get()))
+        {
+            Some((ErrorCode::DatabaseCorrupt, _) | (_, SQLITE_IOERR_DATA)) => Self::Damaged,
             _ => Self::Storage(error.to_string()),
         }
     }

@@ -67,6 +67,12 @@ impl Fixture {
     }
 }
 
+/// One that keeps the pages' checksums. Opening any wallet has made that layer known to SQLite.
+fn connect(wallet: &Fixture) -> rusqlite::Connection {
+    let (path, layer) = (&wallet.path, "tally-checking");
+    rusqlite::Connection::open_with_flags_and_vfs(path, Default::default(), layer).unwrap()
+}
+
 fn find(bytes: &[u8], part: &[u8]) -> Option<usize> {
     bytes.windows(part.len()).position(|window| window == part)
 }
@@ -166,8 +172,7 @@ fn a_file_whose_committed_keys_do_not_add_up_is_refused() {
     let mut store = Store::open(&wallet.path, None).unwrap();
     store.apply(&[Change::Ordered(wallet.order())]).unwrap();
     drop(store);
-    let database = rusqlite::Connection::open(&wallet.path).unwrap();
-    database
+    connect(&wallet)
         .execute("UPDATE orders SET committed = 1", [])
         .unwrap();
     assert!(matches!(
@@ -206,7 +211,7 @@ fn a_torn_write_is_undone_in_its_own_file_and_never_in_a_backup() {
 
     // The files as a crash leaves them, once a write has reached the database.
     let journal = wallet.path.with_file_name("wallet-journal");
-    let database = rusqlite::Connection::open(&wallet.path).unwrap();
+    let database = connect(&wallet);
     let write = "BEGIN; DELETE FROM orders; INSERT INTO settings VALUES ('new', x'00')";
     database.execute_batch(write).unwrap();
     database.cache_flush().unwrap();

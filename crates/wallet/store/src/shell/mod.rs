@@ -96,8 +96,12 @@ impl OpenWallet {
     ) -> Result<Self, Error> {
         // Only a finished file knows which generation of keys the account is at.
         let keys = Keys::new(seed, &network.genesis.network());
-        let file = Unpublished::create(path, network, &keys, options.passphrase())?;
-        let wallet = Self::open(&file.path(), options.clone()).await?;
+        let mut file = Unpublished::create(path, network, &keys, options.passphrase())?;
+        let meanwhile = Options {
+            passphrase: Some(file.lend_keys()?),
+            ..options.clone()
+        };
+        let wallet = Self::open(&file.path(), meanwhile).await?;
         let synced = wallet.sync_with(Some(seed.clone())).await;
         wallet.close().await;
         synced?;

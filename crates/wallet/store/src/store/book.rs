@@ -1,6 +1,8 @@
 //! Reads a wallet's file. It needs no passphrase and no key, and works while another process pays.
 
-use std::{fs::File, ops::Range, path::Path, time::Duration};
+pub(super) mod pages;
+
+use std::{ffi::CStr, fs::File, ops::Range, path::Path, time::Duration};
 
 use borsh::BorshDeserialize;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
@@ -39,10 +41,10 @@ impl Book {
             return Err(Error::Missing(path.to_owned()));
         }
         Self::drop_foreign_journal(path)?;
-        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags(path, flags)?;
-        connection.busy_timeout(LONGEST_WAIT)?;
-        let pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
+        // Only the version says whether the pages have checksums.
+        let plain = Self::connect(path, None)?;
+        let db = &plain.connection;
+        let pragma = |name| db.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
         match pragma("application_id") {
             Ok(APPLICATION_ID) => {}
             Err(error) if error.sqlite_error_code() != Some(ErrorCode::NotADatabase) => {
@@ -50,13 +52,25 @@ impl Book {
             }
             _ => return Err(Error::NotAWallet(path.to_owned())),
         }
-        let book = Self { connection };
-        match book.version()? {
-            VERSION => outbox::recover_if_free(&book, path)?,
-            OLDEST_VERSION..VERSION => migrate(&book, path)?,
+        match plain.version()? {
+            VERSION => {}
+            OLDEST_VERSION..VERSION => migrate(&plain, path)?,
             other => return Err(Error::UnknownVersion(other)),
         }
+        let book = Self::connect(path, Some(pages::checking()))?;
+        outbox::recover_if_free(&book, path)?;
         Ok(book)
+    }
+
+    /// Through one of the layers of [`pages`], or else the system's own.
+    pub(super) fn connect(path: &Path, layer: Option<&CStr>) -> Result<Self, Error> {
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection = match layer {
+            Some(layer) => Connection::open_with_flags_and_vfs(path, flags, layer),
+            None => Connection::open_with_flags(path, flags),
+        }?;
+        connection.busy_timeout(LONGEST_WAIT)?;
+        Ok(Self { connection })
     }
 
     pub(super) fn version(&self) -> Result<u32, Error> {
@@ -390,7 +404,7 @@ impl Book {
         Ok(query.query_one(values, |row| row.get(0))?)
     }
 
-    fn exists(&self, sql: &str, values: impl Params) -> Result<bool, Error> {
+    pub(super) fn exists(&self, sql: &str, values: impl Params) -> Result<bool, Error> {
         Ok(self.connection.prepare_cached(sql)?.exists(values)?)
     }
 }

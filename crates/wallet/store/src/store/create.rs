@@ -1,32 +1,83 @@
-//! A new wallet file, which appears whole or not at all.
+//! A new wallet file, which appears whole or not at all. It gets its keys only with its name, so a
+//! process that is killed while it waits for the network or for its user leaves none behind.
 
 use std::{
-    fs::File,
+    ffi::OsString,
+    fs::{self, DirBuilder, File},
     io::ErrorKind,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
-use rusqlite::Connection;
 use tally_config::{
     ClientFile,
     files::{beside, folder_of},
 };
-use tempfile::{TempDir, TempPath};
+use tempfile::TempPath;
+use zeroize::Zeroizing;
 
 use super::{
-    APPLICATION_ID, SCHEMA, VERSION,
+    APPLICATION_ID, Book, SCHEMA, VERSION,
+    book::pages,
+    lock::Lock,
     migrate::{ADDED_IN_4, ADDED_IN_5, ADDED_IN_6},
     rows::{Mark, Memory},
-    vault::Cipher,
+    vault::{Cipher, Vault},
     write::{SAFE_WRITES, put, put_keys, put_network},
 };
 use crate::{Error, Keys};
 
+const FILE: &str = "wallet";
+
 /// A wallet file that does not have its name yet. Dropping this deletes it.
 pub struct Unpublished {
-    folder: TempDir,
+    folder: Folder,
     name: PathBuf,
+    keys: Keys,
+    cipher: Option<Cipher>,
+    /// See [`lend_keys`](Self::lend_keys).
+    own_passphrase: Option<Zeroizing<String>>,
+}
+
+/// Beside the wallet and named after it, so that the next try clears what a killed one has left.
+struct Folder {
+    path: PathBuf,
+    _lock: Lock,
+}
+
+impl Folder {
+    fn take(wallet: &Path) -> Result<Self, Error> {
+        let mut hidden = OsString::from(".");
+        hidden.extend(wallet.file_name());
+        let path = beside(&folder_of(wallet).join(hidden), "-unfinished");
+        let path_of = |name| path.join(name);
+        match DirBuilder::new().mode(0o700).create(&path) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error.into()),
+            _ => File::create(path_of("maker"))?,
+        };
+        let _lock = Lock::take(&path_of("maker"), Duration::ZERO).map_err(|error| match error {
+            Error::InUse(_) => Error::InUse(wallet.to_owned()),
+            other => other,
+        })?;
+        for left in fs::read_dir(&path)? {
+            let left = left?;
+            if left
+                .file_name()
+                .as_encoded_bytes()
+                .starts_with(FILE.as_bytes())
+            {
+                fs::remove_file(left.path())?;
+            }
+        }
+        Ok(Self { path, _lock })
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        _ = fs::remove_dir_all(&self.path);
+    }
 }
 
 impl Unpublished {
@@ -40,14 +91,17 @@ impl Unpublished {
             return Err(Error::Exists(name.to_owned()));
         }
         let file = Self {
-            folder: tempfile::tempdir_in(folder_of(name))?,
+            folder: Folder::take(name)?,
             name: name.to_owned(),
+            keys: keys.clone(),
+            cipher: passphrase.map(Cipher::new),
+            own_passphrase: None,
         };
         let mut only_owner = File::options();
         let only_owner = only_owner.write(true).create_new(true).mode(0o600);
         only_owner.open(file.path())?;
-        let mut connection = Connection::open(file.path())?;
-        connection.execute_batch(SAFE_WRITES)?;
+        let mut connection = file.book()?.connection;
+        pages::reserve_room(&connection)?;
         let changes = connection.transaction()?;
         changes.pragma_update(None, "application_id", APPLICATION_ID)?;
         changes.pragma_update(None, "user_version", VERSION)?;
@@ -56,7 +110,6 @@ impl Unpublished {
         changes.execute_batch(ADDED_IN_5)?;
         changes.execute_batch(ADDED_IN_6)?;
         put_network(&changes, network)?;
-        put_keys(&changes, keys, passphrase.map(Cipher::new).as_ref())?;
         put(&changes, "address", &keys.address())?;
         put(&changes, "mark", &Mark::default())?;
         put(&changes, "memory", &Memory::default())?;
@@ -65,15 +118,40 @@ impl Unpublished {
     }
 
     pub(crate) fn path(&self) -> PathBuf {
-        self.folder.path().join("wallet")
+        self.folder.path.join(FILE)
+    }
+
+    fn book(&self) -> Result<Book, Error> {
+        let book = Book::connect(&self.path(), Some(pages::checking()))?;
+        book.connection.execute_batch(SAFE_WRITES)?;
+        Ok(book)
+    }
+
+    /// Lets the file be opened before it has its name, under a passphrase that ends with this
+    /// process. The keys that it holds afterwards are the ones that are published.
+    pub(crate) fn lend_keys(&mut self) -> Result<Zeroizing<String>, Error> {
+        let passphrase = Zeroizing::new(hex::encode(rand::random::<[u8; 32]>()));
+        let cipher = Cipher::new(&passphrase);
+        put_keys(&self.book()?.connection, &self.keys, Some(&cipher))?;
+        Ok(self.own_passphrase.insert(passphrase).clone())
+    }
+
+    fn put_keys_for_good(&self) -> Result<(), Error> {
+        let book = self.book()?;
+        let keys = match &self.own_passphrase {
+            Some(own) => book.setting::<Vault>("keys")?.open(Some(own))?.0,
+            None => self.keys.clone(),
+        };
+        put_keys(&book.connection, &keys, self.cipher.as_ref())
     }
 
     /// Gives the file its name, unless that is taken. Android allows no hard link to do it with.
     pub fn publish(self) -> Result<(), Error> {
+        self.put_keys_for_good()?;
         // A journal that a deleted wallet left behind would be played back into the new one.
         let journal = beside(&self.name, "-journal");
         if !self.name.exists() && journal.exists() {
-            std::fs::remove_file(journal)?;
+            fs::remove_file(journal)?;
         }
         let renamed = TempPath::try_from_path(self.path())?.persist_noclobber(&self.name);
         renamed.map_err(|failed| match failed.error.kind() {

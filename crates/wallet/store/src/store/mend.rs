@@ -1,7 +1,8 @@
 //! Holds a migrated file's committed orders against the records of its transactions, once.
 //!
 //! A version 4 program took a void for a rotation under the voided key, and so passed over a later
-//! payment under that key. Files before version 5 have no statement. Only the keys open a record.
+//! payment under that key. Files before version 5 have no statement, and before version 6 damage to
+//! a row that only finds others went unseen. Only the keys open a record.
 
 use std::ops::ControlFlow;
 
@@ -12,7 +13,7 @@ use super::{
     rows::{Mark, StoredTransaction, Transacted, column},
     write::{put, put_transacted, run},
 };
-use crate::{Error, Keys, Recorded};
+use crate::{Error, Keys, Recorded, shell::request_of};
 
 /// The setting that a migration leaves for this.
 pub(super) const UNCHECKED: &str = "unchecked";
@@ -24,9 +25,12 @@ impl Book {
         }
         let db = self.connection.unchecked_transaction()?;
         let genesis = self.network()?.genesis;
-        if self.lacks_summaries()? || !self.agrees_with_records(&genesis, keys)? {
+        if !self.agrees_with_records(&genesis, keys)? {
             let mut committed_keys = 0;
-            run(&db, "DELETE FROM orders WHERE committed", [])?;
+            db.execute_batch(
+                "DELETE FROM orders WHERE committed;
+                DELETE FROM paid_requests; DELETE FROM statement;",
+            )?;
             _ = self.read_records(&genesis, keys, |transacted| {
                 committed_keys += put_transacted(&db, &genesis, transacted)?;
                 Ok(ControlFlow::Continue(()))
@@ -44,6 +48,9 @@ impl Book {
     fn agrees_with_records(&self, genesis: &Genesis, keys: &Keys) -> Result<bool, Error> {
         let mut count = 0;
         let read = self.read_records(genesis, keys, |transacted| {
+            if !self.has_look_ups_of(transacted)? {
+                return Ok(ControlFlow::Break(()));
+            }
             for done in transacted.orders {
                 match self.order(&done.key)?.map(|it| it.fate) {
                     Some(Fate::Committed(it)) if it.nonce == transacted.intent.nonce() => {
@@ -55,6 +62,23 @@ impl Book {
             Ok(ControlFlow::Continue(()))
         })?;
         Ok(read.is_continue() && count == self.count_committed_keys()?)
+    }
+
+    /// Whether the statement lists it, and its voids and the requests that it paid can be found.
+    fn has_look_ups_of(&self, transacted: &Transacted) -> Result<bool, Error> {
+        let sql = "SELECT 1 FROM statement WHERE nonce = ? AND time_ms = ?";
+        let mut has_all =
+            self.exists(sql, [transacted.intent.nonce(), transacted.block.time_ms])?;
+        for key in transacted.voided {
+            has_all &= self.is_voided(key)?;
+        }
+        for done in transacted.orders {
+            if let Some(request) = request_of(&done.action) {
+                let payments = self.payments_of_request(&request)?;
+                has_all &= payments.iter().any(|it| it.key == done.key);
+            }
+        }
+        Ok(has_all)
     }
 
     /// Oldest first. A transaction that is missing would take its keys with it, so that is damage.

@@ -1,4 +1,6 @@
-//! Brings a wallet file of version 3, 4 or 5 up to date, in one transaction. It needs no passphrase.
+//! Brings a wallet file of version 3, 4 or 5 up to date, whole or not at all. It needs no passphrase.
+
+mod look_ups;
 
 use std::path::Path;
 
@@ -9,6 +11,7 @@ use tally_protocol::{Genesis, Hash, IntentId};
 
 use super::{
     Book, Commit, Fate, VERSION,
+    book::pages,
     lock::{LONGEST_WAIT, Lock},
     lost,
     mend::UNCHECKED,
@@ -37,7 +40,7 @@ pub(super) const ADDED_IN_5: &str = "
     CREATE TABLE statement (nonce INTEGER PRIMARY KEY, time_ms INTEGER NOT NULL, body BLOB NOT NULL) STRICT;
 ";
 
-/// Version 6 also brought `Limit::Withdrawn`.
+/// Version 6 also brought `Limit::Withdrawn`, and the checksums of pages.
 pub(super) const ADDED_IN_6: &str = "
     ALTER TABLE voided ADD COLUMN clock_ms INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE voided ADD COLUMN owed INTEGER NOT NULL DEFAULT 0;
@@ -58,18 +61,19 @@ enum OldFate {
     Failed(Failure),
 }
 
-pub(super) fn migrate(book: &Book, path: &Path) -> Result<(), Error> {
+pub(super) fn migrate(plain: &Book, path: &Path) -> Result<(), Error> {
     let lock = Lock::take(path, LONGEST_WAIT)?;
-    let (db, version) = (&book.connection, book.version()?);
+    let version = plain.version()?;
     if version == VERSION {
         return Ok(());
     }
-    db.execute_batch(SAFE_WRITES)?;
-    match version {
-        // It could leave keys in a free page that a passphrase was meant to hide.
-        3 => db.execute_batch("VACUUM")?,
-        _ => outbox::recover(book, &lock)?,
+    look_ups::check_indexes(plain)?;
+    plain.connection.execute_batch(SAFE_WRITES)?;
+    if version > 3 {
+        outbox::recover(plain, &lock)?;
     }
+    let book = &with_checksums(plain, path)?;
+    let db = &book.connection;
     let changes = db.unchecked_transaction()?;
     if version == 3 {
         migrate_to_4(book)?;
@@ -78,6 +82,7 @@ pub(super) fn migrate(book: &Book, path: &Path) -> Result<(), Error> {
         db.execute_batch(ADDED_IN_5)?;
     }
     db.execute_batch(ADDED_IN_6)?;
+    look_ups::index_notes(book)?;
     put(db, UNCHECKED, &())?;
     db.pragma_update(None, "user_version", VERSION)?;
     changes.commit()?;
@@ -85,6 +90,18 @@ pub(super) fn migrate(book: &Book, path: &Path) -> Result<(), Error> {
         Vault::Plain(keys) => book.mend(&keys),
         Vault::Sealed { .. } => Ok(()),
     }
+}
+
+/// Rewrites every page twice, since undoing one write that did both would put checksums into pages
+/// that have no room for them. That also drops the free pages, in which version 3 could leave keys
+/// that a passphrase was meant to hide. Nobody else can write until the result is dropped.
+fn with_checksums(plain: &Book, path: &Path) -> Result<Book, Error> {
+    pages::reserve_room(&plain.connection)?;
+    plain.connection.execute_batch("VACUUM")?;
+    let book = Book::connect(path, Some(pages::summing()))?;
+    book.connection.execute_batch(SAFE_WRITES)?;
+    (book.connection).execute_batch("PRAGMA locking_mode = EXCLUSIVE; VACUUM")?;
+    Ok(book)
 }
 
 fn migrate_to_4(book: &Book) -> Result<(), Error> {

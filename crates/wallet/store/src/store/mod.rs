@@ -51,7 +51,8 @@ const VERSION: u32 = 6;
 /// "TLYW", which marks the database as a wallet.
 const APPLICATION_ID: u32 = 0x544c_5957;
 
-/// Every `body` is Borsh behind a CRC-32. The other columns only find it.
+/// Every `body` is Borsh behind a CRC-32, and the other columns only find it. Each page has a
+/// checksum too: see [`book::pages`].
 const SCHEMA: &str = "
     CREATE TABLE settings (name TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
     CREATE TABLE orders (

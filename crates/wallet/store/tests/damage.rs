@@ -1,0 +1,128 @@
+//! A wallet's file on a disk that changes bits.
+
+use std::{fs, path::Path};
+
+use rusqlite::Connection;
+use tally_wallet::{Book, Error, Key, Store};
+
+const PAGE: usize = 4096;
+
+fn copy_released(name: &str, to: &Path) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
+    fs::write(to, fs::read(folder.join(name)).unwrap()).unwrap();
+}
+
+/// All that the file says.
+fn answers(path: &Path, passphrase: Option<&str>) -> Result<String, Error> {
+    let store = Store::open(path, passphrase)?;
+    let (book, saved) = (store.book(), store.load()?);
+    let fates =
+        ["rent", "tea", "gas", "undone", "loan"].map(|it| book.fate(&Key::new(it).unwrap()));
+    let fates: Vec<_> = fates.into_iter().collect::<Result<_, _>>()?;
+    let statement = book.statement(None, 0..=u64::MAX, usize::MAX)?;
+    let claimed = (book.incoming(0, usize::MAX)?, book.requested("order-17")?);
+    let whole = (book.balance()?, book.history()?, statement, claimed);
+    Ok(format!("{:?}", (saved, fates, whole)))
+}
+
+#[test]
+fn a_changed_bit_anywhere_is_refused_or_changes_no_answer() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    copy_released("release-2/wallet-4", &path);
+    let mut store = Store::open(&path, Some("sesame")).unwrap();
+    store.set_passphrase(None).unwrap();
+    drop(store);
+    let (expected, good) = (answers(&path, None).unwrap(), fs::read(&path).unwrap());
+
+    // A page's rows fill it from its end, and its start says where they are.
+    let in_a_page = || {
+        (0..12)
+            .chain(PAGE - 48..PAGE)
+            .chain((100..PAGE).step_by(499))
+    };
+    let pages = (0..good.len()).step_by(PAGE);
+    let places = pages.flat_map(|page| in_a_page().map(move |at| page + at));
+    let mut refused = 0;
+    for at in (0..100).chain(places) {
+        let mut bytes = good.clone();
+        bytes[at] ^= 1 << (at % 8);
+        fs::write(&path, bytes).unwrap();
+        match answers(&path, None) {
+            Ok(found) => assert!(found == expected, "byte {at} changes an answer"),
+            Err(Error::Damaged) => refused += 1,
+            Err(other) => assert!(at < 100 && other.code() == "storage", "byte {at}: {other}"),
+        }
+    }
+    assert!(refused > 1000, "{refused}");
+
+    let mut moved = good.clone();
+    moved.copy_within(2 * PAGE..3 * PAGE, 4 * PAGE);
+    for bytes in [&moved[..], &good[..good.len() - PAGE]] {
+        fs::write(&path, bytes).unwrap();
+        assert!(matches!(answers(&path, None), Err(Error::Damaged)));
+    }
+}
+
+#[test]
+fn an_earlier_releases_file_has_its_damage_mended_or_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let (shop, payer) = (
+        ("release-2/wallet-4", Some("sesame")),
+        ("voids/wallet-5", None),
+    );
+    for (index, ((file, passphrase), damage, is_mended)) in [
+        (shop, "UPDATE requests SET id = 'order-16'", true),
+        (shop, "UPDATE note_ids SET position = position + 64", true),
+        (shop, "UPDATE open_notes SET position = position + 64", true),
+        (shop, "UPDATE notes SET position = position + 64", false),
+        (
+            payer,
+            "UPDATE voided SET key = 'gar' WHERE key = 'gas'",
+            true,
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let [sound, damaged] = ["sound", "bad"].map(|it| dir.path().join(format!("{it}{index}")));
+        copy_released(file, &sound);
+        copy_released(file, &damaged);
+        let changed = Connection::open(&damaged).unwrap().execute(damage, []);
+        assert!(changed.unwrap() > 0, "{damage}");
+        match answers(&damaged, passphrase) {
+            Ok(found) => assert!(found == answers(&sound, passphrase).unwrap(), "{damage}"),
+            Err(error) => assert!(!is_mended && matches!(error, Error::Damaged), "{damage}"),
+        }
+    }
+
+    let path = dir.path().join("wallet");
+    copy_released("voids/wallet-5", &path);
+    let sql = "SELECT rootpage FROM sqlite_master WHERE name = 'sqlite_autoindex_orders_1'";
+    let index = Connection::open(&path)
+        .unwrap()
+        .query_one(sql, [], |row| row.get::<_, usize>(0));
+    let mut bytes = fs::read(&path).unwrap();
+    let index = &mut bytes[(index.unwrap() - 1) * PAGE..][..PAGE];
+    let key = index.windows(3).rposition(|it| it == b"tea").unwrap();
+    index[key + 2] ^= 0x10;
+    fs::write(&path, bytes).unwrap();
+    assert!(matches!(Book::open(&path), Err(Error::Damaged)));
+}
+
+/// Such as an earlier release that waited for the file while it was brought up to date.
+#[test]
+fn a_program_that_keeps_no_checksums_can_read_the_file_and_cannot_change_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    copy_released("voids/wallet-5", &path);
+    let other = Connection::open(&path).unwrap();
+    assert!(other.table_exists(None, "orders").unwrap());
+    let expected = answers(&path, None).unwrap();
+    let count = other.query_one("SELECT count(*) FROM transactions", [], |row| {
+        row.get::<_, u32>(0)
+    });
+    assert!(count.unwrap() > 0);
+    assert!(other.execute("DELETE FROM settings", []).is_err());
+    assert_eq!(answers(&path, None).unwrap(), expected);
+}
