@@ -48,6 +48,16 @@ fn scramble(path: &Path) {
     fs::write(path, bytes).unwrap();
 }
 
+async fn spend_in_an_old_era(replicas: &Replicas) -> ([Nullifier; 200], Vec<Paid>) {
+    let spent = [(); 200].map(|()| Nullifier {
+        era: 0,
+        digest: Hash(rand::random()),
+    });
+    let mut draft = replicas.draft(300);
+    draft.nullifiers = spent.to_vec();
+    (spent, replicas.commit(vec![draft]).await)
+}
+
 async fn alarm(replicas: &Replicas, replica: Peer) -> String {
     let raised = async || replicas.status(replica).await.ok()?.alarm;
     eventually("it raises an alarm", raised).await
@@ -159,13 +169,7 @@ async fn replicas_whose_checkpoints_are_all_damaged_wait_rather_than_start_a_new
 #[tokio::test]
 async fn a_damaged_era_on_disk_stops_the_replica_and_its_next_start_repairs_it() {
     let replicas = Replicas::start().await;
-    let spent = [(); 200].map(|()| Nullifier {
-        era: 0,
-        digest: Hash(rand::random()),
-    });
-    let mut draft = replicas.draft(300);
-    draft.nullifiers = spent.to_vec();
-    let paid = replicas.commit(vec![draft]).await;
+    let (spent, paid) = spend_in_an_old_era(&replicas).await;
     replicas.pass_blocks(30).await;
     let [_, victim, _] = replicas.roles().await;
     let is_era = |path: &PathBuf| path.to_string_lossy().contains("/era0-");
@@ -211,13 +215,7 @@ async fn wait_until_mended(replicas: &Replicas, replica: Peer) {
 #[tokio::test]
 async fn eras_that_are_spoilt_on_most_replicas_are_mended_before_a_claim_meets_them() {
     let replicas = Replicas::start().await;
-    let spent = [(); 200].map(|()| Nullifier {
-        era: 0,
-        digest: Hash(rand::random()),
-    });
-    let mut draft = replicas.draft(300);
-    draft.nullifiers = spent.to_vec();
-    let paid = replicas.commit(vec![draft]).await;
+    let (spent, paid) = spend_in_an_old_era(&replicas).await;
     let is_on_disk = |it: &Peer| !ledger_files(&replicas, *it, "pages").is_empty();
     let all_are = async || ALL.iter().all(is_on_disk).then_some(());
     eventually("the era is on disk", all_are).await;

@@ -99,3 +99,11 @@ fn replicas_with_no_note_go_by_the_last_blocks_date() {
         assert_eq!(age_ms(0, &[bare(error), bare(0), bare(0)]), Some(OUTAGE_MS));
     }
 }
+
+/// A known issue: the replicas see just what an outage of that length would show them.
+#[test]
+#[should_panic(expected = "the jump is counted")]
+fn dates_that_all_jump_ahead_while_every_machine_restarts_are_not_counted() {
+    let readings = [reading(0, DAY_MS, true); 3];
+    assert_eq!(age_ms(0, &readings), Some(OUTAGE_MS), "the jump is counted");
+}
