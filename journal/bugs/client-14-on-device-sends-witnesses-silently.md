@@ -14,18 +14,19 @@ After two lost races a device asked the pool, so that a quicker one could not st
 
 ## Fix
 
-A device goes on racing for 15 s before it asks the pool, and then says so. It also says when its proof was refused.
+A device goes on racing for 6 s before it asks the pool, and then says so. It also says when its proof was refused.
 
 ## Tried and wrong guesses
 
-Never asking the pool starves a slower device for as long as the other is busy, its void included, which an earlier simulation had found ([last
-caveats](../last-caveats.md)).
+- Never asking the pool starves a slower device for as long as the other is busy, its void included, which an earlier simulation had found
+  ([last caveats](../last-caveats.md)).
+- Our first fix waited 15 s from the first loss. It passed the quick seeds and failed one of 200: two devices that each took 4.4 s over a proof had not
+  worked off their backlog 90 s after the storm. The 6 s count from the start of the first lost race, so a device that needs 3 s or more does as before.
 
 ## Test
 
-`a_device_that_proves_slowly_is_not_starved_by_a_busy_one_that_proves_sooner` now also checks when the pool is asked, and that the user is told. Its check of
-the time was seen to fail on the code of 71001ba.
+`a_device_that_proves_alone_shows_the_pool_no_witness_for_a_few_lost_races`. It was seen to fail with no wait.
 
 ## Cost
 
-A device that is truly starved waits 15 s longer.
+A quick device that is truly starved waits up to 6 s for each transaction. The pool then still sees its witness.

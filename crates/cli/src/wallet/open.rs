@@ -44,7 +44,7 @@ pub struct WalletArgs {
     #[arg(long, global = true, env = "TALLY_DEVICE_KEY", value_name = "FILE")]
     device_key: Option<PathBuf>,
     /// Prove on this device even when the pool is as quick. If it is too slow, is refused, or loses to
-    /// another device for 15 s, it says so and the pool proves.
+    /// another device for 6 s, it says so and the pool proves.
     #[arg(long, global = true, requires = "device_key")]
     on_device: bool,
     /// An order that has not committed this many seconds after it was first given never does.

@@ -146,7 +146,7 @@ pub(super) struct Chain {
     pub order_is_next: bool,
     /// The nonce of the last claim that did, which it may yet take.
     pub raced_nonce: u64,
-    /// Races for a nonce that another device has won since this one last did, and when the first was.
+    /// Races for a nonce that another device has won since this one last did, and when the first began.
     pub outrun: u32,
     pub outrun_at: Time,
     pub device_refused: bool,
@@ -241,6 +241,8 @@ impl Step<'_> {
     /// The account's next transaction is `id`. Gives its serial, if this wallet built it.
     pub fn advance_chain(&mut self, id: IntentId) -> Option<Serial> {
         let lost_a_race = self.work.chain.setbacks > 0 || !self.work.chain.attempts.is_empty();
+        let first = self.work.chain.attempts.front();
+        let began = first.map_or(self.now, |it| it.built_at);
         let serial = match self.work.chain.attempts.pop_front_if(|it| it.id() == id) {
             Some(attempt) => {
                 self.work.end_calls(attempt.serial);
@@ -264,7 +266,7 @@ impl Step<'_> {
         let chain = &mut self.work.chain;
         chain.dead_through = chain.dead_through.max(serial.unwrap_or(0));
         if chain.outrun == 0 {
-            chain.outrun_at = self.now;
+            chain.outrun_at = began;
         }
         chain.outrun = serial.map_or(chain.outrun.saturating_add(lost_a_race.into()), |_| 0);
         (chain.setbacks, chain.needs_pause, chain.not_before) = Default::default();

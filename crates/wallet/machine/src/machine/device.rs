@@ -20,7 +20,8 @@ const USABLE_BLOCKS: u32 = LIFETIME_BLOCKS as u32 - 3;
 /// device that would rather prove for itself asks the pool.
 const RACES_LOST: u32 = 2;
 /// That shows the pool its witness, so it first goes on racing for longer than a peer wins by luck.
-const RACES_FOR: Duration = Duration::from_secs(15);
+/// Much more would leave a slow device's backlog unpaid for minutes.
+const RACES_FOR: Duration = Duration::from_secs(6);
 
 impl Chain {
     pub fn proved(&mut self, id: IntentId, proof: Option<Bytes>) {

@@ -20,7 +20,7 @@ pub enum Proving {
     Pool,
     /// The pool, unless it quotes a longer wait.
     Either(Duration),
-    /// The device, unless its proof would come too late, is refused, or loses to another device's for 15 s.
+    /// The device, unless its proof would come too late, is refused, or loses to another device's for 6 s.
     Device(Duration),
 }
 

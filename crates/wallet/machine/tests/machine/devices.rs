@@ -200,11 +200,24 @@ fn a_device_that_proves_slowly_is_not_starved_by_a_busy_one_that_proves_sooner()
     for second in 0..30 {
         world.tap(&mut till, &second.to_string(), to, 1);
         world.run(8, &mut [&mut till, &mut phone]);
-        let has_asked = phone
-            .calls()
-            .iter()
-            .any(|it| matches!(it, Call::Prove { .. }));
-        assert!(second >= 15 || !has_asked, "the pool saw its witness");
+    }
+    assert!(matches!(phone.outcome("rent"), Some(Ok(_))));
+}
+
+#[test]
+fn a_device_that_proves_alone_shows_the_pool_no_witness_for_a_few_lost_races() {
+    let mut world = World::new();
+    let (mut till, mut phone, to) = (world.device(0), world.device(0), world.keys(1).address());
+    for (device, time) in [(&mut till, SECOND / 4), (&mut phone, SECOND)] {
+        device.set_proving(Proving::Device(time));
+        device.proof_time = time;
+    }
+    world.tap(&mut phone, "rent", to, 5);
+    for half_second in 1..=24 {
+        world.tap(&mut till, &half_second.to_string(), to, 1);
+        world.run(4, &mut [&mut till, &mut phone]);
+        let has_asked = (phone.calls().iter()).any(|it| matches!(it, Call::Prove { .. }));
+        assert!(half_second >= 12 || !has_asked, "the pool saw its witness");
         assert_eq!(has_asked, phone.count(|it| matches!(it, Event::Outrun)) > 0);
     }
     assert!(matches!(phone.outcome("rent"), Some(Ok(_))));
