@@ -16,6 +16,8 @@ A wallet saves its orders but not its attempts, so the second run sent a rival f
 
 A wallet does not tell its user `accepted` while an earlier run's attempt may still take the nonce. The command stays until its own attempt commits, or until the earlier one has and the next is accepted on top of it. For the same reason it stays while an ancestor may miss its deadline.
 
+Gateways also [withhold the word while a rival may win](client-2-accepted-payment-loses-to-its-own-claim.md), which covers a second device.
+
 ## Tried and wrong guesses
 
 Saving the accepted attempt and building on it would let the second command leave at once. It would put signed witnesses into the wallet file and change its format, so it was not built.

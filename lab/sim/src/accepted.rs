@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::prelude::*;
 
-use crate::network::Node;
+use crate::network::{Network, Node};
 use crate::setting::{GATEWAYS, millis};
 use crate::users::ACCOUNT_OF_DEVICE;
 use crate::world::World;
@@ -18,7 +18,7 @@ const SETTLED_BY: Duration = Duration::from_secs(45);
 
 /// Returns how many accepted payments had yet to commit when the phones left. It fails unless all did.
 pub fn leave_at_accepted(seed: u64) -> Result<usize> {
-    let mut world = World::with_one_prover(seed, PHONES)?;
+    let mut world = World::with_one_prover(Network::new(seed, false), PHONES, &[])?;
     world.run_until(TAPPING)?;
     for index in ACCOUNT_OF_DEVICE.len()..world.devices.len() {
         for _ in 0..world.net.rng.random_range(1..=3) {
@@ -29,10 +29,10 @@ pub fn leave_at_accepted(seed: u64) -> Result<usize> {
     let leaving = 2 * TAPPING + millis(&mut world.net.rng, 0..1000) - TAPPING / 6;
     world.run_until(leaving)?;
     (0..world.devices.len()).for_each(|index| world.net.crash(Node::Device(index)));
-    let owed = world.oracle.accepted_and_uncommitted();
+    let owed = world.oracle.promised.open().count();
     world.lose_a_gateway(seed)?;
     world.run_until(SETTLED_BY)?;
-    let lost = world.oracle.accepted_and_uncommitted();
+    let lost = world.oracle.promised.open().count();
     ensure!(lost == 0, "{lost} of {owed} accepted payments failed");
     Ok(owed)
 }

@@ -34,6 +34,19 @@ pub struct Question {
     pub asked_at: Time,
 }
 
+impl Question {
+    /// From a client that is no device, and listens for no answer.
+    pub fn stray(now: Time, gateway: usize, call: Call) -> Self {
+        Self {
+            device: usize::MAX,
+            gateway,
+            call: 0,
+            request: Rc::new(call.at_least(0)),
+            asked_at: now,
+        }
+    }
+}
+
 /// All that outlasts a restart.
 #[derive(Clone)]
 pub struct Store {

@@ -172,13 +172,15 @@ impl World {
         if self.log.leader.is_some() {
             let index = self.net.rng.random_range(0..self.provers.len());
             self.net.note(Node::Prover(index), "revocations");
-            let (network, authority) = (
-                self.setting.genesis().network(),
-                &self.setting.network.authority,
-            );
-            let signed = Directive::Revoke(self.provers[index].key).sign(&network, authority);
-            self.log.entries.push(Entry::Directive(signed).to_bytes());
+            self.direct(Directive::Revoke(self.provers[index].key));
         }
+    }
+
+    /// Puts the operator's word in the leader's log.
+    pub fn direct(&mut self, directive: Directive) {
+        let network = &self.setting.network;
+        let signed = directive.sign(&network.genesis.network(), &network.authority);
+        self.log.entries.push(Entry::Directive(signed).to_bytes());
     }
 
     pub fn restart(&mut self, node: Node) -> Result<()> {

@@ -52,6 +52,7 @@ impl Gateway {
             genesis: setting.genesis().clone(),
             credential: setting.network.certify(Grant::Gateway, &key),
             key,
+            datagram_key: None,
             cores: 2,
             run: net.now.as_micros() as u64 + 1,
             near_replicas: Vec::new(),

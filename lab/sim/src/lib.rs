@@ -8,6 +8,7 @@
 //! around them: sockets, timers and threads, and Raft, which `tally-consensus` simulates by itself.
 
 mod accepted;
+mod backlog;
 mod device;
 mod disk;
 mod faults;
@@ -17,6 +18,7 @@ mod network;
 mod oracle;
 mod overload;
 mod pool;
+mod promised;
 mod replica;
 mod rogue;
 mod setting;
@@ -24,5 +26,6 @@ mod users;
 mod world;
 
 pub use accepted::leave_at_accepted;
+pub use backlog::backlog_in_trouble;
 pub use overload::{Goodput, overload};
 pub use world::{Summary, run, slow_gateway};

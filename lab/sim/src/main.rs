@@ -18,6 +18,9 @@ struct Args {
     /// Seeds run at once. The default is one for each core.
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    /// Run the troubles of an accepted backlog in place of the storm.
+    #[arg(long)]
+    backlog: bool,
     /// Print every event.
     #[arg(long, conflicts_with = "count")]
     trace: bool,
@@ -27,8 +30,12 @@ fn main() -> ExitCode {
     let args = Args::parse();
     let seeds = Mutex::new(args.seed..args.seed.saturating_add(args.count));
     let next_seed = || seeds.lock().expect("nothing panics under it").next();
+    let play = match args.backlog {
+        true => tally_sim::backlog_in_trouble,
+        false => tally_sim::run,
+    };
     let run = |seed| {
-        let outcome = std::panic::catch_unwind(|| tally_sim::run(seed, args.trace));
+        let outcome = std::panic::catch_unwind(|| play(seed, args.trace));
         let outcome = outcome.unwrap_or_else(|_| Err(anyhow::anyhow!("it panicked")));
         outcome
             .inspect_err(|error| println!("seed {seed} failed: {error:#}"))

@@ -15,6 +15,7 @@ use tally_wallet_machine::{Failure, Key};
 
 use crate::device::Question;
 use crate::network::{LinkId, Network, Node};
+use crate::promised::Promised;
 use crate::setting::{Setting, Time};
 
 /// Not the product's constant, so that a change to that is noticed.
@@ -38,7 +39,7 @@ pub struct Oracle {
     notes: Vec<(Tag, u64)>,
     committed_at: HashMap<IntentId, u64>,
     said_never: HashSet<IntentId>,
-    said_accepted: HashSet<IntentId>,
+    pub promised: Promised,
     attempts: HashMap<IntentId, (Holder, Vec<Key>)>,
     /// How often each stream has carried each proof, and the ledger has rejected each intent.
     carried: HashMap<(LinkId, IntentId, u64, PublicKey), u32>,
@@ -68,7 +69,7 @@ impl Oracle {
             auditor: Auditor::new(setting.genesis().clone(), setting.funded.clone())?,
             committed_at: HashMap::new(),
             said_never: HashSet::new(),
-            said_accepted: HashSet::new(),
+            promised: Promised::default(),
             attempts: HashMap::new(),
             carried: HashMap::new(),
             rejected: HashMap::new(),
@@ -94,11 +95,6 @@ impl Oracle {
 
     pub fn report(&self) -> &Report {
         self.auditor.report()
-    }
-
-    pub fn accepted_and_uncommitted(&self) -> usize {
-        let is_open = |id: &&IntentId| !self.committed_at.contains_key(id);
-        self.said_accepted.iter().filter(is_open).count()
     }
 
     pub fn new_order(
@@ -148,6 +144,7 @@ impl Oracle {
                 "P5: order {key} could commit after its give-up time"
             );
         }
+        self.promised.built(intent);
         self.attempts.insert(intent.id(), (by, keys));
         Ok(())
     }
@@ -343,7 +340,7 @@ impl Oracle {
                     "P8: a server called a committed transaction pending"
                 );
             }
-            Outcome::Accepted { .. } => _ = self.said_accepted.insert(id),
+            Outcome::Accepted { .. } => self.promised.accepted(id),
         }
         Ok(())
     }
@@ -384,6 +381,7 @@ impl Oracle {
             self.committed_at.insert(id, height).is_none(),
             "P4: a transaction committed twice"
         );
+        self.promised.committed(id);
         let (by, keys) =
             (self.attempts.remove(&id)).context("P6: nobody built a committed transaction")?;
         for key in keys {

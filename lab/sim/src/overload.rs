@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::network::Node;
+use crate::network::{Network, Node};
 use crate::setting::GATEWAYS;
 use crate::users::ACCOUNT_OF_DEVICE;
 use crate::world::World;
@@ -26,7 +26,7 @@ pub struct Goodput {
 /// Every replica's disk takes `disk_delay` for a write, and every gateway's link adds `link_delay`.
 pub fn overload(disk_delay: Duration, link_delay: Duration) -> Result<Goodput> {
     let taps = TAPS_A_SECOND * LASTS.as_secs() as u32;
-    let mut world = World::with_one_prover(0, taps as usize)?;
+    let mut world = World::with_one_prover(Network::new(0, false), taps as usize, &[])?;
     for index in 0..world.replicas.len() {
         world.net.machine(Node::Replica(index)).disk_delay = disk_delay;
     }

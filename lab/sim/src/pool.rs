@@ -25,7 +25,7 @@ use crate::world::World;
 pub struct Prover {
     pub key: PublicKey,
     engine: Engine,
-    size: u32,
+    pub size: u32,
     slots: Slots,
     last_proof: Bytes,
 }

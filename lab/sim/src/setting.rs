@@ -38,8 +38,8 @@ pub struct Setting {
 }
 
 impl Setting {
-    /// A `crowd` of further accounts is funded too.
-    pub fn draw(rng: &mut impl Rng, crowd: usize) -> Result<Self> {
+    /// A `crowd` of further accounts is funded too, and so are `owners` that use no wallet.
+    pub fn draw(rng: &mut impl Rng, crowd: usize, owners: &[SigningKey]) -> Result<Self> {
         let seeds: Vec<_> = (0..ACCOUNTS + crowd)
             .map(|_| Seed::from_bytes(rng.random()))
             .collect();
@@ -50,10 +50,12 @@ impl Setting {
         let id = TestNetwork::new(replicas, adjust, |_| tally_protocol::Funding::NONE)
             .genesis
             .network();
-        let row = |seed: &Seed| AccountState::genesis_row(&id, seed.first_owner(), OPENING_BALANCE);
+        let row = |owner| AccountState::genesis_row(&id, owner, OPENING_BALANCE);
         let funded: Vec<_> = seeds[FUNDED]
             .iter()
             .chain(&seeds[ACCOUNTS..])
+            .map(Seed::first_owner)
+            .chain(owners.iter().map(SigningKey::public))
             .map(row)
             .collect();
         let funding = tally_ledger::funding(funded.clone(), OPENING_BALANCE)?;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::prelude::*;
+use tally_protocol::SigningKey;
 use tally_wallet_machine::{Action, Order, Payment, Proving};
 
 use crate::network::{Network, Node};
@@ -18,9 +19,8 @@ pub const ACCOUNT_OF_DEVICE: [usize; ACCOUNTS + 2] = [0, 1, 2, 3, 4, 5, 1, 4];
 
 impl World {
     /// A pool that `phones` will overload, and whose queue refuses nobody.
-    pub fn with_one_prover(seed: u64, phones: usize) -> Result<Self> {
-        let mut net = Network::new(seed, false);
-        let mut setting = Setting::draw(&mut net.rng, phones)?;
+    pub fn with_one_prover(mut net: Network, phones: usize, owners: &[SigningKey]) -> Result<Self> {
+        let mut setting = Setting::draw(&mut net.rng, phones, owners)?;
         (setting.provers, setting.queue_bytes) = (1, usize::MAX / 2);
         Self::new(net, setting)
     }

@@ -21,7 +21,7 @@ use crate::rogue::Rogue;
 use crate::setting::{ACCOUNTS, DISPATCHERS, FUNDED, GATEWAYS, ISSUER, Setting, Time, pick};
 use crate::users::ACCOUNT_OF_DEVICE;
 
-const TICK: Duration = HICCUP;
+pub const TICK: Duration = HICCUP;
 const WARM_UP: Duration = Duration::from_secs(3);
 const LIMP: Duration = Duration::from_secs(12);
 /// From tap to receipt while one machine limps: a stall, and the payment's own second.
@@ -72,7 +72,7 @@ pub struct World {
 /// Runs one seed. The error names the promise that was broken, and when.
 pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
     let mut net = Network::new(seed, print_trace);
-    let setting = Setting::draw(&mut net.rng, 0)?;
+    let setting = Setting::draw(&mut net.rng, 0, &[])?;
     let mut world = World::new(net, setting)?;
     let outcome = (world.run_until(WARM_UP))
         .and_then(|()| world.pay_while_one_limps(World::limp))
@@ -89,7 +89,7 @@ pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
 /// Only the first limp, with a fault that few seeds draw: a gateway's links are at their slowest.
 pub fn slow_gateway(seed: u64) -> Result<()> {
     let mut net = Network::new(seed, false);
-    let setting = Setting::draw(&mut net.rng, 0)?;
+    let setting = Setting::draw(&mut net.rng, 0, &[])?;
     let mut world = World::new(net, setting)?;
     world.run_until(WARM_UP)?;
     world.pay_while_one_limps(|world, _| {

@@ -68,6 +68,14 @@ fn no_accepted_payment_fails_when_its_phone_has_left_and_a_gateway_or_a_zone_is_
 }
 
 #[test]
+fn accepted_chains_outlast_crashes_freezes_outages_and_rolling_restarts_with_few_proofs() {
+    for seed in 0..8 {
+        let outcome = tally_sim::backlog_in_trouble(seed, false);
+        outcome.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}
+
+#[test]
 fn taps_get_their_receipts_in_time_when_all_of_a_gateways_links_turn_slow() {
     for seed in 0..24 {
         tally_sim::slow_gateway(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));

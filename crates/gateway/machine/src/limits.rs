@@ -90,6 +90,8 @@ pub const HEAVY_CLIENT_BYTES: usize = 64 << 10;
 pub const BULLETIN_PERIOD: Duration = part(TICK, 3, 2);
 /// Word of promised payments is gathered for this long, so that a surge sends few more bulletins.
 pub const ANNOUNCE_WITHIN: Duration = part(TICK, 1, 5);
+/// About as many bytes as a bulletin's copies.
+pub const PROMISES_IN_BULLETIN: usize = 4096;
 /// A peer that is silent for this long keeps no copies, and its jobs are taken up. They are a second or
 /// more from their proofs, and a false alarm costs a second copy of each in the pool's queue.
 pub const PEER_SILENCE: Duration = part(STALL, 1, 2);

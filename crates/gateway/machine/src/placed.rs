@@ -20,6 +20,7 @@ pub(crate) struct Placed {
     pub supply: Supply,
     /// Of the notes that it consumes, if there are any.
     pub newest_era: Option<u32>,
+    pub is_claim: bool,
     pub is_small_claim: bool,
     intent: Intent,
 }
@@ -33,9 +34,17 @@ impl From<Intent> for Placed {
             deadline: intent.deadline(),
             supply: intent.supply(),
             newest_era: intent.nullifiers().map(|it| it.era).max(),
+            is_claim: intent.is_claim(),
             is_small_claim: intent.is_claim() && !intent.is_bulk_claim(),
             intent,
         }
+    }
+}
+
+impl Placed {
+    /// Enough of its id to tell it from its rivals.
+    pub fn short_id(&self) -> u64 {
+        u64::from_le_bytes(*self.id().0.first_chunk().expect("8 is below 32"))
     }
 }
 

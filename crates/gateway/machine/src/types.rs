@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb};
 use tally_pool_link::Command;
-use tally_protocol::{Credential, Genesis, Intent, NetworkId, SigningKey, VERSION};
+use tally_protocol::{Credential, Genesis, Intent, NetworkId, SealingKey, SigningKey, VERSION};
 
 use crate::{
     Overload, Read, Receipts, Trouble, Unfit, Verification,
@@ -18,6 +18,8 @@ pub struct Config {
     pub genesis: Genesis,
     pub key: SigningKey,
     pub credential: Credential,
+    /// By which a charter lists it.
+    pub datagram_key: Option<SealingKey>,
     /// How many verifications may run at once.
     pub cores: usize,
     /// A random number, which tells peers that this is a new process.

@@ -78,6 +78,7 @@ impl Driver {
             genesis: folder.genesis().clone(),
             key: folder.signing_key()?,
             credential: folder.credential()?,
+            datagram_key: Some(folder.datagram_secret()?.public()),
             run: rand::random(),
             near_replicas: (folder.config.replicas.iter().enumerate())
                 .filter(|(_, address)| folder.config.zone_of(address) == folder.config.zone)

@@ -128,11 +128,12 @@ pub struct Refusal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Cause {
-    /// The queue is full, or the phone can prove sooner. The same job may come back with the ticket.
+    /// The queue is full, the phone can prove sooner, or several provers died on the job. It may come
+    /// back, with the ticket if there is one.
     Full,
     /// Its time ran out before a proof could start. Another pool or a phone could still prove it.
     OutOfTime,
-    /// The kernel refused the witness, or several provers died on it.
+    /// The kernel refused the witness.
     BadWitness,
 }
 

@@ -78,7 +78,10 @@ impl<C: Caller> Gateway<C> {
         };
         let (height, out) = (chain.height(), &mut self.out);
         chain.revoked.extend(&block.revoked);
-        self.replicas.grow(now, self.genesis.keys().index_limit());
+        let charter = self.genesis.keys();
+        self.replicas.grow(now, charter.index_limit());
+        self.jobs.peers.are_chartered =
+            (charter.added_gateways.iter()).any(|it| it.datagram_key != self.datagram_key);
         chain.compare(now, &self.replicas);
         _ = chain.accounts.merge(height, &block.changes);
         let foreign = self.jobs.settle(chain, out, &block);

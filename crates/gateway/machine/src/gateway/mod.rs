@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tally_api::{Answer, ReplyBody, Response, pb};
 use tally_pool_link::Event;
 use tally_proof::Batcher;
-use tally_protocol::{Genesis, PublicKey};
+use tally_protocol::{Genesis, Intent, PublicKey, SealingKey};
 
 use crate::{
     Caller, Client, Config, Figures, Output, Overload, ReadId, StreamId, Unfit, Verdicts,
@@ -20,6 +20,7 @@ use crate::{
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
+    placed::Placed,
     replicas::Replicas,
 };
 
@@ -31,6 +32,7 @@ pub struct Gateway<C> {
     /// The answer to `GetGenesis`, encoded once.
     genesis_reply: ReplyBody,
     key: PublicKey,
+    datagram_key: Option<SealingKey>,
     batcher: Batcher,
     /// Absent until the first block. Without it there are no listeners, and no job moves.
     chain: Option<Chain>,
@@ -55,6 +57,7 @@ impl<C: Caller> Gateway<C> {
             genesis,
             key,
             credential,
+            datagram_key,
             near_replicas,
             ..
         } = config;
@@ -62,6 +65,7 @@ impl<C: Caller> Gateway<C> {
         Self {
             genesis_reply: Response { height: 0, answer }.into(),
             key: credential.key,
+            datagram_key,
             batcher: Batcher::new(&genesis, key, credential),
             chain: None,
             restored_ms: 0,
@@ -287,6 +291,12 @@ impl<C: Caller> Gateway<C> {
                 .map(Output::Verify)
         })
         .or_else(|| self.out.outputs.pop_front())
+    }
+
+    /// Whether the intent is under way here, or is kept for another gateway.
+    pub fn keeps(&self, intent: &Intent) -> bool {
+        let intent = Placed::from(intent.clone());
+        self.jobs.holding(&intent).is_some() || self.jobs.peers.keep(&intent)
     }
 
     /// Present while new jobs may be refused, since more come than leave.

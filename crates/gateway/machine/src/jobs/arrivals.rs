@@ -75,7 +75,8 @@ impl<C: Caller> Jobs<C> {
             let held = &mut self.table[id];
             // Its copy would be dropped too soon.
             if job.patience_ends > held.patience_ends + ACCEPT_AFTER && held.is_promised() {
-                held.promise = Promise::Uncopied;
+                (held.promise, held.hold) = (Promise::Uncopied, None);
+                self.marked.push_back(id);
                 self.owed_copies.push_back(id);
             }
             held.patience_ends = held.patience_ends.max(job.patience_ends);
@@ -199,7 +200,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// The job of this intent that has got furthest.
-    pub(super) fn holding(&self, intent: &Placed) -> Option<JobId> {
+    pub fn holding(&self, intent: &Placed) -> Option<JobId> {
         let rivals = self.table.at(&intent.slot);
         let copies = rivals.filter(|(_, job)| job.intent.id() == intent.id());
         (copies.max_by_key(|(_, job)| (job.is_owners, job.proof().is_some(), !job.is_waiting())))
@@ -207,6 +208,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     pub(super) fn join(&mut self, out: &mut Outbox<C>, id: JobId, waiter: Waiter<C>) {
+        self.table[id].was_joined = true;
         let waiters = &mut self.table[id].waiters;
         waiters.retain(|it| !it.asker.caller.is_gone());
         let short = (waiter.until).filter(|at| *at < out.now + QUEUED_REVIEW_PERIOD);

@@ -73,10 +73,16 @@ impl<C: Caller> Jobs<C> {
                     witness.ticket = refusal.ticket.clone();
                 }
                 job.has_lapsed |= refusal.cause == pool::Cause::OutOfTime;
-                if refusal.cause == pool::Cause::BadWitness {
-                    self.junk.spend(out.now, job.client, JUNK_COST);
-                }
-                self.end(chain, out, id, ending_for(refusal));
+                let ending = match refusal.cause {
+                    // Another prover has accepted this witness.
+                    pool::Cause::BadWitness if job.promise != Promise::None => Ending::Setback,
+                    pool::Cause::BadWitness => {
+                        self.junk.spend(out.now, job.client, JUNK_COST);
+                        ending_for(refusal)
+                    }
+                    _ => ending_for(refusal),
+                };
+                self.end(chain, out, id, ending);
             }
             Event::Outlook(_) => {}
         }
@@ -84,10 +90,11 @@ impl<C: Caller> Jobs<C> {
 
     fn found_owners(&mut self, id: JobId) {
         self.totals.taken += u64::from(self.table.set_owners(id));
-        self.marked.push_back(id);
+        self.marked
+            .extend(self.table.rivals(&self.table[id].slot()));
     }
 
-    /// Without a chain there are no jobs, and only the core is given back.
+    /// Without a chain no job moves, and only the core is given back.
     pub fn verified(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>, verdicts: Verdicts) {
         self.verifying.finished();
         self.table.fetch(verdicts.0.iter().map(|(id, _)| *id));

@@ -1,6 +1,9 @@
 //! One transaction under way, and how far it has got.
 
-use std::time::Instant;
+use std::{
+    num::NonZeroU64,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -11,6 +14,7 @@ use tally_protocol::Reference;
 use super::Unverified;
 use crate::{
     Client,
+    chain::Chain,
     limits::JOB_OVERHEAD_BYTES,
     outbox::Asker,
     peers::CopyId,
@@ -133,17 +137,22 @@ pub(crate) struct Footing {
     /// None of them waits for its first proof or for a control to be lifted, so a child's proof
     /// would not have to wait long.
     pub is_moving: bool,
+    /// Each has a witness, so can be proved again, and no rival that may win. Only then can a phone
+    /// be told that it may leave.
+    pub is_sure: bool,
 }
 
 impl Footing {
     pub const NONE: Self = Self {
         lineage: Lineage::Broken,
         is_moving: false,
+        is_sure: false,
     };
     /// The account's state itself.
     pub const FIRM: Self = Self {
         lineage: Lineage::Sent,
         is_moving: true,
+        is_sure: true,
     };
 
     /// Either of two copies of a parent will do.
@@ -151,6 +160,7 @@ impl Footing {
         Self {
             lineage: self.lineage.max(other.lineage),
             is_moving: self.is_moving || other.is_moving,
+            is_sure: self.is_sure || other.is_sure,
         }
     }
 }
@@ -178,6 +188,8 @@ pub(crate) struct Job<C> {
     pub stage: Stage,
     pub account: Account,
     pub promise: Promise,
+    /// It holds its nonce against claims, and peers were told so under this number.
+    pub hold: Option<NonZeroU64>,
     /// What its children stand on.
     pub footing: Footing,
     /// A kernel or a proof has shown that the owner signed it.
@@ -186,6 +198,8 @@ pub(crate) struct Job<C> {
     pub has_pass: bool,
     /// Its callers were sent to try another gateway, and are kept if they come back.
     pub was_doubted: bool,
+    /// A call has joined it since it came.
+    pub was_joined: bool,
     /// It has had a proof that came to nothing.
     pub was_proved: bool,
     /// A control has stopped it, so its children wait until it has committed.
@@ -227,6 +241,7 @@ impl<C> Job<C> {
             is_owners: false,
             has_pass: false,
             was_doubted: false,
+            was_joined: false,
             was_proved: false,
             was_stopped: false,
             has_lapsed: false,
@@ -237,6 +252,7 @@ impl<C> Job<C> {
             queued_since: arrived,
             lifted_to: None,
             promise: Promise::None,
+            hold: None,
             patience_ends,
         }
     }
@@ -262,6 +278,10 @@ impl<C> Job<C> {
 
     pub fn is_waiting(&self) -> bool {
         matches!(self.stage, Stage::Waiting { .. })
+    }
+
+    pub fn is_resting(&self, now: Instant) -> bool {
+        matches!(self.stage, Stage::Waiting { not_before, .. } if not_before > Some(now))
     }
 
     pub fn is_pooled(&self) -> bool {
@@ -295,7 +315,7 @@ impl<C> Job<C> {
     }
 
     /// What its children stand on, given what it stands on itself.
-    pub fn footing_on(&self, parents: Footing) -> Footing {
+    pub fn footing_on(&self, parents: Footing, is_contested: bool) -> Footing {
         let lineage = match self.stage {
             _ if self.is_sent() && !self.was_stopped => Lineage::Sent,
             _ if self.is_owners => Lineage::Owners,
@@ -307,6 +327,7 @@ impl<C> Job<C> {
         Footing {
             lineage: lineage.min(parents.lineage),
             is_moving: parents.is_moving && is_proved && !self.was_stopped,
+            is_sure: parents.is_sure && self.witness().is_some() && !is_contested,
         }
     }
 
@@ -368,6 +389,17 @@ impl<C> Job<C> {
 
     pub fn is_promised(&self) -> bool {
         self.promise != Promise::None
+    }
+
+    /// A claim that no payment is built on, which gives way to one that holds its nonce.
+    pub fn may_yield(&self) -> bool {
+        self.intent.is_claim && self.lifted_to.is_none() && self.hold.is_none() && !self.is_sent()
+    }
+
+    /// Until its deadline or the end of its patience, whichever is first.
+    pub fn time_left(&self, chain: &Chain, now: Instant) -> Duration {
+        let to_deadline = chain.time_until(now, self.intent.deadline);
+        to_deadline.min(self.patience_ends.duration_since(now))
     }
 
     pub fn has_sender(&self) -> bool {

@@ -12,6 +12,7 @@ mod job;
 mod margin;
 mod promises;
 mod reviews;
+mod rivals;
 mod rules;
 mod standby;
 mod suspects;
@@ -55,7 +56,7 @@ use crate::{
     Caller, Config, Figures,
     budget::Budget,
     chain::Chain,
-    limits::REVIEW_PERIOD,
+    limits::{PEER_SILENCE, REVIEW_PERIOD},
     outbox::{Asker, Outbox},
     peers::Peers,
     placed::{Placed, Slot},
@@ -66,7 +67,7 @@ pub(crate) struct Jobs<C> {
     key: PublicKey,
     table: Table<C>,
     marked: VecDeque<JobId>,
-    /// They name a block that has not come yet.
+    /// They wait for the next block.
     early: Vec<JobId>,
     verifying: Verifying,
     to_send: ToSend,
@@ -75,6 +76,11 @@ pub(crate) struct Jobs<C> {
     /// callers may have left.
     to_copy: VecDeque<JobId>,
     owed_copies: VecDeque<JobId>,
+    /// Jobs whose callers wait for peers to heed their holds, by number.
+    unheeded: VecDeque<(u64, JobId)>,
+    last_tick: Instant,
+    /// Until then peers may have holds that this gateway has not heard of.
+    catching_up_until: Instant,
     blocks: Blocks,
     pub admission: Admission,
     /// The jobs that [`Job::is_being_proved`].
@@ -113,6 +119,9 @@ impl<C: Caller> Jobs<C> {
             peers: Peers::new(config.run),
             to_copy: VecDeque::new(),
             owed_copies: VecDeque::new(),
+            unheeded: VecDeque::new(),
+            last_tick: now,
+            catching_up_until: now + PEER_SILENCE,
             blocks: Blocks::Coming,
             table: Table::default(),
             marked: VecDeque::new(),
@@ -239,13 +248,12 @@ impl<C: Caller> Jobs<C> {
 
     /// A promised job does not end for a reason that may pass, since nobody would send it again.
     fn end(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, ending: Ending) {
-        let is_promised = |job: &Job<C>| job.is_promised() && job.witness().is_some();
         let pause = match &ending {
             Ending::Decided => None,
             Ending::Setback => Some(Duration::ZERO),
             Ending::Refuse(it) => (it.cause().is_temporary()).then(|| it.retry_after()),
         };
-        let Some(pause) = pause.filter(|_| self.table.get(id).is_some_and(is_promised)) else {
+        let Some(pause) = pause.filter(|_| self.table.get(id).is_some_and(Job::is_promised)) else {
             return self.give_up(chain, out, id, ending);
         };
         // An operator's rule may stand for days, so whoever waits is told of it.
@@ -264,6 +272,8 @@ impl<C: Caller> Jobs<C> {
         let Some(job) = self.remove(out, id) else {
             return;
         };
+        self.release_hold(out.now, &job);
+        self.marked.extend(self.table.rivals(&job.slot()));
         let is_late = job.intent.deadline <= chain.tip().clock_ms || job.patience_ends <= out.now;
         // A caller that left no time for a calm commit has shown nothing about commits.
         let had_time = out.now >= job.arrived + PROOF + COMMIT_MARGIN;
@@ -280,8 +290,10 @@ impl<C: Caller> Jobs<C> {
                 continue;
             }
             match &ending {
-                Ending::Decided | Ending::Setback => look_up(chain, out, waiter.asker, &job.intent),
-                Ending::Refuse(refusal) => refuse(chain, out, waiter.asker, refusal.clone()),
+                Ending::Refuse(refusal) if waiter.is_sender || job.is_owners => {
+                    refuse(chain, out, waiter.asker, refusal.clone())
+                }
+                _ => look_up(chain, out, waiter.asker, &job.intent),
             }
         }
     }

@@ -25,6 +25,10 @@ impl<C: Caller> Jobs<C> {
     pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, blocks: Blocks) {
         let now = out.now;
         self.blocks = blocks;
+        self.note_tick(now);
+        for id in self.take_heeded() {
+            self.accept(chain, out, id);
+        }
         if blocks != Blocks::Coming {
             self.margin.blocks_have_stopped(now);
         }
@@ -78,7 +82,7 @@ impl<C: Caller> Jobs<C> {
         let waits = job.is_waiting() && !job.is_asking();
         // Without blocks, its parent may have committed unseen.
         let is_orphan = || match job.is_promised() {
-            true => self.blocks == Blocks::Coming && self.is_orphan(chain, job),
+            true => self.blocks == Blocks::Coming && self.is_orphan(chain, now, job),
             false => self.blocks == Blocks::Coming || job.waiters.is_empty(),
         };
         if (!job.is_sent() && now >= job.patience_ends)
@@ -86,7 +90,13 @@ impl<C: Caller> Jobs<C> {
         {
             return self.end(chain, out, id, Ending::Decided);
         }
-        if waits || job.intent.deadline <= chain.tip().clock_ms || spoiled(chain, job).is_some() {
+        // Nothing else shows that a peer's hold has run out.
+        let is_unsure = job.is_owners && !job.footing.is_sure;
+        if waits
+            || is_unsure
+            || job.intent.deadline <= chain.tip().clock_ms
+            || spoiled(chain, job).is_some()
+        {
             self.marked.push_back(id);
         }
         let job = &mut self.table[id];

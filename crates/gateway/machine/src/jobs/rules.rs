@@ -21,7 +21,7 @@ use crate::{
     Caller,
     accounts::State,
     chain::Chain,
-    limits::{ATTEMPTS, SMALLEST_FULL_BATCH_BYTES},
+    limits::{ATTEMPTS, ORPHAN_WAIT, SMALLEST_FULL_BATCH_BYTES},
     outbox::{Outbox, Purpose},
     reads::too_many_reads,
 };
@@ -81,9 +81,11 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    /// Its parent is neither in the table nor in a block.
-    pub(super) fn is_orphan(&self, chain: &Chain, job: &Job<C>) -> bool {
-        matches!(self.ground(chain, job), Ground::On(_))
+    /// Its parent is neither in the table nor in a block, and the tip is fresh enough to show that.
+    pub(super) fn is_orphan(&self, chain: &Chain, now: Instant, job: &Job<C>) -> bool {
+        !job.is_resting(now)
+            && chain.can_answer(now, 0)
+            && matches!(self.ground(chain, job), Ground::On(_))
             && self.table.parents(&job.intent).next().is_none()
     }
 
@@ -92,7 +94,7 @@ impl<C: Caller> Jobs<C> {
         if job.intent.deadline <= chain.tip().clock_ms {
             return Err(Ending::Decided);
         }
-        if matches!(job.stage, Stage::Waiting { not_before, .. } if not_before > Some(out.now)) {
+        if job.is_resting(out.now) {
             return Ok(());
         }
         let ground = self.ground(chain, job);
@@ -112,6 +114,12 @@ impl<C: Caller> Jobs<C> {
             }
             Ground::On(footing) if footing.lineage > Lineage::Broken => footing,
             Ground::On(_) if job.footing.lineage == Lineage::Broken => return Ok(()),
+            // Its parent may have committed unseen, through a standby. Reviews end it as an orphan.
+            Ground::On(_) if job.is_promised() => {
+                self.set_footing(out.now, id, Footing::NONE);
+                self.start_again(out, id, Some(out.now + ORPHAN_WAIT));
+                return Ok(());
+            }
             // A child dies with its parent.
             Ground::Gone | Ground::On(_) => return Err(Ending::Decided),
         };
@@ -119,11 +127,15 @@ impl<C: Caller> Jobs<C> {
         if let Some(refusal) = spoiled(chain, job) {
             return self.prove_again(out, id, refusal);
         }
-        let slot = job.slot();
-        let may_send =
-            job.proved().is_some() && parents == Lineage::Sent && !self.table.has_sent(&slot);
-        if may_send && self.would_break_a_promise(id) {
+        let (job, slot) = (&self.table[id], self.table[id].slot());
+        if self.must_yield(out.now, job) {
             return Err(Ending::Decided);
+        }
+        let mut may_send =
+            job.proved().is_some() && parents == Lineage::Sent && !self.table.has_sent(&slot);
+        if may_send && job.may_yield() && self.may_have_missed_holds(out.now) {
+            self.early.push(id);
+            may_send = false;
         }
         let job = &mut self.table[id];
         match &mut job.stage {
@@ -156,7 +168,11 @@ impl<C: Caller> Jobs<C> {
                 self.have_checked(out, rival);
             }
         }
-        self.set_footing(id, footing);
+        self.set_footing(out.now, id, footing);
+        let job = &self.table[id];
+        if job.is_promised() && !job.intent.is_claim && job.hold.is_none() {
+            self.hold_line(chain, out.now, id);
+        }
         if parents == Lineage::Owners && self.table[id].is_owners {
             self.lift_parents(out, id);
         }
@@ -178,6 +194,7 @@ impl<C: Caller> Jobs<C> {
         for claim in Rivals::from_iter(claims.map(|it| it.0)) {
             self.table[claim].lifted_to = Some(place);
             self.tell_of_lift(out, claim);
+            self.mark_rivals(claim);
             self.marked.push_back(claim);
         }
     }
@@ -190,9 +207,10 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    fn set_footing(&mut self, id: JobId, parents: Footing) {
+    fn set_footing(&mut self, now: Instant, id: JobId, parents: Footing) {
+        let is_contested = self.is_contested(now, &self.table[id]);
         let job = &mut self.table[id];
-        let footing = job.footing_on(parents);
+        let footing = job.footing_on(parents, is_contested);
         if std::mem::replace(&mut job.footing, footing) != footing {
             (self.marked).extend(self.table.children(&self.table[id].intent));
         }
@@ -367,7 +385,7 @@ impl<C: Caller> Jobs<C> {
                 batch.push(id);
                 fetch_for_batch(job);
                 self.table.set_sent(id, out.now);
-                self.set_footing(id, Footing::FIRM);
+                self.set_footing(out.now, id, Footing::FIRM);
             }
             self.advance(chain, out);
         }
@@ -384,8 +402,7 @@ impl<C: Caller> Jobs<C> {
 /// A job's first try always gets half of its time, so that a figure which is too high cannot shut
 /// out the jobs that would correct it.
 fn time_for_pool<C>(chain: &Chain, now: Instant, job: &Job<C>, margin: Duration) -> Duration {
-    let to_deadline = chain.time_until(now, job.intent.deadline);
-    let left = to_deadline.min(job.patience_ends.duration_since(now));
+    let left = job.time_left(chain, now);
     match job.has_lapsed {
         true => left.saturating_sub(margin),
         false => left - margin.min(left / 2),

@@ -3,15 +3,15 @@
 //! A job is passed on only through the table. So a gateway takes up what may be a last copy even
 //! when it cannot finish it, or is about to stop.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tally_api::pb::{JobCopy, Promised};
-use tally_protocol::{Hash, Intent, Reference};
+use tally_api::pb::JobCopy;
+use tally_protocol::Intent;
 
 use super::{
     JobId, Jobs,
-    job::{Job, Promise, Source, Stage, Witness},
+    job::{Job, Promise, Source, Witness},
 };
 use crate::{
     Caller, Client,
@@ -67,14 +67,6 @@ impl<C: Caller> Jobs<C> {
         for id in Vec::from_iter(missing).into_iter().rev() {
             let job = &mut self.table[id];
             let copy = copy_of(chain, now, job);
-            if !job.intent.is_claim() {
-                let payment = Promised {
-                    account: job.slot().0.to_vec().into(),
-                    nonce: job.slot().1,
-                    waited_ms: copy.waited_ms,
-                };
-                self.peers.announce(now, &payment);
-            }
             job.promise = Promise::Copied(self.peers.send(peer, id, copy));
         }
         true
@@ -82,8 +74,8 @@ impl<C: Caller> Jobs<C> {
 
     pub(super) fn best_parent(&self, id: JobId) -> Option<JobId> {
         let parents = self.table.parents(&self.table[id].intent);
-        // A witness outlives a proof.
-        let best = parents.max_by_key(|(_, it)| (it.is_owners, it.witness().is_some()));
+        let with_witness = parents.filter(|(_, it)| it.witness().is_some());
+        let best = with_witness.max_by_key(|(_, it)| it.is_owners);
         best.map(|(id, _)| id)
     }
 
@@ -123,27 +115,13 @@ impl<C: Caller> Jobs<C> {
     fn take_up(&mut self, out: &mut Outbox<C>, sleeper: &Sleeper) -> Option<JobId> {
         let copy = &sleeper.copy;
         let intent = Intent::decode(&self.genesis.network(), copy.intent.clone()).ok()?;
-        let (source, unverified) = if copy.proof.is_empty() {
-            let witness = Witness {
-                sealed: copy.sealed_witness.clone(),
-                anchor_height: copy.anchor_height,
-                ticket: Bytes::new(),
-                own_proof_ms: 0,
-            };
-            (Source::Witness(Box::new(witness)), None)
-        } else {
-            let reference = Reference {
-                height: copy.reference_height,
-                hash: Hash(copy.reference_hash[..].try_into().ok()?),
-            };
-            let unverified = super::unverified(intent.clone(), reference, copy.proof.clone());
-            (
-                Source::Proof(reference, copy.proof.clone()),
-                Some(unverified),
-            )
-        };
+        let source = Source::Witness(Box::new(Witness {
+            sealed: Some(copy.sealed_witness.clone()).filter(|it| !it.is_empty())?,
+            anchor_height: copy.anchor_height,
+            ticket: Bytes::new(),
+            own_proof_ms: 0,
+        }));
         let job = Job {
-            stage: Stage::waiting(unverified, None),
             promise: Promise::Uncopied,
             is_owners: true,
             queued_since: sleeper.queued_since,
@@ -175,33 +153,30 @@ impl<C: Caller> Jobs<C> {
     fn put_back(&mut self, out: &mut Outbox<C>, id: JobId) {
         let is_spare = |job: &Job<C>| {
             job.proof().is_none()
-                && job.waiters.is_empty()
+                && !job.was_joined
                 && self.table.children(&job.intent).next().is_none()
         };
-        if self.table.get(id).is_some_and(is_spare) {
-            self.remove(out, id);
+        if self.table.get(id).is_some_and(is_spare)
+            && let Some(job) = self.remove(out, id)
+        {
+            self.release_hold(out.now, &job);
         }
     }
 }
 
-fn copy_of<C>(chain: Option<&Chain>, now: Instant, job: &Job<C>) -> JobCopy {
-    // The chain clock is known only roughly.
+/// How long a peer is to keep word of the job. The chain clock is known only roughly.
+pub(super) fn time_to_keep<C>(chain: Option<&Chain>, now: Instant, job: &Job<C>) -> Duration {
     let to_deadline = chain.map_or(LONGEST_JOB, |it| it.time_until(now, job.intent.deadline));
-    let to_deadline = to_deadline.saturating_add(ACCEPT_AFTER);
-    let mut copy = JobCopy {
+    (to_deadline.saturating_add(ACCEPT_AFTER)).min(job.patience_ends - now)
+}
+
+fn copy_of<C>(chain: Option<&Chain>, now: Instant, job: &Job<C>) -> JobCopy {
+    let witness = job.witness().expect("no other job is promised");
+    JobCopy {
         intent: job.intent.bytes().clone(),
+        sealed_witness: witness.sealed.clone(),
+        anchor_height: witness.anchor_height,
         waited_ms: millis(now - job.queued_since),
-        time_left_ms: millis(to_deadline.min(job.patience_ends - now)),
-        ..JobCopy::default()
-    };
-    match &job.source {
-        Source::Witness(it) => {
-            (copy.sealed_witness, copy.anchor_height) = (it.sealed.clone(), it.anchor_height);
-        }
-        Source::Proof(reference, proof) => {
-            (copy.proof, copy.reference_height) = (proof.clone(), reference.height);
-            copy.reference_hash = reference.hash.0.to_vec().into();
-        }
+        time_left_ms: millis(time_to_keep(chain, now, job)),
     }
-    copy
 }

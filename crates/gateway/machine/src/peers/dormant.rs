@@ -13,14 +13,12 @@ use crate::{
     accounts::{Accounts, key_of},
     jobs::JobId,
     limits::{DORMANT_OVERHEAD_BYTES, DORMANT_SWEPT, LONGEST_JOB},
-    placed::Slot,
+    placed::{Placed, Slot},
 };
 
 pub(crate) struct Sleeper {
     pub copy: JobCopy,
     slot: Slot,
-    /// The number of the one before it in that slot.
-    earlier: Option<u64>,
     pub queued_since: Instant,
     pub ends: Instant,
     /// The job that it became, unless the table had it already.
@@ -43,7 +41,7 @@ pub(crate) struct Dormant {
 }
 
 pub(super) fn size(copy: &JobCopy) -> usize {
-    DORMANT_OVERHEAD_BYTES + copy.intent.len() + copy.sealed_witness.len() + copy.proof.len()
+    DORMANT_OVERHEAD_BYTES + copy.intent.len() + copy.sealed_witness.len()
 }
 
 impl Dormant {
@@ -55,15 +53,9 @@ impl Dormant {
         self.bytes
     }
 
-    /// Ends the time of the slot's sleepers that `are_over`.
-    pub fn end_at(&mut self, now: Instant, slot: &Slot, are_over: impl Fn(&Sleeper) -> bool) {
-        let mut next = self.latest.get(slot).copied();
-        while let Some(sleeper) = next.and_then(|it| self.sleepers.get_mut(&it)) {
-            next = sleeper.earlier;
-            if are_over(sleeper) {
-                sleeper.ends = now;
-            }
-        }
+    pub(super) fn has(&self, intent: &Placed) -> bool {
+        let is_it = |it: &Sleeper| it.slot == intent.slot && it.copy.intent == intent.bytes();
+        self.sleepers.values().any(is_it)
     }
 
     /// False if it is no job.
@@ -75,14 +67,14 @@ impl Dormant {
         let (slot, ends) = ((key_of(&account), nonce), now + span(copy.time_left_ms));
         let latest = (self.latest.get(&slot)).filter(|it| **it >= self.orphans_below);
         if let Some(known) = latest.and_then(|it| self.sleepers.get_mut(it))
-            && (&known.copy.intent, &known.copy.proof) == (&copy.intent, &copy.proof)
+            && known.copy.intent == copy.intent
         {
             known.ends = known.ends.max(ends);
             return true;
         }
         self.bytes += size(&copy);
+        self.latest.insert(slot, self.next);
         let sleeper = Sleeper {
-            earlier: self.latest.insert(slot, self.next),
             queued_since: now.checked_sub(span(copy.waited_ms)).unwrap_or(now),
             copy,
             slot,

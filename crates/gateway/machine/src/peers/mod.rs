@@ -2,6 +2,7 @@
 //! here. `standby.proto` has the messages. Nothing here depends on a link, so any of them may be lost.
 
 mod dormant;
+mod holds;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,7 +12,11 @@ use std::{
 use tally_api::pb::{Bulletin, JobCopy, Promised, bulletin::State};
 use tally_health::Silence;
 
-pub(crate) use self::dormant::{Dormant, Sleeper};
+use self::holds::Holds;
+pub(crate) use self::{
+    dormant::{Dormant, Sleeper},
+    holds::slot_of,
+};
 use crate::{
     accounts::{AccountKey, Accounts},
     jobs::JobId,
@@ -19,6 +24,7 @@ use crate::{
         ANNOUNCE_WITHIN, BULLETIN_BYTES, BULLETIN_PERIOD, COPY_WINDOW, DORMANT_BYTES, PEER_SILENCE,
         TICK,
     },
+    placed::{Placed, Slot},
 };
 
 /// Names the copy of a job that was sent to a peer. Its ancestors' went there before it.
@@ -37,8 +43,7 @@ struct Peer {
     /// For how long it has not said that it can finish its jobs, while this gateway could.
     absence: Silence,
     next_bulletin: Instant,
-    /// For its next bulletin.
-    promised: Vec<Promised>,
+    holds: Holds,
     outgoing: Outgoing,
     incoming: Incoming,
 }
@@ -76,9 +81,14 @@ impl Peer {
         (self.word.as_ref()).is_none_or(|it| it.state() == State::Stuck)
     }
 
+    /// Its last bulletin, if the two gateways hear each other.
+    fn answer(&self, run: u64) -> Option<&Bulletin> {
+        self.word.as_ref().filter(|it| it.your_run == run)
+    }
+
     /// Whether the copies that it has are safe there.
     fn keeps_copies(&self, run: u64) -> bool {
-        self.word.as_ref().is_some_and(|it| it.your_run == run) && !self.is_leaving()
+        self.answer(run).is_some() && !self.is_leaving()
     }
 
     /// How far its copies fall short of a promise. They move when a peer with less takes some.
@@ -146,6 +156,12 @@ pub(crate) struct Peers {
     all: BTreeMap<u32, Peer>,
     /// Copies have been voided since [`Self::take_voided`].
     has_voided: bool,
+    /// The number of the last hold that was announced.
+    announced: u64,
+    /// That number when all holds were last announced again, and the soonest for the next time.
+    renewed: (u64, Option<Instant>),
+    /// The charter lists another gateway, whether or not it has been met.
+    pub are_chartered: bool,
 }
 
 impl Peers {
@@ -155,6 +171,9 @@ impl Peers {
             own: Standing::default(),
             all: BTreeMap::new(),
             has_voided: false,
+            announced: 0,
+            renewed: (0, None),
+            are_chartered: false,
         }
     }
 
@@ -166,28 +185,37 @@ impl Peers {
             silence: Silence::default(),
             absence: Silence::default(),
             next_bulletin: now,
-            promised: Vec::new(),
+            holds: Holds::default(),
             outgoing: Outgoing::default(),
             incoming: Incoming::default(),
         });
         known.shares_zone = shares_zone;
     }
 
-    /// Returns the jobs whose copies it confirms.
-    pub fn hear(&mut self, now: Instant, from: u32, mut word: Bulletin) -> Vec<JobId> {
+    /// Returns the jobs whose copies it confirms. `promised` has been taken out of `word`.
+    pub fn hear(
+        &mut self,
+        now: Instant,
+        from: u32,
+        mut word: Bulletin,
+        promised: &[Promised],
+    ) -> Vec<JobId> {
         // Every peer that was told that there is room may have a window on its way.
         let has_room = self.dormant_bytes() < DORMANT_BYTES + DORMANT_BYTES / 4;
         let Some(peer) = self.all.get_mut(&from) else {
             return Vec::new();
         };
         let (copies, incoming) = (std::mem::take(&mut word.copies), &mut peer.incoming);
-        if incoming.run != word.run || peer.word.is_none() || !copies.is_empty() {
+        let needs_answer = !copies.is_empty() || !promised.is_empty();
+        if incoming.run != word.run || peer.word.is_none() || needs_answer {
             peer.next_bulletin = now;
         }
         if incoming.run != word.run {
             (incoming.run, incoming.received, incoming.lost) = (word.run, 0, 0);
             incoming.dormant.orphan_all();
+            peer.holds.start_run();
         }
+        peer.holds.hear(now, promised, word.promised_through);
         let before = word.sent.saturating_sub(copies.len() as u64);
         if before > incoming.received {
             incoming.lost = before;
@@ -240,6 +268,7 @@ impl Peers {
                 peer.next_bulletin = now;
             }
             peer.incoming.dormant.sweep(now, accounts);
+            peer.holds.sweep(now, accounts);
         }
     }
 
@@ -266,7 +295,7 @@ impl Peers {
 
     /// The network has no other gateway.
     pub fn is_alone(&self) -> bool {
-        self.all.is_empty()
+        self.all.is_empty() && !self.are_chartered
     }
 
     /// Whether a copy at this peer is enough to say "accepted". One in this zone would be lost with
@@ -336,12 +365,42 @@ impl Peers {
             })
     }
 
-    /// Tells every peer soon, since any may hold a claim that this payment replaces.
-    pub fn announce(&mut self, now: Instant, payment: &Promised) {
+    /// Tells every peer soon, since any may have a rival. Returns the hold's number.
+    pub fn announce(&mut self, now: Instant, hold: &Promised) -> u64 {
         for peer in self.all.values_mut() {
-            peer.promised.push(payment.clone());
+            peer.holds.unsent.push_back(hold.clone());
             peer.next_bulletin = peer.next_bulletin.min(now + ANNOUNCE_WITHIN);
         }
+        self.announced += 1;
+        self.announced
+    }
+
+    fn answers(&self) -> impl Iterator<Item = &Bulletin> {
+        self.all.values().filter_map(|it| it.answer(self.run))
+    }
+
+    /// Every peer that answers has heeded the holds up to this number.
+    pub fn heeded(&self) -> u64 {
+        let heeded = |it: &Bulletin| match it.promises_lost > self.renewed.0 {
+            true => Some(0),
+            false => it.promises_heeded,
+        };
+        self.answers().filter_map(heeded).min().unwrap_or(u64::MAX)
+    }
+
+    /// Whether to announce every hold again now, since a peer has missed some.
+    pub fn take_missed(&mut self, now: Instant) -> bool {
+        let (number, soonest) = self.renewed;
+        let is_due = soonest <= Some(now) && self.answers().any(|it| it.promises_lost > number);
+        if is_due {
+            self.renewed = (self.announced, Some(now + BULLETIN_PERIOD));
+        }
+        is_due
+    }
+
+    /// Whether another intent holds this nonce at a peer.
+    pub fn have_rival(&self, now: Instant, slot: &Slot, intent: u64) -> bool {
+        (self.all.values()).any(|it| it.holds.has_rival(now, slot, intent))
     }
 
     pub fn poll(&mut self, now: Instant) -> Option<(u32, Bulletin)> {
@@ -357,7 +416,7 @@ impl Peers {
             copies.push(copy);
         }
         peer.next_bulletin = now + BULLETIN_PERIOD;
-        let bulletin = Bulletin {
+        let mut bulletin = Bulletin {
             run: self.run,
             state: self.own.state.into(),
             is_leaving: self.own.leaving.is_some(),
@@ -368,8 +427,12 @@ impl Peers {
             received: peer.incoming.received,
             lost: peer.incoming.lost,
             is_full,
-            promised: std::mem::take(&mut peer.promised),
+            ..Bulletin::default()
         };
+        peer.holds.fill(&mut bulletin, self.announced);
+        if !peer.holds.unsent.is_empty() {
+            peer.next_bulletin = now;
+        }
         Some((to, bulletin))
     }
 
@@ -385,6 +448,10 @@ impl Peers {
             };
             (&mut peer.incoming.dormant, duty)
         })
+    }
+
+    pub fn keep(&self, intent: &Placed) -> bool {
+        self.all.values().any(|it| it.incoming.dormant.has(intent))
     }
 
     pub fn dormant_jobs(&self) -> usize {

@@ -10,6 +10,7 @@ mod overload;
 mod payments;
 mod payrolls;
 mod reads;
+mod rivals;
 mod setbacks;
 mod standby;
 mod stops;

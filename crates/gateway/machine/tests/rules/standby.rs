@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_api::{Call, Cause};
-use tally_protocol::{Hash, Intent, Nullifier};
+use tally_protocol::{Charter, Directive, Hash, Intent, ListedGateway, Nullifier};
 
 use crate::{
     network::{Network, QUEUE},
@@ -237,7 +237,7 @@ fn an_accepted_job_outlasts_a_full_queue_and_its_phones_second_call() {
 }
 
 /// A claim for the same nonce as `intent`.
-fn claiming(world: &World, intent: &Intent, note: u8) -> Intent {
+pub fn claiming(world: &World, intent: &Intent, note: u8) -> Intent {
     let digest = Hash([note; 32]);
     world.changed(intent, |it| {
         (it.nullifiers, it.outputs) = (vec![Nullifier { era: 0, digest }], Vec::new());
@@ -340,4 +340,61 @@ fn a_gateway_that_alone_reaches_no_prover_leaves_its_jobs_and_callers_to_another
             assert!(phone.is_accepted() && network.worlds[1].figures().jobs == 0);
         }
     }
+}
+
+#[test]
+fn a_child_outlasts_a_parent_that_ended_here_and_committed_unseen() {
+    let mut network = Network::new(&[0, 1]);
+    let (chain, world) = (network.worlds[0].chain(1, 3), &mut network.worlds[0]);
+    world.prove_with(&chain[0], GOOD_WITNESS, 3000);
+    network.accept(&chain[1..]);
+    (network.worlds[0].replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    network.worlds[0].commit_elsewhere(&chain[0]);
+    network.run(9000);
+    (network.worlds[0].replicas.iter_mut()).for_each(|it| it.is_cut = false);
+    network.run(14_000);
+    assert_eq!(network.committed(0, &chain), 3);
+}
+
+#[test]
+fn a_standby_keeps_a_job_that_it_has_called_accepted_itself() {
+    let mut network = Network::new(&[0, 1, 2]);
+    network.cuts = vec![(0, 2), (2, 0)];
+    network.run(1500);
+    let payment = network.payments(1);
+    network.worlds[0].prove_with(&payment[0], GOOD_WITNESS, 5000);
+    network.run(100);
+    network.stopped = vec![0];
+    network.run(1500);
+    let phone = network.worlds[1].prove(&payment[0]);
+    network.run(100);
+    assert!(phone.is_accepted());
+    network.stopped.clear();
+    network.run(11_000);
+    assert_eq!(network.committed(1, &payment), 1);
+}
+
+#[test]
+fn a_gateway_is_not_alone_while_the_charter_lists_another_that_it_has_not_met() {
+    let mut world = World::new();
+    let network = &world.ledger.network;
+    let mut charter = Charter::clone(&network.genesis.keys());
+    charter.serial += 1;
+    charter.added_gateways.push(ListedGateway {
+        address: "g1:7400".to_owned(),
+        datagram_key: Some(charter.pool),
+    });
+    let signed =
+        Directive::Charter(charter.into()).sign(&network.genesis.network(), &network.authority);
+    assert!(
+        network
+            .genesis
+            .adopt(&signed.to_charter().unwrap())
+            .unwrap()
+    );
+    world.pool.wait = QUEUE;
+    world.run(200);
+    let phone = world.prove(&world.first(1));
+    world.run(3000);
+    assert!(phone.waits() && world.figures().lacks_standby);
 }

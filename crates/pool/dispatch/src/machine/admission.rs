@@ -35,10 +35,10 @@ impl Dispatcher {
         if self.jobs.contains_key(&key) {
             return self.add_copy(now, request);
         }
-        if let Some(&Strikes { count, until }) = self.strikes.get(&key)
-            && count >= self.config.max_attempts
+        if let Some(&Strikes { refused_until, .. }) = self.strikes.get(&key)
+            && now < refused_until
         {
-            return self.refuse(caller, &Cause::GivenUp.refusal(until.saturating_sub(now)));
+            return self.refuse(caller, &Cause::GivenUp.refusal(refused_until - now));
         }
         let ticket = (self.tickets.check(applicant, &request.ticket))
             .filter(|shown| now <= shown.come_back + self.config.ticket_life);
@@ -67,6 +67,8 @@ impl Dispatcher {
 
         self.arrivals += 1;
         self.bytes += request.job.bytes;
+        let strikes = self.strikes.remove(&key);
+        let (attempts, rounds) = strikes.map_or((0, 0), |it| (it.count, it.rounds));
         let entry = Entry {
             job: request.job,
             applicant,
@@ -78,7 +80,9 @@ impl Dispatcher {
             stage: Stage::Passing,
             check: Check::NotWanted,
             checks_sent: 0,
-            attempts: self.strikes.remove(&key).map_or(0, |strikes| strikes.count),
+            attempts,
+            pardons: 0,
+            rounds,
         };
         self.jobs.insert(key, Box::new(entry));
         match (is_bound, request.held) {

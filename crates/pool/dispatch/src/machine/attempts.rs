@@ -6,10 +6,11 @@ use bytes::Bytes;
 use tally_pool_link::wire::{self, answer, to_gateway, to_prover};
 use tally_proof::MAX_PROOF_BYTES;
 use tally_protocol::{Hash, PublicKey};
-use tally_timing::HICCUP;
+use tally_timing::{HICCUP, READING_LIFE};
 
+use super::admission::MAX_SENIORITY;
 use super::callers::bad_witness;
-use super::job::{Need, Run, Stage, key_of};
+use super::job::{Entry, Need, Run, Stage, key_of};
 use super::provers::Lease;
 use super::{
     Call, Cause, Class, Dismissal, Dispatcher, JobKey, LinkId, MIN_PROOF_TIME, Output, Stages,
@@ -19,9 +20,17 @@ use super::{
 /// The proof time is a moving average over about this many proofs.
 const PROOF_TIME_SAMPLES: u32 = 16;
 
+/// The last attempt is not held against a witness if more provers than it has attempts were lost
+/// within this long. The next waits as much longer each time, and there are only so many.
+const MASS_FAILURE: Duration = READING_LIFE;
+const PARDONS: u8 = 3;
+
 /// Provers that died on one witness, remembered while its job is not here.
 pub(super) struct Strikes {
     pub count: u8,
+    /// How often it has been given up. Each time it is refused for twice as long.
+    pub rounds: u8,
+    pub refused_until: Time,
     pub until: Time,
 }
 
@@ -79,7 +88,7 @@ impl Dispatcher {
 
     fn take_proof(&mut self, now: Time, lease: &Lease, proved: wire::Proved) {
         // A prover that was frozen says little about how long proofs take.
-        let took = (now - lease.in_slot_since).clamp(MIN_PROOF_TIME, self.lease_time() * 2);
+        let took = (now - lease.in_slot_since).clamp(MIN_PROOF_TIME, self.longest_sample);
         self.proof_time = (self.proof_time * (PROOF_TIME_SAMPLES - 1) + took) / PROOF_TIME_SAMPLES;
         self.counters.proofs_made += 1;
         let (prover, entry) = (proved.prover, self.remove_job(now, lease.job));
@@ -209,7 +218,7 @@ impl Dispatcher {
             .with(self.proof_time.max(self.config.proof_time))
     }
 
-    fn lease_time(&self) -> Duration {
+    pub(super) fn lease_time(&self) -> Duration {
         self.usual_time() * self.config.lease_multiple
     }
 
@@ -244,9 +253,12 @@ impl Dispatcher {
         let Some(run) = self.run_that_needs(key, Need::Answer).filter(|_| left > 0) else {
             return;
         };
-        if let Some(after) = (left == 1).then_some(now).or(alive_after) {
+        if let Some(after) = alive_after.max((left == 1).then_some(now)) {
             run.needs = Need::LiveProver;
-            self.suspects.push_back((after, key));
+            let place = self
+                .suspects
+                .partition_point(|(other, _)| *other <= after.max(now));
+            self.suspects.insert(place, (after, key));
         } else {
             run.needs = Need::AnySlot;
             self.retries.push_back(key);
@@ -291,18 +303,64 @@ impl Dispatcher {
         }
     }
 
-    pub(super) fn task_failed(&mut self, now: Time, task: Task, key: JobKey) {
+    /// A prover has died or gone silent with these tasks.
+    pub(super) fn prover_failed(&mut self, now: Time, held: Vec<(Task, JobKey)>) {
+        self.losses.truncate(self.config.max_attempts.into());
+        self.losses.push_front(now);
+        (held.into_iter()).for_each(|(task, key)| self.task_failed(now, task, key));
+    }
+
+    /// Its prover is alive after all.
+    pub(super) fn take_attempt_back(&mut self, key: JobKey) {
+        if let Some(entry) = self.jobs.get_mut(&key) {
+            entry.pardon();
+        }
+    }
+
+    fn task_failed(&mut self, now: Time, task: Task, key: JobKey) {
+        let most = self.config.max_attempts;
+        let is_one_of_many =
+            (self.losses.get(usize::from(most))).is_some_and(|at| now < *at + MASS_FAILURE);
+        let mut alive_after = None;
         if let Some(entry) = self.jobs.get_mut(&key).filter(|_| task == Task::Prove) {
-            let is_last = entry.attempts >= self.config.max_attempts;
+            let is_last = entry.attempts >= most;
             // The attempt may date from an earlier admission of the same job.
             let Some(run) = entry.run_mut() else { return };
             run.unanswered = run.unanswered.saturating_sub(1);
             if is_last && run.unanswered == 0 {
-                self.counters.given_up += 1;
-                let refusal = Cause::GivenUp.refusal(self.config.poison_memory);
-                return self.refuse_job(now, key, &refusal);
+                if !(is_one_of_many && entry.pardon()) {
+                    return self.give_up(now, key);
+                }
+                alive_after = Some(now + MASS_FAILURE * entry.pardons.into());
             }
         }
-        self.retry(task, key, None, now);
+        self.retry(task, key, alive_after, now);
+    }
+
+    /// Nothing has shown the witness to be bad, so it may come back for one more attempt.
+    fn give_up(&mut self, now: Time, key: JobKey) {
+        self.counters.given_up += 1;
+        let rounds = self.jobs[&key].rounds.saturating_add(1);
+        let pause =
+            (self.config.poison_memory).saturating_mul(2u32.saturating_pow((rounds - 1).into()));
+        let pause = pause.min(MAX_SENIORITY);
+        self.refuse_job(now, key, &Cause::GivenUp.refusal(pause));
+        let strikes = Strikes {
+            count: self.config.max_attempts - 1,
+            rounds,
+            refused_until: now + pause,
+            until: now + 2 * pause,
+        };
+        self.strikes.insert(key, strikes);
+    }
+}
+
+impl Entry {
+    /// Takes an attempt back, unless that has been done too often for the witness to be innocent.
+    fn pardon(&mut self) -> bool {
+        let may = self.pardons < PARDONS && self.attempts > 0 && self.rounds == 0;
+        (self.pardons, self.attempts) =
+            (self.pardons + u8::from(may), self.attempts - u8::from(may));
+        may
     }
 }

@@ -142,12 +142,12 @@ pub(super) fn bad_witness(fault: &str) -> wire::Refused {
 impl Cause {
     /// A refusal that holds no place in line.
     pub fn refusal(self, retry_after: Duration) -> wire::Refused {
-        use refused::Cause::{BadWitness, Full, OutOfTime};
+        use refused::Cause::{Full, OutOfTime};
         let (cause, message) = match self {
             Self::Full => (Full, "the proving pool is full"),
             Self::FasterOnDevice => (Full, "this device can prove sooner than the pool"),
             Self::OutOfTime => (OutOfTime, "its time ran out before the pool could prove it"),
-            Self::GivenUp => (BadWitness, "several provers failed on this witness"),
+            Self::GivenUp => (Full, "several provers failed on this witness"),
         };
         wire::Refused {
             cause: cause.into(),

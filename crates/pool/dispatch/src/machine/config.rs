@@ -24,7 +24,7 @@ pub struct Config {
     /// The longest that the shell takes to notice a dead prover.
     #[default(crate::frames::SILENCE)]
     pub dead_prover_notice: Duration,
-    /// How long a witness is refused after it was given up.
+    /// How long a witness is refused after it was first given up.
     #[default(150 * PROOF)]
     pub poison_memory: Duration,
     /// How long a proof is kept for late copies of its job: far less than its reference lives.

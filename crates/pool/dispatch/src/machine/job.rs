@@ -96,6 +96,10 @@ pub(super) struct Entry {
     pub checks_sent: u8,
     /// Provers that were given it, in this admission or an earlier one.
     pub attempts: u8,
+    /// Attempts that were taken back, as their failures were not its fault.
+    pub pardons: u8,
+    /// How often it has been given up.
+    pub rounds: u8,
 }
 
 #[derive(Clone, Copy, PartialEq)]

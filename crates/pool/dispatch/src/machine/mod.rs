@@ -97,6 +97,8 @@ pub struct Dispatcher {
     proofs: HashMap<JobKey, Made>,
     proof_expiries: VecDeque<(Time, JobKey)>,
     strikes: HashMap<JobKey, Strikes>,
+    /// When the last few provers died or went silent, newest first.
+    losses: VecDeque<Time>,
 
     gateways: BTreeMap<LinkId, Gateway>,
     /// What the gateways were last told, and when.
@@ -110,6 +112,9 @@ pub struct Dispatcher {
     others: BTreeMap<u32, wire::Address>,
 
     proof_time: Duration,
+    /// The most that one proof counts as. Those that come together after a pause do not raise it
+    /// for each other.
+    longest_sample: Duration,
     patience: Patience,
     /// When a slot was last left without a job.
     last_idle: Time,
@@ -147,6 +152,7 @@ impl Dispatcher {
         Self {
             index,
             proof_time: config.proof_time.max(MIN_PROOF_TIME),
+            longest_sample: config.proof_time.max(MIN_PROOF_TIME) * config.lease_multiple * 2,
             patience: Patience::default(),
             config,
             genesis: genesis.clone(),
@@ -174,6 +180,7 @@ impl Dispatcher {
             proofs: HashMap::default(),
             proof_expiries: VecDeque::new(),
             strikes: HashMap::default(),
+            losses: VecDeque::new(),
             gateways: BTreeMap::new(),
             last_status: Default::default(),
             provers: Provers::default(),
@@ -293,13 +300,19 @@ impl Dispatcher {
             }
             self.lapsing_payments.sample(after);
             (self.patience).sample(self.counters, self.queue.counts().total() > 0);
+            self.longest_sample = self.lease_time() * 2;
             self.turned_away.forget_absent(now);
             self.strikes.retain(|_, strikes| strikes.until > now);
         }
     }
 
+    /// A slot that would idle is worth a try, whose proof also corrects a time that is too high.
     fn is_in_time(&self, start: Time, deadline: Time) -> bool {
-        start + self.proof_time + self.config.commit_margin + self.block_interval <= deadline
+        let proof_time = match self.free_slots() > 0 && self.queue.counts().total() == 0 {
+            true => self.proof_time.min(self.config.proof_time),
+            false => self.proof_time,
+        };
+        start + proof_time + self.config.commit_margin + self.block_interval <= deadline
     }
 
     /// Every change of a job's stage goes through here, which keeps the indexes true.
@@ -350,7 +363,15 @@ impl Dispatcher {
         let count = entry.attempts.saturating_sub(entry.unanswered());
         if count > 0 {
             let until = now + self.config.poison_memory;
-            self.strikes.insert(key, Strikes { count, until });
+            // Its last attempt may have been recalled while it hung.
+            let is_spent = count >= self.config.max_attempts;
+            let strikes = Strikes {
+                count: count - u8::from(is_spent),
+                rounds: entry.rounds,
+                refused_until: if is_spent { until } else { now },
+                until,
+            };
+            self.strikes.insert(key, strikes);
         }
         Some(entry)
     }

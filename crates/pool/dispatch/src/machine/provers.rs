@@ -39,6 +39,8 @@ pub(super) struct Prover {
     pub is_leaving: bool,
     /// Since when it has been in touch, or `None` while its link is silent.
     pub present_since: Option<Time>,
+    /// The jobs that it was proving when its link went silent.
+    pub left: Vec<JobKey>,
     /// The slots that it last offered here, and whether that offer stands.
     slots: u32,
     is_offered: bool,
@@ -60,6 +62,7 @@ impl Prover {
             called: None,
             is_leaving: false,
             present_since: Some(Time::ZERO),
+            left: Vec::new(),
             slots: 0,
             is_offered: false,
             leases: Default::default(),
@@ -81,6 +84,7 @@ impl Prover {
     /// Ends its leases, and returns what it held.
     pub fn go_absent(&mut self) -> Vec<(Task, JobKey)> {
         let held = self.held().collect();
+        (self.left).extend(self.leases[Task::Prove as usize].iter().map(|it| it.job));
         (self.present_since, self.leases, self.overdue) = (None, Default::default(), 0);
         held
     }

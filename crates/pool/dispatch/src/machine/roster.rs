@@ -99,12 +99,14 @@ impl Dispatcher {
             if self.slots() == 0 && !self.provers.all().values().any(Prover::is_available) {
                 self.no_calls_until = now + RETURN_TIME;
             }
-            self.provers.update(link, |it| it.present_since = Some(now));
+            let left = self.provers.update(link, |it| {
+                it.present_since = Some(now);
+                std::mem::take(&mut it.left)
+            });
+            (left.into_iter().flatten()).for_each(|key| self.take_attempt_back(key));
         } else if let Some(held) = self.provers.update(link, Prover::go_absent) {
             self.tell_prover(link, to_prover::Message::Void(true));
-            for (task, key) in held {
-                self.task_failed(now, task, key);
-            }
+            self.prover_failed(now, held);
         }
         self.after_answer(now, link);
     }
@@ -185,9 +187,7 @@ impl Dispatcher {
 
     fn forget_prover(&mut self, now: Time, link: LinkId) -> Option<Prover> {
         let prover = self.provers.remove(link)?;
-        for (task, key) in prover.held() {
-            self.task_failed(now, task, key);
-        }
+        self.prover_failed(now, prover.held().collect());
         Some(prover)
     }
 

@@ -344,3 +344,83 @@ fn a_late_prover_keeps_its_job_for_the_whole_lease_only_if_it_answers_echoes() {
         );
     }
 }
+
+fn echo(pool: &mut Pool, prover: LinkId) {
+    pool.run(STEP);
+    pool.say(
+        prover,
+        from_prover::Message::Echo(pool.now.as_micros() as u64).into(),
+    );
+}
+
+#[test]
+fn an_outage_that_reaches_the_provers_one_by_one_is_not_taken_for_poison() {
+    let mut pool = Pool::new(20, 1);
+    pool.ask(payment(1));
+    (15..20).for_each(|prover| pool.kill(prover));
+    for prover in 0..15 {
+        echo(&mut pool, prover);
+        pool.kill(prover);
+    }
+    assert!(pool.assigned.len() >= 3);
+    pool.join(20, 1);
+    pool.run(secs(6));
+    assert_eq!(pool.answers, [(1, Answer::Proved(1))]);
+}
+
+#[test]
+fn an_attempt_is_taken_back_when_its_silent_prover_returns() {
+    let mut pool = Pool::new(2, 1);
+    pool.frozen.extend([0, 1]);
+    pool.ask(payment(1));
+    pool.run(secs(1));
+    for (prover, is_present) in [(0, false), (1, false), (0, true)] {
+        pool.input(|machine, now| machine.handle_presence(now, prover, is_present));
+    }
+    pool.kill_work(0);
+    echo(&mut pool, 0);
+    assert_eq!(pool.assigned, [(0, 1), (1, 1), (0, 1)]);
+    pool.kill(0);
+    pool.join(2, 1);
+    pool.run(secs(6));
+    assert_eq!(pool.answers, [(1, Answer::Proved(1))]);
+}
+
+#[test]
+fn a_witness_that_keeps_coming_back_kills_few_provers_in_an_hour_and_is_never_called_bad() {
+    let mut pool = Pool::new(1, 1);
+    let (end, mut prover) = (pool.now + secs(3600), 0);
+    let mut come_back = Some(pool.now);
+    while pool.now < end {
+        if come_back.take_if(|at| *at <= pool.now).is_some() {
+            pool.ask(payment(1));
+        }
+        if pool.assigned.last() == Some(&(prover, 1)) {
+            pool.kill(prover);
+            prover += 1;
+            pool.join(prover, 1);
+        }
+        if let Some((_, Answer::Refused(refusal))) = pool.answers.pop() {
+            come_back = Some(pool.now + refusal.retry_after);
+        }
+        pool.run(secs(1) / 10);
+    }
+    assert!((4..=10).contains(&prover), "{prover}");
+    let refused = Cause::GivenUp.refusal(PROOF);
+    assert_eq!(refused.cause(), tally_pool_link::wire::refused::Cause::Full);
+}
+
+#[test]
+fn a_dispatchers_own_pause_is_not_taken_for_the_time_of_a_proof() {
+    let mut pool = Pool::new(2, 64);
+    (0..128).for_each(|number| pool.ask(payment(number)));
+    pool.now += secs(13);
+    pool.run(secs(1));
+    assert!(pool.figures().proof_time < secs(2));
+    pool.ask(Request {
+        time_left: secs(1),
+        ..payment(200)
+    });
+    pool.run(PROOF);
+    assert_eq!(pool.answer(200), Some(Answer::Proved(200)));
+}

@@ -166,10 +166,15 @@ impl Pool {
         self.say(prover, testing::offer(slots));
     }
 
-    pub fn kill(&mut self, prover: LinkId) {
+    /// It forgets its tasks.
+    pub fn kill_work(&mut self, prover: LinkId) {
         self.running.retain(|(_, holder, _)| *holder != prover);
         self.spares.remove(&prover);
         self.checks.retain(|(holder, _)| *holder != prover);
+    }
+
+    pub fn kill(&mut self, prover: LinkId) {
+        self.kill_work(prover);
         self.input(|machine, now| machine.handle_closed(now, prover));
     }
 
@@ -261,7 +266,9 @@ impl Pool {
                 Output::ToGateway(_, message) => self.hear(message.message.unwrap()),
                 Output::ToProver(prover, message) => match message.message.unwrap() {
                     to_prover::Message::Task(task) => self.work(prover, task),
-                    to_prover::Message::Echo(_) | to_prover::Message::Refused(_) => {}
+                    to_prover::Message::Echo(_)
+                    | to_prover::Message::Refused(_)
+                    | to_prover::Message::Void(_) => {}
                     other => panic!("{other:?}"),
                 },
                 // It went on talking after its link was closed.

@@ -100,6 +100,7 @@ pub fn config(network: &TestNetwork, run: u64) -> Config {
         genesis: network.genesis.clone(),
         key: key(30),
         credential: network.certify(Grant::Gateway, &key(30)),
+        datagram_key: None,
         cores: 2,
         run,
         near_replicas: Vec::new(),

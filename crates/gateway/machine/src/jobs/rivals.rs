@@ -1,0 +1,125 @@
+//! Only one job of a nonce commits, so none is called accepted while another may win.
+//!
+//! A wallet that pays while its claim is queued takes the claim's notes along, under the same nonce.
+//! So a promised payment, with the claims below it, *holds* its nonce at every gateway, and other
+//! claims yield. Any other rival may be its owner's cancel, and races it.
+
+use std::{num::NonZeroU64, time::Instant};
+
+use tally_api::pb::Promised;
+
+use super::{JobId, Jobs, job::Job, standby::time_to_keep, table::Rivals};
+use crate::{
+    Caller,
+    chain::Chain,
+    limits::{PEER_SILENCE, TICK},
+    offers::millis,
+    peers::slot_of,
+};
+
+impl<C: Caller> Jobs<C> {
+    /// Whether a peer's hold, or one of the job's rivals here, `stands` in its way.
+    fn has_rival(&self, now: Instant, job: &Job<C>, stands: impl Fn(&Job<C>) -> bool) -> bool {
+        let (slot, id) = (job.slot(), job.intent.id());
+        (self.table.at(&slot)).any(|(_, it)| it.intent.id() != id && stands(it))
+            || self.peers.have_rival(now, &slot, job.intent.short_id())
+    }
+
+    /// An earlier job that is still being checked may be the owner's too.
+    pub(super) fn is_contested(&self, now: Instant, job: &Job<C>) -> bool {
+        let may_be_owners =
+            |it: &Job<C>| it.is_owners || (!it.is_waiting() && it.arrived <= job.arrived);
+        self.has_rival(now, job, |it| may_be_owners(it) && !it.may_yield())
+    }
+
+    pub(super) fn must_yield(&self, now: Instant, job: &Job<C>) -> bool {
+        job.may_yield() && self.has_rival(now, job, |it| it.hold.is_some())
+    }
+
+    /// Peers stop waiting for a gateway that stands still. When it runs again, they get as long
+    /// to tell it what it has missed.
+    pub(super) fn note_tick(&mut self, now: Instant) {
+        if self.has_stood_still(now) {
+            self.catching_up_until = now + PEER_SILENCE;
+        }
+        self.last_tick = now;
+    }
+
+    fn has_stood_still(&self, now: Instant) -> bool {
+        now + 2 * TICK >= self.last_tick + PEER_SILENCE
+    }
+
+    pub(super) fn may_have_missed_holds(&self, now: Instant) -> bool {
+        (self.has_stood_still(now) || now < self.catching_up_until) && !self.peers.is_alone()
+    }
+
+    /// Has the job and its ancestors hold their nonces.
+    pub(super) fn hold_line(&mut self, chain: &Chain, now: Instant, id: JobId) {
+        let line = std::iter::successors(Some(id), |id| self.best_parent(*id));
+        let line = Vec::from_iter(line.take_while(|id| self.table[*id].hold.is_none()));
+        // A child's number then covers its ancestors'.
+        line.into_iter()
+            .rev()
+            .for_each(|id| self.hold(chain, now, id));
+    }
+
+    pub(super) fn hold(&mut self, chain: &Chain, now: Instant, id: JobId) {
+        let job = &mut self.table[id];
+        let hold = Promised {
+            time_left_ms: millis(time_to_keep(Some(chain), now, job)),
+            ..name_of(job)
+        };
+        let number = self.peers.announce(now, &hold);
+        job.hold = NonZeroU64::new(number);
+        if !job.waiters.is_empty() {
+            self.unheeded.push_back((number, id));
+        }
+        self.mark_rivals(id);
+    }
+
+    /// The job has ended with no commit.
+    pub(super) fn release_hold(&mut self, now: Instant, job: &Job<C>) {
+        if job.hold.is_some() {
+            let over = Promised {
+                is_over: true,
+                ..name_of(job)
+            };
+            self.peers.announce(now, &over);
+        }
+    }
+
+    pub(super) fn mark_rivals(&mut self, id: JobId) {
+        let rivals = self.table.rivals(&self.table[id].slot());
+        self.marked.extend(rivals.iter().filter(|it| **it != id));
+    }
+
+    /// Claims here yield to a peer's hold. The peer is told of every rival that will not.
+    pub(super) fn heed(&mut self, chain: &Chain, now: Instant, hold: &Promised) {
+        let rivals = slot_of(hold).map(|slot| Rivals::from_slice(self.table.rivals(&slot)));
+        for id in rivals.unwrap_or_default() {
+            let job = &self.table[id];
+            let is_rival = !hold.is_over && job.intent.short_id() != hold.intent;
+            if is_rival && job.is_owners && job.hold.is_none() && !job.may_yield() {
+                self.hold(chain, now, id);
+            }
+            self.marked.push_back(id);
+        }
+    }
+
+    pub(super) fn hold_all_again(&mut self, chain: &Chain, now: Instant) {
+        let mut ids = self.table.ids();
+        ids.retain(|id| self.table[*id].hold.is_some());
+        ids.sort_by_cached_key(|id| self.table[*id].hold);
+        ids.into_iter().for_each(|id| self.hold(chain, now, id));
+    }
+}
+
+fn name_of<C>(job: &Job<C>) -> Promised {
+    let (account, nonce) = job.slot();
+    Promised {
+        account: account.to_vec().into(),
+        nonce,
+        intent: job.intent.short_id(),
+        ..Promised::default()
+    }
+}

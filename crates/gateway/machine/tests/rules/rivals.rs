@@ -1,0 +1,122 @@
+//! "Accepted" is not said of a job that may lose its nonce, or that cannot be proved again.
+
+use std::time::Duration;
+
+use crate::{
+    network::Network,
+    standby::claiming,
+    world::{GOOD_WITNESS, World},
+};
+
+#[test]
+fn no_payment_is_accepted_while_its_rival_may_win_at_any_gateway() {
+    for gateway in 0..3 {
+        let mut network = Network::new(&[0, 1, 0]);
+        let first = network.payments(1);
+        network.accept(&first);
+        let world = &mut network.worlds[gateway];
+        let rival = world.rival(&first[0], 0);
+        let phones = [&rival, &world.child(&rival)].map(|it| world.prove(it));
+        network.run(5000);
+        assert!(phones.iter().all(|it| it.waits()), "{gateway}");
+    }
+}
+
+#[test]
+fn a_payment_is_accepted_once_its_rival_has_ended() {
+    for gateway in 0..2 {
+        let mut network = Network::new(&[0, 1]);
+        let first = network.payments(1).remove(0);
+        network.worlds[0].prove_with(&first, GOOD_WITNESS, 2000);
+        network.run(100);
+        let world = &mut network.worlds[gateway];
+        let phone = world.prove(&world.rival(&first, 0));
+        network.run(1500);
+        assert!(phone.waits());
+        network.run(5000);
+        assert!(phone.is_accepted());
+    }
+}
+
+#[test]
+fn a_payment_is_not_accepted_while_any_gateway_has_a_claim_for_its_nonce_on_its_way() {
+    for gateway in 1..3 {
+        let mut network = Network::new(&[0, 1, 0]);
+        network.run(1000);
+        let (payment, world) = (network.payments(1).remove(0), &mut network.worlds[gateway]);
+        world.stores_nothing = true;
+        world.submit(&claiming(world, &payment, 1));
+        network.run(20);
+        let phone = network.worlds[0].prove(&payment);
+        network.run(2000);
+        assert!(phone.waits(), "{gateway}");
+    }
+}
+
+#[test]
+fn a_claim_yields_at_a_gateway_that_was_paused_when_the_payment_was_accepted() {
+    for is_queued in [true, false] {
+        let mut network = Network::new(&[0, 1, 2]);
+        let (payment, world) = (network.payments(1), &mut network.worlds[2]);
+        let claim = [claiming(world, &payment[0], 1)];
+        world.pool.wait = Duration::from_millis(100);
+        if is_queued {
+            world.prove(&claim[0]);
+        }
+        network.run(150);
+        network.stopped = vec![2];
+        network.run(1500);
+        network.accept(&payment);
+        network.run(1500);
+        network.stopped.clear();
+        network.worlds[2].prove(&claim[0]);
+        network.run(11_000);
+        assert_eq!(
+            [network.committed(0, &payment), network.committed(2, &claim)],
+            [1, 0]
+        );
+    }
+}
+
+#[test]
+fn a_claim_yields_to_another_that_an_accepted_payment_is_built_on() {
+    for gateway in 0..2 {
+        let mut network = Network::new(&[0, 1]);
+        let world = &mut network.worlds[gateway];
+        let [small, bulk] = [1, 2].map(|note| claiming(world, &world.first(1), note));
+        let chain = [bulk.clone(), world.child(&bulk)];
+        world.prove(&small);
+        network.run(3000);
+        network.accept(&chain);
+        network.run(11_000);
+        assert_eq!(
+            [
+                network.committed(0, &chain),
+                network.committed(gateway, &[small])
+            ],
+            [2, 0]
+        );
+    }
+}
+
+#[test]
+fn nobody_is_told_accepted_of_a_phones_own_proof_or_of_what_is_built_on_one() {
+    let mut world = World::new();
+    world.pool.wait = Duration::from_secs(12);
+    let chain = world.chain(1, 3);
+    let first = world.prove(&chain[0]);
+    world.submit(&chain[1]);
+    let (third, onlooker) = (world.prove(&chain[2]), world.await_outcome(&chain[1], 500));
+    world.run(5000);
+    assert!(first.is_accepted() && onlooker.is_pending() && third.waits());
+}
+
+#[test]
+fn an_onlooker_is_not_given_the_refusal_that_a_strangers_copy_earned() {
+    let mut world = World::new();
+    let intent = world.first(1);
+    let stranger = world.prove_with(&intent, b"made up", 0);
+    let owner = world.await_outcome(&intent, 5000);
+    world.run(50);
+    assert!(stranger.reply().is_err() && owner.is_pending());
+}

@@ -1,0 +1,38 @@
+# An accepted payment lost its nonce to its own claim
+
+## Found by
+
+A model that followed up leads about clients.
+
+## How it showed
+
+A wallet that pays while its claim is queued takes the claim's notes along, under the same nonce. With three gateways, 2 to 4 of 8 such accepted payments ended as `never`, in each of the three races that [an earlier entry](../overtaken-payments.md) left open: the claim's gateway was paused, the claim had just left for the log, or the payment was built on a bulk claim.
+
+## Cause
+
+A promise was told to each peer once, with no answer, and the peer kept nothing of it. A gateway looked for rivals only in its own table, and only payments counted, not the claims below them.
+
+## Fix
+
+- A promised payment and the claims below it *hold* their nonces ([rivals.rs](../../crates/gateway/machine/src/jobs/rivals.rs)). Every peer keeps a note of each hold until the nonce passes, its time ends or it is withdrawn, and its other claims yield.
+- A peer answers with a hold of its own for any rival that will not yield, such as a claim that is on its way to the log. Nobody hears `accepted` until every peer that is heard has answered, nor while the job or an ancestor has such a rival. That also covers two payments for one nonce, as [after a wallet's restart](wallet-7-second-no-wait-is-dropped.md).
+- Holds are numbered, and a gap has all of them told again. A gateway that has just started or stood still sends no claim for a second, while it catches up.
+
+## Tried and wrong guesses
+
+- Waiting three blocks before `accepted` would have closed the second race only for payments that consume notes, and in an outage for ever. A peer's answer takes a round trip, and comes from the standby with its confirmation.
+- Only older claims used to yield. A paused gateway reads a claim late and takes it for new, so age is no longer compared.
+- Letting an older *payment* yield too would let the newer be accepted at once, and would take back another phone's `accepted` to do it. The newer caller stays instead.
+
+Still open: a gateway that is cut off from the promising one, but not from the ledger, is not waited for and may send a claim. It cannot be told from a dead one, and waiting for that would end `accepted` at any gateway's failure. The wallet's own wait of three blocks remains.
+
+## Test
+
+The first five tests in [rivals.rs](../../crates/gateway/machine/tests/rules/rivals.rs). They failed before the fix.
+
+## Cost
+
+- `accepted` waits for the slowest gateway that is heard, and for up to a second when one falls silent. No calm payment waits.
+- Each gateway keeps about 100 bytes for every accepted payment in the network, and each step of a job looks its nonce up there.
+- A cancel, or any other rival of a queued payment, no longer hears `accepted`. The cancel of an account's opening payment has the shape of a claim, and now yields to it.
+- Bulletins have new fields. A gateway of the last release is not waited for.
