@@ -16,7 +16,7 @@ use serde_json::json;
 use tally_client::{CheckedReader, ReadError};
 use tally_kernel::Address;
 use tally_node::files;
-use tally_protocol::{NetworkId, Tag};
+use tally_protocol::{Header, NetworkId, Tag};
 use tally_timing::RETRY_PAUSE;
 use tokio::time::{Instant, sleep};
 
@@ -25,6 +25,9 @@ use crate::{network::NetworkArg, process::shutdown_token};
 const BLOCKS_AT_ONCE: usize = 8;
 /// A line that names nobody comes this often, so that a restart need not go far back.
 const MARK_EVERY: Duration = Duration::from_secs(10);
+/// A file that is being written looks like a short list, and a needless push does no harm.
+const KEPT_UNLISTED: Duration = Duration::from_secs(3600);
+const START_AGAIN: &str = "After a loss, start again with no --after, and wake every wallet";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,15 +35,17 @@ pub struct Args {
     addresses: PathBuf,
     #[command(flatten)]
     network: NetworkArg,
-    /// Go on after the line that had this height. [default: from the newest block]
-    #[arg(long, value_name = "HEIGHT")]
-    after: Option<u64>,
+    /// Go on after the line that had this cursor. A height will do if the network has never been
+    /// restored from a backup. [default: from the newest block]
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<String>,
 }
 
 /// The addresses of each mailbox. An account that has rotated its key has several.
 #[derive(Default)]
 struct Mailboxes {
-    addresses: HashMap<Tag, Vec<Address>>,
+    /// Each with the time since which the file has lacked it.
+    addresses: HashMap<Tag, Vec<(Address, Option<Instant>)>>,
     read_at: Option<(SystemTime, u64)>,
 }
 
@@ -50,17 +55,62 @@ impl Mailboxes {
             .metadata()
             .with_context(|| format!("cannot read {}", path.display()))?;
         let version = Some((file.modified()?, file.len()));
-        if std::mem::replace(&mut self.read_at, version) == version {
-            return Ok(());
-        }
-        let addresses = files::read_lines(path, |line| Ok(Address::parse(network, line)?))?;
-        self.addresses.clear();
-        for address in addresses {
-            let mailbox = address.tag.mailbox_of(&address.account);
-            self.addresses.entry(mailbox).or_default().push(address);
+        if std::mem::replace(&mut self.read_at, version) != version {
+            let listed = files::read_lines(path, |line| Ok(Address::parse(network, line)?))?;
+            self.replace(listed, Instant::now());
         }
         Ok(())
     }
+
+    fn replace(&mut self, listed: Vec<Address>, now: Instant) {
+        self.addresses.retain(|_, known| {
+            known.retain_mut(|(_, since)| now < *since.get_or_insert(now) + KEPT_UNLISTED);
+            !known.is_empty()
+        });
+        for address in listed {
+            let known = self.addresses.entry(address.mailbox()).or_default();
+            known.retain(|(it, _)| *it != address);
+            known.push((address, None));
+        }
+    }
+
+    fn of(&self, tag: Tag, now: Instant) -> impl Iterator<Item = &Address> {
+        let known = self.addresses.get(&tag).into_iter().flatten();
+        let kept = known.filter(move |(_, since)| since.is_none_or(|it| now < it + KEPT_UNLISTED));
+        kept.map(|(address, _)| address)
+    }
+}
+
+/// A restored chain has other blocks at the same heights.
+fn cursor_of(header: &Header) -> String {
+    format!("{}-{:.16}", header.height, header.hash().to_string())
+}
+
+/// The height of `after`, if that is surely a block of this chain.
+async fn resume(ledger: &CheckedReader, tip: &Header, after: &str) -> Result<u64> {
+    let height = after.split_once('-').map_or(after, |(height, _)| height);
+    let is_bare = height == after;
+    let height: u64 = height.parse().context("--after takes a line's cursor")?;
+    ensure!(
+        height <= tip.height,
+        "the chain ends at block {}: that height is mistyped, or was lost when the network was restored. {START_AGAIN}",
+        tip.height
+    );
+    if is_bare && tip.restored_ms == 0 {
+        return Ok(height);
+    }
+    let block = keep_trying(async || ledger.header(height).await).await;
+    match is_bare {
+        true => ensure!(
+            block.restored_ms == 0,
+            "the network was restored from a backup, so that height may be a lost block's: give the line's cursor. {START_AGAIN}"
+        ),
+        false => ensure!(
+            cursor_of(&block) == after,
+            "the chain has no such block: that cursor is mistyped, or was lost when the network was restored. {START_AGAIN}"
+        ),
+    }
+    Ok(height)
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -78,23 +128,27 @@ async fn follow(args: Args) -> Result<()> {
     mailboxes.refresh(&args.addresses, &network)?;
     let ledger = CheckedReader::to_network(&file)?;
     let first = keep_trying(async || ledger.tip().await).await;
-    let mut done = args.after.unwrap_or(first.height);
-    ensure!(
-        done <= first.height,
-        "the chain ends at block {}: that height is mistyped, or was lost when the network was restored",
-        first.height
-    );
+    let mut done = match &args.after {
+        Some(after) => resume(&ledger, &first, after).await?,
+        None => first.height,
+    };
+    let check_chain = |header: &Header| {
+        let is_same = header.restored_ms <= first.restored_ms;
+        ensure!(
+            is_same,
+            "the network was restored from a backup. {START_AGAIN}"
+        );
+        Ok(())
+    };
     let mut mark_at = Instant::now();
     loop {
+        let tip = keep_trying(async || ledger.tip().await).await;
+        check_chain(&tip)?;
+        // Only now does the file hold every address that was listed before those blocks.
         if let Err(why) = mailboxes.refresh(&args.addresses, &network) {
             eprintln!("going on with the addresses from before: {why:#}");
         }
-        let tip = keep_trying(async || ledger.tip().await).await;
-        ensure!(
-            tip.restored_ms == first.restored_ms,
-            "the network was restored from a backup: start again with no --after, and wake every wallet"
-        );
-        if tip.height == done {
+        if tip.height <= done {
             sleep(interval / 2).await;
         }
         let block = async |height| {
@@ -108,16 +162,18 @@ async fn follow(args: Args) -> Result<()> {
             .buffered(BLOCKS_AT_ONCE);
         let mut blocks = std::pin::pin!(blocks);
         while let Some((height, block)) = blocks.next().await {
+            let (header, now) = (&block.signed.header, Instant::now());
+            check_chain(header)?;
             let tags = block
                 .transactions()
                 .flat_map(|it| it.outputs().map(|it| it.tag));
-            let paid = tags
-                .filter_map(|tag| mailboxes.addresses.get(&tag))
-                .flatten();
+            let paid = tags.flat_map(|tag| mailboxes.of(tag, now));
             let paid: BTreeSet<_> = paid.map(Address::to_string).collect();
             if !paid.is_empty() || Instant::now() >= mark_at {
                 let mut out = BufWriter::new(io::stdout());
-                writeln!(out, "{}", json!({"height": height, "addresses": paid}))?;
+                let line =
+                    json!({"height": height, "cursor": cursor_of(header), "addresses": paid});
+                writeln!(out, "{line}")?;
                 out.flush()?;
                 mark_at = Instant::now() + MARK_EVERY;
             }
@@ -134,4 +190,15 @@ async fn keep_trying<T>(read: impl AsyncFn() -> Result<T, ReadError>) -> T {
         }
         sleep(RETRY_PAUSE).await;
     }
+}
+
+#[test]
+fn an_address_is_dropped_once_it_has_long_been_unlisted() {
+    let seed = tally_wallet::Seed::from_bytes([1; 32]);
+    let address = tally_wallet::Keys::new(&seed, &NetworkId([1; 32])).address();
+    let (mut mailboxes, start) = (Mailboxes::default(), Instant::now());
+    mailboxes.replace(vec![address], start);
+    mailboxes.replace(Vec::new(), start + KEPT_UNLISTED);
+    let count = |after| mailboxes.of(address.mailbox(), start + after).count();
+    assert_eq!([count(KEPT_UNLISTED), count(2 * KEPT_UNLISTED)], [1, 0]);
 }

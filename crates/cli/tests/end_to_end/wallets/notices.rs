@@ -3,14 +3,58 @@
 use std::process::Stdio;
 
 use serde_json::{Value, json};
+use tally_node::Role;
 use tokio::{
-    io::{AsyncBufReadExt, BufReader},
-    process::Command,
+    io::{AsyncBufReadExt, BufReader, Lines},
+    process::{Child, ChildStdout, Command},
     time::timeout,
 };
 
-use super::Town;
+use super::{Person, Town};
 use crate::harness::{PATIENCE, TALLY, text};
+
+struct Notices {
+    process: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+impl Notices {
+    fn start(town: &Town, options: &[&str]) -> Self {
+        Self::start_on(text(town.network.dir()), options)
+    }
+
+    fn start_on(network: &str, options: &[&str]) -> Self {
+        let mut process = Command::new(TALLY)
+            .args(["notices", "--network", network])
+            .args(options)
+            .stdout(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        let lines = BufReader::new(process.stdout.take().unwrap()).lines();
+        Self { process, lines }
+    }
+
+    async fn line(&mut self) -> Value {
+        let line = timeout(PATIENCE, self.lines.next_line()).await.unwrap();
+        serde_json::from_str(&line.unwrap().unwrap()).unwrap()
+    }
+
+    /// The next line that names anybody is that of this payment. Gives its cursor.
+    async fn expect(&mut self, paid: &Value, to: &Person) -> String {
+        loop {
+            let line = self.line().await;
+            if line["addresses"] != json!([]) || line["height"].as_u64() >= paid["height"].as_u64()
+            {
+                let cursor = line["cursor"].as_str().unwrap_or_default();
+                let due =
+                    json!({"height": paid["height"], "cursor": cursor, "addresses": [to.address]});
+                assert_eq!(line, due);
+                return cursor.to_owned();
+            }
+        }
+    }
+}
 
 #[tokio::test]
 async fn a_back_end_learns_who_was_paid_from_their_addresses_alone() {
@@ -25,43 +69,67 @@ async fn a_back_end_learns_who_was_paid_from_their_addresses_alone() {
         town.network.tip().await.height,
     );
     let missed = issuer.pay(&ann, 1, &[]).await;
-    let mut notices = Command::new(TALLY);
-    notices.args([
-        "notices",
-        &file,
-        "--network",
-        text(town.network.dir()),
-        "--after",
-        &before.to_string(),
-    ]);
-    let mut notices = notices
-        .stdout(Stdio::piped())
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap();
-    let mut lines = BufReader::new(notices.stdout.take().unwrap()).lines();
-    let mut next = async || loop {
-        let line = timeout(PATIENCE, lines.next_line())
-            .await
-            .unwrap()
-            .unwrap()
-            .unwrap();
-        let line: Value = serde_json::from_str(&line).unwrap();
-        if line["addresses"] != json!([]) {
-            return line;
-        }
-    };
-    assert_eq!(
-        next().await,
-        json!({"height": missed["height"], "addresses": [ann.address]})
-    );
+    let mut notices = Notices::start(&town, &[&file, "--after", &before.to_string()]);
+    notices.expect(&missed, &ann).await;
 
     town.write("users", format!("{}\r\n{}\r\n", ann.address, bob.address));
     issuer.pay(&stranger, 1, &[]).await;
     let paid = issuer.pay(&bob, 1, &[]).await;
-    assert_eq!(
-        next().await,
-        json!({"height": paid["height"], "addresses": [bob.address]})
-    );
+    notices.expect(&paid, &bob).await;
     town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_list_that_is_being_rewritten_loses_no_notice() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.person("ann").await;
+    let mut notices = Notices::start(&town, &[&town.write("users", &ann.address)]);
+    notices.line().await;
+    town.write("users", "");
+    notices.expect(&issuer.pay(&ann, 1, &[]).await, &ann).await;
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn an_address_that_is_listed_in_an_outage_counts_for_the_blocks_made_in_it() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.person("ann").await;
+    let gateways = town.network.nodes_of(Role::Gateway);
+    let mut network = town.network.client_file();
+    network.gateways.truncate(1);
+    network.gateway_keys.truncate(1);
+    let one = town.path("one.json");
+    network.write(&one).unwrap();
+    let mut notices = Notices::start_on(text(&one), &[&town.write("users", &issuer.address)]);
+    notices.line().await;
+    town.network.pause(gateways[0]).unwrap();
+    // By the end of this payment, it waits for a tip.
+    issuer.json(&["mint", "1"]).await;
+    town.write("users", &ann.address);
+    let paid = issuer.pay(&ann, 1, &[]).await;
+    town.network.kill(gateways[0]);
+    town.network.start(gateways[0]).unwrap();
+    notices.expect(&paid, &ann).await;
+}
+
+#[tokio::test]
+async fn a_place_in_lost_blocks_is_refused() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.person("ann").await;
+    let file = town.write("users", &ann.address);
+    town.back_up().await;
+    let mut notices = Notices::start(&town, &[&file]);
+    notices.line().await;
+    let lost = issuer.pay(&ann, 1, &[]).await;
+    let cursor = notices.expect(&lost, &ann).await;
+    town.lose_every_disk().await;
+    for after in [lost["height"].to_string(), cursor] {
+        let mut refused = Notices::start(&town, &[&file, "--after", &after]).process;
+        let ended = timeout(PATIENCE, refused.wait()).await.unwrap();
+        assert!(!ended.unwrap().success());
+    }
+    let mark = Notices::start(&town, &[&file]).line().await;
+    let paid = issuer.pay(&ann, 2, &[]).await;
+    let after = [&file, "--after", mark["cursor"].as_str().unwrap()];
+    Notices::start(&town, &after).expect(&paid, &ann).await;
 }
