@@ -37,14 +37,18 @@ pub struct Args {
     cursor: Option<String>,
 }
 
-/// The first and the last millisecond of a day or a second.
+/// The first and the last millisecond of a day, a second or a millisecond.
 fn parse_period(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
     const DAY_MS: u64 = 24 * 3600 * 1000;
     let (time, length_ms) = match text.trim() {
         day if !day.contains(':') => (format!("{day}T00:00:00"), DAY_MS),
+        time if time.contains('.') => (time.to_owned(), 1),
         time => (time.to_owned(), 1000),
     };
-    let start = humantime::parse_rfc3339_weak(&time).ok();
+    // After a fraction, the parser passes over any offset.
+    let time = time.strip_suffix("+00:00").unwrap_or(&time);
+    let start = humantime::parse_rfc3339_weak(time).ok();
+    let start = start.filter(|_| !time.contains('+'));
     let start = start.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
     let start = start.ok_or("write it as 2027-05-01 or 2027-05-01T08:00:00, in UTC")?;
     let start_ms = start.as_millis() as u64;
@@ -210,4 +214,16 @@ fn as_text(text: &str) -> String {
 fn name(variant: &impl Serialize) -> String {
     let value = serde_json::to_value(variant).unwrap_or_default();
     value.as_str().unwrap_or_default().to_owned()
+}
+
+#[test]
+fn a_time_is_in_utc_and_as_exact_as_it_is_written() {
+    let period = |time| parse_period(&format!("1970-01-01T00:00:{time}")).ok();
+    assert_eq!(period("01"), Some(1000..=1999));
+    for time in ["01.999", "01.999Z", "01.999+00:00", "01.999999"] {
+        assert_eq!(period(time), Some(1999..=1999));
+    }
+    for time in ["01+02:00", "01.596+02:00", "01.596-02:00", "01.596+0200"] {
+        assert_eq!(period(time), None);
+    }
 }

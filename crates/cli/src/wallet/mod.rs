@@ -83,6 +83,9 @@ enum Command {
     Receipt {
         /// The payment's idempotency key.
         key: Key,
+        /// Do not ask the ledger whether another device has made the payment, or taken it back.
+        #[arg(long)]
+        offline: bool,
     },
     /// After a theft: shut out every other device. It reads the recovery phrase from standard input.
     Rotate(setup::SeedSource),
@@ -155,7 +158,7 @@ async fn execute(wallet: &WalletArgs, command: Command) -> Result<()> {
         Command::Watch(args) => watch::run(wallet, args).await,
         Command::Payout(args) => payout::run(wallet, args).await,
         Command::Request(args) => request::run(wallet, args),
-        Command::Receipt { key } => receipt::show(&wallet.path, &key),
+        Command::Receipt { key, offline } => receipt::show(wallet, &key, offline).await,
         Command::Rotate(source) => setup::rotate(wallet, source).await,
         Command::Passphrase(args) => setup::passphrase(wallet, args),
         Command::Network { file } => setup::network(wallet, &file),

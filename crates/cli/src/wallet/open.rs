@@ -9,9 +9,13 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use serde_json::Value;
 use tally_node::{CertifiedKey, files};
 use tally_wallet::{Book, DeviceProver, Error, Event, Key, Loss, OpenWallet, Options};
-use tokio::sync::broadcast::{Receiver, error::RecvError};
+use tokio::{
+    sync::broadcast::{Receiver, error::RecvError},
+    time::timeout,
+};
 use zeroize::Zeroizing;
 
 use super::{history::write_table, serve::Server};
@@ -93,12 +97,19 @@ impl WalletArgs {
     /// Catches up with the ledger, by itself or through the server that has the wallet.
     pub async fn sync(&self) -> Result<()> {
         match Server::of(&self.path) {
-            Some(server) => server.call("balance", None).await.map(drop),
+            Some(server) => self.ask(&server, "balance", None).await.map(drop),
             None => {
                 self.with(async |open| Ok(open.sync().await.map(drop)?))
                     .await
             }
         }
+    }
+
+    /// A call that the server must answer within the time-out.
+    pub async fn ask(&self, server: &Server, name: &str, body: Option<Value>) -> Result<Value> {
+        let late = |_| Error::Unreachable("the wallet's server gave no answer in time".to_owned());
+        let answer = timeout(Duration::from_secs(self.timeout), server.call(name, body));
+        answer.await.map_err(late)?
     }
 
     pub async fn open(&self, options: Options) -> Result<OpenWallet> {

@@ -136,11 +136,15 @@ async fn submit(wallet: &WalletArgs, terms: Terms, key: Key, action: Action) -> 
 pub async fn cancel(wallet: &WalletArgs, key: Key) -> Result<()> {
     let cancel = async |open: &OpenWallet| Ok(open.cancel(key.clone()).await?);
     match Server::of(&wallet.path) {
-        Some(server) => drop(
-            server
-                .call("cancellations", Some(json!({"key": key.as_str()})))
-                .await?,
-        ),
+        Some(server) => {
+            let body = Some(json!({"key": key.as_str()}));
+            let answer = wallet.ask(&server, "cancellations", body).await;
+            // The server may have saved the cancel.
+            answer.map_err(|error| match error.downcast_ref() {
+                Some(Error::Unreachable(why)) => Error::Unknown(key.clone(), why.clone()).into(),
+                _ => error,
+            })?;
+        }
         None => wallet.with(cancel).await?,
     }
     let text = format!("Cancelled: the order under key {key} will never commit.");

@@ -12,7 +12,7 @@ use tally_wallet::{
     Book, Delivery, Key, NoteStatus, PaymentProof, PaymentRequest, Reclaimable, look_up,
 };
 
-use super::{format_time, print, print_json};
+use super::{format_time, open::WalletArgs, print, print_json};
 use crate::network::NetworkArg;
 
 #[derive(clap::Subcommand)]
@@ -24,9 +24,9 @@ pub enum Command {
         file: PathBuf,
         #[command(flatten)]
         network: NetworkArg,
-        /// Fail unless the payment is to this address.
+        /// Fail unless the payment is to this address. After a rotation, repeat it for each earlier one.
         #[arg(long, value_name = "ADDRESS")]
-        to: Option<Address>,
+        to: Vec<Address>,
         /// Also ask the ledger whether it still holds the payment, and whether it is claimed.
         #[arg(long)]
         live: bool,
@@ -37,8 +37,11 @@ pub enum Command {
 }
 
 /// `tally wallet receipt`.
-pub fn show(wallet: &Path, key: &Key) -> Result<()> {
-    print(Book::open(wallet)?.payment_proof(key)?.to_json())
+pub async fn show(wallet: &WalletArgs, key: &Key, offline: bool) -> Result<()> {
+    if !offline && !Book::open(&wallet.path)?.has_last_word_on(key)? {
+        wallet.sync().await?;
+    }
+    print(Book::open(&wallet.path)?.payment_proof(key)?.to_json())
 }
 
 pub fn read_proof(file: &Path) -> Result<PaymentProof> {
@@ -57,7 +60,8 @@ pub async fn run(
     let network = network.read()?;
     let headers = HeaderChecker::new(network.genesis.clone());
     let paid = read_proof(&file)?.verify(&headers)?;
-    let delivery = to.map(|it| paid.check_recipient(&it)).transpose()?;
+    let deliveries = to.iter().map(|it| paid.check_recipient(it));
+    let delivery = deliveries.reduce(Result::or).transpose()?;
     let mut standing = None;
     if live {
         standing = Some(look_up(&CheckedReader::to_network(&network)?, &paid).await?);

@@ -1,17 +1,18 @@
 //! `tally wallet watch`: a merchant's loop.
 
-use std::{
-    io::{self, BufWriter, Write},
-    time::Duration,
-};
+mod printer;
 
-use anyhow::{Result, ensure};
+use std::{convert::Infallible, time::Duration};
+
+use anyhow::Result;
 use tally_wallet::{Error, Event, OpenWallet};
 use tokio::{
-    sync::broadcast::Receiver,
-    time::{Instant, interval},
+    sync::{Notify, broadcast::Receiver},
+    time::{sleep, timeout},
 };
+use tokio_util::sync::CancellationToken;
 
+use self::printer::Printer;
 use super::open::{WalletArgs, report_loss};
 use crate::process::shutdown_token;
 
@@ -19,6 +20,8 @@ const PAGE: usize = 4096;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// However many other commands wait for the wallet, the loop keeps it long enough to claim.
 const SHORTEST_TURN: Duration = Duration::from_millis(1500);
+/// That time counts from when it has caught up, or has tried to for this long.
+const LONGEST_CATCH_UP: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,22 +34,50 @@ pub struct Args {
 }
 
 pub async fn run(wallet: &WalletArgs, Args { mut cursor, once }: Args) -> Result<()> {
+    let printer = Printer::start();
     if once {
-        let once = async |open: &OpenWallet| {
+        let done = print_once(wallet, &printer, &mut cursor).await;
+        return printer.finish().await.and(done);
+    }
+    let shutdown = shutdown_token()?;
+    let done = follow(wallet, &printer, &mut cursor, &shutdown).await;
+    let printed = shutdown.run_until_cancelled(printer.finish()).await;
+    printed.unwrap_or(Ok(())).and(done)
+}
+
+/// It steps aside only for a slow reader, which may be the one that wants the wallet.
+async fn print_once(wallet: &WalletArgs, printer: &Printer, cursor: &mut u64) -> Result<()> {
+    let mut turn = async |open: &OpenWallet| {
+        let work = async {
             let keep_printing = async {
                 // What the file holds may be from blocks that the network has lost since.
                 open.sync().await?;
-                keep_printing(open, &mut cursor, async || Ok(false)).await
+                keep_printing(open, printer, cursor).await
             };
             tokio::select! {
                 claimed = async { tokio::try_join!(open.sync(), open.claim()) } => drop(claimed?),
-                printing = keep_printing => printing?,
+                Err(error) = keep_printing => return Err(error),
             }
-            print_new(open, &mut cursor).await
+            print_new(open, printer, cursor).await
         };
-        return wallet.with(once).await;
+        tokio::select! {
+            done = work => done.map(|()| true),
+            wanted = until_wanted(open, || printer.is_full()) => wanted.map(|()| false),
+        }
+    };
+    while !wallet.with(&mut turn).await? {
+        drop(printer.room().await?);
     }
-    let (shutdown, options) = (shutdown_token()?, wallet.options(wallet.passphrase()?)?);
+    Ok(())
+}
+
+async fn follow(
+    wallet: &WalletArgs,
+    printer: &Printer,
+    cursor: &mut u64,
+    shutdown: &CancellationToken,
+) -> Result<()> {
+    let options = wallet.options(wallet.passphrase()?)?;
     while !shutdown.is_cancelled() {
         wallet.check_not_served()?;
         let open = match shutdown
@@ -58,7 +89,7 @@ pub async fn run(wallet: &WalletArgs, Args { mut cursor, once }: Args) -> Result
             Some(open) => open?,
         };
         let turn = shutdown
-            .run_until_cancelled(take_turn(&open, &mut cursor))
+            .run_until_cancelled(take_turn(&open, printer, cursor))
             .await;
         report_loss(&open).await;
         open.close().await;
@@ -68,35 +99,56 @@ pub async fn run(wallet: &WalletArgs, Args { mut cursor, once }: Args) -> Result
 }
 
 /// Returns when another command wants the wallet, such as a refund.
-async fn take_turn(open: &OpenWallet, cursor: &mut u64) -> Result<()> {
+async fn take_turn(open: &OpenWallet, printer: &Printer, cursor: &mut u64) -> Result<()> {
     open.set_watching(true).await?;
-    while let Err(error) = open.sync().await {
-        ensure!(matches!(error, Error::Unreachable(_)), error);
+    let caught_up = Notify::new();
+    let work = async {
+        loop {
+            let Err(error) = async {
+                open.sync().await?;
+                caught_up.notify_one();
+                keep_printing(open, printer, cursor).await
+            }
+            .await;
+            match error.downcast_ref() {
+                Some(Error::Unreachable(_)) => eprintln!("trying again: {error}"),
+                _ => return Err(error),
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    let wanted = async {
+        _ = timeout(LONGEST_CATCH_UP, caught_up.notified()).await;
+        sleep(SHORTEST_TURN).await;
+        until_wanted(open, || true).await
+    };
+    tokio::select! {
+        stopped = work => stopped,
+        wanted = wanted => wanted,
     }
-    let started = Instant::now();
-    let is_over = async || Ok(started.elapsed() >= SHORTEST_TURN && open.is_wanted().await?);
-    keep_printing(open, cursor, is_over).await
+}
+
+async fn until_wanted(open: &OpenWallet, may_yield: impl Fn() -> bool) -> Result<()> {
+    while !(may_yield() && open.is_wanted().await?) {
+        sleep(LOOK_EVERY).await;
+    }
+    Ok(())
 }
 
 async fn keep_printing(
     open: &OpenWallet,
+    printer: &Printer,
     cursor: &mut u64,
-    is_over: impl AsyncFn() -> Result<bool>,
-) -> Result<()> {
-    let (mut events, mut ticks) = (open.events(), interval(LOOK_EVERY));
-    while !is_over().await? {
+) -> Result<Infallible> {
+    let mut events = open.events();
+    loop {
         report_loss(open).await;
-        print_new(open, cursor).await?;
-        let change = next_change(&mut events);
-        tokio::pin!(change);
-        while !is_over().await? {
-            tokio::select! {
-                () = &mut change => break,
-                _ = ticks.tick() => {}
-            }
+        print_new(open, printer, cursor).await?;
+        tokio::select! {
+            () = next_change(&mut events) => {}
+            () = printer.closed() => {}
         }
     }
-    Ok(())
 }
 
 /// Returns when there may be new payments to read, or the wallet has stopped.
@@ -109,16 +161,17 @@ pub async fn next_change(events: &mut Receiver<Event>) {
     *events = events.resubscribe();
 }
 
-async fn print_new(open: &OpenWallet, cursor: &mut u64) -> Result<()> {
+/// It can be dropped at any point: the cursor moves as a page is handed over.
+async fn print_new(open: &OpenWallet, printer: &Printer, cursor: &mut u64) -> Result<()> {
     loop {
+        let room = printer.room().await?;
         let page = open.incoming(*cursor, PAGE).await?;
-        let mut out = BufWriter::new(io::stdout());
-        for payment in &page {
-            writeln!(out, "{}", serde_json::to_string(payment)?)?;
-            *cursor = payment.cursor;
+        let is_last = page.len() < PAGE;
+        if let Some(last) = page.last() {
+            *cursor = last.cursor;
+            room.send(page);
         }
-        out.flush()?;
-        if page.len() < PAGE {
+        if is_last {
             return Ok(());
         }
     }

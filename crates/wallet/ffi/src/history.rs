@@ -57,8 +57,9 @@ record! {
         request: Option<String>,
         /// What that request asked for, if it was made with this wallet file.
         requested_amount: Option<u64>,
-        /// It is less than that, so it does not settle the request.
-        underpaid: bool,
+        /// It is less than that, so it does not settle the request. Absent if another file made the
+        /// request, so that this one cannot tell.
+        underpaid: Option<bool>,
         /// The payment that had settled that request already.
         duplicate_of: Option<String> = optional_text,
     }

@@ -24,6 +24,12 @@ pub fn runtime() -> &'static Runtime {
     runtime
 }
 
+/// The Python package calls this in each forked child. It does nothing anywhere else.
+#[uniffi::export]
+fn drop_inherited_locks() {
+    tally_wallet::Store::drop_inherited_locks();
+}
+
 /// A child would otherwise draw the same secrets as its parent and its siblings.
 pub fn reseed() {
     let reseeded = rand::rng().reseed();

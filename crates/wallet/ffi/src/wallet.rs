@@ -5,7 +5,7 @@ use std::{
 
 use tally_wallet::{
     Action, Balance, Book, Connection, Event, Key, OpenWallet, PaymentProof, PaymentRequest,
-    Refund, Seed, Terms, look_up,
+    Refund, Seed, Terms,
 };
 use tokio::sync::broadcast::error::RecvError;
 
@@ -94,12 +94,17 @@ impl Wallet {
             loop {
                 match events.blocking_recv() {
                     Err(RecvError::Closed) => return,
-                    Ok(Event::Waiting { expected }) => {
+                    Ok(Event::Waiting { expected } | Event::Accepted { expected, .. }) => {
                         tell(|| listener.waiting(expected.as_millis() as u64));
                     }
-                    Ok(Event::Settled(_) | Event::NoteFound(_) | Event::Reread) | Err(_) => {
-                        has_changed = true
-                    }
+                    Ok(
+                        Event::Settled(_)
+                        | Event::NoteFound(_)
+                        | Event::NoteLost(_)
+                        | Event::Failed { .. }
+                        | Event::Reread,
+                    )
+                    | Err(_) => has_changed = true,
                     Ok(_) => {}
                 }
                 if events.is_empty() && std::mem::take(&mut has_changed) {
@@ -220,10 +225,10 @@ impl Wallet {
 
     /// What has become of a receipt's payment. It raises if the ledger no longer holds it.
     fn look_up_receipt(&self, receipt: &str) -> Result<Standing> {
-        let ledger = self.0.get()?.ledger();
+        let open = self.0.get()?;
         let proof = PaymentProof::from_json(receipt).map_err(invalid)?;
-        let paid = proof.verify(ledger.headers()).map_err(invalid)?;
-        wait(look_up(&ledger, &paid)).map(Into::into)
+        let paid = proof.verify(open.ledger().headers()).map_err(invalid)?;
+        wait(open.look_up(&paid)).map(Into::into)
     }
 
     /// Pays all of them, or none if one is not valid or the money is short. Only a race, such as
@@ -306,7 +311,7 @@ impl Wallet {
     /// What `verify_receipt` checks: one payment's receipt, with its note's opening.
     fn receipt(&self, key: &str) -> Result<String> {
         let key = Key::new(key).map_err(invalid)?;
-        Ok(wait(self.0.get()?.read(move |book| book.payment_proof(&key)))?.to_json())
+        Ok(wait(self.0.get()?.receipt(key))?.to_json())
     }
 
     /// After a theft: shuts out every other device. The address changes, and old ones still work.

@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import socket
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -155,6 +156,40 @@ def test_a_forked_child_has_its_own_threads_and_secrets(tmp_path: Path) -> None:
     assert (tmp_path / "phrase").read_text() != new_phrase()
 
 
+def test_a_forked_child_does_not_keep_its_dead_parents_wallet(tmp_path: Path) -> None:
+    Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase()).release()
+    app = """
+import os, signal, sys, tally_wallet
+wallet = tally_wallet.Wallet.load(sys.argv[1])
+if os.fork():
+    os.kill(os.getpid(), signal.SIGKILL)
+sys.stdin.read()
+"""
+    command = [sys.executable, "-c", app, tmp_path / "shop"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as parent:
+        assert parent.wait() == -9
+        assert Wallet.load(str(tmp_path / "shop")).balance().balance == 0
+
+
+def test_a_listener_hears_that_a_payer_has_taken_a_note_back(tmp_path: Path) -> None:
+    payer = funded(tmp_path / "payer", new_phrase())
+    shop = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase())
+    payer.pay(Payment(key="loan", to=shop.address(), amount=900, reclaim_after_seconds=1))
+    assert shop.sync().unclaimed == 900
+    changed = threading.Event()
+
+    class Bell(Listener):
+        def waiting(self, expected_ms: int) -> None:
+            pass
+
+        def changed(self) -> None:
+            changed.set()
+
+    shop.listen(Bell())
+    payer.reclaim("loan")
+    assert shop.sync().unclaimed == 0 and changed.wait(60)
+
+
 def test_a_listener_hears_of_a_request_that_is_paid_and_it_can_be_refunded(tmp_path: Path) -> None:
     payer = funded(tmp_path / "payer", new_phrase())
     shop = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase())
@@ -207,7 +242,12 @@ def test_an_app_sees_its_connection_and_takes_a_new_client_file(tmp_path: Path) 
     moved = json.loads(NETWORK)
     moved["gateways"] = [f"127.0.0.1:{nobody.getsockname()[1]}"] * len(moved["gateways"])
     options = Options(timeout_seconds=2)
-    shop = Wallet.create(str(tmp_path / "shop"), json.dumps(moved), new_phrase(), options)
+    # A new wallet reads its account unasked, so only one that has done so is idle.
+    new = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase())
+    new.sync()
+    new.set_network(json.dumps(moved))
+    new.release()
+    shop = Wallet.load(str(tmp_path / "shop"), options)
     assert shop.connection() == Connection.IDLE
     shop.set_listening(True)
     shop.set_expecting_money(True)

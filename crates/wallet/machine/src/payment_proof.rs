@@ -47,6 +47,11 @@ pub enum ProofError {
         "the payment is to that address's account, but its wallet will not find it. It can be claimed from this receipt"
     )]
     NotDelivered,
+    /// A receipt cannot show whose key that is.
+    #[error(
+        "the payment is in that address's mailbox, but is not sealed to its key. If the account has rotated, check against its earlier addresses too. If it is sealed to none, it can be claimed from this receipt"
+    )]
+    OtherSeal,
 }
 
 #[derive(Debug, Clone)]
@@ -167,6 +172,7 @@ impl ProvedPayment {
         match self.is_version_1 {
             true if self.output.tag == address.tag => Ok(Delivery::SealNotShown),
             false if is_as_sealed() => Ok(Delivery::Readable),
+            false if self.output.tag == address.mailbox() => Err(ProofError::OtherSeal),
             _ => Err(ProofError::NotDelivered),
         }
     }

@@ -11,7 +11,7 @@ pub enum Error {
     Refused(#[from] OrderError),
     #[error(transparent)]
     Request(#[from] RequestError),
-    #[error("request {0:?} has been paid, so it cannot ask for another amount: give a new id")]
+    #[error("request {0:?} was made for another amount, and its link may be paid: give a new id")]
     IdReused(String),
     #[error("the order under key {0:?} will never commit: {1}")]
     Failed(Key, Failure),
@@ -60,7 +60,7 @@ pub enum Error {
     )]
     UnknownCursor { cursor: u64, before: u64 },
     #[error(
-        "this wallet gave out no such cursor, or its block was lost when the network was restored"
+        "this wallet gave out no such cursor, or a loss of blocks has changed its history since"
     )]
     UnknownPage,
     #[error("the wallet has not read all that this needs: let it go online")]

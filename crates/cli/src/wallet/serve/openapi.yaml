@@ -232,7 +232,7 @@ components:
       required: [id, status, uri, amount, expires, settled_by, payments]
       properties:
         id: {type: string}
-        status: {type: string, enum: [open, paid, expired, made_elsewhere], description: "Of a request that another device made, the terms are not known"}
+        status: {type: string, enum: [open, paid, expired, made_elsewhere], description: "It stays open while its payment waits to be claimed, and expires by the date of a block. Of a request that another device made, the terms are not known"}
         uri: {type: [string, "null"]}
         amount: {type: [integer, "null"], format: int64}
         expires: {type: [integer, "null"], format: int64, description: Seconds since 1970}
@@ -347,7 +347,7 @@ components:
         note: {$ref: "#/components/schemas/Id"}
         request: {type: [string, "null"], description: The id of the one-time request that it names}
         requested_amount: {type: [integer, "null"], format: int64, description: What that request asked for if this wallet file made it}
-        underpaid: {type: boolean, description: "It is less than that, so it does not settle the request"}
+        underpaid: {type: [boolean, "null"], description: "It is less than that, so it does not settle the request. Null if another wallet file made the request"}
         duplicate_of: {type: [string, "null"], description: The payment that had settled that request already}
     IncomingPage:
       type: object

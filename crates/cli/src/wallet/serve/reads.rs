@@ -1,6 +1,6 @@
 //! The calls that the read-only token can make.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::bail;
 use axum::{Json, extract::State};
@@ -48,12 +48,7 @@ pub async fn receipt(
     State(api): Shared,
     Parameters(Keyed { key }): Parameters<Keyed>,
 ) -> JsonResult {
-    let key = Key::new(&key)?;
-    let proof = move |book: &Book| book.payment_proof(&key);
-    Ok(Json(json!(match api.wallet.read(proof.clone()).await {
-        Err(Error::NoSuchPayment(_)) => api.read(proof).await?,
-        proof => proof?,
-    })))
+    Ok(Json(json!(api.wallet.receipt(Key::new(&key)?).await?)))
 }
 
 #[derive(Deserialize)]
@@ -97,17 +92,15 @@ pub async fn request(
     State(api): Shared,
     Parameters(WhichRequest { id }): Parameters<WhichRequest>,
 ) -> JsonResult {
-    let wanted = id.clone();
-    let found = api.read(move |book| book.requested(&wanted)).await?;
-    let found = found.ok_or_else(|| {
+    let (found, has_lapsed) = api.wallet.look_up_request(&id).await?.ok_or_else(|| {
         ErrorReport::new("not_found", "this wallet knows no request with that id")
     })?;
-    let (request, now) = (found.request.as_ref(), UNIX_EPOCH.elapsed()?.as_secs());
+    let request = found.request.as_ref();
     let expires = request.and_then(|it| it.expires);
     let status = match found.settled_by {
         Some(_) => "paid",
         None if request.is_none() => "made_elsewhere",
-        None if expires.is_some_and(|at| at <= now) => "expired",
+        None if has_lapsed => "expired",
         None => "open",
     };
     Ok(Json(json!({

@@ -100,8 +100,10 @@ async fn a_receipt_convinces_only_of_a_payment_that_the_shop_will_find() {
     other_tag.tag.0[0] ^= 1;
     let mut other_key = real;
     other_key.sealing_key = tally_protocol::SealingKey::from_secret(&[1; 32]);
-    for address in [other_tag, other_key] {
-        verify(address).await.1.fails_with("will not find it");
-    }
+    verify(other_tag).await.1.fails_with("will not find it");
+    verify(other_key)
+        .await
+        .1
+        .fails_with("not sealed to its key");
     town.network.finish().await;
 }

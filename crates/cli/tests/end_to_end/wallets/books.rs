@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tally_wallet::{OpenWallet, Options, Payment};
 
 use super::{Person, Town, serving::Server};
-use crate::harness::text;
+use crate::harness::{eventually, text};
 
 impl Person {
     async fn statement(&self) -> Vec<Vec<String>> {
@@ -78,6 +78,7 @@ async fn a_small_payment_under_a_requests_id_does_not_make_the_real_one_a_duplic
         .fails_with("give a new id");
 
     let elsewhere = town.restore("office", &shop).await.taken().await;
+    assert!(flags(&elsewhere, "underpaid").iter().all(Value::is_null));
     assert_eq!(
         flags(&elsewhere, "duplicate_of")[..3],
         [none, none, real].map(Value::clone)
@@ -202,4 +203,124 @@ async fn a_refund_pays_no_request_that_the_customer_hid_in_a_memo() {
     let shown = town.network.tally(&["receipt", "verify", &receipt]).await;
     assert!(shown.success().contains("Request: \"invoice-9\""));
     town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_request_keeps_its_amount_though_its_payment_is_unseen() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let request = shop.json(&["request", "250", "--id", "17"]).await;
+    issuer
+        .json(&["pay", request["uri"].as_str().unwrap()])
+        .await;
+    let (_, refusal) = shop.refusal(&["request", "900", "--id", "17"]).await;
+    assert_eq!(refusal["code"], "id_reused");
+    assert_eq!(shop.taken().await[0]["underpaid"], false);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_request_that_was_paid_in_time_does_not_expire_while_its_claim_waits() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let mut expires = 0;
+    for id in ["unpaid", "paid"] {
+        let terms = ["request", "250", "--id", id, "--expires-in", "3"];
+        expires = shop.json(&terms).await["expires"].as_u64().unwrap();
+    }
+    // With no expiry, so that a slow machine pays it too.
+    let link = format!("tally:{}?id=paid&amount=250", shop.address);
+    issuer.json(&["pay", &link]).await;
+    town.stop_proving();
+    let is_past = async || (town.network.tip().await.time_ms / 1000 > expires).then_some(());
+    eventually("the expiry", is_past).await;
+    let till = Server::start(&shop).await;
+    let status = async |id| {
+        let call = format!("GET /v1/requests?id={id}");
+        till.ok(&call, json!({})).await["status"].clone()
+    };
+    let has_expired = async || (status("unpaid").await == "expired").then_some(());
+    eventually("the other one expires", has_expired).await;
+    assert_eq!(status("paid").await, "open");
+}
+
+#[tokio::test]
+async fn no_receipt_is_given_for_a_payment_that_another_device_took_back() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.funded(&issuer, "ann", 100).await;
+    let gift = ["--key", "gift", "--reclaim-after", "0"];
+    ann.pay(&issuer, 5, &gift).await;
+    let (phone, till) = (
+        town.restore("phone", &ann).await,
+        town.restore("till", &ann).await,
+    );
+    let till = Server::start(&till).await;
+    till.ok("GET /v1/receipt?key=gift", json!({})).await;
+    ann.json(&["reclaim", "gift"]).await;
+    assert_eq!(till.ask("GET /v1/receipt?key=gift", json!({})).await.0, 409);
+    assert_eq!(phone.refusal(&["receipt", "gift"]).await.0, 4);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_receipt_verifies_against_any_of_a_rotated_accounts_addresses() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 1).await;
+    shop.typing(&shop.phrase, &["rotate"]).await.success();
+    let newest = shop.run(&["address"]).await.success();
+    issuer.pay(&shop, 250, &["--key", "k"]).await;
+    let receipt = town.write("receipt", issuer.run(&["receipt", "k"]).await.success());
+    let verify = ["receipt", "verify", &receipt, "--to", newest.trim()];
+    let refused = town.network.tally(&verify).await;
+    refused.fails_with("earlier addresses");
+    let both = [&verify[..], &["--to", &shop.address]].concat();
+    town.network.tally(&both).await.success();
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn history_pages_list_once_what_commits_between_them() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.funded(&issuer, "ann", 1).await;
+    let pay = |key| ["pay", &issuer.address, "5", "--key", key, "--again"];
+    for key in ["a", "b", "c"] {
+        assert_eq!(ann.refusal(&pay(key)).await.0, 4);
+    }
+    let mut page = ann.json(&["history", "--limit", "1"]).await;
+    let first = page["next"].as_str().unwrap().to_owned();
+    issuer.pay(&ann, 100, &[]).await;
+    for key in ["a", "c"] {
+        ann.json(&pay(key)).await;
+    }
+    let mut keys = vec![page["entries"][0]["key"].clone()];
+    while let Some(next) = page["next"].as_str() {
+        page = ann
+            .json(&["history", "--limit", "1", "--cursor", next])
+            .await;
+        keys.push(page["entries"][0]["key"].clone());
+    }
+    keys.retain(Value::is_string);
+    assert_eq!(keys, ["c", "b", "a"]);
+    let elsewhere = ["history", "--limit", "1", "--cursor", &first];
+    assert_eq!(issuer.refusal(&elsewhere).await.1["code"], "unknown_cursor");
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_history_cursor_from_before_a_loss_is_refused() {
+    let (town, issuer) = Town::start().await;
+    let too_much = ["pay", &issuer.address, "2000000", "--key", "k"];
+    assert_eq!(issuer.refusal(&too_much).await.0, 4);
+    town.back_up().await;
+    issuer.json(&["mint", "1"]).await;
+    let page = issuer.json(&["history", "--limit", "1"]).await;
+    town.lose_every_disk().await;
+    let next = [
+        "history",
+        "--limit",
+        "9",
+        "--cursor",
+        page["next"].as_str().unwrap(),
+    ];
+    assert_eq!(issuer.refusal(&next).await.1["code"], "unknown_cursor");
 }

@@ -217,3 +217,62 @@ fn scan(drawing: &str) -> String {
     let mut image = rqrr::PreparedImage::prepare_from_greyscale(side, side, light);
     image.detect_grids()[0].decode().unwrap().1
 }
+
+#[tokio::test]
+async fn watch_steps_aside_while_nobody_reads_its_output() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let row = |n| format!("{},1,{n:0>130}\n", shop.address);
+    let rows = String::from_iter((0..300).map(row));
+    let file = town.write("rows.csv", format!("address,amount,memo\n{rows}"));
+    issuer.json(&["payout", &file]).await;
+    shop.json(&["claim"]).await;
+    for command in [&["watch", "--once"][..], &["watch"]] {
+        let mut child = shop.spawn(command);
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        let mut watch = Watch { child, lines };
+        let mut cursors = vec![watch.next().await["cursor"].as_u64()];
+        shop.pay(&issuer, 1, &[]).await;
+        while cursors.len() < 300 {
+            cursors.push(watch.next().await["cursor"].as_u64());
+        }
+        assert!(cursors.is_sorted_by(|a, b| a < b));
+    }
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn watch_steps_aside_in_an_outage() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 5).await;
+    let mut watch = Watch::start(&shop, &json!(0));
+    watch.next().await;
+    town.network.kill_all();
+    let pay = ["pay", &issuer.address, "1", "--key", "k", "--timeout", "1"];
+    assert_eq!(shop.refusal(&pay).await.0, 3);
+    // So that `watch` has the wallet again.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_eq!(shop.refusal(&["cancel", "k", "--timeout", "1"]).await.0, 3);
+}
+
+#[tokio::test]
+async fn watch_passes_over_no_unseen_claim_on_one_gateways_word() {
+    let (town, issuer) = Town::start().await;
+    let till = town.person("till").await;
+    let tablet = town.restore("tablet", &till).await;
+    // To the till, this is as a note that its gateway leaves out.
+    let mut unseen: tally_kernel::Address = till.address.parse().unwrap();
+    unseen.tag.0[0] ^= 1;
+    let pay = ["pay", &unseen.to_string(), "700", "--key", "k"];
+    issuer.json(&pay).await;
+    let receipt = town.write("receipt", issuer.run(&["receipt", "k"]).await.success());
+    tablet.json(&["claim", "--receipt", &receipt]).await;
+    issuer.pay(&till, 5, &[]).await;
+    let gateways = town.network.nodes_of(tally_node::Role::Gateway);
+    gateways[1..].iter().for_each(|it| town.network.kill(*it));
+    let refused = till.run(&["watch", "--once"]).await;
+    refused.fails_with("two gateways must answer");
+    let mut watch = Watch::start(&till, &json!(0));
+    town.network.start(gateways[1]).unwrap();
+    assert_eq!(watch.next().await["amount"], 5);
+}

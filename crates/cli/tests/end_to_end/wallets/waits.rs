@@ -6,10 +6,10 @@ use tally_node::{
     Role,
     testing::{Conditions, Proxy},
 };
-use tally_wallet::Status;
+use tally_wallet::{Key, Payment, Status};
 use tokio::time::timeout;
 
-use super::{Person, Town};
+use super::{Person, Town, serving::Server};
 use crate::harness::{PATIENCE, eventually, text};
 
 impl Town {
@@ -128,4 +128,106 @@ async fn a_command_stops_waiting_for_gateways_that_take_its_bytes_and_say_nothin
     }
     issuer.json(&pay[..5]).await;
     town.network.finish().await;
+}
+
+#[tokio::test]
+async fn commands_stop_waiting_while_the_replicas_are_down() {
+    let (town, issuer) = Town::start().await;
+    let (ann, bob) = (town.person("ann").await, town.person("bob").await);
+    let replicas = town.network.nodes_of(Role::Replica);
+    replicas.iter().for_each(|it| town.network.kill(*it));
+    let pay = ["pay", &ann.address, "5", "--key", "k", "--give-up", "600"];
+    let code = async |person: &Person, command: &[&str]| {
+        let command = [command, &["--timeout", "2"]].concat();
+        timeout(PATIENCE, person.refusal(&command)).await.unwrap().0
+    };
+    let codes = tokio::join!(
+        code(&ann, &["balance"]),
+        code(&bob, &["claim"]),
+        code(&issuer, &pay)
+    );
+    assert_eq!(codes, (1, 1, 3));
+}
+
+#[tokio::test]
+async fn a_claim_stops_waiting_while_nothing_is_proved() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.person("ann").await;
+    issuer.pay(&ann, 500, &[]).await;
+    // The gateways and the dispatchers go on, and hold the call.
+    for role in [Role::Scaler, Role::Prover] {
+        let nodes = town.network.nodes_of(role);
+        nodes.iter().for_each(|it| town.network.pause(*it).unwrap());
+    }
+    let claim = ann.refusal(&["claim", "--timeout", "2", "--give-up", "2"]);
+    let (_, answer) = timeout(PATIENCE, claim).await.unwrap();
+    assert_eq!(answer["code"], "unavailable");
+}
+
+#[tokio::test]
+async fn a_claim_or_a_reclaim_waits_only_for_its_own_notes() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.funded(&issuer, "ann", 100).await;
+    for (key, wait) in [("gift", "1000000"), ("ready", "0")] {
+        let terms = ["--key", key, "--reclaim-after", wait];
+        ann.pay(&issuer, 5, &terms).await;
+    }
+    issuer.pay(&ann, 500, &[]).await;
+    let open = ann.open().await;
+    let reclaim = |key| open.reclaim(Some(Key::new(key).unwrap()));
+    let others = async {
+        // It reads the account after the first reclaim has.
+        open.sync().await.unwrap();
+        open.sync().await.unwrap();
+        assert_eq!(open.claim().await.unwrap().amount(), 500);
+        assert_eq!(reclaim("ready").await.unwrap().amount(), 5);
+        assert_eq!(open.reclaim(None).await.unwrap().amount(), 0);
+    };
+    tokio::select! {
+        biased;
+        early = reclaim("gift") => panic!("{early:?}"),
+        ended = timeout(PATIENCE, others) => ended.unwrap(),
+    }
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn steady_readers_hold_up_neither_each_other_nor_a_payment() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.person("ann").await;
+    let conditions = Conditions {
+        round_trip: Duration::from_millis(400),
+        ..Conditions::default()
+    };
+    let _link = town.link(&issuer, conditions).await;
+    let open = issuer.open().await;
+    let readers = async {
+        loop {
+            _ = timeout(Duration::from_millis(10), open.sync()).await;
+        }
+    };
+    let work = async {
+        open.sync().await.unwrap();
+        let payment = Payment::new(ann.address.parse().unwrap(), 5);
+        open.pay(Key::from(1), payment).await.unwrap();
+    };
+    tokio::select! {
+        () = readers => {}
+        ended = timeout(PATIENCE, work) => ended.unwrap(),
+    }
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_command_stops_waiting_for_the_server_that_has_its_wallet() {
+    let (town, issuer) = Town::start().await;
+    let pay = ["pay", &issuer.address, "5", "--key", "k", "--timeout", "0"];
+    town.network.kill_all();
+    assert_eq!(issuer.refusal(&pay).await.0, 3);
+    let _server = Server::start_with(&issuer, &["--timeout", "600"]).await;
+    for (command, code) in [(&["balance"][..], 1), (&["cancel", "k"], 3)] {
+        let command = [command, &["--timeout", "1"]].concat();
+        let ended = timeout(PATIENCE, issuer.refusal(&command)).await.unwrap();
+        assert_eq!(ended.0, code);
+    }
 }

@@ -1,5 +1,6 @@
 """A wallet for the Tally payments ledger. Amounts are whole minor units, and calls block."""
 
+import os
 from typing import TYPE_CHECKING
 
 from . import _buffer
@@ -24,6 +25,7 @@ from ._generated.tally_wallet import (
     Submitted,
     Wallet,
     account_of,
+    drop_inherited_locks,
     new_phrase,
     parse_request,
     verify_receipt,
@@ -46,6 +48,7 @@ else:
     from ._generated.tally_wallet import WalletError
 
 _buffer.install()
+os.register_at_fork(after_in_child=drop_inherited_locks)
 
 __all__ = [
     "Balance",

@@ -1,12 +1,13 @@
 //! Decides which notes get a transaction of their own, and keeps those out of a payment's way.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tally_api::Call;
 use tally_protocol::{AccountId, BULK_CLAIM_NOTES, MAX_NOTES};
 use tally_timing::{PHONE_ROUND_TRIP, PROOF};
 
 use super::{
+    CallId, HeldNote, Wallet,
     build::Plan,
     calls::Lane,
     chain::{Attempt, Goal},
@@ -71,6 +72,47 @@ impl Contests {
 
 fn position(entry: &Entry) -> u64 {
     entry.held.position
+}
+
+impl Wallet {
+    /// Names this moment, for [`has_found_notes`](Self::has_found_notes).
+    pub fn next_call(&self) -> CallId {
+        self.core.next_call
+    }
+
+    /// Whether it holds every note that a claim or a reclaim which began at `since` is about.
+    pub fn has_found_notes(&self, since: CallId) -> bool {
+        let has_read = self.work.as_ref().is_none_or(|work| {
+            let is_located = work.account.reclaim_when_located.is_empty();
+            is_located && (!work.mailbox.is_reading() || work.mailbox.read >= since)
+        });
+        has_read && !self.core.progress.rereading
+    }
+
+    /// The notes that it is claiming or taking back, each with whether its moment has come.
+    pub fn due_notes(&self) -> impl Iterator<Item = (&Arc<HeldNote>, bool)> {
+        let due = self.core.notes.iter().filter(|it| it.due);
+        due.map(|it| (&it.held, self.is_ripe(it)))
+    }
+
+    /// The same for one note. `None` once it is not due.
+    pub fn due_note(&self, position: u64) -> Option<bool> {
+        let entry = self.core.notes.get(position).filter(|it| it.due)?;
+        Some(self.is_ripe(entry))
+    }
+
+    fn is_ripe(&self, entry: &Entry) -> bool {
+        entry.incoming || entry.reclaim_ms <= self.core.progress.seen_clock_ms
+    }
+
+    /// Ends the reclaims that wait for their moment, and that nobody wants any more.
+    pub fn keep_reclaims(&mut self, is_wanted: impl Fn(&HeldNote) -> bool) {
+        let after = self.core.progress.seen_clock_ms.saturating_add(1);
+        let locked = self.core.notes.due(false, after, u64::MAX);
+        for unwanted in Vec::from_iter(locked.filter(|it| !is_wanted(&it.held)).map(position)) {
+            self.core.notes.update(unwanted, |entry| entry.due = false);
+        }
+    }
 }
 
 impl Step<'_> {

@@ -226,12 +226,6 @@ impl Wallet {
         self.work.as_deref().is_some_and(busy)
     }
 
-    /// Whether a claim or a reclaim is unfinished.
-    pub fn is_claiming(&self) -> bool {
-        let claiming = |work: &Work| work.mailbox.is_busy() || self.core.is_busy();
-        self.work.as_deref().is_some_and(claiming)
-    }
-
     pub fn set_proving(&mut self, proving: Proving) {
         (self.core.proof_time, self.core.always_proves) = match proving {
             Proving::Pool => (None, false),

@@ -58,7 +58,7 @@ impl OpenWallet {
         let paid = proof.verify(&self.headers)?;
         paid.check_account(&self.address().await?.account)?;
         self.sync().await?;
-        let held = locate(&self.ledger(), &paid).await?;
+        let held = self.patiently(locate(&self.ledger(), &paid)).await?;
         let claimed = self.consume(move |driver| {
             if driver.store.book().has_consumed(held.position)? {
                 return Err(Error::ClaimedBefore);
@@ -109,8 +109,8 @@ impl OpenWallet {
     ) -> Result<Claimed, Error> {
         let (answer, claimed) = oneshot::channel();
         self.with(move |driver| {
-            let wanted = start(driver)?;
-            driver.waiters.wait_for_notes(wanted, answer);
+            let (since, wanted) = (driver.wallet.next_call(), start(driver)?);
+            driver.waiters.wait_for_notes(wanted, since, answer);
             Ok(())
         })
         .await?;

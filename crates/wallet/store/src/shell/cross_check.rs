@@ -70,7 +70,7 @@ impl OpenWallet {
     }
 
     /// A reader's cursor never goes back, so it passes another device's claim of a note that this
-    /// one has not seen only after a check. A gateway that does not answer holds up no till for long.
+    /// one has not seen only once two gateways have listed that part, or the only one has had its say.
     pub(super) async fn checked_incoming(
         &self,
         cursor: u64,
@@ -84,13 +84,19 @@ impl OpenWallet {
                 Ok((book.last_unseen_between(cursor, end)?, page))
             });
             let (unseen, page) = read.await?;
-            if unseen <= checked {
+            let is_open = move |it: &mut Driver| Ok(unseen >= Some(it.store.listed.agreed()));
+            if unseen.is_none() {
                 return Ok(page);
             }
+            if unseen <= checked {
+                let why = "another device has claimed a payment that this one was not shown, and two gateways must answer before it is passed over";
+                return match self.client().links().len() >= GATEWAYS && self.with(is_open).await? {
+                    true => Err(Error::Unreachable(why.to_owned())),
+                    false => Ok(page),
+                };
+            }
             checked = unseen;
-            let start = move |it: &mut Driver| {
-                Ok((unseen >= Some(it.store.listed.agreed())).then(|| it.listings()))
-            };
+            let start = move |it: &mut Driver| Ok(is_open(it)?.then(|| it.listings()));
             if let Some(check) = self.with(start).await? {
                 let wait = ROUND_TRIPS_WAITED * self.client().round_trip() + SLOWEST_ANSWER;
                 _ = timeout(wait, check).await;

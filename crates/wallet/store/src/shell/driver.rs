@@ -212,6 +212,12 @@ impl Driver {
         drop(closer);
     }
 
+    pub fn begin_sync(&mut self, at_once: bool) {
+        if self.waiters.begin_sync(at_once) {
+            self.wallet.sync();
+        }
+    }
+
     pub fn replace_client(&mut self, client: Client) {
         self.handles.client = client;
         let now = self.now();
@@ -288,12 +294,16 @@ impl Driver {
         let calls = &mut self.outputs.calls;
         let unwanted = calls.extract_if(|call, _| !self.wallet.awaits(*call));
         unwanted.for_each(|(_, task)| task.abort());
-        if self.waiters.has_claims() && !self.wallet.is_claiming() && !self.has_outputs() {
-            self.waiters.end_claims();
+        if !self.has_outputs() {
+            // As long as a payment's caller waits.
+            let limit = self.give_up_after.saturating_add(self.patience);
+            self.waiters.end_claims(now, &mut self.wallet, limit);
         }
         self.handles.client.expect_money(self.expecting.holds(now));
         let silence = self.handles.client.silence();
-        self.waiters.lose_patience(now, self.patience, silence);
+        let is_away = self.ledger_is_away(now);
+        self.waiters
+            .lose_patience(now, self.patience, silence, is_away);
         Ok(())
     }
 }

@@ -8,6 +8,7 @@ use tokio::{sync::oneshot, task::AbortHandle};
 use super::{
     driver::{Handles, Input},
     guards::Guards,
+    pulse::Pulse,
     waiters::Waiters,
 };
 use crate::{Action, CallId, Change, Commit, Event, Output, Time, Wallet};
@@ -20,6 +21,7 @@ pub(super) struct Outputs {
     pub held: Vec<Output>,
     /// Those under way. Dropping one ends it at the gateway too.
     pub calls: HashMap<CallId, AbortHandle>,
+    pub pulse: Pulse,
     pub expects_a_page: bool,
     /// Many orders have come, and are not to be built until their write has begun.
     pub holds_building: bool,
@@ -92,6 +94,7 @@ impl Exchange<'_> {
     }
 
     pub fn send(&mut self, call: CallId, request: Request) {
+        self.outputs.pulse.sent(call, &request.call);
         if let Call::Notes { wait_ms: 0, .. } = request.call {
             self.outputs.page = Some((call, request.call.clone()));
         }
@@ -125,6 +128,7 @@ impl Exchange<'_> {
                 self.outputs.expects_a_page = page.more;
             }
             self.waiters.had_reply();
+            self.outputs.pulse.heard(answer);
         }
         self.wallet
             .handle_reply(now, &self.handles.headers, call, reply);

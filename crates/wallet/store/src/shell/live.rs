@@ -1,11 +1,13 @@
-//! Checks a receipt against the ledger as it is now.
+//! Gives and checks receipts by the ledger as it is now.
 
 use serde::Serialize;
 use tally_api::{Call, TransactionsPage};
 use tally_client::CheckedReader;
 use tally_protocol::{AccountId, Nullifier};
+use tokio::time::timeout;
 
-use crate::{Error, HeldNote, ProvedPayment};
+use super::OpenWallet;
+use crate::{Book, Error, HeldNote, Key, PaymentProof, ProvedPayment, Status};
 
 /// What has become of a payment that is in the chain.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -15,6 +17,42 @@ pub enum NoteStatus {
     Claimed,
     /// Its payer took it back.
     Reclaimed,
+}
+
+impl Book {
+    /// Whether the payment under `key` is made, and no other device can have taken it back unseen.
+    pub fn has_last_word_on(&self, key: &Key) -> Result<bool, Error> {
+        use Status::{Claimed, Committed, Reclaimed};
+        Ok(self.entry_of_key(key)?.is_some_and(|it| match it.status {
+            // A reclaimable note may have yet to be located.
+            Committed => it.reclaimable.reclaim_time_ms.is_none(),
+            status => matches!(status, Claimed | Reclaimed),
+        }))
+    }
+}
+
+impl OpenWallet {
+    /// The receipt of the payment under `key`. It catches up if that could change the answer.
+    pub async fn receipt(&self, key: Key) -> Result<PaymentProof, Error> {
+        let asked = key.clone();
+        if !self.read(move |book| book.has_last_word_on(&asked)).await? {
+            self.sync().await?;
+        }
+        self.read(move |book| book.payment_proof(&key)).await
+    }
+
+    /// [`look_up`], within the wallet's patience.
+    pub async fn look_up(&self, paid: &ProvedPayment) -> Result<NoteStatus, Error> {
+        self.patiently(look_up(&self.ledger(), paid)).await
+    }
+
+    pub(super) async fn patiently<T>(
+        &self,
+        reads: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let patience = self.with(|driver| Ok(driver.patience)).await?;
+        timeout(patience, reads).await.map_err(unreachable)?
+    }
 }
 
 pub async fn look_up(ledger: &CheckedReader, paid: &ProvedPayment) -> Result<NoteStatus, Error> {

@@ -16,6 +16,7 @@ mod losses;
 mod options;
 mod orders;
 mod payouts;
+mod pulse;
 mod refunds;
 mod requests;
 mod saving;
@@ -245,10 +246,12 @@ impl OpenWallet {
     async fn sync_with(&self, seed: Option<Seed>) -> Result<(), Error> {
         let (answer, synced) = oneshot::channel();
         self.with(move |driver| {
+            // The keys are forgotten at the end of the sync that is under way.
+            let at_once = seed.is_some();
             seed.map(|seed| driver.wallet.lend_seed(&seed))
                 .transpose()?;
-            driver.wallet.sync();
-            driver.waiters.syncs.push(answer);
+            driver.waiters.wait_for_sync(answer);
+            driver.begin_sync(at_once);
             Ok(())
         })
         .await?;

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use tally_kernel::MAX_MEMO_BYTES;
 
 use super::{OpenWallet, Terms, driver::Driver};
-use crate::{Action, Error, Fate, Key, PaymentRequest, Settled, Wallet};
+use crate::{Action, Error, Fate, Key, PaymentRequest, Requested, Settled, Wallet};
 
 #[derive(Default)]
 pub(super) struct RequestGuard {
@@ -52,13 +52,9 @@ impl OpenWallet {
     /// Keeps a one-time request, to hold its payments against. Call it before showing any request.
     pub async fn remember_request(&self, request: PaymentRequest) -> Result<(), Error> {
         self.with(move |driver| {
-            driver.store.book().check_request(&request)?;
+            driver.store.add_request(&request)?;
             let now = driver.now();
-            driver.expecting.note_request(now, request.clone());
-            driver
-                .store
-                .new_requests
-                .extend(request.id.is_some().then_some(request));
+            driver.expecting.note_request(now, request);
             Ok(())
         })
         .await?;
@@ -68,6 +64,24 @@ impl OpenWallet {
             false => driver.store.apply(&[]),
         })
         .await
+    }
+
+    /// Catches up, and gives what has been paid under `id`, and whether the request has expired
+    /// unpaid. That goes by a block's date, since no payment for it gets into a later block.
+    pub async fn look_up_request(&self, id: &str) -> Result<Option<(Requested, bool)>, Error> {
+        loop {
+            // A sync reads the mailbox at least up to the block that was newest before it.
+            let (_, read_to_ms) = self.newest_block().await?;
+            self.sync().await?;
+            let id = id.to_owned();
+            let Some(found) = self.read(move |book| book.requested(&id)).await? else {
+                return Ok(None);
+            };
+            let has_lapsed = found.has_lapsed_by(read_to_ms);
+            if has_lapsed || !found.has_lapsed_by(self.newest_block().await?.1) {
+                return Ok(Some((found, has_lapsed)));
+            }
+        }
     }
 }
 

@@ -1,14 +1,17 @@
 //! The callers who wait for an answer, and for how long they do.
 
-use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
+mod claims;
+
+use std::{collections::HashMap, mem, ops::Range, time::Duration};
 
 use tally_api::{Cause, Refusal};
-use tally_protocol::AccountId;
 use tally_timing::RETRY_PAUSE;
 use tokio::sync::oneshot;
 
-use super::{Claimed, OpenWallet, claims::Wanted};
-use crate::{Commit, Done, Error, HeldNote, Key, Settled, Time};
+use self::claims::Claim;
+pub(super) use self::claims::Consumer;
+use super::OpenWallet;
+use crate::{Commit, Done, Error, Key, Settled, Time};
 
 pub(super) type Answer<T> = oneshot::Sender<Result<T, Error>>;
 
@@ -17,7 +20,9 @@ pub(super) struct Waiters {
     orders: HashMap<Key, (Time, Vec<Answer<Commit>>)>,
     /// No order's callers are to stop waiting before this.
     next_overdue: Time,
-    pub syncs: Vec<Answer<()>>,
+    syncs: Vec<Answer<()>>,
+    /// They came while a sync was under way, which may have read too early for them.
+    next_syncs: Vec<Answer<()>>,
     claims: Vec<Claim>,
     /// Since when somebody has been waiting.
     since: Option<Time>,
@@ -27,20 +32,6 @@ pub(super) struct Waiters {
     pub stopped: Option<Error>,
     /// These are dropped then.
     until_stopped: Vec<oneshot::Sender<()>>,
-}
-
-struct Claim {
-    wanted: Wanted,
-    so_far: Claimed,
-    answer: Answer<Claimed>,
-}
-
-/// Who consumed a note.
-#[derive(Clone, Copy)]
-pub(super) enum Consumer {
-    ThisProcess,
-    ThisAccount,
-    OtherParty,
 }
 
 impl OpenWallet {
@@ -68,21 +59,24 @@ impl Waiters {
         answers.push(answer);
     }
 
-    pub fn wait_for_notes(&mut self, wanted: Wanted, answer: Answer<Claimed>) {
-        // A call for one note has the first right to it.
-        let place = self.claims.partition_point(|it| match wanted {
-            Wanted::One(_) => matches!(it.wanted, Wanted::One(_)),
-            _ => true,
-        });
-        let so_far = Claimed::default();
-        self.claims.insert(
-            place,
-            Claim {
-                wanted,
-                so_far,
-                answer,
-            },
-        );
+    /// A sync that began again for each caller would never end, and nothing would be built.
+    pub fn wait_for_sync(&mut self, answer: Answer<()>) {
+        self.next_syncs.push(answer);
+    }
+
+    /// Whether a sync is to begin now. With `at_once`, it does not wait for the one under way.
+    pub fn begin_sync(&mut self, at_once: bool) -> bool {
+        let begins = !self.next_syncs.is_empty() && (at_once || self.syncs.is_empty());
+        if begins {
+            self.syncs.append(&mut self.next_syncs);
+        }
+        begins
+    }
+
+    /// Whether others wait for the next.
+    pub fn end_sync(&mut self) -> bool {
+        self.syncs.drain(..).for_each(|it| _ = it.send(Ok(())));
+        !self.next_syncs.is_empty()
     }
 
     /// An order whose key was used with other details has had its `Failed` already.
@@ -110,31 +104,10 @@ impl Waiters {
         _ = last.send(outcome);
     }
 
-    pub fn count_note(&mut self, account: &AccountId, held: &Arc<HeldNote>, mut by: Consumer) {
-        let kind = match held.note.recipient == *account {
-            true => Wanted::Received,
-            false => Wanted::Sent,
-        };
-        let wants = |it: &&mut Claim| [kind, Wanted::One(held.commitment)].contains(&it.wanted);
-        for Claim { so_far, .. } in self.claims.iter_mut().filter(wants) {
-            match by {
-                Consumer::ThisProcess => {
-                    so_far.consumed.push(held.clone());
-                    by = Consumer::ThisAccount;
-                }
-                Consumer::ThisAccount => so_far.elsewhere.push(held.clone()),
-                Consumer::OtherParty => so_far.lost.push(held.clone()),
-            }
-        }
-    }
-
-    pub fn has_claims(&self) -> bool {
-        !self.claims.is_empty()
-    }
-
-    pub fn end_claims(&mut self) {
-        for claim in self.claims.drain(..) {
-            _ = claim.answer.send(Ok(claim.so_far));
+    pub fn quoted(&mut self, wait: Duration) {
+        self.progress();
+        for claim in &mut self.claims {
+            claim.quoted = claim.quoted.max(wait);
         }
     }
 
@@ -156,12 +129,21 @@ impl Waiters {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.orders.is_empty() && self.syncs.is_empty() && self.claims.is_empty()
+        self.orders.is_empty()
+            && self.syncs.is_empty()
+            && self.next_syncs.is_empty()
+            && self.claims.is_empty()
     }
 
     /// Callers stop waiting once calls have gone wrong for that long, or the network's `silence`
-    /// has lasted that long. The wallet goes on trying.
-    pub fn lose_patience(&mut self, now: Time, patience: Duration, silence: Option<Duration>) {
+    /// has lasted that long, or the `ledger_is_away`. The wallet goes on trying.
+    pub fn lose_patience(
+        &mut self,
+        now: Time,
+        patience: Duration,
+        silence: Option<Duration>,
+        ledger_is_away: bool,
+    ) {
         if self.is_empty() {
             (self.since, self.trouble) = (None, None);
             return;
@@ -172,12 +154,12 @@ impl Waiters {
             refusal.cause().is_control() && span.end - span.start >= RETRY_PAUSE
         };
         if let Some((_, why)) = self.trouble.take_if(is_stopped) {
-            let syncs = std::mem::take(&mut self.syncs);
+            let syncs = (mem::take(&mut self.syncs), mem::take(&mut self.next_syncs));
             self.fail(|key| match key {
                 Some(key) => Error::Unknown(key, why.to_string()),
                 None => Error::Stopped(why.to_string()),
             });
-            self.syncs = syncs;
+            (self.syncs, self.next_syncs) = syncs;
             return;
         }
         let waited = now - *self.since.get_or_insert(now);
@@ -186,6 +168,7 @@ impl Waiters {
             (_, Some(silence)) if silence.min(waited) >= patience => {
                 "every gateway is silent".to_owned()
             }
+            (_, None) if ledger_is_away => "the gateways get no answer from the ledger".to_owned(),
             _ => return,
         };
         (self.since, self.trouble) = (None, None);
@@ -219,7 +202,7 @@ impl Waiters {
                 _ = answer.send(Err(error.clone()));
             }
         }
-        for answer in self.syncs.drain(..) {
+        for answer in self.syncs.drain(..).chain(self.next_syncs.drain(..)) {
             _ = answer.send(Err(error(None)));
         }
         for claim in self.claims.drain(..) {

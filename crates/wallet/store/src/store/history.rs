@@ -1,10 +1,13 @@
 //! What the account has sent and received, as far as this device has read.
 
+mod bookmark;
+
 use rusqlite::Row;
 use serde::Serialize;
 use tally_kernel::{Address, Moment, Note};
 use tally_protocol::{AccountId, Genesis, Hash, IntentId};
 
+use self::bookmark::Bookmark;
 use super::{Book, Commit, Fate, StoredOrder, rows::column};
 use crate::{Action, Error, HeldNote, Key, PaymentRequest, ProvedPayment};
 
@@ -104,30 +107,12 @@ pub struct HistoryPage {
     pub next: Option<String>,
 }
 
-/// Where a page ended: below which order and which note, and after how many lost payments.
-struct Bookmark {
-    place: i64,
-    position: i64,
-    lost: usize,
-}
-
-impl Bookmark {
-    fn parse(text: Option<&str>) -> Option<Self> {
-        let Some(text) = text else {
-            return Some(Self {
-                place: i64::MAX,
-                position: i64::MAX,
-                lost: 0,
-            });
-        };
-        let [place, position, lost] = text.split('.').collect::<Vec<_>>().try_into().ok()?;
-        Some(Self {
-            place: place.parse().ok()?,
-            position: position.parse().ok()?,
-            lost: lost.parse().ok()?,
-        })
-    }
-}
+/// The orders below the place ?1, as they stood when the last committed one was at ?2. One that
+/// has committed since has moved to the top, and is listed where it was.
+const ORDERS: &str = "SELECT body, place AS at FROM orders
+        WHERE place < ?1 AND NOT (committed AND place > ?2)
+    UNION ALL SELECT body, open_place FROM orders WHERE place > ?2 AND open_place < ?1
+    ORDER BY at DESC";
 
 /// Each note with whether it is unclaimed, and whether this account consumed it.
 const NOTES: &str = "SELECT body, position IN (SELECT position FROM open_notes),
@@ -158,11 +143,10 @@ impl Book {
     /// Up to `limit` entries, from the newest or from a page's `next`. Lost payments come last.
     pub fn history_page(&self, from: Option<&str>, limit: usize) -> Result<HistoryPage, Error> {
         let _snapshot = self.whole_snapshot()?;
-        let mut at = Bookmark::parse(from).ok_or(Error::UnknownPage)?;
+        let mut at = Bookmark::read(self, from)?;
         let (account, genesis) = (self.address()?.account, self.network()?.genesis);
-        let sql = "SELECT body, place FROM orders WHERE place < ? ORDER BY place DESC";
-        let mut orders = self.connection.prepare_cached(sql)?;
-        let mut orders = orders.query_and_then([at.place], |row| {
+        let mut orders = self.connection.prepare_cached(ORDERS)?;
+        let mut orders = orders.query_and_then([at.place, at.last_committed], |row| {
             let order = column(row, 0)?;
             Ok::<_, Error>((row.get(1)?, self.ordered(&genesis, &account, order)?))
         })?;
@@ -198,7 +182,7 @@ impl Book {
             entries.extend(lost.by_ref().take(limit - before));
             (at.lost, has_more) = (at.lost + entries.len() - before, lost.next().is_some());
         }
-        let next = has_more.then(|| format!("{}.{}.{}", at.place, at.position, at.lost));
+        let next = has_more.then(|| at.write(self)).transpose()?;
         Ok(HistoryPage { entries, next })
     }
 

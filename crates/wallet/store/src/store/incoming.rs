@@ -7,7 +7,7 @@ use tally_kernel::Address;
 use tally_protocol::Hash;
 
 use super::{
-    Book,
+    Book, Store,
     history::split,
     rows::{column, pack},
     unpack,
@@ -34,8 +34,9 @@ pub struct Incoming {
     pub request: Option<String>,
     /// What that request asked for, if it was made with this wallet file.
     pub requested_amount: Option<u64>,
-    /// It is less than that, so it does not settle the request.
-    pub underpaid: bool,
+    /// It is less than that, so it does not settle the request. `None` if another file made the
+    /// request, so that this one cannot tell.
+    pub underpaid: Option<bool>,
     /// The payment that had settled that request already. Where the amount asked for is not known,
     /// it is the first that paid at least as much as this one.
     pub duplicate_of: Option<Hash>,
@@ -50,6 +51,17 @@ pub struct Requested {
     pub settled_by: Option<Hash>,
     /// The first 1,000 claimed payments.
     pub payments: Vec<Incoming>,
+    /// An unclaimed note covers it.
+    pub awaits_claim: bool,
+}
+
+impl Requested {
+    /// Whether it had expired unpaid by that date, if the mailbox has been read up to then.
+    pub fn has_lapsed_by(&self, time_ms: u64) -> bool {
+        let expires = self.request.as_ref().and_then(|it| it.expires);
+        let is_paid = self.settled_by.is_some() || self.awaits_claim;
+        !is_paid && expires.is_some_and(|at| at <= time_ms / 1000)
+    }
 }
 
 /// The claimed payments under one id, with their cursors and in that order.
@@ -127,7 +139,12 @@ impl Book {
         // Of another device's request, nothing says which payment is enough.
         let enough = answers.request.as_ref().map(|it| it.amount.unwrap_or(1));
         let settled_by = enough.and_then(|it| answers.first_of_at_least(it));
+        let sql = "SELECT body FROM requests JOIN open_notes USING (position)
+            JOIN notes USING (position) WHERE id = ?";
+        let unclaimed = self.bodies::<HeldNote>(sql, [id])?;
+        let covers = |held: &HeldNote| enough.is_some_and(|it| held.note.amount >= it);
         let requested = Requested {
+            awaits_claim: unclaimed.iter().any(covers),
             settled_by: settled_by.map(|(_, held)| held.commitment),
             payments: payments.collect(),
             request: answers.request,
@@ -142,23 +159,23 @@ impl Book {
         self.put_request(request)
     }
 
-    /// A request can change until it has been paid. After that its payments would change meaning.
-    pub(crate) fn check_request(&self, request: &PaymentRequest) -> Result<(), Error> {
+    /// An id keeps its amount. Its first link may have been paid unseen, or be paid yet, and that
+    /// payment would change meaning.
+    fn check_request(&self, request: &PaymentRequest) -> Result<(), Error> {
         request.check_whole()?;
-        let Some(id) = &request.id else {
-            return Ok(());
-        };
-        match self.answers(id)? {
-            known if known.payments.is_empty() || known.request.is_none() => Ok(()),
-            known if known.asked() == request.amount => Ok(()),
-            _ => Err(Error::IdReused(id.clone())),
-        }
+        let earlier = request.id.as_deref().map(|id| self.made_request(id));
+        check_against(request, earlier.transpose()?.iter().flatten())
     }
 
+    /// Of two links under one id, it keeps the one that can be paid for longer.
     pub(super) fn put_request(&self, request: &PaymentRequest) -> Result<(), Error> {
         let Some(id) = &request.id else {
             return Ok(());
         };
+        let end = |it: &PaymentRequest| it.expires.unwrap_or(u64::MAX);
+        if self.made_request(id)?.as_ref().map(end) > Some(end(request)) {
+            return Ok(());
+        }
         let values = rusqlite::params![id, pack(&request.to_string())];
         run(
             &self.connection,
@@ -167,12 +184,14 @@ impl Book {
         )
     }
 
-    fn answers(&self, id: &str) -> Result<RequestPayments, Error> {
+    fn made_request(&self, id: &str) -> Result<Option<PaymentRequest>, Error> {
         let uri: Option<String> = self.body("SELECT body FROM made_requests WHERE id = ?", [id])?;
+        uri.map(|it| it.parse().or(Err(Error::Damaged))).transpose()
+    }
+
+    fn answers(&self, id: &str) -> Result<RequestPayments, Error> {
         let mut answers = RequestPayments {
-            request: uri
-                .map(|it| it.parse().or(Err(Error::Damaged)))
-                .transpose()?,
+            request: self.made_request(id)?,
             payments: Vec::new(),
             highs: Vec::new(),
         };
@@ -193,10 +212,34 @@ impl Book {
     }
 }
 
+impl Store {
+    /// The request is saved with the next changes.
+    pub(crate) fn add_request(&mut self, request: &PaymentRequest) -> Result<(), Error> {
+        self.book().check_request(request)?;
+        check_against(request, &self.new_requests)?;
+        if request.id.is_some() {
+            self.new_requests.push(request.clone());
+        }
+        Ok(())
+    }
+}
+
+fn check_against<'a>(
+    request: &PaymentRequest,
+    earlier: impl IntoIterator<Item = &'a PaymentRequest>,
+) -> Result<(), Error> {
+    let differs = |it: &PaymentRequest| it.id == request.id && it.amount != request.amount;
+    match &request.id {
+        Some(id) if earlier.into_iter().any(differs) => Err(Error::IdReused(id.clone())),
+        _ => Ok(()),
+    }
+}
+
 fn claimed(cursor: u64, held: &HeldNote, answers: Option<&RequestPayments>) -> Incoming {
     let ((memo, request), amount) = (split(&held.note.memo), held.note.amount);
     let asked = answers.and_then(RequestPayments::asked);
     let first = answers.and_then(|it| it.first_of_at_least(asked.unwrap_or(amount)));
+    let is_known = answers.is_none_or(|it| it.request.is_some());
     let earlier = first.filter(|(at, _)| *at < cursor);
     Incoming {
         cursor,
@@ -209,7 +252,7 @@ fn claimed(cursor: u64, held: &HeldNote, answers: Option<&RequestPayments>) -> I
         note: held.commitment,
         request,
         requested_amount: asked,
-        underpaid: asked.is_some_and(|asked| amount < asked),
+        underpaid: is_known.then(|| asked.is_some_and(|asked| amount < asked)),
         duplicate_of: earlier.map(|(_, held)| held.commitment),
     }
 }

@@ -8,6 +8,8 @@ use std::{
     io,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    process,
+    sync::{Mutex, MutexGuard, PoisonError},
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -18,12 +20,32 @@ use rustix::{
 };
 use tally_config::files::beside;
 
-use crate::Error;
+use crate::{Error, Store};
 
 pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(10);
 
+/// The descriptors that hold the locks, each with its process and its wallet. A fork shares a lock
+/// with the child, which must be able to find them all.
+static HELD: Mutex<Vec<(u32, PathBuf, File)>> = Mutex::new(Vec::new());
+
+fn all_held() -> MutexGuard<'static, Vec<(u32, PathBuf, File)>> {
+    HELD.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Store {
+    /// For a child to call after a fork. It would otherwise keep its parent's wallets locked once
+    /// the parent has been killed.
+    pub fn drop_inherited_locks() {
+        // A thread that had the list at the fork does not exist here, and will never return it.
+        if let Ok(mut held) = HELD.try_lock() {
+            held.retain(|(owner, ..)| *owner == process::id());
+        }
+    }
+}
+
 pub(super) struct Lock {
+    /// For reads and writes. The lock is on a descriptor in [`HELD`].
     held: File,
     /// Whoever is next holds this while it waits, which lets the holder see that it should yield.
     next: File,
@@ -35,10 +57,13 @@ impl Lock {
         // So that two names of one file share a lock.
         let real = wallet.canonicalize()?;
         let deadline = Instant::now() + patience;
-        let lock = |suffix| {
+        let open = |suffix| {
             let mut options = File::options();
             let options = options.create(true).read(true).write(true).mode(0o600);
-            let file = options.open(beside(&real, suffix))?;
+            options.open(beside(&real, suffix))
+        };
+        let lock = |suffix| {
+            let file = open(suffix)?;
             loop {
                 match try_lock(&file) {
                     Ok(()) => return Ok(file),
@@ -49,8 +74,9 @@ impl Lock {
             }
         };
         let next = lock("-next")?;
-        let held = lock("-lock")?;
+        let (locked, held) = (lock("-lock")?, open("-lock")?);
         unlock(&next)?;
+        all_held().push((process::id(), real.clone(), locked));
         Ok(Self {
             held,
             next,
@@ -91,7 +117,9 @@ impl Lock {
 /// Closing is not enough while a forked child has the file open too.
 impl Drop for Lock {
     fn drop(&mut self) {
-        _ = unlock(&self.held);
+        let is_own = |it: &mut (u32, PathBuf, File)| it.0 == process::id() && it.1 == self.wallet;
+        let locked = all_held().extract_if(.., is_own).next();
+        locked.inspect(|(.., file)| _ = unlock(file));
     }
 }
 

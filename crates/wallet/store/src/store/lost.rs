@@ -11,7 +11,7 @@ use super::{
     Book, Entry, Status,
     history::{ordered, received},
     voids::doubt_voids,
-    write::{put_note, run},
+    write::{forget_committed, put_note, run},
 };
 use crate::{Error, HeldNote};
 
@@ -31,10 +31,11 @@ pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
         }
     }
     doubt_voids(db)?;
+    let sql = "REPLACE INTO lost_orders SELECT key, body FROM orders WHERE committed";
+    run(db, sql, [])?;
+    forget_committed(db)?;
     Ok(db.execute_batch(
-        "REPLACE INTO lost_orders SELECT key, body FROM orders WHERE committed;
-        DELETE FROM orders WHERE committed;
-        DELETE FROM transactions; DELETE FROM notes; DELETE FROM open_notes;
+        "DELETE FROM transactions; DELETE FROM notes; DELETE FROM open_notes;
         DELETE FROM consumed; DELETE FROM note_ids; DELETE FROM requests;
         DELETE FROM paid_requests; DELETE FROM statement;",
     )?)
@@ -110,6 +111,11 @@ impl Book {
         let mut entries: Vec<_> = orders.chain(notes).collect();
         entries.sort_by_key(|entry| entry.height);
         Ok(entries)
+    }
+
+    /// Whether the chain was ever restored from a backup, as far as this file can tell.
+    pub fn has_seen_a_loss(&self) -> Result<bool, Error> {
+        Ok(self.progress()?.restored_ms > 0 || self.count_lost()? > 0)
     }
 
     /// Whether the note with that id, or its claim, was lost.

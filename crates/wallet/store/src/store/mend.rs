@@ -11,7 +11,7 @@ use tally_protocol::{Genesis, Intent};
 use super::{
     Book, Fate,
     rows::{Mark, StoredTransaction, Transacted, column},
-    write::{put, put_transacted, run},
+    write::{forget_committed, put, put_transacted, run},
 };
 use crate::{Error, Keys, Recorded, shell::request_of};
 
@@ -27,10 +27,8 @@ impl Book {
         let genesis = self.network()?.genesis;
         if !self.agrees_with_records(&genesis, keys)? {
             let mut committed_keys = 0;
-            db.execute_batch(
-                "DELETE FROM orders WHERE committed;
-                DELETE FROM paid_requests; DELETE FROM statement;",
-            )?;
+            forget_committed(&db)?;
+            db.execute_batch("DELETE FROM paid_requests; DELETE FROM statement;")?;
             _ = self.read_records(&genesis, keys, |transacted| {
                 committed_keys += put_transacted(&db, &genesis, transacted)?;
                 Ok(ControlFlow::Continue(()))

@@ -58,6 +58,12 @@ pub(super) fn put_open_order(
     run(db, sql, params![key.as_str(), body])
 }
 
+/// They are about to be put back in other places, so the history's cursors end here.
+pub(super) fn forget_committed(db: &Connection) -> Result<(), Error> {
+    run(db, "DELETE FROM orders WHERE committed", [])?;
+    run(db, "UPDATE numbering SET id = random()", [])
+}
+
 /// An order that ended with no final answer leaves no trace, so that its key can be given again.
 pub(super) fn forget_order(db: &Connection, key: &Key) -> Result<(), Error> {
     run(
@@ -83,7 +89,8 @@ pub(super) fn put_committed(
     let body = pack(&(key, action, Fate::Committed(commit.into())));
     let sql = "INSERT INTO orders (key, committed, body) VALUES (?, 1, ?)
         ON CONFLICT (key) DO UPDATE
-        SET place = (SELECT max(place) + 1 FROM orders), committed = 1, body = excluded.body
+        SET open_place = place, place = (SELECT max(place) + 1 FROM orders),
+            committed = 1, body = excluded.body
         WHERE NOT committed";
     run(db, sql, params![key.as_str(), body])?;
     if db.changes() == 0 {

@@ -52,18 +52,18 @@ impl Driver {
             Event::NoteLost(note) => self
                 .waiters
                 .count_note(&account, &note, Consumer::OtherParty),
-            Event::Synced => self
-                .waiters
-                .syncs
-                .drain(..)
-                .for_each(|it| _ = it.send(Ok(()))),
+            Event::Synced => {
+                if self.waiters.end_sync() {
+                    self.soon(|it| it.begin_sync(false));
+                }
+            }
             Event::Setback(refusal) => self.waiters.setback(now, refusal),
-            Event::Waiting { .. } | Event::Accepted { .. } => self.waiters.progress(),
+            Event::Waiting { expected } | Event::Accepted { expected, .. } => {
+                self.waiters.quoted(expected)
+            }
             Event::Reread => {
                 self.waiters.progress();
-                // As a job, so that the wallet is polled after it.
-                let make_good = |it: &mut Self| _ = it.make_good();
-                _ = self.handles.inputs.send(Input::Run(Box::new(make_good)));
+                self.soon(|it| _ = it.make_good());
             }
             Event::NoteFound(held) => self.expecting.note_found(&held),
             Event::LockedOut => return Err(Error::LockedOut),
@@ -75,6 +75,11 @@ impl Driver {
             | Event::BlocksLost { .. } => {}
         }
         Ok(())
+    }
+
+    /// As a job, so that the wallet is polled after it.
+    fn soon(&self, job: fn(&mut Self)) {
+        _ = self.handles.inputs.send(Input::Run(Box::new(job)));
     }
 
     fn prove(&self, job: Arc<DeviceJob>) {

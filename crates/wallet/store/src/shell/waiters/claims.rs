@@ -1,0 +1,118 @@
+//! A caller who waits for notes waits for its own: those that were due once the wallet had looked.
+
+use std::{sync::Arc, time::Duration};
+
+use tally_protocol::AccountId;
+
+use super::{Answer, Waiters};
+use crate::{CallId, Claimed, Error, HeldNote, Time, Wallet, shell::claims::Wanted};
+
+pub(super) struct Claim {
+    wanted: Wanted,
+    since: CallId,
+    /// The positions of its notes that may be unconsumed. `None` until they are found.
+    left: Option<Vec<u64>>,
+    so_far: Claimed,
+    /// Since when the network has had its notes to consume, and has consumed none.
+    stalled_at: Option<Time>,
+    /// The longest wait that the pool has quoted.
+    pub quoted: Duration,
+    pub answer: Answer<Claimed>,
+}
+
+/// Who consumed a note.
+#[derive(Clone, Copy)]
+pub(in crate::shell) enum Consumer {
+    ThisProcess,
+    ThisAccount,
+    OtherParty,
+}
+
+impl Claim {
+    fn wants(&self, account: &AccountId, held: &HeldNote) -> bool {
+        match self.wanted {
+            Wanted::Received => held.note.recipient == *account,
+            Wanted::Sent => held.note.recipient != *account,
+            Wanted::One(commitment) => held.commitment == commitment,
+        }
+    }
+
+    /// Its outcome, if it has one now.
+    fn review(
+        &mut self,
+        now: Time,
+        wallet: &Wallet,
+        limit: Duration,
+    ) -> Option<Result<Claimed, Error>> {
+        if !wallet.has_found_notes(self.since) {
+            return None;
+        }
+        if self.left.is_none() {
+            let (account, waits) = (wallet.account(), matches!(self.wanted, Wanted::One(_)));
+            let due = wallet.due_notes();
+            let own =
+                due.filter(|(held, is_ripe)| self.wants(&account, held) && (*is_ripe || waits));
+            self.left = Some(own.map(|(held, _)| held.position).collect());
+        }
+        let left = self.left.as_mut()?;
+        while left.pop_if(|at| wallet.due_note(*at).is_none()).is_some() {}
+        let Some(is_ripe) = left.last().and_then(|at| wallet.due_note(*at)) else {
+            return Some(Ok(std::mem::take(&mut self.so_far)));
+        };
+        let is_late = is_ripe
+            && now - *self.stalled_at.get_or_insert(now) >= limit.saturating_add(self.quoted);
+        let why = "it has not proved the transaction that takes the notes in, and a repeat is safe";
+        is_late.then(|| Err(Error::Unreachable(why.to_owned())))
+    }
+}
+
+impl Waiters {
+    pub fn wait_for_notes(&mut self, wanted: Wanted, since: CallId, answer: Answer<Claimed>) {
+        // A call for one note has the first right to it.
+        let place = self.claims.partition_point(|it| match wanted {
+            Wanted::One(_) => matches!(it.wanted, Wanted::One(_)),
+            _ => true,
+        });
+        let claim = Claim {
+            wanted,
+            since,
+            left: None,
+            so_far: Claimed::default(),
+            stalled_at: None,
+            quoted: Duration::ZERO,
+            answer,
+        };
+        self.claims.insert(place, claim);
+    }
+
+    pub fn count_note(&mut self, account: &AccountId, held: &Arc<HeldNote>, mut by: Consumer) {
+        for claim in self.claims.iter_mut().filter(|it| it.wants(account, held)) {
+            claim.stalled_at = None;
+            match by {
+                Consumer::ThisProcess => {
+                    claim.so_far.consumed.push(held.clone());
+                    by = Consumer::ThisAccount;
+                }
+                Consumer::ThisAccount => claim.so_far.elsewhere.push(held.clone()),
+                Consumer::OtherParty => claim.so_far.lost.push(held.clone()),
+            }
+        }
+    }
+
+    /// Answers those whose notes are consumed, or have seen no progress for `limit`. Every note
+    /// that the wallet has given up must have been counted.
+    pub fn end_claims(&mut self, now: Time, wallet: &mut Wallet, limit: Duration) {
+        for mut claim in std::mem::take(&mut self.claims) {
+            match claim.review(now, wallet, limit) {
+                Some(outcome) => _ = claim.answer.send(outcome),
+                None if claim.answer.is_closed() => {}
+                None => self.claims.push(claim),
+            }
+        }
+        let is_wanted = |held: &HeldNote| {
+            let wanted = Wanted::One(held.commitment);
+            self.claims.iter().any(|it| it.wanted == wanted)
+        };
+        wallet.keep_reclaims(is_wanted);
+    }
+}
