@@ -1,6 +1,8 @@
 //! Posts claimed payments to a merchant's URL, in order and at least once, signed as the Standard
 //! Webhooks specification says. The cursor moves only when the receiver has answered 2xx.
 
+mod place;
+
 use std::{
     net::IpAddr,
     path::{Path, PathBuf},
@@ -13,19 +15,21 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use reqwest::{Client, Url, header::CONTENT_TYPE, redirect::Policy};
 use serde_json::{Value, json};
 use tally_node::{
-    Secret, files,
+    Secret,
     metrics::{counter_with, gauge},
 };
 use tally_timing::{RETRY_PAUSE, backoff};
-use tally_wallet::{Error, OpenWallet};
-use tokio::{task::spawn_blocking, time::sleep};
+use tally_wallet::{Book, Error, Incoming, OpenWallet};
+use tokio::time::sleep;
 
+use self::place::Place;
 use super::access::read_or_make;
 use crate::wallet::watch::next_change;
 
 const SECRET_PREFIX: &str = "whsec_";
-/// Under the 100 kB that web frameworks take by default.
 const PAYMENTS_A_POST: usize = 100;
+/// What the specification recommends. Payers write the memos, so the count alone bounds too little.
+const BYTES_A_POST: usize = 20_000;
 /// The least that the specification recommends.
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
@@ -35,8 +39,7 @@ pub struct Webhook {
     url: Url,
     client: Client,
     key: hmac::Key,
-    cursor: u64,
-    cursor_file: PathBuf,
+    place: Place,
 }
 
 impl Webhook {
@@ -65,21 +68,20 @@ impl Webhook {
         let secret = secret
             .ok()
             .with_context(|| format!("the secret in {} is not Base64", secret_file.display()))?;
-        let cursor = cursor_file.exists().then(|| files::read_json(&cursor_file));
         Ok(Self {
             url,
             client: client.build()?,
             key: hmac::Key::new(hmac::HMAC_SHA256, &secret),
-            cursor: cursor.transpose()?.unwrap_or(0),
-            cursor_file,
+            place: Place::read(cursor_file)?,
         })
     }
 
     /// Returns only if the wallet or the cursor's file cannot be used.
     pub async fn deliver(mut self, wallet: &OpenWallet) -> Result<()> {
         let mut events = wallet.events();
+        self.place.belongs_to(wallet.address().await?.account);
         loop {
-            let (kind, data, next) = match wallet.incoming(self.cursor, PAYMENTS_A_POST).await {
+            let (kind, data, next) = match self.next_payments(wallet).await {
                 Ok(payments) => {
                     let Some(cursor) = payments.last().map(|it| it.cursor) else {
                         next_change(&mut events).await;
@@ -87,7 +89,13 @@ impl Webhook {
                     };
                     ("payments.received", payments, cursor)
                 }
-                Err(Error::UnknownCursor { before, .. }) => ("payments.lost", Vec::new(), before),
+                Err(unknown @ Error::UnknownCursor { cursor, before }) => {
+                    let has_lost_blocks = wallet.read(Book::has_seen_a_loss).await?;
+                    if !self.place.may_have_posted(cursor, has_lost_blocks) {
+                        return Err(unknown).context("the webhook cannot go on from its cursor");
+                    }
+                    ("payments.lost", Vec::new(), before.min(self.place.taken))
+                }
                 Err(error) if error.code() == "unavailable" => {
                     sleep(RETRY_PAUSE).await;
                     continue;
@@ -95,12 +103,24 @@ impl Webhook {
                 Err(error) => return Err(error.into()),
             };
             let event = json!({"type": kind, "payments": data, "cursor": next});
-            self.post_until_taken(&format!("msg_{}_{next}", self.cursor), &event)
-                .await;
-            let file = self.cursor_file.clone();
-            spawn_blocking(move || files::write_json(&file, &next)).await??;
-            self.cursor = next;
+            let id = self.place.begin_post(next, data.is_empty()).await?;
+            self.post_until_taken(&id, &event).await;
+            self.place.end_post().await?;
         }
+    }
+
+    /// Fails if the ledger lacks a payment that was posted, whether or not the answer came.
+    async fn next_payments(&self, wallet: &OpenWallet) -> Result<Vec<Incoming>, Error> {
+        let mut payments = wallet.incoming(self.place.taken, PAYMENTS_A_POST).await?;
+        if let Some(sent) = self.place.sent_beyond() {
+            wallet.incoming(sent, 0).await?;
+        }
+        let mut bytes = 0;
+        payments.retain(|payment| {
+            bytes += json!(payment).to_string().len() + 1;
+            bytes <= BYTES_A_POST
+        });
+        Ok(payments)
     }
 
     async fn post_until_taken(&self, id: &str, event: &Value) {

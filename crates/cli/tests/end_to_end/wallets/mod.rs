@@ -26,6 +26,7 @@ mod thefts;
 mod twice;
 mod typed;
 mod waits;
+mod webhooks;
 
 use std::{fs, path::PathBuf, process::Stdio};
 

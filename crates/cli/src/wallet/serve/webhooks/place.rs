@@ -1,0 +1,115 @@
+//! How far a webhook's receiver has come. The cursor's file is the merchant's to edit, so what
+//! the server must know of its own posts is in a second file.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tally_node::files;
+use tally_protocol::AccountId;
+use tokio::task::spawn_blocking;
+
+pub struct Place {
+    /// The receiver has answered for all up to this cursor.
+    pub taken: u64,
+    posts: Posts,
+    cursor_file: PathBuf,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Posts {
+    account: String,
+    /// The receiver may have booked all up to this cursor. Absent until this file is first written.
+    sent: Option<u64>,
+    unanswered: Option<Post>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Post {
+    /// Random, since cursors recur in other accounts, in a replay and after a loss.
+    id: String,
+    from: u64,
+    to: u64,
+    is_loss: bool,
+}
+
+fn posts_file(cursor_file: &Path) -> PathBuf {
+    files::beside(cursor_file, "-posts")
+}
+
+fn read_or_default<T: Default + DeserializeOwned>(file: &Path) -> Result<T> {
+    let read = file.exists().then(|| files::read_json(file));
+    Ok(read.transpose()?.unwrap_or_default())
+}
+
+async fn write(file: PathBuf, value: impl Serialize + Send + 'static) -> Result<()> {
+    spawn_blocking(move || files::write_json(&file, &value)).await?
+}
+
+impl Place {
+    pub fn read(cursor_file: PathBuf) -> Result<Self> {
+        Ok(Self {
+            taken: read_or_default(&cursor_file)?,
+            posts: read_or_default(&posts_file(&cursor_file))?,
+            cursor_file,
+        })
+    }
+
+    /// The files outlast a wallet that is deleted, and mean nothing to the next of that name.
+    pub fn belongs_to(&mut self, account: AccountId) {
+        let account = account.to_string();
+        if self.posts.sent.is_some() && self.posts.account != account {
+            eprintln!("the webhook's cursor was another account's, so it starts from 0");
+            (self.taken, self.posts.sent, self.posts.unanswered) = (0, Some(0), None);
+        }
+        self.posts.account = account;
+    }
+
+    pub fn sent_beyond(&self) -> Option<u64> {
+        self.posts.sent.filter(|sent| *sent > self.taken)
+    }
+
+    /// Whether a cursor that the account lacks stands for a loss, and not for a slip of the hand.
+    pub fn may_have_posted(&self, cursor: u64, has_lost_blocks: bool) -> bool {
+        has_lost_blocks || self.posts.sent == Some(cursor)
+    }
+
+    /// Gives the id of the post that leads to the cursor `to`, which a restart does not change.
+    pub async fn begin_post(&mut self, to: u64, is_loss: bool) -> Result<String> {
+        let from = self.taken;
+        let is_same = |it: &Post| (it.from, it.to, it.is_loss) == (from, to, is_loss);
+        let id = match self.posts.unanswered.take().filter(is_same) {
+            Some(post) => post.id,
+            None => format!("msg_{:032x}", rand::random::<u128>()),
+        };
+        if self.posts.sent <= Some(0) {
+            // Or a crash would leave another account's cursor under this one's name.
+            write(self.cursor_file.clone(), from).await?;
+        }
+        self.posts.sent = self.posts.sent.max(Some(to));
+        self.posts.unanswered = Some(Post {
+            id: id.clone(),
+            from,
+            to,
+            is_loss,
+        });
+        self.save_posts().await?;
+        Ok(id)
+    }
+
+    /// The receiver has answered 2xx.
+    pub async fn end_post(&mut self) -> Result<()> {
+        if let Some(post) = self.posts.unanswered.take() {
+            self.taken = post.to;
+            if post.is_loss {
+                self.posts.sent = Some(post.to);
+            }
+        }
+        write(self.cursor_file.clone(), self.taken).await?;
+        self.save_posts().await
+    }
+
+    async fn save_posts(&self) -> Result<()> {
+        write(posts_file(&self.cursor_file), self.posts.clone()).await
+    }
+}

@@ -1,0 +1,128 @@
+//! What a merchant's receiver hears from `serve --webhook`.
+
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
+
+use axum::http::{HeaderMap, StatusCode};
+use serde_json::Value;
+use tokio::{net::TcpListener, sync::mpsc, time::timeout};
+
+use super::{Person, Town, serving::Server};
+use crate::harness::{PATIENCE, eventually};
+
+struct Receiver {
+    url: String,
+    posts: mpsc::UnboundedReceiver<(String, String)>,
+    /// It handles each post, and answers with an error.
+    fails: Arc<AtomicBool>,
+}
+
+impl Receiver {
+    async fn start() -> Self {
+        let ((posted, posts), fails) = (mpsc::unbounded_channel(), Arc::<AtomicBool>::default());
+        let is_failing = fails.clone();
+        let take = async move |headers: HeaderMap, body: String| {
+            let status = match is_failing.load(SeqCst) {
+                true => StatusCode::BAD_GATEWAY,
+                false => StatusCode::OK,
+            };
+            _ = posted.send((headers["webhook-id"].to_str().unwrap().to_owned(), body));
+            status
+        };
+        let routes = axum::Router::new().route("/", axum::routing::post(take));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        Self { url, posts, fails }
+    }
+
+    async fn serve(&self, shop: &Person) -> Server {
+        let is_free = async || shop.run(&["claim"]).await.0.status.success().then_some(());
+        eventually("the last server has ended", is_free).await;
+        Server::start_with(shop, &["--webhook", &self.url]).await
+    }
+
+    /// The id and the event.
+    async fn next(&mut self) -> (String, Value) {
+        let (id, body) = timeout(PATIENCE, self.posts.recv()).await.unwrap().unwrap();
+        assert!(body.len() < 25_000);
+        (id, serde_json::from_str(&body).unwrap())
+    }
+}
+
+#[tokio::test]
+async fn a_new_account_under_an_old_name_posts_all_of_its_payments_under_new_ids() {
+    let (town, issuer) = Town::start().await;
+    let (mut receiver, mut ids) = (Receiver::start().await, Vec::new());
+    for amount in [1, 250] {
+        let shop = town.funded(&issuer, "shop", amount).await;
+        let server = receiver.serve(&shop).await;
+        let (id, event) = receiver.next().await;
+        assert_eq!(event["payments"][0]["amount"], amount);
+        assert!(!ids.contains(&id));
+        ids.push(id);
+        let saved = async || {
+            let cursor = fs::read_to_string(town.path("shop-webhook-cursor")).ok()?;
+            (cursor.trim().parse().ok() == event["cursor"].as_u64()).then_some(())
+        };
+        eventually("the cursor is saved", saved).await;
+        drop(server);
+        shop.json(&["balance"]).await;
+        fs::remove_file(&shop.file).unwrap();
+    }
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn an_unanswered_post_keeps_its_id_and_its_loss_is_posted() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    town.back_up().await;
+    issuer.pay(&shop, 250, &[]).await;
+    let mut posts = Vec::new();
+    for _restart in 0..2 {
+        let mut receiver = Receiver::start().await;
+        receiver.fails.store(true, SeqCst);
+        let _server = receiver.serve(&shop).await;
+        posts.push(receiver.next().await);
+    }
+    assert_eq!(posts[0], posts[1]);
+    town.lose_every_disk().await;
+    let mut receiver = Receiver::start().await;
+    issuer.pay(&shop, 7, &[]).await;
+    let _server = receiver.serve(&shop).await;
+    let (_, lost) = receiver.next().await;
+    assert!(lost["type"] == "payments.lost" && lost["cursor"] == 0);
+    assert_eq!(receiver.next().await.1["payments"][0]["amount"], 7);
+}
+
+#[tokio::test]
+async fn no_memos_make_a_post_large() {
+    let (town, issuer) = Town::start().await;
+    let (shop, mut receiver) = (town.person("shop").await, Receiver::start().await);
+    let to = shop.address.parse().unwrap();
+    let payment = |key: u64| {
+        let mut payment = tally_wallet::Payment::new(to, 1);
+        payment.memo = "\u{1}".repeat(139);
+        (key.into(), tally_wallet::Action::Pay(payment))
+    };
+    let payer = issuer.open().await;
+    payer
+        .order_all((0..100).map(payment).collect())
+        .await
+        .unwrap();
+    let (_server, mut posted) = (receiver.serve(&shop).await, 0);
+    while posted < 100 {
+        posted += receiver.next().await.1["payments"]
+            .as_array()
+            .unwrap()
+            .len();
+    }
+    assert_eq!(posted, 100);
+    town.network.finish().await;
+}
