@@ -1,11 +1,17 @@
 //! Runs one server role from its folder.
 
 use std::{
-    backtrace::Backtrace, env, net::SocketAddr, os::unix::process::CommandExt, path::PathBuf,
-    process::Command, time::Duration,
+    backtrace::Backtrace,
+    convert::Infallible,
+    env,
+    ffi::{CString, OsString},
+    net::SocketAddr,
+    os::unix::ffi::OsStringExt,
+    path::PathBuf,
+    time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tally_node::{NodeFolder, Role, logs, monitor, status, threads};
 use tally_replica::StartOver;
 use tally_timing::PROOF;
@@ -75,7 +81,7 @@ pub async fn run(
     tracing::info!(node = %peer, version = env!("CARGO_PKG_VERSION"), "starting");
     tokio::spawn(status::log_changes());
     match node(folder, shutdown).await {
-        Err(error) if error.is::<StartOver>() => return Err(start_over().context(error)),
+        Err(error) if error.is::<StartOver>() => match start_over().context(error)? {},
         ended => ended?,
     }
     tracing::info!(node = %peer, "stopped");
@@ -84,11 +90,16 @@ pub async fn run(
 
 /// Keeps the process's id and standard streams, so a supervisor sees nothing. It returns only if
 /// that fails.
-fn start_over() -> anyhow::Error {
+fn start_over() -> Result<Infallible> {
     tracing::info!("starting again");
     logs::flush();
-    let run = |program| Command::new(program).args(env::args_os().skip(1)).exec();
-    env::current_exe().map_or_else(|error| error, run).into()
+    let for_c = |text: OsString| CString::new(text.into_vec());
+    let args = env::args_os().map(for_c).collect::<Result<Vec<_>, _>>()?;
+    // `Command::exec` would first let SIGPIPE kill the process, whose threads still write to sockets.
+    Ok(nix::unistd::execv(
+        &for_c(env::current_exe()?.into())?,
+        &args,
+    )?)
 }
 
 /// For the roles that have a home thread. A payment waits for half a turn each time that it enters

@@ -203,19 +203,20 @@ impl Backfill {
         gap: Range<u64>,
         fetched: Vec<Fetched>,
     ) -> Result<Vec<(CheckedHeader, Block, Vec<u64>)>> {
-        let above = self
-            .archive
-            .read(gap.end, |block| Ok(block.header().parent));
-        let mut expected = above.ok();
+        let tip = self.driver.tip.borrow().header.clone();
+        let mut expected = match gap.end == tip.height + 1 {
+            true => tip.hash(),
+            false => (self.archive).read(gap.end, |block| Ok(block.header().parent))?,
+        };
         let mut blocks = Vec::with_capacity(fetched.len());
         for (height, (entries, end)) in gap.rev().zip(fetched) {
             let signed: SignedHeader = decode("header", &end.header)?;
             let header = signed.clone().check(&self.genesis)?;
             ensure!(
-                header.height == height && expected.is_none_or(|hash| hash == header.hash()),
+                header.height == height && header.hash() == expected,
                 "what came for block {height} is not in this chain"
             );
-            expected = Some(header.parent);
+            expected = header.parent;
             let entries = entries.into_iter().map(|entry| self.check_entry(entry));
             let entries = entries.collect::<Result<_>>()?;
             let block = Block { signed, entries };

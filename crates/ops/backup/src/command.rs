@@ -90,6 +90,9 @@ enum Command {
         /// A key that only another copy of the operator's folder knows to be revoked.
         #[arg(long, value_name = "KEY")]
         also_revoke: Vec<PublicKey>,
+        /// Record a loss that no replica has noticed, as after a rollback of their witnesses too.
+        #[arg(long)]
+        unnoticed: bool,
     },
 }
 
@@ -168,14 +171,23 @@ pub async fn run(args: Args) -> Result<()> {
             );
         }
         Command::SetStore(args) => set_store::run(args)?,
-        Command::Resume { dir, also_revoke } => {
-            let revoked = Operator::open(&dir)?
-                .resume_after_loss(&also_revoke)
-                .await?;
+        Command::Resume {
+            dir,
+            also_revoke,
+            unnoticed,
+        } => {
+            let (operator, _turn) = Operator::open_in_turn(&dir)?;
+            let resumed = operator.resume_after_loss(&also_revoke, unnoticed).await?;
+            for replica in resumed.replaced {
+                println!(
+                    "{replica} had a damaged disk or another history. It keeps that in \
+                     data/replaced, and is rebuilt from the others."
+                );
+            }
             println!(
                 "The replicas serve again. Payments that their disks lack are lost, and the chain \
                  records that. Keys that stay revoked: {}.",
-                revoked.len()
+                resumed.revoked.len()
             );
         }
     }

@@ -4,9 +4,12 @@
  * FAIL_READS    Reads of files whose path contains this fail with errno FAIL_WITH, for as long as
  *               the file FAIL_WHILE exists.
  * FAIL_ONCE     If set, the first such failure removes that file.
+ *
+ * A process that executes another program always meets a closed socket just before.
  */
 #define _GNU_SOURCE
 #include <errno.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -37,4 +40,14 @@ ssize_t read(int file, void *to, size_t length) {
 
 ssize_t pread64(int file, void *to, size_t length, off64_t at) {
     return fails(file) ? -1 : syscall(SYS_pread64, file, to, length, at);
+}
+
+int execv(const char *program, char *const args[]) {
+    raise(SIGPIPE);
+    return execve(program, args, environ);
+}
+
+int execvp(const char *program, char *const args[]) {
+    raise(SIGPIPE);
+    return execvpe(program, args, environ);
 }

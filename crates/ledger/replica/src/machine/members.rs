@@ -32,7 +32,11 @@ impl Replica {
 
     /// A newcomer counts once it votes. Until it has caught up it can stand in for nobody.
     pub(super) fn count_members(&mut self, now: Duration) {
-        let voting = self.members & self.log.voters;
+        let voting = match self.health.permit.hold {
+            // A restored ledger may list replicas that are long gone.
+            Some(_) => self.log.voters,
+            None => self.members & self.log.voters,
+        };
         let counted = if voting.len() < MIN_REPLICAS {
             self.members
         } else {

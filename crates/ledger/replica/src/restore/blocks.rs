@@ -25,6 +25,15 @@ impl Blocks {
         }
     }
 
+    #[cfg(test)]
+    pub fn of_checkpoint(checkpoint: Header) -> Self {
+        let archive = Weak::new();
+        Self {
+            checkpoint,
+            archive,
+        }
+    }
+
     /// Of the newest block.
     pub fn height(&self) -> u64 {
         let end = (self.archive.upgrade()).and_then(|it| Some(it.gaps(u64::MAX).last()?.start));

@@ -171,3 +171,28 @@ pub fn finish_replacing(data_dir: &Path) -> Result<()> {
     tracing::warn!(kept_in = %replaced.display(), "the resume goes on from other disks");
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn a_replaced_disk_does_not_count_as_kept_until_its_log_has_caught_up() {
+        let dir = std::env::temp_dir().join(format!("tally-{:x}", rand::random::<u64>()));
+        fs::create_dir(&dir).unwrap();
+        let (data, blocks) = (
+            Data::new(dir.clone()),
+            Blocks::of_checkpoint(TestNetwork::default().genesis.header().clone()),
+        );
+        let starts_lost = || data.read(&blocks, false).unwrap().0.is_lost;
+        assert!(starts_lost() && data.must_ask().unwrap());
+        data.join_as_minority(0).unwrap();
+        fs::create_dir(storage::log_dir(&dir)).unwrap();
+        assert!(starts_lost() && !data.must_ask().unwrap());
+        data.set_caught_up().unwrap();
+        assert!(!starts_lost());
+        fs::remove_dir_all(&dir).unwrap();
+    }
+}

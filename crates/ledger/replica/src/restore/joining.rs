@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
@@ -13,11 +13,11 @@ use tally_api::{
 use tally_consensus::ReplicaSet;
 use tally_node::{
     FirstStart, InternalServer, NodeFolder, NodeStatus,
-    disks::{Disks, Joining},
+    disks::{Disks, Joining, Leave},
     status,
 };
-use tally_timing::RESTART;
-use tokio::{net::TcpListener, time::sleep};
+use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
+use tokio::{join, net::TcpListener, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::{CALLERS, Restore, StartOver, WHAT_TO_DO, high_water, show_loss, witness::StoresWord};
@@ -34,6 +34,9 @@ const NO_BLOCKS: &str = "no replica that answers has any block. If the network h
 const DAMAGED: &str = "the ledger's checkpoint or the log was damaged: this replica rebuilds from \
     its peers as soon as a majority of the replicas answer with sound disks";
 
+/// A peer that is down may delay every start by this.
+const FIRST_LOOK: Duration = HICCUP.saturating_mul(5);
+
 impl Restore {
     /// Returns once this replica may join the others. Call it before its log is opened, and serve on
     /// the listener that it returns.
@@ -47,9 +50,11 @@ impl Restore {
         let restore = Arc::new(Self::open(folder, storage, is_damaged)?);
         adopt_charter(folder.genesis(), &restore.disk.borrow().1.charter)?;
         let mut word = StoresWord::ask(storage.store.clone(), restore.chain().0);
-        let needs_store = restore.hear_witnesses(&mut word).await?;
+        let (needs_store, is_in_doubt) =
+            join!(restore.hear_witnesses(&mut word), restore.is_in_doubt());
+        let (needs_store, is_barred) = (needs_store?, is_damaged || is_in_doubt);
         let must_ask =
-            || anyhow::Ok(restore.data.must_ask()? || restore.disk().is_leaving || is_damaged);
+            || anyhow::Ok(restore.data.must_ask()? || restore.disk().is_leaving || is_barred);
         if needs_store || must_ask()? {
             let stop = CancellationToken::new();
             let server = InternalServer::new(&folder.tls).service(restore.service(), CALLERS);
@@ -70,30 +75,44 @@ impl Restore {
         Ok((restore, TcpListener::from_std(listener)?))
     }
 
+    /// Whether this replica, or a peer that answers at once, was found to be rolled back.
+    async fn is_in_doubt(&self) -> bool {
+        let links = Links::to_any_chain(&self.folder);
+        let disks = self.ask_peers(&links, FIRST_LOOK).await;
+        disks.doubt(self.folder.config.index)
+    }
+
     /// If its files `may_heal`, it has the replica start over now and then to try them again.
     async fn ask_until_joined(&self, may_heal: bool) -> Result<()> {
         let (began, links) = (Instant::now(), Links::to_any_chain(&self.folder));
         let me = self.folder.config.index;
         loop {
-            let may_begin = self.may_begin();
-            let disks = self.ask_peers(&links).await;
+            let leave = self.leave();
+            let disks = self.ask_peers(&links, SLOWEST_ANSWER).await;
             (disks.answers()).for_each(|(_, disk)| self.raise_high_water(high_water(disk)));
-            if let Some(way) = disks.way_to_join(me, may_begin)
+            if let Some(way) = disks.way_to_join(me, leave)
                 && self.join(way, &disks)?
             {
                 return Ok(());
             }
             ensure!(!may_heal || began.elapsed() < RESTART, StartOver);
-            let waiting = self.waiting(&disks, may_begin, began);
+            let waiting = self.waiting(&disks, leave, began);
             status::publish(move || waiting.clone());
             sleep(LOOK_EVERY).await;
         }
     }
 
-    /// A charter comes only from a chain that has run.
-    fn may_begin(&self) -> bool {
-        let has_leave = FirstStart::of(&self.folder).is_granted(self.folder.peer());
-        (has_leave || self.may_begin.load(Relaxed)) && self.folder.genesis().charter().is_none()
+    fn leave(&self) -> Leave {
+        // A charter comes only from a chain that has run.
+        if self.folder.genesis().charter().is_some() {
+            Leave::None
+        } else if self.may_begin.load(Relaxed) {
+            Leave::Given
+        } else if FirstStart::of(&self.folder).is_granted(self.folder.peer()) {
+            Leave::Found
+        } else {
+            Leave::None
+        }
     }
 
     /// Does nothing if a loss has been announced since `disks` were asked.
@@ -104,7 +123,7 @@ impl Restore {
             if asked == Some(disk.loss_ms) {
                 joined = self.prepare(way, disk, loss).map(|chain| {
                     disk.chain = Some(chain);
-                    disk.is_lost = matches!(way, Joining::AsMinority { .. });
+                    disk.is_lost &= matches!(way, Joining::AsMinority { .. });
                     disk.is_damaged &= disk.is_lost;
                     show_loss(disk, loss, disk.is_held);
                     true
@@ -118,6 +137,7 @@ impl Restore {
     fn prepare(&self, way: Joining, disk: &Disk, loss: &Loss) -> Result<u64> {
         match way {
             Joining::Beginning => self.data.begin().map(|()| 0),
+            Joining::AsMinority { chain } if !disk.is_lost => Ok(chain),
             Joining::AsMinority { chain } => {
                 if disk.is_damaged {
                     self.data.set_log_aside()?;
@@ -137,12 +157,12 @@ impl Restore {
         }
     }
 
-    fn waiting(&self, disks: &Disks, may_begin: bool, began: Instant) -> NodeStatus {
+    fn waiting(&self, disks: &Disks, leave: Leave, began: Instant) -> NodeStatus {
         let is_damaged = self.disk().is_damaged;
         let need = match disks.have_run() {
             _ if !disks.need_resume() => None,
             true => Some(WHAT_TO_DO),
-            false => (!may_begin).then_some(NO_BLOCKS),
+            false => (leave == Leave::None).then_some(NO_BLOCKS),
         };
         let strangers = self.name_strangers(disks);
         let alarms = [is_damaged.then_some(DAMAGED), strangers.as_deref(), need];

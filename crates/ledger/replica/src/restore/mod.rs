@@ -175,8 +175,8 @@ impl Restore {
 
 /// Sets what follows from the last loss that the replica found or was told of.
 fn show_loss(disk: &mut Disk, loss: &Loss, is_held: bool) {
-    let is_announced = loss.members != 0;
+    let (is_announced, is_after_chain) = (loss.members != 0, loss.time_ms > disk.chain());
     (disk.loss_ms, disk.is_held) = (loss.time_ms, is_held);
-    disk.is_leaving = is_announced && loss.time_ms > disk.chain();
-    disk.is_doubted = is_held && !is_announced || disk.is_leaving && loss.was_doubted;
+    disk.is_leaving = is_after_chain && is_announced;
+    disk.is_doubted = is_after_chain && is_held && (!is_announced || loss.was_doubted);
 }

@@ -13,7 +13,7 @@ use tally_node::disks::Disks;
 use tally_timing::SLOWEST_ANSWER;
 use tokio::time::{sleep, timeout};
 
-use super::Restore;
+use super::{Restore, WHAT_TO_DO};
 use crate::links::Links;
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
@@ -25,15 +25,17 @@ impl Restore {
     pub async fn watch_peers(self: Arc<Self>) -> Result<()> {
         let links = Links::to_any_chain(&self.folder);
         loop {
-            let disks = self.ask_peers(&links).await;
-            *self.alarm.lock() = self.name_strangers(&disks);
+            let disks = self.ask_peers(&links, SLOWEST_ANSWER).await;
+            let waits = disks.doubt(self.folder.config.index) && !self.disk().is_held;
+            let what_to_do = || waits.then(|| WHAT_TO_DO.to_owned());
+            *self.alarm.lock() = self.name_strangers(&disks).or_else(what_to_do);
             self.hear_verdicts(&disks)?;
             sleep(WATCH_EVERY).await;
         }
     }
 
     /// The disks of the members, as far as this replica now knows who those are, and its own.
-    pub(super) async fn ask_peers(&self, links: &Links) -> Disks {
+    pub(super) async fn ask_peers(&self, links: &Links, patience: Duration) -> Disks {
         let me = self.folder.config.index;
         let (own, members) = {
             let (disk, loss) = &*self.disk.borrow();
@@ -43,15 +45,15 @@ impl Restore {
             true => members.without(me),
             false => links.peers(),
         };
-        let ask = async |peer| (peer, self.ask(links, peer).await);
+        let ask = async |peer| (peer, self.ask(links, peer, patience).await);
         let answers = join_all(peers.iter().map(ask)).await;
         Disks(answers.into_iter().chain([(me, Some(own))]).collect())
     }
 
-    async fn ask(&self, links: &Links, peer: u32) -> Option<Disk> {
+    async fn ask(&self, links: &Links, peer: u32, patience: Duration) -> Option<Disk> {
         let mut client = RestoreClient::new(links.to(peer).ok()?);
         let charter = charter_bytes(self.folder.genesis());
-        let answer = timeout(SLOWEST_ANSWER, client.get_disk(GetDiskRequest { charter })).await;
+        let answer = timeout(patience, client.get_disk(GetDiskRequest { charter })).await;
         Some(answer.ok()?.ok()?.into_inner())
     }
 

@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::{Restore, high_water, show_loss};
-use crate::{links::Links, rules::LOOK_EVERY};
+use crate::{links::Links, machine::Replica, rules::LOOK_EVERY};
 
 /// In the replica's folder, the operator's leave for one start.
 const START_WITHOUT_STORE: &str = "start-without-store";
@@ -108,8 +108,12 @@ impl Restore {
         answers.iter().flatten().any(|it| it.signed.is_some())
     }
 
-    /// Takes up a loss that a peer on this chain has found.
+    /// Takes up a loss that a peer on this chain has found, once this replica has caught up with
+    /// it. Until then its own disk may be the one that has the blocks.
     pub(super) fn hear_verdicts(&self, disks: &Disks) -> Result<()> {
+        if !(self.driver.get()).is_some_and(|it| it.ask(Replica::is_caught_up)) {
+            return Ok(());
+        }
         let found = (disks.answers().map(|(_, disk)| disk))
             .filter(|it| it.is_doubted && !it.is_leaving && it.chain == Some(self.chain().0));
         (found.map(|it| it.loss_ms).max()).map_or(Ok(()), |time_ms| self.take_verdict(time_ms))

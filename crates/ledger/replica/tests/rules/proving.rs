@@ -261,3 +261,18 @@ fn two_of_the_first_three_are_not_fresh_once_either_has_stored_a_newcomers_vote(
     cluster.run_for(1600);
     assert!(!cluster.nodes[1].fresh && !cluster.nodes[2].fresh);
 }
+
+#[test]
+fn a_held_replica_asks_the_resumes_voters_for_their_clocks_and_not_its_old_ledgers() {
+    let mut cluster = Cluster::new(3);
+    cluster.nodes[2].machine.handle_hold(Some("a loss"));
+    cluster.set_voters("2", set("234"), set("234"));
+    let machine = &mut cluster.nodes[2].machine;
+    machine.handle_timeout(ms(0), ms(0));
+    let outputs = std::iter::from_fn(|| machine.poll_output(ms(0), 0));
+    let probed = outputs.filter_map(|output| match output {
+        Output::Probe(peer) => Some(peer),
+        _ => None,
+    });
+    assert_eq!(probed.collect::<ReplicaSet>(), set("34"));
+}

@@ -23,9 +23,19 @@ pub enum Joining {
     Beginning,
     /// Every member has heard of the loss that it has, and goes on to the chain after that.
     AfterLoss,
-    /// A majority kept their disks, on this chain. It counts as lost until it has caught up, or
-    /// disks could be replaced one after another.
+    /// A majority kept their disks, on this chain. A lost one counts as lost until it has caught up,
+    /// or disks could be replaced one after another.
     AsMinority { chain: u64 },
+}
+
+/// Whether a replica may begin the network's chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leave {
+    None,
+    /// It has found its [`FirstStart`](crate::FirstStart), and must see that every disk is new.
+    Found,
+    /// The operator has just seen that they are.
+    Given,
 }
 
 /// The replicas that a field of bits names.
@@ -56,9 +66,8 @@ impl Disks {
         })
     }
 
-    /// How replica `me` may join, whose disk is lost or is leaving its chain. `may_begin` says that
-    /// it has the operator's leave to.
-    pub fn way_to_join(&self, me: u32, may_begin: bool) -> Option<Joining> {
+    /// How replica `me` may join, which has had to wait.
+    pub fn way_to_join(&self, me: u32, leave: Leave) -> Option<Joining> {
         let own = self.get(me)?;
         let all_answer = self.silent().next().is_none();
         if own.is_leaving {
@@ -68,7 +77,8 @@ impl Disks {
                 all_answer && self.answers().all(has_heard) || self.answers().any(has_joined);
             return all_have_heard.then_some(Joining::AfterLoss);
         }
-        if may_begin && all_answer && !self.have_run() {
+        let may_begin = leave == Leave::Given || leave == Leave::Found && all_answer;
+        if may_begin && !self.have_run() {
             return Some(Joining::Beginning);
         }
         let mut counted = self.voters();
@@ -76,8 +86,15 @@ impl Disks {
         let chain = counted.newest_chain();
         let fits = !own.has_history || least_chain(own) == chain;
         let others_held = (self.answers()).any(|(index, disk)| index != me && disk.is_held);
-        (fits && !others_held && counted.is_majority(counted.kept_on(chain)))
+        (fits && !others_held && !self.doubt(me) && counted.is_majority(counted.kept_on(chain)))
             .then_some(Joining::AsMinority { chain })
+    }
+
+    /// Whether replicas on the chain of `me` were rolled back, and have gone on under a newer term.
+    /// A kept disk must then wait too: it may hold what they lost, which consensus would overwrite.
+    pub fn doubt(&self, me: u32) -> bool {
+        let chain = self.get(me).map(least_chain);
+        (self.answers()).any(|(_, disk)| disk.is_doubted && disk.chain == chain)
     }
 
     /// Whether the replicas cannot go on by themselves, whatever the silent ones' disks are like.
@@ -89,7 +106,8 @@ impl Disks {
 
     /// The replicas that are on another chain than `me`, each with that chain.
     pub fn strangers_to(&self, me: u32) -> Vec<(u32, u64)> {
-        let is_settled = |disk: &&Disk| disk.has_history && !disk.is_leaving;
+        // An empty disk is on no chain until it has opened a log.
+        let is_settled = |disk: &&Disk| (disk.has_history || disk.voters != 0) && !disk.is_leaving;
         let Some(own) = self.get(me).filter(is_settled).map(least_chain) else {
             return Vec::new();
         };
@@ -124,8 +142,8 @@ impl Disks {
     /// nothing. A change of voters is stored by a majority of the old ones first, so if those kept
     /// their disks, one of them names the new ones.
     pub fn voters(&self) -> Self {
-        let named = self.kept().fold(0, |all, disk| all | disk.voters);
-        let is_sure = named != 0 && self.kept().all(|disk| disk.voters != 0);
+        let named = self.answers().fold(0, |all, (_, disk)| all | disk.voters);
+        let is_sure = self.kept().next().is_some() && self.kept().all(|disk| disk.voters != 0);
         if !is_sure || self.answers().any(|(_, disk)| disk.is_held) {
             return self.clone();
         }

@@ -41,7 +41,7 @@ fn disks(all: &[Option<Disk>]) -> Disks {
 }
 
 fn way(own: Disk, peers: &[Option<Disk>]) -> Option<Joining> {
-    disks(&[&[Some(own)], peers].concat()).way_to_join(0, false)
+    disks(&[&[Some(own)], peers].concat()).way_to_join(0, Leave::None)
 }
 
 fn may_join(own: Disk, peers: &[Option<Disk>]) -> bool {
@@ -51,14 +51,19 @@ fn may_join(own: Disk, peers: &[Option<Disk>]) -> bool {
 #[test]
 fn empty_disks_begin_only_with_leave_and_if_nothing_shows_an_earlier_run() {
     let begins = |third, leave| disks(&[Some(empty()), Some(empty()), third]).way_to_join(0, leave);
-    assert_eq!(begins(Some(empty()), true), Some(Joining::Beginning));
-    assert_eq!(begins(Some(empty()), false), None);
+    assert_eq!(
+        begins(Some(empty()), Leave::Found),
+        Some(Joining::Beginning)
+    );
+    assert_eq!(begins(Some(empty()), Leave::None), None);
+    assert_eq!(begins(None, Leave::Given), Some(Joining::Beginning));
+    assert_eq!(begins(Some(kept()), Leave::Given), None);
     let witnessed = Disk {
         high_water_height: 1,
         ..empty()
     };
     for third in [None, Some(restored()), Some(kept()), Some(witnessed)] {
-        assert_eq!(begins(third, true), None);
+        assert_eq!(begins(third, Leave::Found), None);
     }
 }
 
@@ -79,7 +84,7 @@ fn added_replicas_count_as_lost_only_once_a_kept_log_says_that_they_vote() {
         let [first, third] = said.map(|voters| Disk { voters, ..kept() });
         disks(&[first, empty(), third, empty(), empty()].map(Some))
     };
-    let joins = |me, said| with(said).way_to_join(me, false).is_some();
+    let joins = |me, said| with(said).way_to_join(me, Leave::None).is_some();
     assert!(joins(1, [0b111, 0b111]) && !with([0b111, 0b111]).need_resume());
     assert!(!joins(1, [0b111, 0b11111]) && !joins(1, [0b111, 0]));
     assert!(!joins(3, [0b111, 0b111]), "it waits for replica 1");
@@ -126,7 +131,7 @@ fn whenever_all_answer_and_a_lost_disk_cannot_join_a_resume_may_go_ahead() {
         for lost in 1..=count {
             let disk = |index| Some(if index < lost { restored() } else { kept() });
             let all = disks(&Vec::from_iter((0..count).map(disk)));
-            assert_eq!(all.need_resume(), all.way_to_join(0, false).is_none());
+            assert_eq!(all.need_resume(), all.way_to_join(0, Leave::None).is_none());
         }
     }
 }

@@ -46,14 +46,14 @@ impl Operator {
         self.amend(|record| record.revoked.extend(keys)).map(drop)
     }
 
-    pub async fn resume_after_loss(&self, others: &[PublicKey]) -> Result<BTreeSet<PublicKey>> {
-        Ok(self.resume(others, false).await?.revoked)
-    }
-
     /// Has the replicas go on to a new chain, which records the loss and revokes again every key that
     /// this folder knows to be revoked, and `others`. Returns once they serve. Unless the loss
     /// `is_unnoticed`, they must be waiting for this.
-    pub async fn resume(&self, others: &[PublicKey], is_unnoticed: bool) -> Result<Resumed> {
+    pub async fn resume_after_loss(
+        &self,
+        others: &[PublicKey],
+        is_unnoticed: bool,
+    ) -> Result<Resumed> {
         let folder = self.folder();
         let disks = disks::ask_every_member(folder).await?;
         if let Some((replica, _)) = disks.answers().find(|(_, disk)| disk.chain.is_none()) {

@@ -1,6 +1,6 @@
 //! A network begins once, and disks of different histories never mix.
 
-use std::{fs, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
 use tally_node::{NodeFolder, Peer};
@@ -182,8 +182,8 @@ async fn a_second_resume_refuses_a_backup_that_holds_payments_lost_in_the_first(
     replicas.finish().await;
 }
 
-#[tokio::test]
-async fn a_newer_backup_on_one_replica_wins_over_the_empty_blocks_of_rolled_back_disks() {
+/// All are rolled back and held, and `put_back` then gives the first one its later blocks.
+async fn assert_later_blocks_win(put_back: impl AsyncFnOnce(&Replicas, &Path)) {
     let mut replicas = Replicas::start().await;
     let [restored, second, third] = ALL;
     let snapshot_of = |replica: Peer| replicas.dir().join(format!("snapshot-{replica}"));
@@ -197,6 +197,8 @@ async fn a_newer_backup_on_one_replica_wins_over_the_empty_blocks_of_rolled_back
     let saved_below = replicas.tip().await.height;
 
     replicas.kill_all();
+    let later = replicas.dir().join("later");
+    copy_folder(&replicas.data(restored), &later);
     (ALL.iter()).for_each(|it| copy_folder(&snapshot_of(*it), &replicas.data(*it)));
     start_all(&replicas);
     replicas.forget_heights();
@@ -206,12 +208,51 @@ async fn a_newer_backup_on_one_replica_wins_over_the_empty_blocks_of_rolled_back
     let passed =
         async || (replicas.status(third).await.ok()?.height).filter(|it| *it > saved_below);
     eventually("their empty blocks have passed the backup", passed).await;
-    restore(&replicas, &[restored]).await;
+    put_back(&replicas, &later).await;
     resume_and_serve(&mut replicas).await;
     for replica in ALL {
         replicas.assert_keeps(replica, &paid).await;
     }
     assert!(replicas.data(second).join("replaced/archive").is_dir());
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_newer_backup_on_one_replica_wins_over_the_empty_blocks_of_rolled_back_disks() {
+    assert_later_blocks_win(async |replicas, _| restore(replicas, &ALL[..1]).await).await;
+}
+
+#[tokio::test]
+async fn a_later_snapshot_on_one_replica_wins_over_the_empty_blocks_of_rolled_back_disks() {
+    let put_back = async |replicas: &Replicas, later: &Path| {
+        replicas.kill(ALL[0]);
+        copy_folder(later, &replicas.data(ALL[0]));
+        replicas.start(ALL[0]).unwrap();
+        alarm_with(replicas, ALL[0], "tally backup resume").await;
+        // Several times as long as the others would take to overwrite its log.
+        sleep(Duration::from_secs(2)).await;
+    };
+    assert_later_blocks_win(put_back).await;
+}
+
+#[tokio::test]
+async fn a_loss_that_no_replica_has_noticed_is_recorded_if_the_operator_says_so() {
+    let mut replicas = Replicas::start().await;
+    let paid = [replicas.pay(1).await];
+    resume(&replicas).await.fails_with("give --unnoticed");
+    run([
+        "backup",
+        "resume",
+        "--unnoticed",
+        "--dir",
+        text(replicas.dir()),
+    ])
+    .await
+    .success();
+    replicas.forget_heights();
+    replicas.wait_ready(&ALL).await.unwrap();
+    assert!(replicas.tip().await.restored_ms > 0);
+    replicas.assert_keeps(ALL[0], &paid).await;
     replicas.finish().await;
 }
 

@@ -1,0 +1,38 @@
+# A disk from before a loss joined the new chain
+
+## Found by
+
+A model that tested backups and restores.
+
+## How it showed
+
+One replica came back with its data from before a resume. It joined with no alarm and served lost blocks from its archive. With a higher term it won the election, and every replica diverged.
+
+## Cause
+
+A resume goes on from the backup's term, so both histories use the same terms and indexes. Only restored and empty disks were asked which history they had.
+
+## Fix
+
+Each disk keeps the name of its chain in `data/chain`, written when it joins. [Every call between replicas](../../crates/net/node/src/chain.rs) carries it, and a server refuses another chain's.
+That covers polls, votes, entries, checkpoints, blocks and attestations in one place. Running replicas ask each other's chain once a second, and both sides raise an alarm.
+A disk with no label, of an earlier release or from an automatic backup, takes the `restored_ms` of its newest block.
+A fetched block must now always be the parent of the one above. Any proved block was taken if that one could not be read.
+
+## Tried and wrong guesses
+
+- A label in the gate's polls alone would leave blocks and attestations open, and a replica that is past its gate.
+- Jumping the term at a resume makes the old disk lose elections, but it still keeps the lost blocks in its archive.
+- Comparing headers' `restored_ms` at every start shuts out sound replicas that restart before a checkpoint shows the loss.
+- A label that changes in a running process would have had to reach every open connection. A replica that hears of a loss executes itself again instead, so a process only ever has one chain.
+- Doing that with `Command::exec` killed about one replica in twenty, with no word in its log, when all three started again at once. It restores SIGPIPE's default first, while other threads still write to sockets.
+  The tests' preloaded library now raises that signal at every exec.
+
+## Test
+
+`a_disk_from_before_a_loss_stays_out_whatever_its_term_and_both_sides_say_so` in [histories.rs](../../crates/cli/tests/end_to_end/replicas/restores/histories.rs). It failed against the program of 71001ba.
+
+## Cost
+
+One header to compare on each call between replicas; entries and attestations go on long streams. A resume loads each running replica's checkpoint again.
+The old disk counts as a replica that is down until it is emptied. A replica of 71001ba names no chain and checks none, so the protection is whole only once all are upgraded.

@@ -1,0 +1,37 @@
+# Three empty disks began a second chain while two replicas held every block
+
+## Found by
+
+A model that tested the operator's tools.
+
+## How it showed
+
+Three replicas became five. The first three lost their disks and were started from their spare folders. They served a new chain from block 0 with no alarm, and it audited clean.
+
+## Cause
+
+A replica took "everyone that I know of is empty" for a new network. The spare folders named only the first three.
+
+## Fix
+
+Empty disks begin only with [the operator's leave](../../crates/net/node/src/first_start.rs), which `tally init` puts in the operator's folder alone. It is deleted before the first block.
+`tally status --wait`, already the manual's step after the first start, passes it on. A replica that runs beside the operator's folder takes its own, so `tally up` and the benchmarks are unchanged.
+Even with leave, any disk, mark or charter that shows an earlier run forbids a beginning. Any other set of empty disks waits for `tally backup resume`.
+
+## Tried and wrong guesses
+
+- No rule among the replicas alone can be sound. Three pristine folders whose survivors are cut off see exactly what they saw at the first start.
+- A one-time mark in each replica's folder survives in its spare copy and in the chart's secret. Writing each charter into the spare folders helps them find the network, but does nothing for one that never changed.
+- A window of time after `tally init` is unsound inside the window.
+- Binding the leave to its file's inode would make copies of the operator's folder harmless, but the manual has the folder made on one machine and used on another. So a copy from before the first start is still a way to a second chain,
+  if every disk and witness is lost too and somebody runs `tally status --wait` from it. The manual says to delete such copies.
+- Our first version told the replicas in one `try_join_all`, and took "not begun yet" for an error. The quickest answer then dropped the calls to the others, every time. Only a network behind slow proxies showed it.
+
+## Test
+
+`the_first_three_of_five_begin_no_second_chain_from_their_spare_folders` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs). `replicas_on_other_machines_begin_at_the_operators_first_wait_and_never_again` in [histories.rs](../../crates/cli/tests/end_to_end/replicas/restores/histories.rs). Both failed against the program of 71001ba.
+[A model](../../crates/net/node/tests/disks_model.rs) searches the whole family, and fails if the leave is taken out.
+
+## Cost
+
+Replicas that run from copies of their folders serve nobody until the first `tally status --wait`. Under the chart that is a new step. A network that an earlier release made and never started is begun by `tally backup resume`.
