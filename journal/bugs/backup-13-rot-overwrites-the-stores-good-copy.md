@@ -29,4 +29,4 @@ lays its sound records over the copy, and appends what is new. Before each backu
 
 ## Cost
 
-For each piece that is written, the store is also asked for its mark and for the piece's old copy. Each block is read once more before its first backup. Both are on the keeper's thread. A difference holds one segment in memory, up to 256 MiB.
+For each piece that is written, the store is also asked for its mark and for the piece's old copy, and the piece is read twice. Each block is read once more before its first backup. Both are on the keeper's thread. A difference holds one segment in memory, up to 256 MiB.

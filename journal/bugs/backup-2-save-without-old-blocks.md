@@ -22,6 +22,7 @@ A segment of which no piece was listed counted as copied. Nothing checked the st
 - Requiring every segment in `store-segments` would refuse sound replicas: a segment is rightly missing once a peer has supplied its blocks. Only reading the blocks decides.
 - A plain refusal would have left no way to copy a sole survivor that has one bad old block, which is why the flag exists.
 - The verifier could pass on a segment that an earlier save had left in the folder, but that a damaged `store-segments` no longer names, and that a restore therefore leaves behind. It now reads only the named ones.
+- The first verifier always asked for block 0. Saving a replica after each of 40 random kills showed that it refused one which had synced no block yet, though its log held them all.
 
 ## Test
 

@@ -30,7 +30,7 @@ The page also passed for the store's mark, since that was only asked for with `H
 ## Test
 
 `blocks_that_every_replica_has_given_up_come_back_when_the_store_shows_them_again` in [outages.rs](../../crates/cli/tests/end_to_end/replicas/store/outages.rs) and `a_page_of_apology_passes_for_no_store` fail on 71001ba. Two tests in [faults.rs](../../crates/ledger/archive/tests/archive/faults.rs) show which slots are taken back.
-[search.rs](../../crates/cli/tests/end_to_end/replicas/store/search.rs) gives five kinds of false answer, once and for a spell, to one replica and to all, and then restores what is listed.
+[search.rs](../../crates/cli/tests/end_to_end/replicas/store/search.rs) gives five kinds of false answer, once and for a spell, to one replica and to all, and then restores what is listed. It also fails every replica's reads of its archive and of a folder store in four ways, while it runs and while it starts.
 
 ## Cost
 

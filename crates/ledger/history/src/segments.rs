@@ -152,7 +152,20 @@ impl Store {
                     None if longest.is_none() => (None, own.bytes.clone()),
                     first_read => self.reconcile(original, piece, &own.bytes, first_read)?,
                 };
-            if copy.as_ref() != Some(&wanted) {
+            let (is_new, differs) = (
+                copy.as_ref() != Some(&wanted),
+                !wanted.starts_with(&own.bytes),
+            );
+            // One false read is neither stored nor held against the disk.
+            ensure!(
+                !is_new && !differs
+                    || original
+                        .read(range)?
+                        .is_some_and(|it| it.bytes == own.bytes),
+                "piece {piece} of {} reads differently each time",
+                original.name()
+            );
+            if is_new {
                 copied.written_bytes += wanted.len() as u64;
                 name = self.put_piece(original.id, piece, wanted.clone(), &stored)?;
             }
@@ -161,7 +174,7 @@ impl Store {
                 // The sectors may read again.
                 false => self.doubt(&name),
             }
-            if !own.holes.is_empty() || !wanted.starts_with(&own.bytes) {
+            if !own.holes.is_empty() || differs {
                 copied.is_disputed = true;
                 self.keep_alarm(format!(
                     "this replica's file {} is unreadable or fails its checksum in piece {piece}, so \

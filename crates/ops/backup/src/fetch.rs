@@ -7,10 +7,11 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use rayon::prelude::*;
 use tally_history::{Backup, SavedFile};
 use tally_protocol::Hash;
+use tempfile::TempDir;
 
 use crate::source::OpenBackup;
 
@@ -20,6 +21,11 @@ const THREADS: usize = 32;
 pub fn in_parallel<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     let threads = rayon::ThreadPoolBuilder::new().num_threads(THREADS);
     threads.build()?.install(work)
+}
+
+/// Its failure must not pass for a missing file of the backup.
+pub fn scratch_folder() -> Result<TempDir> {
+    tempfile::tempdir().map_err(|error| anyhow!("cannot make a folder in TMPDIR: {error}"))
 }
 
 impl OpenBackup {

@@ -9,6 +9,8 @@ use tally_ledger::Checkpoint;
 use tally_protocol::{Entry, decode};
 use tally_replica::Bookmark;
 
+use crate::fetch::scratch_folder;
+
 pub const FOLDER: &str = "log";
 pub const INDEX: &str = "log/index";
 
@@ -25,7 +27,7 @@ pub fn reach(data: &Path, bodies: &Bodies, checkpoint: Option<&Checkpoint>) -> R
     let mut height = checkpoint.map_or(0, Checkpoint::height);
 
     // Opening an index repairs it, and the replica is to do that itself, with its alarm.
-    let scratch = tempfile::tempdir()?;
+    let scratch = scratch_folder()?;
     if data.join(INDEX).try_exists()? {
         tally_files::create_folder(&scratch.path().join(INDEX))?;
         for file in fs::read_dir(data.join(INDEX))? {

@@ -17,6 +17,7 @@ use tally_ledger::{Checkpoint, Checkpoints, StorageError};
 use tally_protocol::Header;
 
 use crate::{
+    fetch::scratch_folder,
     log::{self, Reach},
     source::OpenBackup,
 };
@@ -50,7 +51,7 @@ impl OpenBackup {
     /// Verifies it in a temporary folder. With a `limit`, it reads as many blocks as there is time
     /// for, spread over the chain.
     pub fn check(&mut self, limit: Option<Duration>) -> Result<Coverage> {
-        let scratch = tempfile::tempdir()?;
+        let scratch = scratch_folder()?;
         self.fetch(scratch.path(), |name| {
             (Blocks::FILES.iter()).any(|file| name == Path::new(ARCHIVE).join(file))
                 || [LEDGER, log::INDEX, MARK, SEGMENT_LIST]
@@ -87,15 +88,22 @@ impl OpenBackup {
             Err(error) => return Err(error),
         };
         let header = checkpoint.as_ref().map(Checkpoint::header);
-        let (mut end, mut cut) = (header.map_or(0, |it| it.height) + 1, None);
+        let (mut end, mut cut) = (header.map_or(0, |it| it.height + 1), None);
         if self.manifest.has_log {
             let reach = with_remote_reads(|| log::reach(data, &bodies, checkpoint.as_ref()));
             let reach = match (reach.map_err(hide_folder), damage.take()) {
                 (Err(_), Some(cause)) => return Err(cause),
                 (reach, cause) => reach.inspect(|_| damage = cause)?,
             };
-            let last = blocks.held()?.last().map_or(0, |held| held.end - 1);
-            end = end.max(last.min(reach.height) + 1);
+            // A young replica that was killed may have synced no block yet. Its log has them.
+            let held_end = blocks.held()?.last().map_or(0, |held| held.end);
+            if held_end < end {
+                let why =
+                    format!("it lacks the blocks from {held_end} on, which had yet to be fetched");
+                damage = Some(damaged(why).into());
+            }
+            end = held_end.min(reach.height + 1);
+            let last = held_end.saturating_sub(1);
             if reach.height < last || !reach.opens {
                 let height = reach.height;
                 let why = format!("its log is damaged after block {height} of {last}");

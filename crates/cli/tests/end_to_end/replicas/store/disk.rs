@@ -25,8 +25,12 @@ impl Disk {
         let mut cc = Command::new("cc");
         cc.args(["-shared", "-fPIC", "-w", "-o", "disk.so", "disk.c", "-ldl"]);
         assert!(cc.current_dir(&disk.0).status().await.unwrap().success());
-        File::create(disk.path("failing")).unwrap();
+        disk.fail();
         disk
+    }
+
+    pub fn fail(&self) {
+        File::create(self.path("failing")).unwrap();
     }
 
     /// A file that takes its place has other sectors.
@@ -35,7 +39,7 @@ impl Disk {
         fs::hard_link(file, self.path("failing")).unwrap();
     }
 
-    fn recover(&self) {
+    pub fn recover(&self) {
         fs::remove_file(self.path("failing")).unwrap();
     }
 
@@ -50,7 +54,7 @@ impl Disk {
         command
     }
 
-    fn start(&self, replicas: &Replicas, replica: Peer, fault: &str, place: &str) -> Child {
+    pub fn start(&self, replicas: &Replicas, replica: Peer, fault: &str, place: &str) -> Child {
         let log = File::options()
             .append(true)
             .open(replicas.log_path(replica));

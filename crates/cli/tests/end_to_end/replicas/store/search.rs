@@ -5,7 +5,7 @@ use std::{collections::HashSet, fs, path::Path, time::Duration};
 
 use futures::future::join_all;
 use rustix::io::Errno;
-use tokio::time::sleep;
+use tokio::{process::Child, time::sleep};
 
 use super::{
     ALL, Replicas,
@@ -112,6 +112,67 @@ async fn a_store_that_cuts_short_destroys_nothing() {
     assert_running_replicas_outlast(Lie::Short).await;
 }
 
+/// Every replica meets the fault while it runs, and again while it starts. It may exit for it.
+async fn assert_running_replicas_outlast_on_disk(fault: &str) {
+    let (disk, replicas) = (
+        Disk::failing().await,
+        Replicas::start_with(settings(None)).await,
+    );
+    let mut paid = replicas.pay_and_age().await;
+    disk.recover();
+    for place in ["/data/archive/", "/object-store/"] {
+        let start = || ALL.map(|it| disk.start(&replicas, it, fault, place));
+        replicas.kill_all();
+        let mut running = start();
+        paid.push(replicas.pay_and_back_up().await);
+        disk.fail();
+        for is_last in [false, true] {
+            let old = paid[0].1.height();
+            join_all(ALL.map(async |it| _ = replicas.only(it).block(old).await)).await;
+            sleep(SPELL).await;
+            join_all(running.iter_mut().map(Child::kill)).await;
+            if !is_last {
+                running = start();
+            }
+        }
+        disk.recover();
+
+        for replica in ALL {
+            let store = replicas.folder_path(replica).join("object-store");
+            let checked = run(["backup", "check", "--store", text(&store)]).await;
+            assert!(checked.success().contains("is whole"));
+        }
+        replicas.restart_all().await;
+        replicas.assert_all_keep(&paid).await;
+        paid.push(replicas.pay_and_back_up().await);
+    }
+    replicas.finish().await;
+}
+
+fn number(error: Errno) -> String {
+    error.raw_os_error().to_string()
+}
+
+#[tokio::test]
+async fn disks_that_are_unreadable_for_a_while_destroy_nothing() {
+    assert_running_replicas_outlast_on_disk(&number(Errno::IO)).await;
+}
+
+#[tokio::test]
+async fn disks_that_show_nothing_for_a_while_destroy_nothing() {
+    assert_running_replicas_outlast_on_disk(&number(Errno::NOENT)).await;
+}
+
+#[tokio::test]
+async fn disks_that_refuse_for_a_while_destroy_nothing() {
+    assert_running_replicas_outlast_on_disk(&number(Errno::NOMEM)).await;
+}
+
+#[tokio::test]
+async fn disks_that_garble_for_a_while_destroy_nothing() {
+    assert_running_replicas_outlast_on_disk("garble").await;
+}
+
 #[tokio::test]
 async fn a_save_that_meets_any_failing_read_leaves_only_backups_that_restore() {
     let (disk, replicas) = (
@@ -153,7 +214,7 @@ async fn a_save_that_meets_any_failing_read_leaves_only_backups_that_restore() {
         ".bodies",
         "data/store-",
     ];
-    let errors = [Errno::IO, Errno::NOENT, Errno::NOMEM].map(|it| it.raw_os_error().to_string());
+    let errors = [Errno::IO, Errno::NOENT, Errno::NOMEM].map(number);
     let faults = errors.iter().map(String::as_str).chain(["garble"]);
     let mut outcomes = HashSet::new();
     for (place, fault) in faults.flat_map(|fault| places.map(|place| (place, fault))) {

@@ -162,6 +162,22 @@ async fn what_a_kill_leaves_unfinished_is_no_damage() {
     check(&replicas.saved()).await.success();
 }
 
+#[tokio::test]
+async fn a_replica_that_was_killed_before_it_synced_a_block_is_saved_with_its_log() {
+    let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 1_000_000 }).await;
+    let paid = [replicas.pay(1).await];
+    replicas.pass_blocks(20).await;
+    replicas.kill_all();
+    for file in files_under(&replicas.data(ALL[0]).join("archive")) {
+        fs::remove_file(file).unwrap();
+    }
+    replicas.on_saved("save", ALL[0], &[]).await.success();
+    let saved = replicas.saved();
+    replicas.restore_all(&["--store", text(&saved)]).await;
+    replicas.assert_all_keep(&paid).await;
+    replicas.finish().await;
+}
+
 fn newest_index(data: &Path) -> PathBuf {
     let files = files_under(&data.join("log/index")).into_iter();
     files
