@@ -16,12 +16,16 @@ The last piece of a growing segment was uploaded whole each time, unchecked, and
 
 Copying, comparing and mending are now [one routine](../../crates/ledger/history/src/segments.rs), with one rule: a byte that the store holds is replaced only by one that passes its checksum. Where the two differ it reads [the whole segment](../../crates/ledger/history/src/original.rs),
 lays its sound records over the copy, and appends what is new. Before each backup the replica also reads the blocks that are new in it, so one that rotted before it was ever copied is fetched from a peer first.
+It then compares what it has copied since the last backup once more, and checks the catalog's slots in the bytes that it uploads.
 
 ## Tried and wrong guesses
 
 - Marking the segment as disputed and copying no more of it keeps the old backups, but leaves all later blocks of that segment out of the new ones. Closing it would mean reaching into the log's writer. Appending to the store's bytes needs neither.
 - The old check gave the length of the sound *start* of a segment, and read the file afresh to find it. One bad record then hid all later ones, and the bytes that were checked were not those that were uploaded.
 - A run of zeros parses as many empty records, which have no checksum to fail. They do not count as sound.
+- Reading a piece twice before it is stored was not enough. In one run of the search a disk garbled both reads alike, then recovered, and the next backups named the garbled copy. Hence the later comparison.
+  A disk that misreads the same bytes both when they are copied and when they are dropped, two days later by default, still costs that replica those blocks, and a peer supplies them.
+- Checking each record as it is uploaded cannot tell rot from the torn tail that a power cut leaves, and would raise a false alarm after one.
 
 ## Test
 
@@ -29,4 +33,4 @@ lays its sound records over the copy, and appends what is new. Before each backu
 
 ## Cost
 
-For each piece that is written, the store is also asked for its mark and for the piece's old copy, and the piece is read twice. Each block is read once more before its first backup. Both are on the keeper's thread. A difference holds one segment in memory, up to 256 MiB.
+For each piece that is written, the store is also asked for its mark and for the piece's old copy, and the piece is read twice. Before its first backup each block is read once more from the disk, and once more from the store. The first backup after a start compares the newest 1 GiB. All of that is on the keeper's thread. A difference holds one segment in memory, up to 256 MiB.

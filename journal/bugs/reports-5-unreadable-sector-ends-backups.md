@@ -15,7 +15,7 @@ The error ended each look at the same segment, before the later ones and before 
 ## Fix
 
 [A piece is read](../../crates/ledger/history/src/pieces.rs) around its unreadable sectors. Such a segment stays on the disk, and is tried again with each backup. A folder's unreadable object is damage once its mark has answered, so it is written again or its blocks come from a peer.
-Any other failure of one segment is an alarm, and the look goes on. An unreadable sector in the catalog makes gaps of its blocks.
+Any other failure of one segment is an alarm, and the look goes on. An unreadable or damaged part of the catalog makes gaps of its blocks.
 
 ## Tried and wrong guesses
 

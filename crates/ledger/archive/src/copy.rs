@@ -22,11 +22,11 @@ use crate::{
 /// [`Archive::fills`], or by gaining what can be worked out again.
 pub const IN_PLACE_FILES: [&str; 2] = [catalog::FILE, chain::FILE];
 
-/// The blocks that are lost with these bytes of one of the [`IN_PLACE_FILES`].
-pub fn blocks_lost_with(file: &str, bytes: Range<u64>) -> Range<u64> {
+/// The blocks that a copy lacks if it has these `bytes` at `offset` of one of the [`IN_PLACE_FILES`].
+pub fn blocks_lost_in(file: &str, offset: u64, bytes: &[u8]) -> Vec<u64> {
     match file {
-        catalog::FILE => Slots::<Listing>::within(bytes),
-        _ => 0..0,
+        catalog::FILE => Slots::<Listing>::failing_in(offset, bytes).collect(),
+        _ => Vec::new(),
     }
 }
 

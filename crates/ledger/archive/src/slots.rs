@@ -4,7 +4,6 @@ use std::{
     fs::File,
     io,
     marker::PhantomData,
-    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -78,10 +77,13 @@ impl<T: Slot> Slots<T> {
         Ok(length.saturating_sub(PREAMBLE_BYTES as u64) / Self::STRIDE as u64)
     }
 
-    /// The slots that lie in these bytes of the file, wholly or in part.
-    pub fn within(bytes: Range<u64>) -> Range<u64> {
-        let [start, end] = [bytes.start, bytes.end].map(|at| at.saturating_sub(Self::offset(0)));
-        start / Self::STRIDE as u64..end.div_ceil(Self::STRIDE as u64)
+    /// Of the slots that lie wholly in `bytes`, which the file has at `offset`, those that fail
+    /// their checksums.
+    pub fn failing_in(offset: u64, bytes: &[u8]) -> impl Iterator<Item = u64> {
+        let first = (offset.saturating_sub(Self::offset(0))).div_ceil(Self::STRIDE as u64);
+        let slots = bytes.get((Self::offset(first) - offset) as usize..);
+        let slots = (first..).zip(slots.unwrap_or_default().chunks_exact(Self::STRIDE));
+        slots.filter_map(|(number, slot)| files::checked(number, slot).is_none().then_some(number))
     }
 
     fn offset(number: u64) -> u64 {

@@ -19,6 +19,8 @@ use tally_timing::READING_LIFE;
 use crate::{Settings, Store, marks, pieces::pieces, save::Saver, scrub::Scrub};
 
 const LOOK_EVERY: Duration = READING_LIFE;
+/// Of the newest segments: more than a minute's at the peak. A start doubts all that is on the disk.
+const COMPARED_BYTES: u64 = 1 << 30;
 
 /// The running replica.
 pub trait Host {
@@ -41,6 +43,8 @@ pub struct Keeper<H> {
     data: PathBuf,
     /// How much the store holds of each segment on this disk.
     copied: HashMap<u64, u64>,
+    /// From where on each one's copy is newer than the last backup.
+    fresh: HashMap<u64, u64>,
     /// The data folder's list of the segments in the store, once it has been read.
     listed: Option<Option<HashSet<u64>>>,
     /// Those that could not be matched with the store's copy since the last backup, and so stay.
@@ -80,6 +84,7 @@ impl<H: Host> Keeper<H> {
             host,
             local_bytes: settings.local_bytes,
             copied: HashMap::new(),
+            fresh: HashMap::new(),
             disputed: HashSet::new(),
             spare: None,
             on_disk: metrics::gauge("store_local_bytes", "Blocks and their indexes on this disk"),
@@ -122,6 +127,7 @@ impl<H: Host> Keeper<H> {
                 store.check_mark()?;
                 bodies.remove(segment)?;
                 self.copied.remove(&segment.id);
+                self.fresh.remove(&segment.id);
                 bytes -= segment.bytes;
                 self.on_disk.set(bytes as i64);
             } else {
@@ -161,7 +167,33 @@ impl<H: Host> Keeper<H> {
             self.copy(&segment)?;
         }
         self.scrub.new_blocks(&archive, start.end())?;
+        if !archive.gaps(start.end()).is_empty() {
+            return Ok(());
+        }
+        self.compare_fresh()?;
         self.saver.finish(&store, &archive, start)
+    }
+
+    /// The new blocks have just read whole from the disk, but it may have been misread as they were
+    /// copied.
+    fn compare_fresh(&mut self) -> Result<()> {
+        let mut left = COMPARED_BYTES;
+        for Found { segment, .. } in self.segments()?.into_iter().rev() {
+            let (id, store) = (segment.id, &self.store);
+            let Some((&from, &bytes)) = self.fresh.get(&id).zip(self.copied.get(&id)) else {
+                continue;
+            };
+            let fresh = pieces(bytes).filter(|(_, range)| range.end > from);
+            if left == 0
+                || store
+                    .pass_over(store.confirm_pieces(&segment, fresh))?
+                    .is_some()
+            {
+                self.fresh.remove(&id);
+            }
+            left = left.saturating_sub(bytes - from.min(bytes));
+        }
+        Ok(())
     }
 
     /// Oldest first.
@@ -188,6 +220,8 @@ impl<H: Host> Keeper<H> {
         if self.copied.get(&segment.id) == Some(&segment.bytes) {
             return Ok(());
         }
+        let before = self.copied.get(&segment.id).copied();
+        self.fresh.entry(segment.id).or_insert(before.unwrap_or(0));
         if self.store.copy_segment(segment)?.is_disputed {
             self.disputed.insert(segment.id);
         }

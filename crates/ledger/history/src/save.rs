@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use tally_archive::{Archive, IN_PLACE_FILES, blocks_lost_with};
+use tally_archive::{Archive, IN_PLACE_FILES, blocks_lost_in};
 use tally_files::{ARCHIVE, LEDGER};
 use tally_ledger::Checkpoints;
 use tally_node::{
@@ -124,28 +124,18 @@ impl Saver {
             index: replica,
         };
         let upload = Upload::begin(store, writer, Listed::Trust)?;
-        let mut files = BTreeMap::new();
+        let (mut files, mut lost) = (BTreeMap::new(), Vec::new());
         let is_unfilled = (self.last.as_ref()).is_some_and(|(_, fills, _)| *fills == start.fills);
         for file in IN_PLACE_FILES {
             let name = format!("{ARCHIVE}/{file}");
             let earlier = self.earlier(&name).filter(|_| is_unfilled);
             let earlier = earlier.map(|it| (it, it.bytes.saturating_sub(PIECE_BYTES)));
-            let uploaded = upload.whole_file(&self.data.join(&name), earlier, |_| {})?;
-            let lost = uploaded
-                .holes
-                .into_iter()
-                .map(|it| blocks_lost_with(file, it));
-            let lost: Vec<_> = lost.filter(|it| !it.is_empty()).collect();
-            if !lost.is_empty() {
-                // A peer's copies of them are then listed afresh.
-                lost.into_iter()
-                    .try_for_each(|it| find_lost(archive, it).map(drop))?;
-                bail!("{name} has an unreadable sector");
-            }
+            let inspect = |at, piece: &[u8]| lost.extend(blocks_lost_in(file, at, piece));
+            let uploaded = upload.whole_file(&self.data.join(&name), earlier, inspect)?;
             files.insert(name, uploaded.file);
         }
         if self.data.join(SEGMENT_LIST).try_exists()? {
-            let list = upload.whole_file(&self.data.join(SEGMENT_LIST), None, |_| {})?;
+            let list = upload.whole_file(&self.data.join(SEGMENT_LIST), None, |_, _| {})?;
             ensure!(
                 list.holes.is_empty(),
                 "{SEGMENT_LIST} has an unreadable sector"
@@ -166,6 +156,12 @@ impl Saver {
         // The catalog may lead to a segment that is newer than those saved, or to one that is lost.
         if archive.fills() != start.fills || !archive.gaps(start.end()).is_empty() {
             return Ok(());
+        }
+        lost.retain(|height| *height < start.end());
+        if let Some(first) = lost.first() {
+            // If they are damaged on the disk, a peer's copies of them are listed afresh.
+            find_lost(archive, lost.iter().copied())?;
+            bail!("the catalog's slot for block {first} did not read whole");
         }
         store.check_mark()?;
         let manifest = Manifest {
@@ -209,7 +205,7 @@ impl Saver {
 /// its name. A damaged run of the mailbox index does a backup no harm.
 fn save_finished(upload: &Upload, name: &str, link: &Path) -> Result<SavedFile> {
     let mut checksum = crc32fast::Hasher::new();
-    let uploaded = upload.whole_file(link, None, |piece| checksum.update(piece))?;
+    let uploaded = upload.whole_file(link, None, |_, piece| checksum.update(piece))?;
     let ending = format!("-{:08x}.", checksum.finalize());
     ensure!(
         !name.starts_with(LEDGER) || name.contains(&ending),

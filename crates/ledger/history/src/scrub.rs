@@ -1,8 +1,6 @@
 //! Reads a little of the store again before each backup, so that what it has lost is put back
 //! while the replicas still have it. In time it reads everything.
 
-use std::ops::Range;
-
 use anyhow::Result;
 use tally_archive::{Archive, ReadError};
 use tally_files::{Segment, with_remote_reads};
@@ -88,7 +86,7 @@ impl Scrub {
     /// fills, and so does each damaged one near it.
     pub fn blocks(&mut self, store: &Store, archive: &Archive, end: u64) -> Result<()> {
         store.cached.clear();
-        let is_lost = |height| find_lost(archive, height..height + 1);
+        let is_lost = |height| find_lost(archive, [height]);
         let spread = |heights: &mut dyn Iterator<Item = u64>| {
             let mut sound = 0;
             while let Some(height) = heights.next().filter(|_| sound < SOUND_BLOCKS) {
@@ -121,7 +119,10 @@ impl Scrub {
 }
 
 /// Reads these blocks' stored copies, and makes gaps of the damaged. Returns whether any is missing.
-pub fn find_lost(archive: &Archive, heights: Range<u64>) -> Result<bool, ReadError> {
+pub fn find_lost(
+    archive: &Archive,
+    heights: impl IntoIterator<Item = u64>,
+) -> Result<bool, ReadError> {
     let mut is_any_lost = false;
     for height in heights {
         match with_remote_reads(|| archive.verify(height)) {

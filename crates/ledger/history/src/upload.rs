@@ -55,13 +55,13 @@ impl<'a> Upload<'a> {
     }
 
     /// Saves the first `bytes` of a file. `earlier` is its last copy, and how much of that is
-    /// unchanged. `inspect` is given each piece that is read, in order.
+    /// unchanged. `inspect` is given each piece that is read, in order, with its offset.
     pub fn file(
         &self,
         path: &Path,
         bytes: u64,
         earlier: Option<(&SavedFile, u64)>,
-        mut inspect: impl FnMut(&[u8]),
+        mut inspect: impl FnMut(u64, &[u8]),
     ) -> Result<Uploaded> {
         let (earlier, mut all_holes) =
             (earlier.filter(|_| self.listed == Listed::Trust), Vec::new());
@@ -73,7 +73,7 @@ impl<'a> Upload<'a> {
             }
             let Piece { bytes, holes } = read_piece(path, range.clone())?;
             all_holes.extend(holes);
-            inspect(&bytes);
+            inspect(range.start, &bytes);
             let (hash, length) = (digest(&bytes), bytes.len() as u64);
             let name = format!("{}/{hash}", self.folder);
             let is_there = self.is_listed(&hash, &range)
@@ -97,7 +97,7 @@ impl<'a> Upload<'a> {
         &self,
         path: &Path,
         earlier: Option<(&SavedFile, u64)>,
-        inspect: impl FnMut(&[u8]),
+        inspect: impl FnMut(u64, &[u8]),
     ) -> Result<Uploaded> {
         self.file(path, std::fs::metadata(path)?.len(), earlier, inspect)
     }

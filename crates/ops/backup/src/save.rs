@@ -222,7 +222,7 @@ fn copy_file(
     let stamp = (found.ino(), found.ctime(), found.ctime_nsec());
     let earlier = earlier.filter(|it| it.stamp == Some(stamp) && it.bytes == found.len());
     let earlier = earlier.map(|it| (it, it.bytes));
-    let Uploaded { file, holes } = upload.file(&path, found.len(), earlier, |_| {})?;
+    let Uploaded { file, holes } = upload.file(&path, found.len(), earlier, |_, _| {})?;
     // The files in its folders have checksums, by which the verifier judges what is lost.
     ensure!(
         holes.is_empty() || name.contains('/'),

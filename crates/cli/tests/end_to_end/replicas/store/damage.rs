@@ -115,6 +115,27 @@ async fn rot_in_a_growing_segment_never_replaces_the_stores_good_copy() {
 }
 
 #[tokio::test]
+async fn the_first_backup_after_a_start_trusts_no_copy_of_the_newest_segments() {
+    let mut settings = settings(None);
+    settings["retained_log_bytes"] = (1 << 30).into();
+    let replicas = Replicas::start_with(settings).await;
+    replicas.pay_often().await;
+    let height = replicas.pay_and_back_up().await.1.height();
+    replicas.kill(ALL[0]);
+    // As if the disk had been misread while they were copied.
+    let store = replicas.folder_path(ALL[0]).join("object-store");
+    for segment in files_under(&replicas.data(ALL[0]).join("bodies")) {
+        let id = text(segment.file_stem().unwrap().as_ref());
+        let copies = objects(&store, &format!("segments/{id}"));
+        copies.iter().for_each(|it| flip_bits(it));
+    }
+    replicas.start_node(ALL[0]);
+    replicas.wait_for_backup(ALL[0], height).await;
+    replicas.stop(ALL[0]).await.unwrap();
+    replicas.backup("check", ALL[0], &[]).await.success();
+}
+
+#[tokio::test]
 async fn block_0_is_mended_though_the_replica_answers_for_it_from_memory() {
     let mut settings = settings(None);
     settings["recent_block_bytes"] = (1 << 30).into();
