@@ -19,11 +19,12 @@ A time-out is no longer called damage, `--allow-damage` does not cover it, and n
 
 ## Tried and wrong guesses
 
-Blocks need no such care, however long they take: segments are never pruned, and the catalog has been fetched by then.
+- Blocks need no such care, however long they take: segments are never pruned, and the catalog has been fetched by then.
+- With that alone, the slow case at the default settings still failed. The newer backups were longer, more threads shared the slow link, and their calls timed out. A block that fails for the moment is now read again, by one thread at a time.
 
 ## Test
 
-`a_check_or_restore_that_outlasts_a_backup_goes_on_with_the_newest` in [outages.rs](../../crates/cli/tests/end_to_end/replicas/store/outages.rs) fails on 71001ba.
+`a_check_or_restore_that_outlasts_a_backup_goes_on_with_the_newest` in [outages.rs](../../crates/cli/tests/end_to_end/replicas/store/outages.rs) fails on 71001ba. `a_check_outlasts_a_few_refusals_and_calls_no_outage_damage` is for the retries.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 use std::{
     io,
     path::Path,
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -24,6 +24,8 @@ use crate::{
 
 /// Each thread reads this many neighbours at a time.
 const STRETCH_BLOCKS: u64 = 256;
+/// Reads in a row that may fail for the moment: a minute of a store's time-outs.
+const RETRIES: u32 = 6;
 
 /// How many blocks were read, of how many.
 pub struct Coverage {
@@ -155,6 +157,20 @@ fn read_blocks(
             false => Err(damaged("it is of another chain")),
         }
     };
+    // Threads that fail try again one at a time, since it may be their number that a link cannot bear.
+    let retries = Mutex::new(RETRIES);
+    let read_patiently = |height, parent| {
+        let may_pass = |read: &io::Result<_>| read.as_ref().is_err_and(|it| !is_damage(it));
+        let mut read = read_block(height, parent);
+        if may_pass(&read) {
+            let mut left = retries.lock().expect("no read panics");
+            while may_pass(&read) && *left > 0 {
+                read = read_block(height, parent);
+                *left = if may_pass(&read) { *left - 1 } else { RETRIES };
+            }
+        }
+        read
+    };
     let began = Instant::now();
     let read_stretch = |start: u64| {
         let (stop, mut parent) = (end.min(start + STRETCH_BLOCKS), None);
@@ -162,7 +178,7 @@ fn read_blocks(
             return Ok(0);
         }
         for height in start.saturating_sub(1)..stop {
-            let read = with_remote_reads(|| read_block(height, parent));
+            let read = with_remote_reads(|| read_patiently(height, parent));
             let is_lost = read.as_ref().is_err_and(is_damage);
             parent = Some(read.with_context(|| match is_lost {
                 true => format!("block {height} is damaged or gone"),

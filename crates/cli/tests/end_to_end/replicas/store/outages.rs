@@ -87,6 +87,24 @@ async fn a_check_or_restore_that_outlasts_a_backup_goes_on_with_the_newest() {
 }
 
 #[tokio::test]
+async fn a_check_outlasts_a_few_refusals_and_calls_no_outage_damage() {
+    let (bucket, replicas) = start().await;
+    replicas.pay_and_back_up().await;
+    replicas.kill_all();
+    for refusals in [3, u32::MAX] {
+        let mut left = 0..refusals;
+        bucket.lie(move |call| {
+            (call.name.contains("/segments/") && left.next().is_some()).then_some(Lie::Forbidden)
+        });
+        let checked = replicas.backup("check", ALL[0], &[]).await;
+        match refusals {
+            u32::MAX => checked.fails_with("for now"),
+            _ => _ = checked.success(),
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_refused_set_store_changes_nothing() {
     let (bucket, replicas) = start().await;
     let own_keys = || fs::read(replicas.folder_path(ALL[0]).join("secrets/store.toml")).unwrap();
