@@ -1,0 +1,38 @@
+# `rotate` did not shut out a device on which an earlier `rotate` was cut off
+
+## Found by
+
+A model that tested the wallet.
+
+## How it showed
+
+A rotation was interrupted, and the device stolen. The owner restored and rotated, which committed. The stolen device then paid.
+
+## Cause
+
+A device saves the next generation's keys before its rotation leaves. They depended only on the seed and the generation's number, so the owner rotated to the very keys that the thief had. A rotation in lost blocks left the same.
+
+## Fix
+
+The new owner key comes from the seed and the rotation's random idempotency key, which its record already holds ([the derivation](../../docs/wallet-rules.md#keys-and-records)). A device keeps the owner key of each rotation that it has prepared or followed. A reader accepts that key or the generation's, whichever fits the state's commitment, so accounts that earlier releases rotated restore as before.
+
+**What remains:** sealing and record keys still come from the generation. Such a copy cannot spend, but a changed program could read with it until the account has rotated past the generations that it holds.
+
+## Tried and wrong guesses
+
+| Considered | Why not |
+|---|---|
+| Save the new keys only after the commit | A device that crashes in between is shut out, and copies that exist already stay in |
+| Rotate twice in a row | It keeps the format. But a copy from lost blocks can be any number of generations ahead, and 255 rotations become 127 |
+| Skip a generation | A cut-off rotation then saves the one that the next will skip to |
+| Make the sealing key random too | Money sent to [a lost rotation's address](wallet-10-lost-rotation-hides-notes.md) could never be found from the phrase |
+
+The first version added 32 bytes to every wallet in memory, and failed the test that bounds an idle one. All that rotations bring in now stands behind one pointer.
+
+## Test
+
+`a_rotation_shuts_out_a_copy_whose_own_was_cut_off_or_lost` in [devices.rs](../../crates/wallet/machine/tests/machine/devices.rs). It failed before the fix.
+
+## Cost
+
+An earlier release cannot restore an account that this one has rotated. A rotation that an earlier release left unfinished, and that did not commit, fails and must be given again. The stored keys grow by about 85 bytes for each rotation.

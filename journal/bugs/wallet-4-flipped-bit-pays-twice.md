@@ -1,0 +1,42 @@
+# One flipped bit in a wallet file paid a key twice, or hid a note
+
+## Found by
+
+A model that tested the wallet.
+
+## How it showed
+
+With one bit changed in the index of keys, a repeated payment was made again. With one changed in `open_notes`, 700 received was in no balance.
+
+## Cause
+
+Only rows' bodies had checksums. A row that an index or a look-up table no longer found was taken to be absent.
+
+## Fix
+
+Each page ends in a CRC-32 of its place and contents, which [a layer under SQLite](../../crates/wallet/store/src/store/book/pages.rs) writes and checks. A bad page is `Damaged` when it is read, whatever it holds.
+
+An earlier release's file is checked before it gets its checksums. An index that differs from its table, or a note under another position, is refused. The tables that find notes are made anew, and voids, paid requests and the statement are held against the transactions' records.
+
+The header marks the file as read-only for any SQLite without that layer. Otherwise an earlier release's `watch`, which had seen version 5 and waited for the lock, would write pages with no checksum into the migrated file.
+
+Not caught: a whole page that the disk replaces with its own older version, unless the count of committed keys shows it; and damage to a journal between a crash and the next opening.
+
+## Tried and wrong guesses
+
+| Considered | Why not |
+|---|---|
+| Sums over three tables | Each later table would need its own, and each opening would read them all |
+| `PRAGMA integrity_check` at each opening | It reads the whole file, and passes a changed `open_notes` |
+| Switching the checks on by the header's reserved bytes, as SQLite's `cksumvfs` does | One flipped bit there switches them off. The file's version decides instead |
+| Making room and writing checksums in one `VACUUM` | Undoing it after a crash would put checksums over the last bytes of old pages |
+
+SQLite reads long rows in parts of pages unless the layer says that it cannot, and its online backup changes counters in the header, so the checksum leaves those out.
+
+## Test
+
+The three tests in [damage.rs](../../crates/wallet/store/tests/damage.rs), which all failed before the fix. One changes about 2,000 bits, one at a time, across every page. Besides, a migration of 71001ba's file of 30,000 payments was killed at 16 moments, 5 of them inside a write, and the history was whole each time.
+
+## Cost
+
+A CRC-32 for each page that is read or written, on a payment's path too, and about 100 lines of unsafe code. Migrating that file of 15.6 MB took 0.5 s, and needs twice its size in free room. Other SQLite programs cannot change a wallet, and a copy made by `VACUUM INTO` is refused.
