@@ -31,7 +31,7 @@ The first version added 32 bytes to every wallet in memory, and failed the test 
 
 ## Test
 
-`a_rotation_shuts_out_a_copy_whose_own_was_cut_off_or_lost` in [devices.rs](../../crates/wallet/machine/tests/machine/devices.rs). It failed before the fix.
+`a_rotation_shuts_out_a_copy_whose_own_was_cut_off_or_lost` in [devices.rs](../../crates/wallet/machine/tests/machine/devices.rs). It failed before the fix. `a_copy_whose_rotation_was_cut_off_cannot_read_what_is_sent_after_the_next` is expected to fail.
 
 ## Cost
 

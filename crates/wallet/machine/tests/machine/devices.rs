@@ -167,6 +167,22 @@ fn a_rotation_shuts_out_a_copy_whose_own_was_cut_off_or_lost() {
     }
 }
 
+/// A known issue: an address comes from the seed and its generation alone.
+#[test]
+#[should_panic(expected = "it can read")]
+fn a_copy_whose_rotation_was_cut_off_cannot_read_what_is_sent_after_the_next() {
+    let mut world = World::new();
+    let (mut stolen, mut owner) = (world.device(0), world.device(0));
+    stolen.spoil_attempts(usize::MAX, || Fate::Swallow);
+    for (device, name) in [(&mut stolen, "cut off"), (&mut owner, "rotate")] {
+        device.lend_seed(&seed(0)).unwrap();
+        world.order(device, name, Action::Rotate);
+        world.run(8, &mut [device]);
+    }
+    let held = stolen.saved().keys.address_of(1);
+    assert_ne!(held, owner.address(), "it can read");
+}
+
 #[test]
 fn a_history_comes_in_a_few_calls_at_any_page_size() {
     let mut world = World::new();
