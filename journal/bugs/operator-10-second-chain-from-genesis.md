@@ -15,7 +15,7 @@ A replica took "everyone that I know of is empty" for a new network. The spare f
 ## Fix
 
 Empty disks begin only with [the operator's leave](../../crates/net/node/src/first_start.rs), which `tally init` puts in the operator's folder alone. It is deleted before the first block.
-`tally status --wait`, already the manual's step after the first start, passes it on. A replica that runs beside the operator's folder takes its own, so `tally up` and the benchmarks are unchanged.
+`tally status --wait`, already the manual's step after the first start, passes it on. A replica that runs beside the operator's folder takes its own, so `tally up` is unchanged. The benchmark that prepares a large ledger now makes each replica an empty log too.
 Even with leave, any disk, mark or charter that shows an earlier run forbids a beginning. Any other set of empty disks waits for `tally backup resume`.
 
 ## Tried and wrong guesses

@@ -48,4 +48,4 @@ pub use restore::StartOver;
 pub use run::run;
 pub use service::accounts_page;
 pub use settings::Settings;
-pub use storage::{ARCHIVE, BODIES, Bookmark, LEDGER};
+pub use storage::{ARCHIVE, BODIES, Bookmark, LEDGER, LOG};

@@ -19,7 +19,8 @@ use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
 
 use crate::Settings;
 
-const LOG: &str = "log";
+/// A data folder's log. One that has none is lost.
+pub const LOG: &str = "log";
 const DAMAGED: &str = "damaged";
 
 /// What a checkpoint holds beside the ledger's state.

@@ -24,7 +24,7 @@ use tally_node::{NodeFolder, Role};
 use tally_protocol::{
     Attestation, CheckedHeader, Hash, Header, ListTree, Parameters, SignedHeader, encode,
 };
-use tally_replica::{ARCHIVE, BODIES, Bookmark, LEDGER};
+use tally_replica::{ARCHIVE, BODIES, Bookmark, LEDGER, LOG};
 
 use blocks::{Filler, close_after};
 
@@ -191,6 +191,8 @@ fn hand_over(
 ) -> Result<()> {
     let data = replica.data_dir();
     fs::create_dir_all(data.join(LEDGER))?;
+    // Blocks with no log would be a restored disk, which waits for a resume.
+    fs::create_dir_all(data.join(LOG))?;
     for file in checkpoint.files() {
         let link = data.join(LEDGER).join(file.file_name().unwrap_or_default());
         fs::hard_link(&file, &link).with_context(|| format!("cannot make {}", link.display()))?;
