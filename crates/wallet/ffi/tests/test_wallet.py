@@ -165,7 +165,7 @@ if os.fork():
     os.kill(os.getpid(), signal.SIGKILL)
 sys.stdin.read()
 """
-    command = [sys.executable, "-c", app, tmp_path / "shop"]
+    command = [sys.executable, "-c", app, str(tmp_path / "shop")]
     with subprocess.Popen(command, stdin=subprocess.PIPE) as parent:
         assert parent.wait() == -9
         assert Wallet.load(str(tmp_path / "shop")).balance().balance == 0

@@ -22,6 +22,12 @@ struct Receiver {
     fails: Arc<AtomicBool>,
 }
 
+/// A server that is killed may take a moment to let go of the wallet.
+async fn until_unserved(shop: &Person) {
+    let is_free = async || shop.run(&["claim"]).await.0.status.success().then_some(());
+    eventually("the last server has ended", is_free).await;
+}
+
 impl Receiver {
     async fn start() -> Self {
         let ((posted, posts), fails) = (mpsc::unbounded_channel(), Arc::<AtomicBool>::default());
@@ -42,8 +48,7 @@ impl Receiver {
     }
 
     async fn serve(&self, shop: &Person) -> Server {
-        let is_free = async || shop.run(&["claim"]).await.0.status.success().then_some(());
-        eventually("the last server has ended", is_free).await;
+        until_unserved(shop).await;
         Server::start_with(shop, &["--webhook", &self.url]).await
     }
 
@@ -72,7 +77,7 @@ async fn a_new_account_under_an_old_name_posts_all_of_its_payments_under_new_ids
         };
         eventually("the cursor is saved", saved).await;
         drop(server);
-        shop.json(&["balance"]).await;
+        until_unserved(&shop).await;
         fs::remove_file(&shop.file).unwrap();
     }
     town.network.finish().await;
