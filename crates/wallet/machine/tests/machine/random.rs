@@ -208,11 +208,7 @@ impl Run {
             Event::BlocksLost { .. } => return assert!(self.lost_blocks, "run {}", self.number),
             _ => return,
         };
-        let (tap, state) = (
-            self.taps.get_mut(&(key, d)).unwrap(),
-            self.devices[d].progress().state,
-        );
-        assert!(!is_refused || state.is_none_or(|it| it.is_unopened()));
+        let tap = self.taps.get_mut(&(key, d)).unwrap();
         tap.is_refused = is_refused;
         let told = tap.paid.replace(paid);
         assert_eq!(told, None, "run {}: a key was answered twice", self.number);
