@@ -22,11 +22,13 @@ A standby takes up a gateway's jobs at about 80,000 a second, and `tally status`
 
 - Failing `/ready` would take the only serving gateway out of a load balancer. So an orchestrator is protected by the stop that waits, and the Helm chart gives it 90 s.
 - Counting every unconfirmed copy would make `tally status` fail through any surge, when some are always on their way. Nobody has heard `accepted` of those, so they have a queue of their own and do not count.
+- The first version noted the stop among its peers only at the next tick. An idle standby whose peer had just been killed saw nothing to wait for, and left at once. The tests in virtual time let a tick pass first; the one on real processes showed it.
 - Two gateways that stop together would each wait for the other's dormant jobs for ever. Hence each takes them up.
 
 ## Test
 
 `a_standby_that_is_stopped_while_it_takes_jobs_up_passes_them_on_first` and `a_gateway_with_nobody_to_pass_its_jobs_to_finishes_them_before_it_stops` in [stops.rs](../../crates/gateway/machine/tests/rules/stops.rs). Both failed on the earlier code, with the new figure always false.
+`a_stopping_gateway_stays_until_another_has_its_accepted_payments` in [gateway_rules.rs](../../crates/cli/tests/end_to_end/gateway_rules.rs) has real processes, and [backlog.rs](../../lab/sim/src/backlog.rs) rolls the gateways in simulation.
 
 ## Cost
 

@@ -165,7 +165,6 @@ impl World {
             self.gateways[index]
                 .machine
                 .drain(self.epoch + self.net.now);
-            self.watch(2 * TICK)?;
             while (self.gateways[index]
                 .machine
                 .figures(self.epoch + self.net.now))

@@ -1,5 +1,7 @@
 //! The gateway's rules on real processes. `tally-gateway-machine` tests each of them in more detail.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use serde_json::Value;
 use tally_api::{Call, Cause, NotesPage};
@@ -145,6 +147,39 @@ async fn an_accepted_chain_outlives_its_gateway_though_no_folder_lists_the_gatew
     network
         .commit(&chain(&network, &mut network.account(), 1).await[0])
         .await;
+    accept_in_an_outage(&network, &payments).await;
+    network.kill(Peer::gateway(0));
+    commits_after_the_outage(&network, 1, &payments[2]).await;
+    network.start(Peer::gateway(0)).unwrap();
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_stopping_gateway_stays_until_another_has_its_accepted_payments() {
+    let network = Network::start().await;
+    let payments = chain(&network, &mut network.account(), 3).await;
+    detail_becomes(&network, "lacks_standby", |it| it == false).await;
+    network
+        .commit(&chain(&network, &mut network.account(), 1).await[0])
+        .await;
+    accept_in_an_outage(&network, &payments).await;
+    let [first, standby] = [0, 1].map(Peer::gateway);
+    network.kill(first);
+    let relieve = async {
+        // Longer than it drains for other jobs.
+        tokio::time::sleep(Duration::from_secs(12)).await;
+        let status = network.status(standby).await.unwrap();
+        assert_eq!(status.details["holds_last_copies"], true);
+        network.start(first).unwrap();
+    };
+    tokio::join!(network.stop(standby), relieve).0.unwrap();
+    commits_after_the_outage(&network, 0, &payments[2]).await;
+    network.start(standby).unwrap();
+    network.finish().await;
+}
+
+/// Kills the replicas, and has gateway 0 accept the payments.
+async fn accept_in_an_outage(network: &Network, payments: &[SignedIntent]) {
     let replicas = network.nodes_of(Role::Replica);
     replicas.iter().for_each(|it| network.kill(*it));
     let gateway = network.gateway(0);
@@ -157,19 +192,22 @@ async fn an_accepted_chain_outlives_its_gateway_though_no_folder_lists_the_gatew
             "{outcome:?}"
         );
     }
-    network.kill(Peer::gateway(0));
-    replicas.iter().for_each(|it| network.start(*it).unwrap());
+}
 
-    let last = &payments[2].intent;
+async fn commits_after_the_outage(network: &Network, gateway: u32, payment: &SignedIntent) {
+    let replicas = network.nodes_of(Role::Replica);
+    replicas.iter().for_each(|it| network.start(*it).unwrap());
+    let last = &payment.intent;
     let is_paid = async || {
-        let outcome = network.gateway(1).ask(outcome_of(last).at_least(0)).await;
+        let outcome = network
+            .gateway(gateway)
+            .ask(outcome_of(last).at_least(0))
+            .await;
         outcome
             .ok()
             .filter(|it| matches!(it, Outcome::Committed(_)))
     };
     network.receipt(last, eventually("the chain commits", is_paid).await);
-    network.start(Peer::gateway(0)).unwrap();
-    network.finish().await;
 }
 
 #[tokio::test]

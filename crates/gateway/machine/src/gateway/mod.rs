@@ -175,6 +175,7 @@ impl<C: Caller> Gateway<C> {
         self.out.now = now;
         self.fitness.drain(now);
         self.judge();
+        self.jobs.peers.stand(now, self.fitness.standing(now));
     }
 
     /// When to call [`Self::handle_timeout`], if no other input comes first.
@@ -227,7 +228,8 @@ impl<C: Caller> Gateway<C> {
         self.out.tick();
         let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
-        (self.jobs.peers).tick(now, self.fitness.standing(now), accounts);
+        self.jobs.peers.stand(now, self.fitness.standing(now));
+        self.jobs.peers.tick(now, accounts);
         let unfit =
             (self.fitness.unfit()).filter(|it| it.affects_reads() && *it != Unfit::Draining);
         for (purpose, refusal) in

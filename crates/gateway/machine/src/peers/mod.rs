@@ -248,9 +248,15 @@ impl Peers {
         confirmed
     }
 
+    /// Peers hear of a change at once.
+    pub fn stand(&mut self, now: Instant, own: Standing) {
+        if std::mem::replace(&mut self.own, own) != own {
+            self.all.values_mut().for_each(|it| it.next_bulletin = now);
+        }
+    }
+
     /// Once in each `TICK`.
-    pub fn tick(&mut self, now: Instant, own: Standing, accounts: Option<&Accounts>) {
-        let has_changed = std::mem::replace(&mut self.own, own) != own;
+    pub fn tick(&mut self, now: Instant, accounts: Option<&Accounts>) {
         let best = self.best_rank();
         for peer in self.all.values_mut() {
             if best.is_some_and(|(least, _)| least < peer.shortfall()) {
@@ -260,13 +266,10 @@ impl Peers {
                 self.has_voided |= peer.outgoing.void_all();
             }
             // When a fault has stopped every gateway, the first to recover blames no other.
-            if !own.can_finish_jobs() && !peer.is_absent() {
+            if !self.own.can_finish_jobs() && !peer.is_absent() {
                 peer.absence.end();
             }
             peer.absence.check(TICK);
-            if has_changed {
-                peer.next_bulletin = now;
-            }
             peer.incoming.dormant.sweep(now, accounts);
             peer.holds.sweep(now, accounts);
         }

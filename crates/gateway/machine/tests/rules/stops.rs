@@ -11,9 +11,8 @@ impl Network {
     fn stop(&mut self, gateway: usize) -> bool {
         let world = &mut self.worlds[gateway];
         world.gateway.drain(world.now);
-        self.run(100);
-        (0..600).any(|_| {
-            self.run(5);
+        (0..600).any(|step| {
+            self.run(step.min(1) * 5);
             !self.holds_last_copies(gateway)
         })
     }
