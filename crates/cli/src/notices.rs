@@ -146,7 +146,9 @@ async fn follow(args: Args) -> Result<()> {
         check_chain(&tip)?;
         // Only now does the file hold every address that was listed before those blocks.
         if let Err(why) = mailboxes.refresh(&args.addresses, &network) {
-            eprintln!("going on with the addresses from before: {why:#}");
+            tally_node::logs::say(format_args!(
+                "going on with the addresses from before: {why:#}"
+            ));
         }
         if tip.height <= done {
             sleep(interval / 2).await;
@@ -186,7 +188,10 @@ async fn keep_trying<T>(read: impl AsyncFn() -> Result<T, ReadError>) -> T {
     loop {
         match read().await {
             Ok(answer) => return answer,
-            Err(why) => eprintln!("trying again: {}", why.to_string().escape_debug()),
+            Err(why) => tally_node::logs::say(format_args!(
+                "trying again: {}",
+                why.to_string().escape_debug()
+            )),
         }
         sleep(RETRY_PAUSE).await;
     }
