@@ -2,16 +2,25 @@
 
 import asyncio
 import contextlib
+import os
 import signal
-import socket
 import ssl
+import struct
 import time
 from collections import Counter
+from itertools import islice
+from typing import Any
 
-from harness.api import GATEWAY_NAME, Caller, accounts, payment, word
-from harness.network import Network
-from harness.program import PATIENCE_S, until
+import grpc
+from tally.v1 import public_pb2 as api
+
+from harness.api import Caller, accounts, connect, payment, replies, word
+from harness.network import OPENING_BALANCE, Network
+from harness.program import until
 from harness.verdict import expect, known
+from protocol.datagrams import framed
+from protocol.pages import proved_page
+from protocol.transactions import Note, Reclaim
 
 
 @known("record-2")
@@ -21,10 +30,8 @@ async def test_an_accepted_payment_meets_its_deadline(net: Network) -> None:
     caller, payers = Caller(net), accounts(net)
     tip = await caller.tip()
     payments = [payment(payer, tip, life_s=8) for payer in payers]
-    replies = await asyncio.gather(*map(caller.prove, payments))
-    accepted = [
-        it for it, reply in zip(payments, replies, strict=True) if word(reply) == "accepted"
-    ]
+    answers = map(word, await asyncio.gather(*map(caller.prove, payments)))
+    accepted = [it for it, answer in zip(payments, answers, strict=True) if answer == "accepted"]
     endings = Counter([await caller.ending(it) for it in accepted])
     expect(not endings["never"], f"the accepted payments ended as {endings}")
 
@@ -52,14 +59,10 @@ async def test_a_receipt_comes_in_5_s_once_the_provers_are_back(net: Network) ->
 async def test_one_address_cannot_take_every_connection(net: Network) -> None:
     """A low limit on open files stands in for the 400,000 connections of a large gateway."""
     net.init().start("gateway-0", under=("prlimit", "--nofile=256")).start().ready()
-    tls = ssl.create_default_context(cadata=net.public["authority_pem"])
-    tls.set_alpn_protocols(["tally/2"])
 
     def connects(source: str) -> bool:
         with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
-            plain = socket.create_connection(net.address("gateway-0"), PATIENCE_S, (source, 0))
-            net.cleanup.enter_context(tls.wrap_socket(plain, server_hostname=GATEWAY_NAME))
-            return True
+            return bool(connect(net, "tally/2", source))
         return False
 
     held = sum(connects("127.0.0.2") for _ in range(256))
@@ -81,3 +84,79 @@ async def test_a_starting_gateway_holds_a_waiting_get_notes(net: Network) -> Non
     net.signal(signal.SIGCONT, *net.all("replica"))
     answer, held = word(await asking), time.monotonic() - began
     expect(answer != "notes" or held > 4, f"an empty page came after {held:.1f} s of 5")
+
+
+@known("load-4")
+async def test_a_phone_that_can_prove_is_sent_away_from_a_dead_pool(net: Network) -> None:
+    net.init().start().ready()
+    caller, (payer,) = Caller(net), accounts(net)
+    job = caller.job(payment(payer, await caller.tip())) | {"own_proof_ms": 2000}
+    net.kill("prover-0")
+    answers = [word(await caller.call(5, prove=job)) for _ in range(4)]
+    expect("POOL_FULL" in answers, f"asking every 5 s, it heard {answers}")
+
+
+@known("gateway-4")
+async def test_filling_a_mailbox_costs_money(net: Network) -> None:
+    net.init(funded=2).start().ready()
+    caller, (payer, payee) = Caller(net), accounts(net)
+    tip, at_once = await caller.tip(), Reclaim(payer.account, 0)
+    notes = [Note(payee.account, 1, os.urandom(16), reclaim=at_once) for _ in range(1024)]
+    await caller.commit(payment(payer, tip, pays=[(note, payee.address) for note in notes]))
+    listed = await caller.call(get_notes={"tag": payee.address.mailbox()})
+    page = proved_page(caller.genesis, listed.notes)
+    consumes = {found.position: note for found, note in zip(page.notes, notes, strict=False)}
+    await caller.commit(payment(payer, tip, page=page, pays=[], consumes=consumes))
+    cost = OPENING_BALANCE - payer.state.balance
+    expect(cost, f"{len(notes)} notes were put in another's mailbox for nothing")
+
+
+@known("gateway-12")
+async def test_a_burst_keeps_to_the_limit_on_bad_witnesses(net: Network) -> None:
+    net.init().start().ready()
+    caller, (payer,) = Caller(net), accounts(net)
+    model = payment(payer, await caller.tip()).intent._replace(old_commitment=bytes(32))
+    intents = (model._replace(account=os.urandom(32)).encode() for _ in range(20_000))
+    calls = [
+        api.Call(id=number, prove={"intent": intent, "sealed_witness": os.urandom(100)})
+        for number, intent in enumerate(intents, 1)
+    ]
+    session, began = connect(net, "tally/2"), time.monotonic()
+    for start in range(0, len(calls), 1000):
+        session.sendall(framed(api.Calls(calls=calls[start : start + 1000])))
+    assert len(list(islice(replies(session), len(calls)))) == len(calls)
+    allowed = 1000 + 200 * (time.monotonic() - began)
+    judged = net.metric("prover-0", "prover_bad_witnesses")
+    expect(judged <= 1.5 * allowed, f"provers judged {judged:.0f}, and {allowed:.0f} are allowed")
+
+
+@known("gateway-5")
+async def test_a_message_over_8_mib_is_refused_as_too_large(net: Network) -> None:
+    net.init().start().ready()
+    session = connect(net, "tally/2")
+    session.sendall(b"\0" + (9 << 20).to_bytes(4))
+    answers = [word(it) for it in replies(session)]
+    expect(answers == ["TOO_LARGE"], f"the session ended after {answers}")
+
+
+@known("gateway-5")
+async def test_an_unknown_unary_call_is_refused_as_unavailable(net: Network) -> None:
+    net.init().start().ready()
+    caller = Caller(net)
+    await caller.tip()
+    method: Any = caller.channel.unary_unary("/tally.v1.Tally/GetSomethingNewer")
+    code = await method(b"").code()
+    expect(code == grpc.StatusCode.UNAVAILABLE, f"the status is {code}")
+
+
+@known("reports-11")
+async def test_a_grpc_connection_may_have_65536_calls_under_way(net: Network) -> None:
+    net.init().start().ready()
+    connection = connect(net, "h2")
+    no_settings = bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
+    connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + no_settings)
+    with connection.makefile("rb") as stream:
+        size = int.from_bytes(stream.read(9)[:3])
+        settings = dict(struct.iter_unpack(">HI", stream.read(size)))
+    max_concurrent_streams = settings.get(3, 65_536)
+    expect(max_concurrent_streams >= 65_536, f"it may have {max_concurrent_streams}")

@@ -1,20 +1,34 @@
+"""The README's known issues are the bugs that have tests."""
+
 import importlib
 import re
+from collections import Counter
 from pathlib import Path
 
 HERE = Path(__file__).parent
+ROOT = HERE.parents[1]
+RUST_TEST = re.compile(r"\[test\]\((.*?)\)")
 
 
-def test_the_known_issues_are_the_bugs_that_have_cases() -> None:
-    readme = (HERE / "../../README.md").read_text()
-    section = readme.split("\n## Known issues\n")[1].split("\n## ")[0]
-    rows = re.findall(r"^\| ([a-z]+-\d+) \| (.*)", section, re.MULTILINE)
+def known_issues() -> list[tuple[str, str]]:
+    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    return re.findall(r"^\| ([a-z]+-\d+) \| (.*)", section, re.MULTILINE)
+
+
+def test_the_cases_are_those_that_the_readme_names() -> None:
     modules = [importlib.import_module(path.stem) for path in HERE.glob("test_*.py")]
-    marks = [
-        mark
-        for module in modules
-        for case in vars(module).values()
-        for mark in getattr(case, "pytestmark", [])
-    ]
+    cases = [case for it in modules for name, case in vars(it).items() if name.startswith("test_")]
+    marks = [mark for case in cases for mark in getattr(case, "pytestmark", [])]
     with_cases = {mark.kwargs["reason"] for mark in marks if mark.name == "xfail"}
-    assert sorted(bug for bug, text in rows if "has no case" not in text) == sorted(with_cases)
+    named = [
+        bug
+        for bug, text in known_issues()
+        if "has no test" not in text and not RUST_TEST.search(text)
+    ]
+    assert sorted(named) == sorted(with_cases)
+
+
+def test_each_link_to_a_rust_test_has_one_that_is_expected_to_fail() -> None:
+    links = Counter(path for _, text in known_issues() for path in RUST_TEST.findall(text))
+    for path, count in links.items():
+        assert (ROOT / path).read_text().count("#[should_panic") == count, path

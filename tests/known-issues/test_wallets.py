@@ -2,15 +2,20 @@
 
 import asyncio
 import os
+import signal
 import socket
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
+import pytest
 from bech32m.codecs import CHARSET, convertbits
 from tally.v1 import public_pb2 as api
 
 from harness.api import GATEWAY_NAME, Caller, accounts, payment
 from harness.network import Network
+from harness.program import until
 from harness.relay import copy, relay
 from harness.verdict import expect, known
 from harness.wallets import Device, client_file, issuer
@@ -124,3 +129,37 @@ async def test_a_payment_gets_its_turn_beside_a_device_that_claims(net: Network)
     waited = time.monotonic() - began
     paying.cancel()
     expect(paid.returncode == 0 and waited < 5, f"after {waited:.0f} s: {paid.stdout}")
+
+
+@known("merchant-12")
+async def test_a_tills_key_is_not_taken_for_a_payrolls_row(net: Network) -> None:
+    net.init().start().ready()
+    bank, supplier = issuer(net), Device(net, "supplier").new().address
+    bank("pay", supplier, 1, "--key=order:17")
+    sheet = net.scratch / "payroll.csv"
+    sheet.write_text(f"address,amount\n{supplier},777\n")
+    paid = bank.attempt("payout", sheet)
+    expect(paid.returncode == 0, paid.stdout + paid.stderr)
+
+
+@known("wallet-6")
+async def test_a_list_of_many_transactions_is_paid_whole_or_not_at_all(net: Network) -> None:
+    """The provers stop after its first transaction, until its give-up time has passed."""
+    binding = pytest.importorskip("tally_wallet", reason="needs crates/wallet/ffi/check's wheel")
+    net.init(slots=1).start().ready()
+    bank, payee = issuer(net), Device(net, "payee").new()
+    address, proofs = payee.address, partial(net.metric, "prover-0", "prover_proofs")
+    payments = [binding.Payment(key=f"k{it}", to=address, amount=1) for it in range(5000)]
+    wallet = binding.Wallet.load(str(bank.path), binding.Options(give_up_seconds=20))
+    before = proofs()
+    with ThreadPoolExecutor() as thread:
+        paying = thread.submit(wallet.pay_many, payments)
+        until(lambda: proofs() > before or paying.done())
+        net.signal(signal.SIGSTOP, "prover-0")
+        time.sleep(22)
+        net.signal(signal.SIGCONT, "prover-0")
+        error = paying.exception()
+    wallet.release()
+    paid = payee.worth()
+    assert proofs() > before, error
+    expect(paid in (0, len(payments)), f"{paid} of {len(payments)} were paid: {type(error)}")

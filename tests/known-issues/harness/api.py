@@ -1,8 +1,12 @@
 """Calls to the public API, built with the independent check's client."""
 
 import asyncio
+import contextlib
 import itertools
 import os
+import socket
+import ssl
+from collections.abc import Iterator
 from typing import Any
 
 import grpc
@@ -10,9 +14,8 @@ from tally.v1 import public_pb2 as api
 
 from client.sessions import GrpcSession
 from client.wallet import Plan, Transaction, Wallet, build
-from harness.network import OPENING_BALANCE, Network
+from harness.network import HOST, OPENING_BALANCE, Network
 from harness.program import PATIENCE_S
-from protocol.crypto import Signer
 from protocol.headers import Genesis, Header, committed_header
 from protocol.pages import Page
 from protocol.transactions import Note
@@ -31,10 +34,25 @@ def word(reply: api.Reply) -> str:
             return kind or "no answer"
 
 
+def connect(net: Network, protocol: str, source: str = HOST) -> ssl.SSLSocket:
+    """A bare TLS connection to the first gateway."""
+    tls = ssl.create_default_context(cadata=net.public["authority_pem"])
+    tls.set_alpn_protocols([protocol])
+    plain = socket.create_connection(net.address("gateway-0"), PATIENCE_S, (source, 0))
+    return net.cleanup.enter_context(tls.wrap_socket(plain, server_hostname=GATEWAY_NAME))
+
+
+def replies(session: ssl.SSLSocket) -> Iterator[api.Reply]:
+    """Until the session ends."""
+    with contextlib.suppress(ConnectionError), session.makefile("rb") as stream:
+        while start := stream.read(5):
+            yield from api.Replies.FromString(stream.read(int.from_bytes(start[1:]))).replies
+
+
 def accounts(net: Network) -> list[Wallet]:
     """Those that genesis funds."""
     genesis = Genesis(net.public["genesis"])
-    authority = Signer(bytes.fromhex((net.folder / "operator/secrets/authority.key").read_text()))
+    authority = net.key("operator/secrets/authority.key")
     wallets = [Wallet(genesis, authority, owner) for owner in net.owners]
     for wallet in wallets:
         wallet.state = wallet.state._replace(balance=OPENING_BALANCE)
@@ -81,11 +99,14 @@ class Caller:
                 await asyncio.sleep(0.1)
         return committed_header(self.genesis, reply.header.header)
 
-    def prove(self, made: Transaction, **more: Any) -> asyncio.Task[api.Reply]:
-        if made.witness.anchor:
-            more["anchor_height"] = made.witness.anchor.height
-        sealed = made.witness.sealed_to(self._pool, made.id)
-        return self.call(prove={"intent": made.intent.encode(), "sealed_witness": sealed, **more})
+    def job(self, made: Transaction) -> dict[str, Any]:
+        """The fields of a `Prove`."""
+        sealed, anchor = made.witness.sealed_to(self._pool, made.id), made.witness.anchor
+        height = anchor.height if anchor else None
+        return {"intent": made.intent.encode(), "sealed_witness": sealed, "anchor_height": height}
+
+    def prove(self, made: Transaction) -> asyncio.Task[api.Reply]:
+        return self.call(prove=self.job(made))
 
     async def outcome(self, made: Transaction, wait_s: float = 0) -> str:
         asked = {"intent": made.intent.encode(), "wait_ms": int(wait_s * 1000)}

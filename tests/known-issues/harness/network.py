@@ -62,6 +62,9 @@ class Network:
     def public(self) -> Any:
         return json.loads(self.client.read_text())
 
+    def key(self, path: str) -> Signer:
+        return Signer(bytes.fromhex((self.folder / path).read_text()))
+
     def all(self, role: str) -> list[str]:
         return [node for node in self.nodes if node.startswith(role)]
 

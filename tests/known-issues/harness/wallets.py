@@ -12,7 +12,8 @@ from harness.program import PATIENCE_S, TALLY, json_lines, tally
 class Device:
     def __init__(self, net: Network, name: str) -> None:
         self.net, self.name, self.phrase = net, name, ""
-        self._words = ["wallet", "--json", f"--wallet={net.scratch / name}.wallet"]
+        self.path = net.scratch / f"{name}.wallet"
+        self._words = ["wallet", "--json", f"--wallet={self.path}"]
 
     def new(self, *options: str, client: Path | None = None) -> Self:
         self.phrase = self("new", f"--network={client or self.net.client}", *options).get("phrase")

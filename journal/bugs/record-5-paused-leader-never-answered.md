@@ -1,0 +1,18 @@
+# A leader that was paused just after installing a checkpoint never answered again
+
+**Found by** a model that read the record of [the second independent check](../independent-check-2.md).
+
+**How it showed.** Once, on 447d41e. A leader that had installed a peer's checkpoint 4 s before was paused for 7 s, and then neither answered nor logged for two minutes.
+
+**Cause.** Unknown.
+
+**Fix.** None.
+
+**Tried and wrong guesses.** Under about 30 payments a second, a replica was emptied, rebuilt from a peer's checkpoint, made leader within 1 to 3 s, and paused for 7 s. It answered and followed the chain again in all of 102 rounds: 43 on b63f674 and 59 on f04f5bd.
+
+In the first attempt a paused replica and, on another network, a paused gateway ended with nothing in their logs. Both were paused in the second in which the shell that had started the attempt exited, and their exit codes were not kept.
+It did not happen again with the attempt in the foreground, so we put it down to that shell, without proof.
+
+**Test.** None, since nothing makes it show.
+
+**Cost.** None.
