@@ -1,17 +1,11 @@
 //! Drills, and disks that go back in time.
 
-use std::{fs, path::Path, process::Command};
+use std::fs;
 
 use tally_node::NodeFolder;
 
 use super::{ALL, Replicas, objects, settings};
-use crate::harness::{run, text};
-
-pub fn copy(from: &Path, to: &Path) {
-    _ = fs::remove_dir_all(to);
-    let copied = Command::new("cp").arg("-a").args([from, to]).status();
-    assert!(copied.unwrap().success());
-}
+use crate::harness::{copy_folder, run, text};
 
 impl Replicas {
     /// Copies each replica's whole folder, and returns what puts `part` of each back.
@@ -22,12 +16,12 @@ impl Replicas {
             ALL.map(|it| self.folder_path(it)),
         );
         for (replica, folder) in ALL.iter().zip(&folders) {
-            copy(folder, &aside.path().join(replica.to_string()));
+            copy_folder(folder, &aside.path().join(replica.to_string()));
         }
         move |part| {
             for (replica, folder) in ALL.iter().zip(&folders) {
                 let kept = aside.path().join(replica.to_string());
-                copy(&kept.join(part), folder.join(part).components().as_path());
+                copy_folder(&kept.join(part), folder.join(part).components().as_path());
             }
         }
     }

@@ -10,13 +10,12 @@ use tokio::{process::Child, time::sleep};
 use super::{
     ALL, Replicas,
     bucket::{Bucket, Call, Lie},
-    chains::copy,
     disk::Disk,
     objects,
     s3::replicas_with_store_at,
     settings,
 };
-use crate::harness::{run, text};
+use crate::harness::{copy_folder, run, text};
 
 /// Two looks of a replica at its store.
 const SPELL: Duration = Duration::from_secs(2);
@@ -219,7 +218,7 @@ async fn a_save_that_meets_any_failing_read_leaves_only_backups_that_restore() {
     let mut outcomes = HashSet::new();
     for (place, fault) in faults.flat_map(|fault| places.map(|place| (place, fault))) {
         for only_at in [Some("1"), Some("3"), None] {
-            copy(&before, &saved);
+            copy_folder(&before, &saved);
             let mut save = disk.tally(fault, place);
             save.args(["backup", "save", "--keep", "2", "--dir", text(&own)])
                 .args(into);
