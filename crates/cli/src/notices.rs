@@ -146,9 +146,7 @@ async fn follow(args: Args) -> Result<()> {
         check_chain(&tip)?;
         // Only now does the file hold every address that was listed before those blocks.
         if let Err(why) = mailboxes.refresh(&args.addresses, &network) {
-            tally_node::logs::say(format_args!(
-                "going on with the addresses from before: {why:#}"
-            ));
+            eprintln!("going on with the addresses from before: {why:#}");
         }
         if tip.height <= done {
             sleep(interval / 2).await;
@@ -188,10 +186,7 @@ async fn keep_trying<T>(read: impl AsyncFn() -> Result<T, ReadError>) -> T {
     loop {
         match read().await {
             Ok(answer) => return answer,
-            Err(why) => tally_node::logs::say(format_args!(
-                "trying again: {}",
-                why.to_string().escape_debug()
-            )),
+            Err(why) => eprintln!("trying again: {}", why.to_string().escape_debug()),
         }
         sleep(RETRY_PAUSE).await;
     }

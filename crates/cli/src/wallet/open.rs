@@ -243,7 +243,7 @@ async fn report_delays(mut events: Receiver<Event>) {
             Err(RecvError::Closed) => return,
         };
         if message != last {
-            tally_node::logs::say(&message);
+            eprintln!("{message}");
             last = message;
         }
     }

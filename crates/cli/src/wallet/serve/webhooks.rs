@@ -136,9 +136,7 @@ impl Webhook {
         while let Err(why) = self.post(id, event.to_string()).await {
             let failures = in_a_row.inc() as u32 + 1;
             count("failed");
-            tally_node::logs::say(format_args!(
-                "the webhook failed, and is tried again: {why:#}"
-            ));
+            eprintln!("the webhook failed, and is tried again: {why:#}");
             sleep(backoff(
                 FIRST_PAUSE,
                 LONGEST_PAUSE,
