@@ -73,17 +73,21 @@ async def test_one_address_cannot_take_every_connection(net: Network) -> None:
 @known("record-13")
 async def test_a_starting_gateway_holds_a_waiting_get_notes(net: Network) -> None:
     net.init().start().ready()
-    net.kill("gateway-0")
-    net.signal(
-        signal.SIGSTOP, *net.all("replica")
-    )  # So that the call comes before its first block.
-    net.start("gateway-0")
-    until(lambda: net.status("gateway-0"))
-    began, asking = time.monotonic(), Caller(net).call(get_notes={"tag": bytes(8), "wait_ms": 5000})
-    await asyncio.sleep(0.3)
-    net.signal(signal.SIGCONT, *net.all("replica"))
-    answer, held = word(await asking), time.monotonic() - began
-    expect(answer != "notes" or held > 4, f"an empty page came after {held:.1f} s of 5")
+    for _ in range(5):
+        net.kill("gateway-0")
+        net.signal(
+            signal.SIGSTOP, *net.all("replica")
+        )  # So that the call comes before its first block.
+        net.start("gateway-0")
+        until(lambda: net.status("gateway-0"))
+        began, asking = (
+            time.monotonic(),
+            Caller(net).call(get_notes={"tag": bytes(8), "wait_ms": 5000}),
+        )
+        await asyncio.sleep(0.3)
+        net.signal(signal.SIGCONT, *net.all("replica"))
+        answer, held = word(await asking), time.monotonic() - began
+        expect(answer != "notes" or held > 4, f"an empty page came after {held:.1f} s of 5")
 
 
 @known("load-4")
