@@ -9,7 +9,8 @@ import time
 
 import pytest
 
-from harness.api import Caller
+from harness.api import Caller, accounts
+from harness.losses import restored, resume, rolled_back
 from harness.network import HOST, Network
 from harness.program import tally, until, within
 from harness.relay import copy, relay
@@ -58,17 +59,9 @@ async def test_a_replica_is_rebuilt_over_links_that_keep_breaking(net: Network) 
 @known("ledger-1")
 async def test_replicas_serve_nobody_after_a_rollback_of_their_whole_folders(net: Network) -> None:
     net.init().start().ready()
-    replicas, bank = net.all("replica"), issuer(net)
-    net.kill(*replicas)
-    for replica in replicas:
-        shutil.copytree(net.folder / replica, net.scratch / replica)
-    net.start().ready()
-    bank("mint", 700)
-    net.kill(*replicas)
-    for replica in replicas:
-        shutil.rmtree(net.folder / replica)
-        (net.scratch / replica).rename(net.folder / replica)
-    net.start()
+    bank = issuer(net)
+    with rolled_back(net):
+        bank("mint", 700)
     serves = within(20, lambda: net.status("replica-0").get("ready"))
     expect(not serves, "the replicas serve a chain that lacks a committed transaction")
 
@@ -137,3 +130,32 @@ async def test_the_pools_key_is_not_ended_under_an_old_unlisted_prover(net: Netw
     net.kill("prover-0")
     minted = bank.attempt("--give-up=15", "mint", 1)
     expect("do not open" not in minted.stderr, minted.stderr)
+
+
+@known("chain-1")
+async def test_a_control_that_finds_a_rollback_keeps_the_earlier_freezes(net: Network) -> None:
+    net.init(funded=2).start().ready()
+    thief, other = (it.account.hex() for it in accounts(net))
+    with rolled_back(net):
+        net.operate("control freeze", thief)
+    until(lambda: all(net.status(it).get("ready") for it in net.all("replica")))
+    tally("control", "freeze", other, f"--dir={net.folder}", check=False)
+    resume(net, net.folder)
+    expect(thief in net.operate("control show"), "the freeze is gone after the resume")
+
+
+@known("chain-2")
+async def test_a_resume_from_a_second_folder_keeps_the_backups_freezes(net: Network) -> None:
+    net.init(funded=5).start().ready()
+    thief, *others = (it.account.hex() for it in accounts(net))
+    second = net.scratch / "second"
+    shutil.copytree(net.folder / "operator", second / "operator")
+    for account in thief, *others:
+        net.operate("control freeze", account)
+    for verb in "unfreeze", "freeze":
+        tally("control", "show", f"--dir={second}")
+        net.operate(f"control {verb}", thief)
+    with restored(net):
+        pass
+    resume(net, second)
+    expect(thief in net.operate("control show"), "the freeze is gone after the resume")
