@@ -205,8 +205,23 @@ impl Operator {
         Ok(())
     }
 
+    /// Only the dispatchers know the provers that share a folder, such as a scaler's.
+    async fn check_pool_follows_keys(&self) -> Result<()> {
+        let reports = self.reports().await;
+        let older = (reports.iter()).find_map(|it| it.status.details["older_prover"].as_str());
+        match older {
+            Some(name) => {
+                bail!(
+                    "the prover {name} runs an older program: restart every prover with this one first"
+                )
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Waits a little for every node that runs to be on its new files.
     pub(crate) async fn check_taken_up(&self, has: impl Fn(&NodeReport) -> bool) -> Result<()> {
+        self.check_pool_follows_keys().await?;
         let behind = async |node| {
             let answer = self.status(node).await;
             // It runs, and one side does not trust the other's certificate.

@@ -188,6 +188,7 @@ impl Node {
             name: self.name.clone(),
             slots: self.setup.slots,
             credential: self.setup.engine.credential(),
+            follows_keys: true,
         };
         sender.send(from_prover::Message::Hello(hello).into())?;
         self.state.lock().outboxes.insert(link, sender);

@@ -2,12 +2,17 @@
 
 use std::path::Path;
 
+use futures::FutureExt;
 use serde_json::Value;
 use tally_cluster::Operator;
 use tally_dispatch::{PoolAdmin, dial::Dialer, frames::exchange};
 use tally_node::{ClientFile, InternalServer, NodeFolder, Peer, Role, files};
-use tally_pool_link::wire::{FromProver, ToProver};
-use tokio::{sync::mpsc::unbounded_channel, time::timeout};
+use tally_pool_link::wire::{FromProver, Hello, ToProver, from_prover::Message};
+use tally_protocol::encode;
+use tokio::{
+    sync::{Notify, mpsc::unbounded_channel},
+    time::timeout,
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -159,5 +164,42 @@ async fn a_gateway_that_is_issued_after_a_revocation_gets_a_standby() {
         .await;
         network.kill(added);
     }
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_pools_old_key_is_not_ended_while_an_unlisted_prover_runs_an_older_program() {
+    let (network, dispatcher) = (Network::start().await, Peer::dispatcher(0));
+    let replace = ["credential", "replace", "pool"];
+    let finish = [&replace[..], &["--finish"]].concat();
+    network.tally(&replace).await.success();
+    let folder = network.folder(Peer::prover(0)).unwrap();
+    let dialer = Dialer::new(&folder.tls).unwrap();
+    let link = dialer.dial(0, &folder.config.dispatchers[0]).await.unwrap();
+    let hello = Hello {
+        name: "unlisted".to_owned(),
+        slots: 1,
+        credential: encode(&folder.credential().unwrap()).into(),
+        follows_keys: false,
+    };
+    let (sender, mut outbox) = unbounded_channel::<FromProver>();
+    sender.send(Message::Hello(hello).into()).unwrap();
+    let greeted = Notify::new();
+    let link = exchange(link, &mut outbox, |_: &mut Vec<ToProver>| {
+        greeted.notify_one();
+        Ok(())
+    });
+    tokio::select! {
+        ended = link => panic!("the link ended: {ended:?}"),
+        refused = greeted.notified().then(|()| network.tally(&finish)) => {
+            refused.fails_with("the prover unlisted runs an older program");
+        }
+    }
+    eventually("it is gone", async || {
+        let status = network.status(dispatcher).await.unwrap();
+        status.details["older_prover"].as_null()
+    })
+    .await;
+    network.tally(&finish).await.success();
     network.finish().await;
 }

@@ -209,6 +209,7 @@ impl Dispatcher {
             name,
             slots,
             credential,
+            ..
         } = hello;
         check_name(&name).map_err(|error| error.to_string())?;
         let credential: Credential =

@@ -69,6 +69,8 @@ struct State {
     last_link: LinkId,
     gateways: HashMap<LinkId, UnboundedSender<wire::ToGateway>>,
     provers: HashMap<LinkId, UnboundedSender<wire::ToProver>>,
+    /// The names of those that may not take up a new key. The operator's list lacks a scaler's provers.
+    older_provers: HashMap<LinkId, String>,
     wanted_paths: UnboundedSender<u64>,
     /// The newest, if there is one, for provers and the scaler, which do not follow the replicas.
     charter: Bytes,
@@ -135,6 +137,7 @@ impl Server {
             gateways: HashMap::default(),
             provers: HashMap::default(),
             wanted_paths: wanted,
+            older_provers: HashMap::default(),
             charter: Bytes::new(),
         };
         Self {

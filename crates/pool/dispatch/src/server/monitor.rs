@@ -73,13 +73,14 @@ pub(super) fn publish_status(shared: Shared) {
             (false, None) => "waiting for a block",
             (false, Some(_)) => "serving",
         };
-
+        let older_prover = shared.0.lock().older_provers.values().min().cloned();
         NodeStatus {
             ready: !stopping && height.is_some(),
             state: state.to_owned(),
             details: serde_json::json!({
                 "reference_height": height,
                 "provers_serving": figures.provers_serving,
+                "older_prover": older_prover,
                 "slots_serving": figures.slots_serving,
                 "slots_busy": figures.slots_busy,
                 "queued": figures.queued.total(),
