@@ -73,7 +73,8 @@ pub async fn run(args: Args) -> Result<()> {
         return ended;
     }
     println!("Stopping.");
-    let (pool_stopped, cluster_stopped) = (pool.stop().await, cluster.stop_all().await);
+    // The gateways need provers to finish the payments that they have accepted.
+    let (cluster_stopped, pool_stopped) = (cluster.stop_all().await, pool.stop().await);
     cluster_stopped.and(pool_stopped)
 }
 

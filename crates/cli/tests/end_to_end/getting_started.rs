@@ -348,3 +348,19 @@ async fn the_provers_of_up_get_every_new_key() {
     assert!(has("pool-1.key") && !has("pool-2.key"));
     up.ctrl_c().await;
 }
+
+#[tokio::test]
+async fn up_keeps_its_provers_until_its_gateways_have_stopped() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    Up::start(dir.path()).await.ctrl_c().await;
+    let logs = fs::read_dir(dir.path().join("logs")).unwrap();
+    let logs = Vec::from_iter(logs.map(|it| fs::read_to_string(it.unwrap().path()).unwrap()));
+    let last_word = |node: &str| {
+        let lines = logs
+            .iter()
+            .filter(|it| it.contains(&format!(r#""node":"{node}"#)));
+        // Each line begins with its time.
+        lines.flat_map(|it| it.lines()).max().unwrap()
+    };
+    assert!(last_word("gateway") < last_word("prover"));
+}

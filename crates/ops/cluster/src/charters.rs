@@ -67,7 +67,11 @@ impl Operator {
         let rules = self.ask_replicas(ask, |rules| rules.height).await?;
         adopt_charter(self.genesis(), &rules.charter)?;
         self.folder().save_charter()?;
-        self.key_record(|record| record.controls.observe(&rules, None))?;
+        // A ledger that was rolled back would pass for one in which the controls were lifted.
+        if self.key_record(|record| record.controls.seen_serial())? != rules.serial {
+            self.check_for_loss().await?;
+        }
+        self.key_record(|record| record.controls.observe(&rules))?;
         Ok(rules)
     }
 

@@ -12,6 +12,9 @@ use crate::{Operator, directives::ORDER_TIMEOUT};
 
 /// A directive of 128 KiB.
 const PERMITS_AT_ONCE: usize = 4096;
+/// Controls are ordered under multiples of this. The serials just below one are then free for all
+/// that is in force after it, and count on every earlier state of the ledger and on no later one.
+const STRIDE: u64 = 1 << 20;
 
 pub fn accounts_in(bytes: &[u8]) -> impl Iterator<Item = AccountId> {
     bytes.as_chunks().0.iter().copied().map(AccountId)
@@ -78,8 +81,8 @@ impl InForce {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct ControlRecord {
-    /// By rising serial. No serial is below the one under which its control first counted, so
-    /// ordering them all brings any earlier state of the ledger up to the one seen.
+    /// By rising serial, and none above `seen_control`. Ordering them all brings an earlier state of
+    /// the ledger up to the one seen, and leaves a later one alone.
     controls: Vec<(u64, Control)>,
     /// The ledger's serial in that state.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -93,36 +96,39 @@ impl ControlRecord {
         (self.controls.iter()).map(|&(serial, control)| Directive::Control { serial, control })
     }
 
-    fn last_serial(&self) -> u64 {
-        self.controls.last().map_or(0, |it| it.0)
+    pub fn seen_serial(&self) -> u64 {
+        let last = self.controls.last().map_or(0, |it| it.0);
+        self.seen_control.unwrap_or(last)
     }
 
     /// Gives a serial that overrules every control so far, also one that is still on its way.
     fn draw_serial(&mut self, rules: &Rules) -> u64 {
-        let known = self.last_serial().max(self.seen_control.unwrap_or(0));
-        self.signed_control = self.signed_control.max(known).max(rules.serial) + 1;
+        let highest = (self.signed_control.max(self.seen_serial())).max(rules.serial);
+        self.signed_control = (highest + 1).next_multiple_of(STRIDE);
         self.signed_control
     }
 
     /// Takes up whatever `rules` show and the record lacks, unless they are older than it.
-    /// `ordered` is recorded anew in any case: it may have been lifted, unseen, since the last time.
-    pub fn observe(&mut self, rules: &Rules, ordered: Option<Control>) {
+    pub fn observe(&mut self, rules: &Rules) {
         let in_force = InForce::from(rules);
-        if in_force.serial < self.seen_control.unwrap_or(self.last_serial()) {
+        if in_force.serial < self.seen_serial() {
             return;
         }
         let mut lacking: BTreeSet<_> = in_force.subjects().collect();
+        // An earlier release leaves no room. What it recorded stays, and the rest fills its gaps.
+        let has_room = in_force.serial.is_multiple_of(STRIDE);
         for &(_, control) in &self.controls {
-            match in_force.holds(control) {
+            match !has_room && in_force.holds(control) {
                 true => lacking.remove(&subject(control)),
                 false => lacking.insert(subject(control)),
             };
         }
-        lacking.extend(ordered.map(subject));
         self.controls.retain(|it| !lacking.contains(&subject(it.1)));
-        let serials = in_force.serial.max(self.last_serial() + 1)..;
+        let used: BTreeSet<_> = self.controls.iter().map(|it| it.0).collect();
+        let free = (1..=in_force.serial).rev().filter(|it| !used.contains(it));
         let settings = lacking.iter().map(|it| in_force.setting(it));
-        self.controls.extend(serials.zip(settings));
+        self.controls.extend(free.zip(settings));
+        self.controls.sort_by_key(|it| it.0);
         self.seen_control = Some(in_force.serial);
     }
 }
@@ -139,7 +145,6 @@ impl Operator {
             let serial = match *signed {
                 Some(serial) if rules.serial < serial => serial,
                 Some(_) if InForce::from(&rules).holds(control) => {
-                    self.key_record(|record| record.controls.observe(&rules, Some(control)))?;
                     *height.lock() = rules.height;
                     return Ok(None);
                 }
@@ -219,7 +224,7 @@ mod tests {
                 let turn = turns.next().map(|(it, lag)| (it.index(commands.len()), lag));
                 let (at, lag) = turn.unwrap_or_default();
                 let rules = rules_of(&states[states.len().saturating_sub(1 + lag)]);
-                record.observe(&rules, None);
+                record.observe(&rules);
                 match commands[at] {
                     (control, Some(serial), false) => {
                         let mut ledger = states.last().unwrap().clone();
@@ -229,7 +234,6 @@ mod tests {
                     }
                     (_, Some(serial), _) if rules.serial < serial => {}
                     (control, Some(_), _) if InForce::from(&rules).holds(control) => {
-                        record.observe(&rules, Some(control));
                         commands.remove(at);
                     }
                     (control, ..) => commands[at] = (control, Some(record.draw_serial(&rules)), false),
@@ -242,27 +246,55 @@ mod tests {
         }
     }
 
+    /// The states that a ledger passes through under 71001ba, whose serials have no gaps.
+    fn states_after(controls: &[Control]) -> Vec<Controls> {
+        let mut states = vec![Controls::default()];
+        for (serial, control) in (1..).zip(controls) {
+            let mut next = states.last().unwrap().clone();
+            next.obey(serial, *control);
+            states.push(next);
+        }
+        states
+    }
+
     #[test]
-    fn a_record_that_dropped_controls_is_mended_by_the_next_read() {
+    fn a_record_that_dropped_controls_is_mended_by_the_next_control() {
         let [ada, bob] = [1, 2].map(|it| AccountId([it; 32]));
         let stored = format!(r#"{{"controls": [[1, {{"freeze": "{ada}"}}]]}}"#);
         let mut record: ControlRecord = serde_json::from_str(&stored).unwrap();
-        let (mut ledger, mut backups) = (Controls::default(), Vec::new());
-        let controls = [
+        let backups = states_after(&[
             Control::Freeze(ada),
             Control::Freeze(bob),
             Control::Unfreeze(ada),
             Control::Ceiling(Some(7)),
-        ];
-        for (serial, control) in (1..).zip(controls) {
-            backups.push(ledger.clone());
-            ledger.obey(serial, control);
-        }
-        record.observe(&rules_of(&ledger), None);
-        record.observe(&rules_of(&backups[1]), None);
-        let newest = resumed(ledger, &ControlRecord::default());
+        ]);
+        let mut ledger = backups[4].clone();
+        let newest = resumed(ledger.clone(), &ControlRecord::default());
+        record.observe(&rules_of(&ledger));
+        record.observe(&rules_of(&backups[1]));
+        assert_eq!(resumed(backups[1].clone(), &record), newest);
+
+        ledger.obey(record.draw_serial(&rules_of(&ledger)), Control::Freeze(bob));
+        record.observe(&rules_of(&ledger));
         for backup in backups {
             assert_eq!(resumed(backup, &record), newest);
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn a_folder_that_has_only_looked_overrules_no_later_control(
+            controls in prop::collection::vec(any_control(), 1..12),
+            looks in prop::collection::btree_set(0..12usize, 1..4),
+        ) {
+            let (states, mut record) = (states_after(&controls), ControlRecord::default());
+            for state in looks.iter().filter_map(|it| states.get(*it)) {
+                record.observe(&rules_of(state));
+            }
+            for later in &states[record.seen_serial() as usize..] {
+                let untouched = resumed(later.clone(), &ControlRecord::default());
+                prop_assert_eq!(resumed(later.clone(), &record), untouched);
+            }
         }
     }
 }

@@ -87,6 +87,7 @@ impl Operator {
         limit: Duration,
         needed: impl AsyncFn() -> Result<D>,
     ) -> Result<()> {
+        self.check_for_loss().await?;
         let orderer = Orderer::new(self.folder().replica_channels()?);
         let attempt = async || {
             let directives = Vec::from_iter(needed().await?);

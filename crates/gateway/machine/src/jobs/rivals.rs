@@ -67,6 +67,7 @@ impl<C: Caller> Jobs<C> {
         let job = &mut self.table[id];
         let hold = Promised {
             time_left_ms: millis(time_to_keep(Some(chain), now, job)),
+            waited_ms: if job.intent.is_claim { u32::MAX } else { 0 },
             ..name_of(job)
         };
         let number = self.peers.announce(now, &hold);
@@ -82,6 +83,7 @@ impl<C: Caller> Jobs<C> {
         if job.hold.is_some() {
             let over = Promised {
                 is_over: true,
+                waited_ms: u32::MAX,
                 ..name_of(job)
             };
             self.peers.announce(now, &over);

@@ -18,6 +18,8 @@ use crate::{
 struct Hold {
     intent: u64,
     ends: Instant,
+    /// It is from an earlier run, which can no longer say that it is over.
+    is_orphan: bool,
 }
 
 /// What one peer and this gateway have told each other.
@@ -42,6 +44,7 @@ pub(crate) fn slot_of(promised: &Promised) -> Option<Slot> {
 impl Holds {
     pub fn start_run(&mut self) {
         (self.received, self.lost, self.heeded) = (0, 0, 0);
+        self.theirs.values_mut().for_each(|it| it.is_orphan = true);
     }
 
     pub fn hear(&mut self, now: Instant, promised: &[Promised], through: u64) {
@@ -55,6 +58,7 @@ impl Holds {
             let hold = Hold {
                 intent: it.intent,
                 ends: now + left.clamp(ACCEPT_AFTER, LONGEST_JOB),
+                is_orphan: false,
             };
             match self.theirs.get_mut(&slot) {
                 Some(known) if it.is_over && known.intent == it.intent => known.ends = now,
@@ -65,6 +69,16 @@ impl Holds {
                     self.slots.push_back(slot);
                 }
             }
+        }
+    }
+
+    /// The gateway that took up one of this peer's jobs has ended it.
+    pub fn end_orphan(&mut self, now: Instant, over: &Promised, is_silent: bool) {
+        if let Some(known) = slot_of(over).and_then(|slot| self.theirs.get_mut(&slot))
+            && known.intent == over.intent
+            && (known.is_orphan || is_silent)
+        {
+            known.ends = now;
         }
     }
 

@@ -200,6 +200,7 @@ impl Peers {
         mut word: Bulletin,
         promised: &[Promised],
     ) -> Vec<JobId> {
+        promised.iter().for_each(|it| self.end_orphans(now, it));
         // Every peer that was told that there is room may have a window on its way.
         let has_room = self.dormant_bytes() < DORMANT_BYTES + DORMANT_BYTES / 4;
         let Some(peer) = self.all.get_mut(&from) else {
@@ -374,8 +375,16 @@ impl Peers {
             peer.holds.unsent.push_back(hold.clone());
             peer.next_bulletin = peer.next_bulletin.min(now + ANNOUNCE_WITHIN);
         }
+        self.end_orphans(now, hold);
         self.announced += 1;
         self.announced
+    }
+
+    fn end_orphans(&mut self, now: Instant, hold: &Promised) {
+        if hold.is_over {
+            let peers = self.all.values_mut();
+            peers.for_each(|it| it.holds.end_orphan(now, hold, it.word.is_none()));
+        }
     }
 
     fn answers(&self) -> impl Iterator<Item = &Bulletin> {

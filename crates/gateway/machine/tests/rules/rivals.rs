@@ -100,6 +100,50 @@ fn a_claim_yields_to_another_that_an_accepted_payment_is_built_on() {
 }
 
 #[test]
+fn a_hold_ends_with_its_job_at_the_gateway_that_took_it_up() {
+    for (gateway, restarts) in [(1, true), (2, true), (1, false), (2, false)] {
+        let mut network = Network::new(&[0, 1, 0]);
+        let first = network.payments(1).remove(0);
+        let chain = [first.clone(), network.worlds[0].child(&first)];
+        network.accept(&chain);
+        match restarts {
+            true => network.restart(0),
+            false => network.stopped = vec![0],
+        }
+        network.run(3000);
+        // The owner cancels the first, so that the second ends too.
+        let cancel = network.worlds[1].rival(&first, 0);
+        for world in &mut network.worlds[1..] {
+            world.submit(&cancel);
+        }
+        network.run(2000);
+        let world = &mut network.worlds[gateway];
+        let claim = [claiming(world, &world.child(&cancel), 1)];
+        world.submit(&claim[0]);
+        network.run(2000);
+        assert_eq!(
+            network.committed(gateway, &claim),
+            1,
+            "{gateway} {restarts}"
+        );
+    }
+}
+
+#[test]
+fn a_gateway_of_71001ba_is_told_to_drop_claims_only_for_a_payments_sake() {
+    let mut network = Network::new(&[0, 1]);
+    let world = &mut network.worlds[0];
+    let claim = claiming(world, &world.first(1), 1);
+    for intent in [&claim, &world.child(&claim)] {
+        world.prove(intent);
+    }
+    world.run(100);
+    let told = world.bulletins.iter().flat_map(|it| &it.1.promised);
+    let told = Vec::from_iter(told.map(|it| (it.nonce - claim.nonce(), it.waited_ms)));
+    assert_eq!(told, [(0, u32::MAX), (1, 0)]);
+}
+
+#[test]
 fn nobody_is_told_accepted_of_a_phones_own_proof_or_of_what_is_built_on_one() {
     let mut world = World::new();
     world.pool.wait = Duration::from_secs(12);

@@ -182,6 +182,26 @@ async fn the_operators_folder_shows_a_rollback_that_no_replica_can_see() {
 }
 
 #[tokio::test]
+async fn a_control_that_meets_a_rollback_does_not_erase_the_earlier_ones() {
+    let mut replicas = Replicas::start_with(settings(None)).await;
+    let dir = replicas.dir().to_owned();
+    let control =
+        async |args: [&str; 2]| run([&["control", "--dir", text(&dir)], &args[..]].concat()).await;
+    roll_all_back(&replicas, async || {
+        _ = control(["ceiling", "5"]).await.success()
+    })
+    .await;
+    replicas.restart_all().await;
+    replicas.forget_heights();
+    replicas.pass_blocks(60).await;
+
+    (control(["permits", "on"]).await).fails_with("tally backup resume");
+    replicas.kill_all();
+    replicas.resume_restored().await;
+    assert_eq!(control(["show", "--json"]).await.json()["ceiling"], 5);
+}
+
+#[tokio::test]
 async fn emptying_every_disk_starts_no_new_chain_and_the_default_store_brings_the_old_one_back() {
     let mut replicas = Replicas::start_with(settings(None)).await;
     let paid = [replicas.pay_and_back_up().await];
