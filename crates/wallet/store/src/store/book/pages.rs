@@ -94,6 +94,8 @@ fn register<const CHECKS: bool>(name: &'static CStr) -> &'static CStr {
             szOsFile: (place_of_methods(system) + size_of::<Methods>()) as c_int,
             zName: name.as_ptr(),
             xOpen: Some(open::<CHECKS>),
+            // The system's may be read only under SQLite's mutex.
+            pNext: ptr::null_mut(),
             ..*system
         };
         ffi::sqlite3_vfs_register(Box::into_raw(Box::new(Layer { changed, system })).cast(), 0);
