@@ -31,6 +31,7 @@ A fetched block must now always be the parent of the one above. Any proved block
 ## Test
 
 `a_disk_from_before_a_loss_stays_out_whatever_its_term_and_both_sides_say_so` in [histories.rs](../../crates/cli/tests/end_to_end/replicas/restores/histories.rs). It failed against the program of 71001ba.
+`no_block_is_taken_until_the_one_above_can_be_read` in [backfill.rs](../../crates/ledger/replica/src/backfill.rs) covers the hash that a fetched block must have. It was written after the fix, for a function that the older program lacks.
 
 ## Cost
 

@@ -13,7 +13,7 @@ use tally_archive::{Archive, NewBlock};
 use tally_node::metrics;
 use tally_proof::Verifier;
 use tally_protocol::{
-    Block, CheckedHeader, Genesis, Hash, JudgedEntry, MAX_BATCH_BYTES, SignedHeader, decode,
+    Block, CheckedHeader, Genesis, Hash, Header, JudgedEntry, MAX_BATCH_BYTES, SignedHeader, decode,
 };
 use tally_timing::{HICCUP, SLOWEST_BYTES_PER_SECOND};
 use tokio::{
@@ -204,10 +204,7 @@ impl Backfill {
         fetched: Vec<Fetched>,
     ) -> Result<Vec<(CheckedHeader, Block, Vec<u64>)>> {
         let tip = self.driver.tip.borrow().header.clone();
-        let mut expected = match gap.end == tip.height + 1 {
-            true => tip.hash(),
-            false => (self.archive).read(gap.end, |block| Ok(block.header().parent))?,
-        };
+        let mut expected = hash_below(gap.end, &tip, &self.archive)?;
         let mut blocks = Vec::with_capacity(fetched.len());
         for (height, (entries, end)) in gap.rev().zip(fetched) {
             let signed: SignedHeader = decode("header", &end.header)?;
@@ -251,8 +248,65 @@ impl Backfill {
     }
 }
 
+/// The hash of this chain's block under `height`. While that is unknown no fetched block will do,
+/// since a lost chain's has a proof too.
+fn hash_below(height: u64, tip: &Header, archive: &Archive) -> Result<Hash> {
+    match height == tip.height + 1 {
+        true => Ok(tip.hash()),
+        false => Ok(archive.read(height, |block| Ok(block.header().parent))?),
+    }
+}
+
 async fn next_part(parts: &mut Streaming<BlockPart>) -> Result<Option<Part>> {
     let message = timeout(PART_TIMEOUT, parts.message()).await??;
     let known = |message: BlockPart| message.part.context("an unknown part");
     message.map(known).transpose()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tally_archive::Limits;
+    use tally_files::Bodies;
+    use tally_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn no_block_is_taken_until_the_one_above_can_be_read() {
+        let dir = std::env::temp_dir().join(format!("tally-{:x}", rand::random::<u64>()));
+        fs::create_dir(&dir).unwrap();
+        let network = TestNetwork::default();
+        let (genesis, bodies) = (&network.genesis, Bodies::open(&dir.join("bodies")).unwrap());
+        let archive =
+            Archive::open(&dir.join("archive"), bodies, genesis, Limits::default()).unwrap();
+        let child = |parent: &Header| Header {
+            height: parent.height + 1,
+            parent: parent.hash(),
+            ..parent.clone()
+        };
+        let wanted = child(&genesis.header());
+        let above = child(&wanted);
+        let tip = child(&above);
+        assert_eq!(
+            hash_below(tip.height + 1, &tip, &archive).unwrap(),
+            tip.hash()
+        );
+        assert!(hash_below(above.height, &tip, &archive).is_err());
+
+        let signed = network.sign(above.clone());
+        let header = signed.clone().check(genesis).unwrap();
+        let block = Block {
+            signed,
+            entries: Vec::new(),
+        };
+        archive.restore(vec![(header, block, Vec::new())]).unwrap();
+        assert_eq!(
+            hash_below(above.height, &tip, &archive).unwrap(),
+            wanted.hash()
+        );
+        drop(archive);
+        fs::remove_dir_all(&dir).unwrap();
+    }
 }
