@@ -15,6 +15,19 @@ No test was deleted, and no seed, load or time limit changed. `tests/independent
 | `a_replaced_disk_does_not_count_as_kept…` | Moved, and asks only what a new start would read | **Lost half.** It also asked what the running replica tells its peers before and after it has caught up, and whether the next disk may join on that. The rule is still tested by itself |
 | `a_replicas_folder_may_have_any_path` | Moved, with the same paths | **Slightly looser.** It builds the folder itself, and no longer gets it from the default settings |
 
+### Restored since
+
+| Test | Now |
+|---|---|
+| The wallet machine's runs | The world checks the machine's own progress whenever `Unfunded` is saved or told |
+| `no_accepted_payment_fails_when_its_phone_has_left…` | It counts every accepted payment that has not committed |
+| The clock after dates are set back | `dates_that_are_all_from_before_the_last_block_count_as_no_outage` asks the program, with and without notes |
+| `a_replaced_disk_does_not_count_as_kept…` | It asks again whether the next disk may join, beside the running replica and a restarted one, before and after catching up. It calls the functions that update the running replica's report, not the loop around them |
+| `a_replicas_folder_may_have_any_path` | It gets the folder from the default settings |
+| `a_damaged_newer_or_foreign_file_is_refused` (below) | It flips both bits. A file whose version 6 has become 4 is refused, as a storage error, and left unchanged |
+
+All passed with no change in what the programs do.
+
 ## The expected result changed
 
 | Test | What changed | Verdict |
@@ -56,6 +69,6 @@ On Linux nothing compares a database's methods by address, and closing a file cl
 
 | Found at c42f4bd, by reading | Weight |
 |---|---|
-| `register` copies the system layer's `pNext` without SQLite's mutex, while registering the other layer on another thread writes it | A data race, so formally unsound, though the value is overwritten. Setting `pNext` to null in the copy avoids the read |
+| `register` copies the system layer's `pNext` without SQLite's mutex, while registering the other layer on another thread writes it | A data race, so formally unsound, though the value is overwritten. Mended since: the copy sets `pNext` to null, and does not read it |
 | A journal holds the first page without its read-only mark, and `Book::open` plays it back through the system's layer | After a crash in a write, other programs can write until the wallet next does. Their pages would be refused as damaged |
 | SQLite does not journal a free page that it reuses, so a power cut can leave one torn | Only `VACUUM` reads it. Changing the passphrase would call a sound wallet damaged until that page is used again |

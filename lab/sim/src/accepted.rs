@@ -29,10 +29,10 @@ pub fn leave_at_accepted(seed: u64) -> Result<usize> {
     let leaving = 2 * TAPPING + millis(&mut world.net.rng, 0..1000) - TAPPING / 6;
     world.run_until(leaving)?;
     (0..world.devices.len()).for_each(|index| world.net.crash(Node::Device(index)));
-    let owed = world.oracle.promised.open().count();
+    let owed = world.oracle.promised.count_uncommitted();
     world.lose_a_gateway(seed)?;
     world.run_until(SETTLED_BY)?;
-    let lost = world.oracle.promised.open().count();
+    let lost = world.oracle.promised.count_uncommitted();
     ensure!(lost == 0, "{lost} of {owed} accepted payments failed");
     Ok(owed)
 }

@@ -37,6 +37,11 @@ impl Promised {
         self.intents.len()
     }
 
+    /// How many were accepted and have not committed, whatever the reason.
+    pub fn count_uncommitted(&self) -> usize {
+        self.accepted.len()
+    }
+
     /// Those that were accepted, have not committed, and have not been cancelled.
     pub fn open(&self) -> impl Iterator<Item = &Intent> {
         let open = self.accepted.iter().filter(|it| !self.is_cancelled(**it));

@@ -123,6 +123,7 @@ mod tests {
     use object_store::ObjectStoreExt;
 
     use super::*;
+    use crate::{Settings, settings::Kind};
 
     #[tokio::test]
     async fn a_replicas_folder_may_have_any_path() {
@@ -131,9 +132,12 @@ mod tests {
             let node = dir.path().join(OsStr::from_bytes(name));
             fs::create_dir_all(dir.path().join("a")).unwrap();
             fs::create_dir_all(&node).unwrap();
-            let folder = Folder::at(node.join("object-store"));
+            let place = Settings::default().place(&node, None).unwrap();
+            let Kind::Folder(folder) = place.kind else {
+                panic!("the default store is a folder");
+            };
             let client = folder.client().await.unwrap();
-            client.put(&"x".into(), "y".into()).await.unwrap();
+            client.put(&place.root.join("x"), "y".into()).await.unwrap();
             assert_eq!(fs::read(node.join("object-store/x")).unwrap(), b"y");
             assert_eq!(folder.list("").await.unwrap().objects.len(), 1);
         }

@@ -147,23 +147,34 @@ fn a_damaged_newer_or_foreign_file_is_refused() {
     store.apply(&[Change::Ordered(wallet.order())]).unwrap();
     drop(store);
     let good = fs::read(&wallet.path).unwrap();
-    let load_with_bit_flipped = |at: usize| {
+    let load_with_bit_flipped = |at: usize, bit: u8| {
         let mut bytes = good.clone();
-        bytes[at] ^= 8;
+        bytes[at] ^= bit;
         fs::write(&wallet.path, bytes).unwrap();
         Store::open(&wallet.path, None).and_then(|store| store.load())
     };
     let amount = find(&good, b"a memo to look for").unwrap() - 12;
-    assert!(matches!(load_with_bit_flipped(amount), Err(Error::Damaged)));
     // SQLite's header holds its magic at 0, and ends the user's version at 63.
+    for bit in [2, 8] {
+        assert!(matches!(
+            load_with_bit_flipped(amount, bit),
+            Err(Error::Damaged)
+        ));
+        assert!(matches!(
+            load_with_bit_flipped(0, bit),
+            Err(Error::NotAWallet(_))
+        ));
+    }
     assert!(matches!(
-        load_with_bit_flipped(63),
+        load_with_bit_flipped(63, 8),
         Err(Error::UnknownVersion(14))
     ));
-    assert!(matches!(
-        load_with_bit_flipped(0),
-        Err(Error::NotAWallet(_))
-    ));
+    // Version 6 becomes 4, which is known. The file must not be migrated as one.
+    let as_older = load_with_bit_flipped(63, 2).map(drop);
+    assert!(matches!(as_older, Err(Error::Storage(_))), "{as_older:?}");
+    let mut left = fs::read(&wallet.path).unwrap();
+    left[63] ^= 2;
+    assert!(left == good);
 }
 
 #[test]

@@ -174,9 +174,11 @@ pub fn finish_replacing(data_dir: &Path) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use tally_node::disks::{Disks, Leave};
     use tally_protocol::testing::TestNetwork;
 
     use super::*;
+    use crate::restore::{show_caught_up, show_joined};
 
     #[test]
     fn a_replaced_disk_does_not_count_as_kept_until_its_log_has_caught_up() {
@@ -186,13 +188,28 @@ mod tests {
             Data::new(dir.clone()),
             Blocks::of_checkpoint(TestNetwork::default().genesis.header().clone()),
         );
-        let starts_lost = || data.read(&blocks, false).unwrap().0.is_lost;
-        assert!(starts_lost() && data.must_ask().unwrap());
+        let start = || data.read(&blocks, false).unwrap().0;
+        let (empty, mut running) = (start(), start());
+        assert!(empty.is_lost && data.must_ask().unwrap());
+        let kept = Disk {
+            has_history: true,
+            chain: Some(0),
+            ..Disk::default()
+        };
+        let way_beside = |peer| {
+            let disks = Disks((0..).zip([empty, peer, kept].map(Some)).collect());
+            disks.way_to_join(0, Leave::None)
+        };
+        show_joined(&mut running, way_beside(kept).unwrap(), 0);
         data.join_as_minority(0).unwrap();
         fs::create_dir(storage::log_dir(&dir)).unwrap();
-        assert!(starts_lost() && !data.must_ask().unwrap());
+        assert!(!data.must_ask().unwrap());
+
+        let next_may_join = |first| way_beside(first).is_some();
+        assert!(!next_may_join(running) && !next_may_join(start()));
         data.set_caught_up().unwrap();
-        assert!(!starts_lost());
+        show_caught_up(&mut running);
+        assert!(next_may_join(running) && next_may_join(start()));
         fs::remove_dir_all(&dir).unwrap();
     }
 }

@@ -20,7 +20,10 @@ use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::{join, net::TcpListener, time::sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::{CALLERS, Restore, StartOver, WHAT_TO_DO, high_water, show_loss, witness::StoresWord};
+use super::{
+    CALLERS, Restore, StartOver, WHAT_TO_DO, high_water, show_joined, show_loss,
+    witness::StoresWord,
+};
 use crate::{
     links::Links,
     machine::stalled,
@@ -122,9 +125,7 @@ impl Restore {
         self.disk.send_modify(|(disk, loss)| {
             if asked == Some(disk.loss_ms) {
                 joined = self.prepare(way, disk, loss).map(|chain| {
-                    disk.chain = Some(chain);
-                    disk.is_lost &= matches!(way, Joining::AsMinority { .. });
-                    disk.is_damaged &= disk.is_lost;
+                    show_joined(disk, way, chain);
                     show_loss(disk, loss, disk.is_held);
                     true
                 });

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tally_api::pb::{Disk, Loss};
 use tally_history::HighWater;
 use tally_ledger::View;
-use tally_node::{Chain, NodeFolder, Role};
+use tally_node::{Chain, NodeFolder, Role, disks::Joining};
 use tally_protocol::PublicKey;
 use tokio::{sync::watch, time::sleep};
 
@@ -106,8 +106,7 @@ impl Restore {
         loop {
             if driver.ask(Replica::is_caught_up) && self.disk().is_lost {
                 self.data.set_caught_up()?;
-                (self.disk)
-                    .send_modify(|(disk, _)| (disk.is_lost, disk.is_damaged) = (false, false));
+                self.disk.send_modify(|(disk, _)| show_caught_up(disk));
             }
             announced.mark_unchanged();
             self.check(&driver)?;
@@ -171,6 +170,17 @@ impl Restore {
     fn disk(&self) -> Disk {
         self.disk.borrow().0
     }
+}
+
+/// A lost disk that joins as a minority stays lost until its log has caught up.
+fn show_joined(disk: &mut Disk, way: Joining, chain: u64) {
+    disk.chain = Some(chain);
+    disk.is_lost &= matches!(way, Joining::AsMinority { .. });
+    disk.is_damaged &= disk.is_lost;
+}
+
+fn show_caught_up(disk: &mut Disk) {
+    (disk.is_lost, disk.is_damaged) = (false, false);
 }
 
 /// Sets what follows from the last loss that the replica found or was told of.

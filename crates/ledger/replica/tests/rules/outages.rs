@@ -81,6 +81,14 @@ fn one_right_date_outweighs_two_that_jump_far_and_is_waited_for() {
 }
 
 #[test]
+fn dates_that_are_all_from_before_the_last_block_count_as_no_outage() {
+    let noted = reading(0, -DAY_MS, true);
+    for reckoning in [noted.reckoning, None] {
+        assert_eq!(age_ms(0, &[Reading { reckoning, ..noted }; 3]), Some(0));
+    }
+}
+
+#[test]
 fn a_note_from_long_before_the_last_block_is_not_used() {
     let mut stale = reading(0, 0, false);
     let reckoning = stale.reckoning.as_mut().unwrap();

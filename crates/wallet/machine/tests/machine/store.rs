@@ -5,14 +5,12 @@ use std::{
     sync::Arc,
 };
 
-use tally_wallet_machine::{Change, Failure, HeldNote, Key, Keys, OpenOrder, Progress, Saved};
+use tally_wallet_machine::{Change, HeldNote, Key, Keys, OpenOrder, Progress, Saved};
 
 #[derive(Clone)]
 pub struct Store {
     keys: Keys,
     progress: Progress,
-    /// A transaction has been saved since the progress was.
-    has_settled: bool,
     /// With their order of arrival.
     orders: BTreeMap<Key, (u64, OpenOrder)>,
     changes: u64,
@@ -29,7 +27,6 @@ impl Store {
         let mut store = Self {
             keys: saved.keys,
             progress: saved.progress,
-            has_settled: false,
             orders: BTreeMap::new(),
             changes: 0,
             notes: saved
@@ -53,7 +50,7 @@ impl Store {
         self.changes += 1;
         match change {
             Change::Keys(keys) => self.keys = keys,
-            Change::Progress(progress) => (self.progress, self.has_settled) = (progress, false),
+            Change::Progress(progress) => self.progress = progress,
             Change::Ordered(open) => {
                 let place = self
                     .orders
@@ -61,17 +58,8 @@ impl Store {
                     .map_or(self.changes, |it| it.0);
                 self.orders.insert(open.order.key.clone(), (place, open));
             }
-            Change::Failed(order, failure) => {
-                let state = self.progress.state;
-                let is_open = self.has_settled || state.is_some_and(|it| !it.is_unopened());
-                assert!(
-                    failure != Failure::Unfunded || !is_open,
-                    "it could have voided the key"
-                );
-                self.orders.remove(&order.key);
-            }
+            Change::Failed(order, _) => _ = self.orders.remove(&order.key),
             Change::Settled(settled) => {
-                self.has_settled = true;
                 for done in &settled.orders {
                     self.orders.remove(&done.key);
                     assert!(

@@ -13,7 +13,8 @@ use tally_api::{Answer, Call, Refusal, Request, Response};
 use tally_kernel::{Address, SignedIntent};
 use tally_protocol::{Directive, Genesis, Hash, HeaderChecker, NeverReason, Outcome, VERSION};
 use tally_wallet_machine::{
-    Action, CallId, DeviceJob, Event, Failure, Key, Keys, Order, Output, Payment, Time, Wallet,
+    Action, CallId, Change, DeviceJob, Event, Failure, Key, Keys, Order, Output, Payment, Time,
+    Wallet,
 };
 
 use crate::{
@@ -355,6 +356,14 @@ impl World {
     }
 
     fn act(&mut self, device: &mut Device, output: Output) {
+        // The saved progress will not do: a step saves its failures first.
+        if let Output::Save(Change::Failed(_, failure))
+        | Output::Event(Event::Failed { failure, .. }) = &output
+            && *failure == Failure::Unfunded
+        {
+            let is_open = device.progress().state.is_some_and(|it| !it.is_unopened());
+            assert!(!is_open, "it could have voided the key");
+        }
         match output {
             Output::Save(change) => device.store.apply(change),
             Output::Event(event) => device.events.push(event),
