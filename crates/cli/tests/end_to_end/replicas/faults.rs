@@ -128,6 +128,17 @@ async fn a_replica_with_an_unreadable_checkpoint_or_log_rebuilds_it() {
 }
 
 #[tokio::test]
+async fn a_replica_whose_chains_label_is_unreadable_serves() {
+    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
+    let (victim, paid) = (ALL[0], [replicas.pay(1).await]);
+    replicas.kill(victim);
+    let mut tally = faults.failing_reads(&replicas, victim, "data/chain", Errno::IO);
+    let _running = tally.spawn().unwrap();
+    wait_until_serving(&replicas, victim).await;
+    replicas.assert_keeps(victim, &paid).await;
+}
+
+#[tokio::test]
 async fn replicas_that_all_cannot_read_for_a_while_lose_nothing_and_go_on_by_themselves() {
     let (replicas, faults) = (Replicas::start().await, Faults::new().await);
     let paid = [replicas.pay(30).await];

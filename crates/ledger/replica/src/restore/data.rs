@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use prost::Message;
 use tally_api::pb::{Disk, Loss};
 use tally_consensus::ReplicaSet;
-use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK, create_folder, sync_folder};
+use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK, create_folder, sync_folder, unless_damaged};
 use tally_node::files;
 
 use super::{blocks::Blocks, show_loss};
@@ -116,7 +116,8 @@ impl Data {
     /// A damaged one is made again from the blocks, like that of a backup or an earlier release.
     fn read_label(&self) -> Result<Option<u64>> {
         let parse = |it: Vec<u8>| Some(u64::from_le_bytes(files::checked(&it)?.try_into().ok()?));
-        Ok(self.read_file(LABEL)?.and_then(parse))
+        let label = unless_damaged(|| fs::read(self.0.join(LABEL)));
+        Ok((label.with_context(|| self.cannot_read(LABEL))?).and_then(parse))
     }
 
     fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>> {
