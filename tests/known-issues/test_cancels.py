@@ -7,10 +7,9 @@ import time
 
 from harness.losses import restored, resume
 from harness.network import Network
-from harness.program import until
 from harness.relay import copy, relay
 from harness.verdict import expect, known
-from harness.wallets import Device, client_file, issuer
+from harness.wallets import Device, Till, client_file, issuer
 
 
 class Household:
@@ -77,11 +76,28 @@ async def test_a_cancel_whose_server_stops_has_an_unknown_outcome(net: Network) 
     for key in range(10):
         till.attempt("--timeout=1", "pay", landlord, 5, f"--key={key}")
         log.unlink(missing_ok=True)
-        server = till.spawn("serve", "--listen=127.0.0.1:0")
-        until(lambda: '"url"' in log.read_text())
+        server = Till(till).server
         cancel = till.spawn("cancel", key)
         time.sleep(1)
         server.terminate()
         code = cancel.wait()
         server.wait()
         expect(code != 1, f"it exits with 1 and not 3: {log.read_text().splitlines()[-1]}")
+
+
+@known("purse-5")
+async def test_a_cancel_that_exits_with_3_goes_on_when_its_device_is_online(net: Network) -> None:
+    home = Household(net)
+    rent = "pay", home.landlord.address, 5000, "--key=rent"
+    assert home.phone.attempt(*rent).returncode == 4
+    home.bank("pay", home.phone.address, 9000)
+    net.kill("gateway-0")
+    home.phone.attempt(*rent, "--again", "--timeout=1", "--give-up=3600")
+    time.sleep(3)
+    cancel = home.tablet.attempt("cancel", "rent", "--timeout=1")
+    net.start().ready()
+    for _ in range(3):
+        home.tablet("balance")
+        time.sleep(1)
+    home.phone.attempt(*rent)
+    expect(cancel.returncode != 3 or not home.landlord.worth(), "the cancelled rent was paid")

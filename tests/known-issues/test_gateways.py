@@ -16,7 +16,7 @@ from tally.v1 import public_pb2 as api
 
 from harness.api import Caller, accounts, connect, payment, replies, word
 from harness.network import OPENING_BALANCE, Network
-from harness.program import until
+from harness.program import TALLY, until
 from harness.verdict import expect, known
 from protocol.datagrams import framed
 from protocol.pages import proved_page
@@ -27,11 +27,8 @@ from protocol.transactions import Note, Reclaim
 async def test_an_accepted_payment_meets_its_deadline(net: Network) -> None:
     """No fault. The pool gets 12 s of work, and each payment has 8 s."""
     net.init(funded=60, slots=1).start().ready()
-    caller, payers = Caller(net), accounts(net)
-    tip = await caller.tip()
-    payments = [payment(payer, tip, life_s=8) for payer in payers]
-    answers = map(word, await asyncio.gather(*map(caller.prove, payments)))
-    accepted = [it for it, answer in zip(payments, answers, strict=True) if answer == "accepted"]
+    caller = Caller(net)
+    accepted = await caller.crowd(accounts(net), life_s=8)
     endings = Counter([await caller.ending(it) for it in accepted])
     expect(not endings["never"], f"the accepted payments ended as {endings}")
 
@@ -58,7 +55,7 @@ async def test_a_receipt_comes_in_5_s_once_the_provers_are_back(net: Network) ->
 @known("record-8")
 async def test_one_address_cannot_take_every_connection(net: Network) -> None:
     """A low limit on open files stands in for the 400,000 connections of a large gateway."""
-    net.init().start("gateway-0", under=("prlimit", "--nofile=256")).start().ready()
+    net.init().start("gateway-0", program=("prlimit", "--nofile=256", TALLY)).start().ready()
 
     def connects(source: str) -> bool:
         with contextlib.suppress(ConnectionError, ssl.SSLEOFError):

@@ -1,18 +1,14 @@
 """Replicas, and the operator's commands."""
 
 import json
-import os
 import re
 import shutil
 import socket
-import time
+from pathlib import Path
 
-import pytest
-
-from harness.api import Caller, accounts
-from harness.losses import restored, resume, rolled_back
+from harness.api import Caller
 from harness.network import HOST, Network
-from harness.program import tally, until, within
+from harness.program import released, tally, until, within
 from harness.relay import copy, relay
 from harness.verdict import expect, known
 from harness.wallets import Device, issuer
@@ -24,10 +20,7 @@ from protocol.transactions import Intent, Note, intent_id
 @known("record-12")
 async def test_a_replica_is_rebuilt_over_links_that_keep_breaking(net: Network) -> None:
     """Each connection breaks after 1 MB, which is less than the checkpoint's file of accounts."""
-    net.init(funded=50_000)
-    for replica in net.all("replica"):
-        with (net.folder / replica / "node.toml").open("a") as config:
-            config.write("[settings]\ncheckpoint_blocks = 20\nretained_log_bytes = 4096\n")
+    net.init(funded=50_000).configure_replicas("checkpoint_blocks = 20\nretained_log_bytes = 4096")
     limit, carried = float("inf"), 0
 
     def carry(near: socket.socket, far: socket.socket) -> None:
@@ -54,29 +47,6 @@ async def test_a_replica_is_rebuilt_over_links_that_keep_breaking(net: Network) 
     net.start("replica-2")
     is_ready = within(30, lambda: net.status("replica-2").get("ready"))
     expect(is_ready, f"it is not ready after 30 s, in which its links carried {carried} bytes")
-
-
-@known("ledger-1")
-async def test_replicas_serve_nobody_after_a_rollback_of_their_whole_folders(net: Network) -> None:
-    net.init().start().ready()
-    bank = issuer(net)
-    with rolled_back(net):
-        bank("mint", 700)
-    serves = within(20, lambda: net.status("replica-0").get("ready"))
-    expect(not serves, "the replicas serve a chain that lacks a committed transaction")
-
-
-@known("operator-10")
-async def test_an_old_copy_of_the_operators_folder_begins_no_second_chain(net: Network) -> None:
-    net.init()
-    unused = shutil.copytree(net.folder, net.scratch / "unused")
-    issuer(net.start().ready())
-    net.kill(*net.running)
-    shutil.rmtree(net.folder)
-    unused.rename(net.folder)
-    net.start()
-    status = tally("status", f"--dir={net.folder}", "--wait=20", check=False)
-    expect(status.returncode, "the network has begun again from block 0")
 
 
 @known("ledger-5")
@@ -113,49 +83,45 @@ async def test_two_keys_of_five_prove_no_receipt(net: Network) -> None:
     expect(verdict.returncode, verdict.stdout)
 
 
-@known("tools-2")
-@pytest.mark.skipif("TALLY_447D41E" not in os.environ, reason="needs TALLY_447D41E, that program")
-async def test_the_pools_key_is_not_ended_under_an_old_unlisted_prover(net: Network) -> None:
-    """That prover runs from a copy of a listed one's folder, as a scaler's provers do."""
+@known("chain-3")
+async def test_a_change_of_the_pools_key_that_broke_off_can_be_repeated(net: Network) -> None:
+    """It breaks off at a prover's folder that cannot be written."""
     net.init().start().ready()
-    bank, unlisted = issuer(net), net.scratch / "unlisted"
-    shutil.copytree(net.folder / "prover-0", unlisted)
-    options = [f"--dir={unlisted}", "--name=node-1", "--no-metrics", "--supervised"]
-    net.spawn(os.environ["TALLY_447D41E"], "prover", *options, log="unlisted")
-    net.operate("credential replace", "pool")
-    time.sleep(3)
-    shutil.copytree(net.folder / "prover-0", unlisted, dirs_exist_ok=True)
-    tally("credential", "replace", "pool", "--finish", f"--dir={net.folder}", check=False)
-    bank("balance")
-    net.kill("prover-0")
-    minted = bank.attempt("--give-up=15", "mint", 1)
-    expect("do not open" not in minted.stderr, minted.stderr)
+    secrets, aside = net.folder / "prover-0/secrets", net.scratch / "aside"
+    secrets.rename(aside)
+    secrets.touch()
+    assert net.attempt("credential replace pool").returncode
+    secrets.unlink()
+    aside.rename(secrets)
+    net.operate("credential replace pool")
+    ended = within(15, lambda: net.attempt("credential replace pool --finish").returncode == 0)
+    expect(ended, "--finish refuses")
 
 
-@known("chain-1")
-async def test_a_control_that_finds_a_rollback_keeps_the_earlier_freezes(net: Network) -> None:
-    net.init(funded=2).start().ready()
-    thief, other = (it.account.hex() for it in accounts(net))
-    with rolled_back(net):
-        net.operate("control freeze", thief)
-    until(lambda: all(net.status(it).get("ready") for it in net.all("replica")))
-    tally("control", "freeze", other, f"--dir={net.folder}", check=False)
-    resume(net, net.folder)
-    expect(thief in net.operate("control show"), "the freeze is gone after the resume")
+@known("chain-8")
+async def test_a_network_that_71001ba_made_begins(net: Network) -> None:
+    net.program = released()
+    status = net.init().start().attempt("status", "--wait=20")
+    expect(status.returncode == 0 or "backup resume" in status.stderr, status.stdout)
 
 
-@known("chain-2")
-async def test_a_resume_from_a_second_folder_keeps_the_backups_freezes(net: Network) -> None:
-    net.init(funded=5).start().ready()
-    thief, *others = (it.account.hex() for it in accounts(net))
-    second = net.scratch / "second"
-    shutil.copytree(net.folder / "operator", second / "operator")
-    for account in thief, *others:
-        net.operate("control freeze", account)
-    for verb in "unfreeze", "freeze":
-        tally("control", "show", f"--dir={second}")
-        net.operate(f"control {verb}", thief)
-    with restored(net):
-        pass
-    resume(net, second)
-    expect(thief in net.operate("control show"), "the freeze is gone after the resume")
+@known("vault-1")
+async def test_a_replica_starts_with_an_unreadable_mark_of_its_store(net: Network) -> None:
+    net.init().configure_replicas("checkpoint_blocks = 20").start().ready()
+    mark = net.folder / "replica-2/data/store-mark"
+    until(mark.exists)
+    net.stop("replica-2")
+    mark.unlink()
+    mark.symlink_to("/proc/self/mem")  # Reading its start fails with EIO.
+    replica = net.start("replica-2").running["replica-2"]
+    until(lambda: replica.poll() is not None or net.status("replica-2").get("ready"))
+    expect(replica.poll() is None, "it exits")
+
+
+@known("vault-6")
+async def test_the_chart_keeps_a_replicas_note_of_the_chain_clock(net: Network) -> None:
+    net.init().start().ready()
+    until((net.folder / "replica-0/chain-clock").exists)
+    pod = Path(__file__).parents[2] / "ops/helm/tally/templates/_pod.tpl"
+    (kept,) = re.findall(r"for name in ([^;]*);", pod.read_text())
+    expect("chain-clock" in kept.split(), f"a pod's volume keeps only {kept}")

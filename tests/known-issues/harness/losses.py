@@ -1,7 +1,7 @@
 """Ways to lose blocks, by the steps of docs/operations.md."""
 
 import shutil
-import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -12,35 +12,47 @@ from harness.program import tally, until
 
 
 @contextmanager
-def rolled_back(net: Network) -> Iterator[None]:
-    """Afterwards the replicas run from snapshots of their whole folders, taken before."""
-    replicas = net.all("replica")
-    net.kill(*replicas)
-    for replica in replicas:
-        shutil.copytree(net.folder / replica, net.scratch / replica)
+def rolled_back(net: Network, *folders: str) -> Iterator[None]:
+    """Afterwards the network runs with these as they were before: by default, all replicas' own."""
+    paths = [
+        (net.folder / it, net.scratch / "snapshots" / it) for it in folders or net.all("replica")
+    ]
+    net.kill(*net.all("replica"))
+    for path, snapshot in paths:
+        shutil.copytree(path, snapshot)
     net.start().ready()
     yield
     net.kill(*net.running)
-    for replica in replicas:
-        shutil.rmtree(net.folder / replica)
-        (net.scratch / replica).rename(net.folder / replica)
+    for path, snapshot in paths:
+        shutil.rmtree(path)
+        snapshot.rename(path)
     net.start()
+
+
+def save(net: Network, *options: str) -> subprocess.CompletedProcess[str]:
+    """Stops the first replica if it runs, and tries to save a backup of it."""
+    if "replica-0" in net.running:
+        time.sleep(1)  # So that it has every block so far.
+        net.stop("replica-0")
+    folders = f"--dir={net.folder}/replica-0", f"--store={net.scratch}/saved"
+    return tally("backup", "save", *folders, *options, check=False)
+
+
+def restore(net: Network, folder: Path) -> None:
+    """Puts the saved backup on every replica of the network's folder, or of a copy."""
+    for replica in net.all("replica"):
+        shutil.rmtree(folder / replica / "data")
+        tally("backup", "restore", f"--dir={folder / replica}", f"--store={net.scratch}/saved")
 
 
 @contextmanager
 def restored(net: Network) -> Iterator[None]:
     """Afterwards the replicas run from a backup that was saved before, and wait for a resume."""
-    store = f"--store={net.scratch}/saved"
-    time.sleep(1)  # So that this replica has every block so far.
-    net.signal(signal.SIGTERM, "replica-0")
-    net.running.pop("replica-0").wait()
-    tally("backup", "save", f"--dir={net.folder}/replica-0", store)
+    save(net).check_returncode()
     net.start().ready()
     yield
     net.kill(*net.running)
-    for replica in net.all("replica"):
-        shutil.rmtree(net.folder / replica / "data")
-        tally("backup", "restore", f"--dir={net.folder / replica}", store)
+    restore(net, net.folder)
     net.start()
 
 

@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 import urllib.request
+from collections.abc import Sequence
 from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import Any, Self
@@ -24,26 +25,33 @@ class Network:
         self.client = self.folder / "client.json"
         self.cleanup = AsyncExitStack()
         self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.program: Sequence[str] = (TALLY,)
+        """For the operator's commands."""
         self.owners: list[Signer] = []
 
     def init(
         self,
         *options: str,
         funded: int = 1,
+        replicas: int = 3,
         gateways: int = 2,
         dispatchers: int = 2,
         slots: int = 4,
     ) -> Self:
         """A proof uses no CPU and holds its slot for 200 ms, so each slot makes five a second."""
-        counts = {"replica": 3, "gateway": gateways, "dispatcher": dispatchers, "prover": 1}
+        counts = {"replica": replicas, "gateway": gateways, "dispatcher": dispatchers, "prover": 1}
         hosts = [f"--{role}s={','.join([HOST] * count)}" for role, count in counts.items()]
-        self.owners = [Signer() for _ in range(funded)]
-        keys = self.scratch / "funded"
-        keys.write_text("".join(owner.public.hex() + "\n" for owner in self.owners))
-        funds = [f"--fund={keys}", f"--opening-balance={OPENING_BALANCE}"] if funded else []
+        funds = self.fund(funded) if funded else []
         pool = [f"--slots={slots}", "--timer-proofs", "--work-rounds=1000"]
         self.operate("init", *hosts, self.ports(2 * sum(counts.values())), *funds, *pool, *options)
         return self
+
+    def fund(self, count: int) -> list[str]:
+        """The options with which genesis funds that many new accounts."""
+        self.owners = [Signer() for _ in range(count)]
+        keys = self.scratch / "funded"
+        keys.write_text("".join(owner.public.hex() + "\n" for owner in self.owners))
+        return [f"--fund={keys}", f"--opening-balance={OPENING_BALANCE}"]
 
     def ports(self, count: int) -> str:
         first, held = hold_ports(count)
@@ -51,7 +59,16 @@ class Network:
         return f"--first-port={first}"
 
     def operate(self, command: str, *words: object) -> str:
-        return tally(*command.split(), f"--dir={self.folder}", *words).stdout
+        return tally(*command.split(), f"--dir={self.folder}", *words, program=self.program).stdout
+
+    def attempt(self, command: str, *words: object) -> subprocess.CompletedProcess[str]:
+        return tally(*command.split(), f"--dir={self.folder}", *words, check=False)
+
+    def configure_replicas(self, settings: str) -> Self:
+        for replica in self.all("replica"):
+            with (self.folder / replica / "node.toml").open("a") as config:
+                config.write(f"[settings]\n{settings}\n")
+        return self
 
     @property
     def nodes(self) -> dict[str, Any]:
@@ -81,11 +98,11 @@ class Network:
         self.cleanup.callback(child.kill)
         return child
 
-    def start(self, *nodes: str, under: tuple[str, ...] = ()) -> Self:
+    def start(self, *nodes: str, program: Sequence[str] = (TALLY,)) -> Self:
         """With no names, every node that does not run."""
         for node in nodes or self.nodes.keys() - self.running.keys():
-            line = [TALLY, node.split("-")[0], f"--dir={self.folder / node}", "--supervised"]
-            self.running[node] = self.spawn(*under, *line, log=node)
+            line = [*program, node.split("-")[0], f"--dir={self.folder / node}", "--supervised"]
+            self.running[node] = self.spawn(*line, log=node)
         return self
 
     def ready(self) -> Self:
@@ -94,6 +111,11 @@ class Network:
 
     def kill(self, *nodes: str) -> None:
         self.signal(signal.SIGKILL, *nodes)
+        for node in nodes:
+            self.running.pop(node).wait()
+
+    def stop(self, *nodes: str) -> None:
+        self.signal(signal.SIGTERM, *nodes)
         for node in nodes:
             self.running.pop(node).wait()
 

@@ -4,8 +4,11 @@ import json
 import os
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any, TypeVar
+
+import pytest
 
 TALLY = os.environ["TALLY"]
 PATIENCE_S = 120
@@ -14,11 +17,28 @@ PATIENCE_S = 120
 T = TypeVar("T")
 
 
-def tally(*words: object, stdin: str = "", check: bool = True) -> subprocess.CompletedProcess[str]:
-    line = [TALLY, *map(str, words)]
-    done = subprocess.run(line, input=stdin, capture_output=True, text=True)
+def tally(
+    *words: object, stdin: str = "", check: bool = True, program: Sequence[str] = (TALLY,)
+) -> subprocess.CompletedProcess[str]:
+    done = subprocess.run([*program, *map(str, words)], input=stdin, capture_output=True, text=True)
     assert not check or done.returncode == 0, done
     return done
+
+
+def released() -> list[str]:
+    """The program of 71001ba. A case that asks for it is skipped where it is lacking."""
+    if "TALLY_71001BA" not in os.environ:
+        pytest.skip("needs TALLY_71001BA, the program of that release")
+    return [os.environ["TALLY_71001BA"]]
+
+
+def with_faults(scratch: Path, **settings: object) -> list[str]:
+    """The program, with the end-to-end tests' library that shifts its date and fails its reads."""
+    source = Path(__file__).parents[3] / "crates/cli/tests/end_to_end/replicas/faults.c"
+    library = scratch / "faults.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    variables = [f"{name}={value}" for name, value in settings.items()]
+    return ["env", f"LD_PRELOAD={library}", *variables, TALLY]
 
 
 def json_lines(text: str) -> list[Any]:

@@ -1,0 +1,88 @@
+"""Rollbacks, restores and resumes."""
+
+import shutil
+import time
+
+from harness.losses import restore, resume, rolled_back, save
+from harness.network import HOST, Network
+from harness.program import tally, until, within
+from harness.verdict import expect, known
+from harness.wallets import issuer
+
+
+def expect_recovery(net: Network) -> None:
+    """By itself, or else by a resume."""
+    status = net.attempt("status", "--wait=20")
+    expect(status.returncode == 0 or net.attempt("backup resume").returncode == 0, status.stdout)
+
+
+@known("ledger-1")
+async def test_replicas_serve_nobody_after_a_rollback_of_their_whole_folders(net: Network) -> None:
+    net.init().start().ready()
+    bank = issuer(net)
+    with rolled_back(net):
+        bank("mint", 700)
+    serves = within(20, lambda: net.status("replica-0").get("ready"))
+    expect(not serves, "the replicas serve a chain that lacks a committed transaction")
+
+
+@known("operator-10")
+async def test_an_old_copy_of_the_operators_folder_begins_no_second_chain(net: Network) -> None:
+    net.init()
+    unused = shutil.copytree(net.folder, net.scratch / "unused")
+    issuer(net.start().ready())
+    net.kill(*net.running)
+    shutil.rmtree(net.folder)
+    unused.rename(net.folder)
+    net.start()
+    status = net.attempt("status", "--wait=20")
+    expect(status.returncode, "the network has begun again from block 0")
+
+
+@known("chain-4")
+async def test_a_key_change_notices_a_rollback_past_an_earlier_one(net: Network) -> None:
+    net.init().start().ready()
+    with rolled_back(net):
+        net.operate("credential replace monitor")
+    until(lambda: all(net.status(it).get("ready") for it in net.all("replica")))
+    order = net.attempt("credential replace monitor")
+    expect("backup resume" in order.stderr, order.stderr)
+
+
+@known("chain-5")
+async def test_a_rollback_to_before_a_removal_can_be_resumed(net: Network) -> None:
+    net.init(replicas=5).start().ready()
+    with rolled_back(net, *(f"replica-{index}/data" for index in range(3))):
+        net.operate("replicas remove", "replica-3,replica-4")
+        issuer(net)
+    assert "replica-3" not in net.running
+    expect_recovery(net)
+
+
+@known("chain-6")
+async def test_the_status_from_a_drills_folder_leaves_production_alone(net: Network) -> None:
+    """The drill has production's addresses, so production stops for it."""
+    net.init().start().ready()
+    save(net).check_returncode()
+    net.kill(*net.running)
+    production, drill = net.folder, shutil.copytree(net.folder, net.scratch / "drill")
+    net.folder = drill
+    restore(net, drill)
+    resume(net.start(), drill)
+    net.kill(*net.running)
+    net.folder = production
+    net.start().ready()
+    tally("status", f"--dir={drill}", check=False)
+    time.sleep(2)
+    status = net.attempt("status", "--wait=10")
+    expect(status.returncode == 0, status.stdout)
+
+
+@known("chain-7")
+async def test_a_rollback_to_before_an_addition_hears_the_newcomers(net: Network) -> None:
+    net.init().start().ready()
+    with rolled_back(net):
+        net.operate("replicas add", f"{HOST},{HOST}", net.ports(4))
+        issuer(net.start().ready())
+        time.sleep(3)
+    expect_recovery(net)
