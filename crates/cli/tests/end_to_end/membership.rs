@@ -4,11 +4,15 @@ mod disks;
 
 use std::{
     net::TcpListener,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use futures::future::join_all;
-use tally_node::{Peer, Role};
+use tally_node::{NodeStatus, Peer, Role};
+use tally_protocol::Directive;
 
 use crate::harness::{Network, eventually};
 
@@ -92,6 +96,28 @@ async fn settles_on(network: &Network, replicas: &[u32]) {
         reports.all(agrees).then_some(())
     };
     eventually("the replicas have settled", agree).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_lags_for_a_moment_does_not_have_a_change_refused() {
+    let (network, lagging) = (Network::start().await, Peer::replica(2));
+    network.stop(lagging).await.unwrap();
+    let looks = Arc::new(AtomicU64::new(0));
+    let answer = axum::routing::get(async move || {
+        axum::Json(NodeStatus {
+            // The command's first look is only at the program's version.
+            ready: looks.fetch_add(1, Relaxed) >= 2,
+            directives: Directive::KINDS,
+            ..NodeStatus::default()
+        })
+    });
+    let place = network.operator().layout().place(lagging).unwrap();
+    let listener = tally_node::bind(place.listen_on(place.metrics_port)).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().route("/status", answer)).into_future());
+
+    // Only its status is there, so the command is stopped at its next check.
+    std::fs::create_dir_all(network.folder_path(Peer::replica(3)).join("data")).unwrap();
+    (network.tally(&["replicas", "add", "127.0.0.1"]).await).fails_with("is an earlier replica's");
 }
 
 #[tokio::test]

@@ -2,11 +2,12 @@
 
 use std::fs;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tally_node::{NodeConfig, NodeFolder, Peer, Role, Secret, SecretName, files};
 use tally_protocol::{Charter, MAX_REPLICAS, MIN_REPLICAS, Member};
+use tally_timing::{HICCUP, RESTART};
 
-use crate::{Layout, NodeReport, Operator, directives::ORDER_TIMEOUT};
+use crate::{Layout, NodeReport, Operator, directives::ORDER_TIMEOUT, retry};
 
 /// The keys to a replica's object store.
 const STORE_KEYS: &str = "store.toml";
@@ -230,13 +231,16 @@ impl Operator {
             |it: &NodeReport| charter.has_retired(&it.node.to_string(), it.status.certificate);
         let serves =
             |it: &&NodeReport| it.status.ready && staying.contains(&it.node) && !is_shut_out(it);
-        let serving = self.reports().await.iter().filter(serves).count();
-        if serving <= count / 2 {
-            bail!(
+        let look = async || {
+            let serving = self.reports().await.iter().filter(serves).count();
+            ensure!(
+                serving > count / 2,
                 "only {serving} of the {count} replicas would serve after that change, so payments would stop"
             );
-        }
-        Ok(())
+            Ok(())
+        };
+        // A sound replica is not ready during an election, or while it lags for a moment.
+        retry(RESTART, HICCUP, look).await
     }
 
     /// With the settings of another replica whose folder is at hand.
