@@ -14,7 +14,7 @@ The turn could end only after a sync had succeeded.
 
 ## Fix
 
-The [whole turn](../../crates/cli/src/wallet/watch.rs) races against being wanted. Its shortest length counts from the sync, or from 3 s if there is none by then.
+The [whole turn](../../crates/cli/src/wallet/watch.rs) races against being wanted. Its shortest length counts from the sync, or from when the ledger has [gone quiet](till-4-watch-never-prints-beside-steady-commands.md).
 
 ## Test
 

@@ -8,7 +8,7 @@ use anyhow::Result;
 use tally_wallet::{Error, Event, OpenWallet};
 use tokio::{
     sync::{Notify, broadcast::Receiver},
-    time::{sleep, timeout},
+    time::sleep,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -20,8 +20,8 @@ const PAGE: usize = 4096;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// However many other commands wait for the wallet, the loop keeps it long enough to claim.
 const SHORTEST_TURN: Duration = Duration::from_millis(1500);
-/// That time counts from when it has caught up, or has tried to for this long.
-const LONGEST_CATCH_UP: Duration = Duration::from_secs(3);
+/// That time counts from when it has caught up, or has tried to with no answer for this long.
+const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -118,7 +118,10 @@ async fn take_turn(open: &OpenWallet, printer: &Printer, cursor: &mut u64) -> Re
         }
     };
     let wanted = async {
-        _ = timeout(LONGEST_CATCH_UP, caught_up.notified()).await;
+        tokio::select! {
+            () = caught_up.notified() => {}
+            quiet = open.until_quiet_for(LONGEST_SILENCE) => quiet?,
+        }
         sleep(SHORTEST_TURN).await;
         until_wanted(open, || true).await
     };

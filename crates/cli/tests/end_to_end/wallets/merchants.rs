@@ -1,6 +1,8 @@
 //! Requests, `watch`, receipts and exports.
 
 use serde_json::{Value, json};
+use tally_node::testing::Conditions;
+use tally_timing::SLOWEST_ROUND_TRIP;
 use tokio::{
     io::{AsyncBufReadExt, BufReader, Lines},
     process::{Child, ChildStdout},
@@ -253,6 +255,29 @@ async fn watch_steps_aside_in_an_outage() {
     // So that `watch` has the wallet again.
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     assert_eq!(shop.refusal(&["cancel", "k", "--timeout", "1"]).await.0, 3);
+}
+
+#[tokio::test]
+async fn watch_prints_on_a_slow_link_while_others_keep_wanting_the_wallet() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 5).await;
+    let conditions = Conditions {
+        round_trip: SLOWEST_ROUND_TRIP,
+        ..Conditions::default()
+    };
+    let _link = town.link(&shop, conditions).await;
+    shop.json(&["balance"]).await;
+    let mut watch = Watch::start(&shop, &json!(0));
+    let others = async {
+        loop {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            shop.open().await.close().await;
+        }
+    };
+    tokio::select! {
+        () = others => {}
+        line = watch.next() => assert_eq!(line["amount"], 5),
+    }
 }
 
 #[tokio::test]

@@ -1,20 +1,25 @@
 //! Tells a ledger that is away from a pool that is busy. In both, the gateways answer pings and hold
 //! the wallet's calls. So a wallet whose callers have long heard nothing asks for the newest block.
 
-use std::{collections::HashSet, time::Duration};
+use std::{collections::HashMap, time::Duration};
 
 use tally_api::{Answer, Call};
 use tally_protocol::Outcome;
 use tally_timing::{RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP};
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
 
-use super::driver::Driver;
-use crate::{CallId, Time};
+use super::{OpenWallet, driver::Driver};
+use crate::{CallId, Error, Time};
 
-/// A short read on the slowest link, with a new session before it. It also outlasts one gateway
-/// that is cut off, and holds the read until it refuses.
+/// A short read, with a new session before it.
+const ROUND_TRIPS_A_READ: u32 = 3;
+/// That on the slowest link. It also outlasts one gateway that is cut off, and holds the read
+/// until it refuses.
 const LONGEST_READ: Duration = SLOWEST_ROUND_TRIP
-    .saturating_mul(3)
+    .saturating_mul(ROUND_TRIPS_A_READ)
     .saturating_add(SLOWEST_ANSWER);
 /// For which a full page or batch, of about a megabyte, may keep that read off the slowest link.
 const LONGEST_TRANSFER: Duration = Duration::from_secs((1 << 20) / SLOWEST_BYTES_PER_SECOND);
@@ -23,34 +28,64 @@ const LONGEST_TRANSFER: Duration = Duration::from_secs((1 << 20) / SLOWEST_BYTES
 pub(super) struct Pulse {
     /// Since when callers have waited with no word from the ledger.
     quiet_since: Option<Time>,
+    /// Since when the ledger has owed one. A reclaim that waits for its moment asks nothing.
+    owed_since: Option<Time>,
     /// The question for the newest block, which ends when this is dropped, and when it was asked.
     probe: Option<(JoinSet<()>, Time)>,
-    /// The calls that may fill the link.
-    large: HashSet<CallId>,
+    /// The calls that are owed an answer, each with whether it may fill the link.
+    calls: HashMap<CallId, bool>,
+    /// How often the ledger has answered the wallet.
+    answers: u64,
 }
 
 impl Pulse {
     pub fn sent(&mut self, id: CallId, call: &Call) {
         let is_large = match call {
-            Call::Account(_) | Call::Header { .. } | Call::Notes { wait_ms: 1.., .. } => false,
+            Call::Notes { wait_ms: 1.., .. } => return,
+            Call::Account(_) | Call::Header { .. } => false,
             Call::Prove { intent, .. } | Call::Outcome { intent, .. } => {
                 intent.len() as u64 > SLOWEST_BYTES_PER_SECOND
             }
             _ => true,
         };
-        self.large.extend(is_large.then_some(id));
+        self.calls.insert(id, is_large);
     }
 
     /// A gateway needs no ledger to say that a transaction waits.
     pub fn heard(&mut self, answer: &Answer) {
         use Outcome::{Accepted, Pending};
         if !matches!(answer, Answer::Outcome(Accepted { .. } | Pending { .. })) {
+            self.answers += 1;
             self.reset();
         }
     }
 
     fn reset(&mut self) {
-        (self.quiet_since, self.probe) = (None, None);
+        (self.quiet_since, self.owed_since, self.probe) = (None, None, None);
+    }
+
+    /// Whether the ledger has owed a word for all of `patience`. `ask` starts the probe.
+    fn has_stopped(
+        &mut self,
+        now: Time,
+        patience: Duration,
+        ask: impl FnOnce() -> JoinSet<()>,
+    ) -> bool {
+        if !self.calls.is_empty() {
+            self.owed_since.get_or_insert(now);
+        }
+        let ask_after = patience.saturating_sub(LONGEST_READ);
+        if now - *self.quiet_since.get_or_insert(now) < ask_after.max(SLOWEST_ANSWER) {
+            return false;
+        }
+        let (_, asked_at) = self.probe.get_or_insert_with(|| (ask(), now));
+        let transfer = LONGEST_TRANSFER * u32::from(self.calls.values().any(|is_large| *is_large));
+        let owed_for = now - *self.owed_since.get_or_insert(now);
+        let has_stopped = now - *asked_at >= LONGEST_READ + transfer && owed_for >= patience;
+        if has_stopped {
+            self.reset();
+        }
+        has_stopped
     }
 }
 
@@ -58,17 +93,13 @@ impl Driver {
     /// Whether callers have waited out their patience with no word from the ledger.
     pub(super) fn ledger_is_away(&mut self, now: Time) -> bool {
         let pulse = &mut self.outputs.pulse;
-        pulse.large.retain(|call| self.wallet.awaits(*call));
+        pulse.calls.retain(|call, _| self.wallet.awaits(*call));
         let probe = pulse.probe.as_mut();
         if self.waiters.is_empty() || probe.is_some_and(|it| it.0.try_join_next().is_some()) {
             pulse.reset();
             return false;
         }
-        let ask_after = self.patience.saturating_sub(LONGEST_READ);
-        if now - *pulse.quiet_since.get_or_insert(now) < ask_after.max(SLOWEST_ANSWER) {
-            return false;
-        }
-        let (_, asked_at) = pulse.probe.get_or_insert_with(|| {
+        pulse.has_stopped(now, self.patience, || {
             let (mut task, client) = (JoinSet::new(), self.handles.client.clone());
             let ask = async move {
                 while client.call(Call::TIP.at_least(0)).await.is_err() {
@@ -76,13 +107,39 @@ impl Driver {
                 }
             };
             task.spawn_on(ask, &self.handles.runtime);
-            (task, now)
-        });
-        let transfer = LONGEST_TRANSFER * u32::from(!pulse.large.is_empty());
-        let is_away = now - *asked_at >= LONGEST_READ + transfer;
-        if is_away {
-            pulse.reset();
-        }
-        is_away
+            task
+        })
     }
+}
+
+impl OpenWallet {
+    /// Returns once the ledger has answered nothing for `time` more than a read takes on this link.
+    pub async fn until_quiet_for(&self, time: Duration) -> Result<(), Error> {
+        let (mut answers, mut since) = (0, Instant::now());
+        while since.elapsed() < time + ROUND_TRIPS_A_READ * self.client().round_trip() {
+            sleep(RETRY_PAUSE / 8).await;
+            let latest = self.with(|it| Ok(it.outputs.pulse.answers)).await?;
+            if latest != answers {
+                (answers, since) = (latest, Instant::now());
+            }
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn patience_runs_from_the_first_question_that_has_no_answer() {
+    let at = Duration::from_secs;
+    let gives_up_at = |call_at| {
+        let mut pulse = Pulse::default();
+        (0..100).find(|&now| {
+            if Some(now) == call_at {
+                pulse.sent(CallId::default(), &Call::TIP);
+            }
+            pulse.has_stopped(at(now), at(30), JoinSet::new)
+        })
+    };
+    // With no call before it, the first question is the probe, at 19 s.
+    let ends = [Some(0), Some(10), Some(27), None].map(gives_up_at);
+    assert_eq!(ends, [30, 40, 49, 49].map(Some));
 }

@@ -1,0 +1,29 @@
+# `watch` never printed beside steady commands on a slow link
+
+## Found by
+
+A model that tested the fixes to a shop's tools, on real processes.
+
+## How it showed
+
+With a sync of over 4.5 s and a `pay` every few seconds, `watch` printed nothing in a minute.
+
+## Cause
+
+The fix that made it [step aside in an outage](apps-4-watch-keeps-the-wallet-in-an-outage.md) ended a turn 4.5 s after it began, even while answers came. The next turn began the sync again.
+
+## Fix
+
+A [turn](../../crates/cli/src/wallet/watch.rs) gives up its sync only once the ledger has answered nothing for 3 s and three round trips.
+
+## Tried and wrong guesses
+
+Doubling the time after each fruitless turn was weighed and left: in an outage it would soon keep `cancel` out again.
+
+## Test
+
+`watch_prints_on_a_slow_link_while_others_keep_wanting_the_wallet` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs). It was not run on the code before the fix.
+
+## Cost
+
+Other commands wait for a slow sync, as in the last release. One page that takes longer than that silence to arrive still ends the turn, if another command wants the wallet.
