@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_timing::{RETRY_PAUSE, SLOWEST_ROUND_TRIP, unix_time};
+use tally_timing::{RETRY_PAUSE, unix_time};
 use tokio::time::{sleep, timeout};
 
 use super::{OpenWallet, Terms, driver::Driver};
@@ -40,7 +40,7 @@ impl OpenWallet {
                 _ => Err(Error::Unknown(key, "the network does not answer, and only it can tell whether the request has expired".to_owned())),
             }).await;
         };
-        *expires = expires.saturating_sub(lag(unix_time(), date).unwrap_or_default().as_secs());
+        *expires = expires.saturating_sub(lag_s(unix_time(), date));
         Ok(terms)
     }
 }
@@ -56,14 +56,18 @@ impl Driver {
     }
 }
 
-/// How far the device's date is behind `date`, if that is enough to matter.
-fn lag(device: Duration, date: Duration) -> Option<Duration> {
-    Some(date.saturating_sub(device)).filter(|lag| *lag > SLOWEST_ROUND_TRIP)
+/// How far the device's date is behind `date`. It is rounded up, since a shop calls a request
+/// expired by the first block that is dated past the expiry.
+fn lag_s(device: Duration, date: Duration) -> u64 {
+    date.saturating_sub(device).as_millis().div_ceil(1000) as u64
 }
 
 #[test]
-fn only_a_clock_that_is_plainly_slow_moves_an_expiry() {
-    let at = Duration::from_secs;
-    let lags = [400, 3999, 9000].map(|device| lag(at(device), at(4000)));
-    assert_eq!(lags, [Some(at(3600)), None, None]);
+fn any_lag_moves_an_expiry_by_at_least_as_much() {
+    let at = Duration::from_millis;
+    let devices = [
+        400_000, 3_969_500, 3_998_000, 3_999_999, 4_000_000, 9_000_000,
+    ];
+    let lags = devices.map(|device| lag_s(at(device), at(4_000_000)));
+    assert_eq!(lags, [3600, 31, 2, 1, 0, 0]);
 }
