@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use tally_node::Role;
-use tally_wallet::{OpenWallet, Options};
+use tally_wallet::{Key, OpenWallet, Options};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, BufReader},
     net::TcpListener,
@@ -100,6 +100,39 @@ async fn every_command_answers_by_the_restored_chain_and_names_what_was_lost() {
         watch_from(device, &lost).await.fails_with(&before);
     }
     assert_eq!(shop.money().await, [800, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_reclaim_goes_on_waiting_after_later_blocks_are_lost() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.funded(&issuer, "ann", 100).await;
+    let gift = ["--key", "gift", "--reclaim-after", "1000000"];
+    ann.pay(&issuer, 5, &gift).await;
+    town.back_up().await;
+    ann.pay(&issuer, 3, &[]).await;
+    let options = Options {
+        patience: 10 * PATIENCE,
+        ..Options::default()
+    };
+    let open = OpenWallet::open(&ann.file, options).await.unwrap();
+    // Whatever the reclaim can do at once, it has done by then.
+    let settle = async || {
+        for _ in 0..4 {
+            open.sync().await.unwrap();
+        }
+    };
+    let loss = async {
+        settle().await;
+        town.lose_every_disk().await;
+        settle().await;
+    };
+    tokio::select! {
+        biased;
+        early = open.reclaim(Some(Key::new("gift").unwrap())) => panic!("{early:?}"),
+        () = loss => {}
+    }
+    open.close().await;
+    assert_eq!(ann.money().await[0], 95);
 }
 
 #[tokio::test]

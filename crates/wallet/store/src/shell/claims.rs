@@ -79,6 +79,15 @@ impl OpenWallet {
     /// Takes back the payment under `key`, waiting for its time if need be, and fails unless this
     /// call got the money. With no key, takes back every unclaimed payment whose time has come.
     pub async fn reclaim(&self, key: Option<Key>) -> Result<Claimed, Error> {
+        loop {
+            match self.reclaim_on_this_chain(key.clone()).await {
+                Err(Error::Rereading) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn reclaim_on_this_chain(&self, key: Option<Key>) -> Result<Claimed, Error> {
         self.sync().await?;
         let is_one = key.is_some();
         let claimed = self.consume(move |driver| {

@@ -61,6 +61,7 @@ impl Driver {
             Event::Waiting { expected } | Event::Accepted { expected, .. } => {
                 self.waiters.quoted(expected)
             }
+            Event::BlocksLost { .. } => self.waiters.blocks_lost(),
             Event::Reread => {
                 self.waiters.progress();
                 self.soon(|it| _ = it.make_good());
@@ -71,8 +72,7 @@ impl Driver {
             | Event::TooSlow { .. }
             | Event::Outrun
             | Event::ProofRefused(_)
-            | Event::Committed { .. }
-            | Event::BlocksLost { .. } => {}
+            | Event::Committed { .. } => {}
         }
         Ok(())
     }

@@ -13,6 +13,8 @@ pub(super) struct Claim {
     /// The positions of its notes that may be unconsumed. `None` until they are found.
     left: Option<Vec<u64>>,
     so_far: Claimed,
+    /// The wallet has started over, so its one note is no longer due even if nobody consumed it.
+    is_forgotten: bool,
     /// Since when the network has had its notes to consume, and has consumed none.
     stalled_at: Option<Time>,
     /// The longest wait that the pool has quoted.
@@ -57,6 +59,9 @@ impl Claim {
         let left = self.left.as_mut()?;
         while left.pop_if(|at| wallet.due_note(*at).is_none()).is_some() {}
         let Some(is_ripe) = left.last().and_then(|at| wallet.due_note(*at)) else {
+            if self.is_forgotten && self.so_far.consumed.is_empty() {
+                return Some(Err(Error::Rereading));
+            }
             return Some(Ok(std::mem::take(&mut self.so_far)));
         };
         let is_late = is_ripe
@@ -78,11 +83,18 @@ impl Waiters {
             since,
             left: None,
             so_far: Claimed::default(),
+            is_forgotten: false,
             stalled_at: None,
             quoted: Duration::ZERO,
             answer,
         };
         self.claims.insert(place, claim);
+    }
+
+    pub fn blocks_lost(&mut self) {
+        for claim in &mut self.claims {
+            claim.is_forgotten = matches!(claim.wanted, Wanted::One(_));
+        }
     }
 
     pub fn count_note(&mut self, account: &AccountId, held: &Arc<HeldNote>, mut by: Consumer) {
