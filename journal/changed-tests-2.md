@@ -59,6 +59,15 @@ All passed with no change in what the programs do.
 | Freshness, voids, `every_promise_is_kept…`, `a_certificate_warns…`, the simulation's set-up | New signatures | The same values |
 | `.ci/run` | It also runs the known issues | Nothing was taken out |
 
+## Changed after c42f4bd
+
+A model that did not write these two changes read them. It did not read the other later changes.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `no_answer_of_either_of_two_devices_is_taken_back` | An offline cancel may end as unreachable | As strict. That case was unknown before, and neither counts as an answer. Any other call that ends so still fails the test |
+| The ports of nodes that a test adds | They come from a range that no network takes | The same steps and assertions. The old probe could choose a port that another network held for a stopped node. One of 63 runs lost an added replica to "Address already in use" |
+
 ## The checksum layer under SQLite
 
 We read [pages.rs](../crates/wallet/store/src/store/book/pages.rs) against the bundled SQLite 3.55.0, and found no way to a wrong answer or lost data.
