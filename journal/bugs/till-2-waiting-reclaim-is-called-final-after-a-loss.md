@@ -22,7 +22,7 @@ Failing every waiter at a loss was weighed and left: a plain `claim` is often th
 
 ## Test
 
-`a_reclaim_goes_on_waiting_after_later_blocks_are_lost` in [losses.rs](../../crates/cli/tests/end_to_end/wallets/losses.rs). It was not run on the code before the fix.
+`a_reclaim_goes_on_waiting_after_later_blocks_are_lost` in [losses.rs](../../crates/cli/tests/end_to_end/wallets/losses.rs). It was seen to fail without the fix.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Doubling the time after each fruitless turn was weighed and left: in an outage i
 
 ## Test
 
-`watch_prints_on_a_slow_link_while_others_keep_wanting_the_wallet` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs). It was not run on the code before the fix.
+`watch_prints_on_a_slow_link_while_others_keep_wanting_the_wallet` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs). It was seen to fail without the fix.
 
 ## Cost
 
