@@ -8,7 +8,7 @@ use std::{
     process::Output,
     sync::{
         LazyLock,
-        atomic::{AtomicU8, Ordering::Relaxed},
+        atomic::{AtomicU8, AtomicU16, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -47,6 +47,17 @@ static NETWORKS_AT_ONCE: LazyLock<Semaphore> = LazyLock::new(|| {
 
 pub async fn turn() -> SemaphorePermit<'static> {
     NETWORKS_AT_ONCE.acquire().await.unwrap()
+}
+
+/// The first of four, for nodes that are added later. A probe succeeds on a port that a network has
+/// reserved for a node that is down, so these are below all that networks take, and never given twice.
+pub fn free_ports() -> u16 {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(2000..6000).into());
+    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut drawn = std::iter::repeat_with(|| NEXT.fetch_add(4, Relaxed));
+    drawn
+        .find(|first| (*first..first + 4).all(is_free))
+        .unwrap()
 }
 
 pub struct Network {

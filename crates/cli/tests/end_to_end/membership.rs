@@ -2,19 +2,16 @@
 
 mod disks;
 
-use std::{
-    net::TcpListener,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use futures::future::join_all;
 use tally_node::{NodeStatus, Peer, Role};
 use tally_protocol::Directive;
 
-use crate::harness::{Network, eventually};
+use crate::harness::{Network, eventually, free_ports};
 
 const PAYERS: usize = 6;
 
@@ -72,12 +69,7 @@ impl Busy<'_> {
 
 /// Runs a command that gives replicas new ports.
 async fn run_with_ports(network: &Network, args: &[&str]) {
-    let are_free = |first: &u16| {
-        (*first..first + 4).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
-    };
-    // Below the ports that the system hands out by itself.
-    let mut drawn = std::iter::repeat_with(|| rand::random_range(10_000..30_000));
-    let first = drawn.find(are_free).unwrap().to_string();
+    let first = free_ports().to_string();
     let args = [args, &["--first-port", &first]].concat();
     network.tally(&args).await.success();
 }

@@ -13,7 +13,7 @@ use tally_wallet::Book;
 use tokio_util::sync::CancellationToken;
 
 use super::{Person, Town};
-use crate::harness::{Network, TALLY, eventually, prover, run, settle, text};
+use crate::harness::{Network, TALLY, eventually, free_ports, prover, run, settle, text};
 
 async fn credential(network: &Network, args: &[&str]) -> String {
     let args = [&["credential"], args].concat();
@@ -79,16 +79,6 @@ async fn reaches_a_replica(folder: &NodeFolder, network: &Network) -> bool {
 async fn is_shut_out(stolen: &NodeFolder, network: &Network) {
     let refused = async || (!reaches_a_replica(stolen, network).await).then_some(());
     eventually("every replica refuses the stolen certificate", refused).await;
-}
-
-/// The first of two, below those that the system hands out.
-fn free_ports() -> u16 {
-    let is_free = |port: u16| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let drawn = std::iter::repeat_with(|| rand::random_range(10_000..20_000));
-    drawn
-        .take(100)
-        .find(|it| is_free(*it) && is_free(it + 1))
-        .unwrap()
 }
 
 fn known_to(person: &Person) -> Genesis {
