@@ -46,7 +46,8 @@ impl Writer {
     }
 
     /// Keeps `newest`, which has just been verified and written, and the highest others on its
-    /// chain, `keep` in all. Returns the backups that could not be read, and so held all pieces.
+    /// chain, `keep` in all. The operator also keeps every higher one. Returns the backups that could
+    /// not be read, and so held all pieces.
     pub fn prune(self, store: &Store, newest: Backup, keep: usize) -> Result<Vec<Backup>> {
         let record = format!("{}/{RECORD}", self.folder());
         let recorded = store.get_sound(&record, |it| open_sealed(RECORD_TAG, &it))?;
@@ -67,7 +68,9 @@ impl Writer {
             let is_on_chain = backup.chain == newest.chain;
             // The one just saved stays, even if higher ones are there.
             let is_rival = is_on_chain && backup != newest;
-            let is_due = is_rival && room == 0;
+            // The saved replica may be behind, or may have been rolled back.
+            let is_needed = self == Self::Operator && backup.height > newest.height;
+            let is_due = is_rival && room == 0 && !is_needed;
             match backup.read(store)? {
                 Some(manifest) if !self.owns(&manifest) => {}
                 Some(manifest) => {
@@ -75,7 +78,7 @@ impl Writer {
                     if is_due {
                         due.push(backup);
                     } else {
-                        room -= usize::from(is_rival);
+                        room = room.saturating_sub(usize::from(is_rival));
                         kept.insert(backup);
                         used.extend(manifest.pieces().map(|it| manifest.piece_name(it)));
                     }

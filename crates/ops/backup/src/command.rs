@@ -41,7 +41,7 @@ enum Command {
         /// Copy from the running replica, so that the stop for the real backup is short.
         #[arg(long)]
         warm_up: bool,
-        /// How many backups the store keeps, this one included.
+        /// How many backups the store keeps, this one included. It deletes none with later blocks.
         #[arg(long, default_value = "7")]
         keep: NonZeroUsize,
         /// Save it even if it is damaged or lacks blocks. It then replaces no other backup.

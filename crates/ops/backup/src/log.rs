@@ -3,13 +3,11 @@
 
 use std::{fs, path::Path};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use tally_files::{Bodies, damaged, is_damage};
 use tally_ledger::Checkpoint;
 use tally_protocol::{Entry, decode};
 use tally_replica::Bookmark;
-
-use crate::fetch::scratch_folder;
 
 pub const FOLDER: &str = "log";
 pub const INDEX: &str = "log/index";
@@ -27,7 +25,9 @@ pub fn reach(data: &Path, bodies: &Bodies, checkpoint: Option<&Checkpoint>) -> R
     let mut height = checkpoint.map_or(0, Checkpoint::height);
 
     // Opening an index repairs it, and the replica is to do that itself, with its alarm.
-    let scratch = scratch_folder()?;
+    let scratch = tempfile::tempdir_in(data);
+    // This failure must not pass for a missing file of the backup.
+    let scratch = scratch.map_err(|error| anyhow!("cannot copy its log: {error}"))?;
     if data.join(INDEX).try_exists()? {
         tally_files::create_folder(&scratch.path().join(INDEX))?;
         for file in fs::read_dir(data.join(INDEX))? {
@@ -41,7 +41,7 @@ pub fn reach(data: &Path, bodies: &Bodies, checkpoint: Option<&Checkpoint>) -> R
             // The copy has just been written, so an error of the system's is not the log's.
             let cause = error.root_cause().downcast_ref::<std::io::Error>();
             return match cause.and_then(std::io::Error::raw_os_error) {
-                Some(_) => Err(anyhow::anyhow!("cannot open a copy of its log: {error:#}")),
+                Some(_) => Err(anyhow!("cannot open a copy of its log: {error:#}")),
                 None => Ok(Reach {
                     height,
                     opens: false,

@@ -19,6 +19,7 @@ use tally_timing::unix_time;
 use walkdir::WalkDir;
 
 use crate::{
+    log,
     restore::LOST_AND_FOUND,
     source::{BackupSource, OpenBackup},
     stored_segments::StoredSegments,
@@ -123,6 +124,11 @@ fn last_block(folder: &NodeFolder, allows_damage: bool) -> Result<Backup> {
     let bodies = own_store(folder)?.map_or(bodies.clone(), |it| bodies.backed_by(it));
     let blocks = Blocks::open(&data.join(ARCHIVE), bodies)?;
     let held = blocks.held()?;
+    // An emptied replica opens no log until it may join.
+    ensure!(
+        allows_damage || !held.is_empty() || data.join(log::FOLDER).exists(),
+        "{peer} holds no data to save"
+    );
     ensure!(
         allows_damage || held.iter().all(|held| held.start == 0),
         "{peer} has yet to fetch some old blocks: let it run until it has, or save another replica"

@@ -107,12 +107,13 @@ impl Operator {
     /// Gives the provers a new pool key beside their old ones. Wallets are not told yet.
     pub async fn prepare_pool_key(&self) -> Result<()> {
         self.check_none_runs_an_older_program().await?;
-        let number = self.folder().pool_secrets()?.len();
-        self.share_secret(
-            Role::Prover,
-            &NodeFolder::pool_key_name(number),
-            &Secret::generate(),
-        )
+        let mut secrets = self.folder().pool_secrets()?;
+        secrets.push(Secret::generate());
+        // An earlier try may have been cut off, and a prover reads no key after a gap.
+        for (number, secret) in secrets.iter().enumerate().skip(1) {
+            self.share_secret(Role::Prover, &NodeFolder::pool_key_name(number), secret)?;
+        }
+        Ok(())
     }
 
     /// Has wallets seal their witnesses to the newest pool key.

@@ -1,7 +1,7 @@
 //! The operator's folder as a witness. It outlives the replicas' snapshots, so it remembers a block,
 //! and stops a network that serves a chain without it.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tally_api::{
@@ -42,7 +42,8 @@ impl Seen {
 
 impl Operator {
     /// Fails if the replicas serve a chain that has lost the block that this folder saw last, and
-    /// tells them so. Otherwise it remembers their tip. It does nothing while they cannot show which.
+    /// tells them so unless that block may be a drill's. Otherwise it remembers their tip. It does
+    /// nothing while they cannot show which.
     pub async fn check_for_loss(&self) -> Result<()> {
         let seen: Option<Seen> = self.read_file(RECORD)?;
         let Some(mut tip) = self.served_tip().await else {
@@ -56,6 +57,14 @@ impl Operator {
             tip = later;
         }
         if let Some(seen) = seen {
+            ensure!(
+                tip.chain >= seen.chain,
+                "this folder has seen chain {}, and the replicas serve the earlier chain {}. If it \
+                 took part in a drill, use the network's own folder. If not, they were rolled back \
+                 and still serve: run `tally backup resume --unnoticed` at once",
+                seen.chain,
+                tip.chain
+            );
             match self.holds(tip, seen).await {
                 Some(true) => {}
                 Some(false) => return self.report_loss(seen).await,

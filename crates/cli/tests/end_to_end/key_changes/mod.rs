@@ -147,6 +147,18 @@ async fn a_replacement_of_the_tls_authority_can_be_killed_at_any_step() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_of_the_pool_key_that_reached_no_prover_can_be_repeated() {
+    let network = Network::start().await;
+    let cutter = Cutter::new(&network).await;
+    let replace = ["credential", "replace", "pool"];
+    let finish = [&replace[..], &["--finish"]].concat();
+    assert!(cutter.kill(&replace, "prover-0", 1).await);
+    network.tally(&replace).await.success();
+    network.tally(&finish).await.success();
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_slow_change_of_keys_does_not_undo_one_that_was_confirmed() {
     let network = Network::start().await;
     let cutter = Cutter::new(&network).await;

@@ -32,8 +32,9 @@ use crate::{
 };
 
 const NO_BLOCKS: &str = "no replica that answers has any block. If the network has never run, \
-    `tally status --wait 60` on the operator's machine begins it. If it has, restore a backup, \
-    start every replica, and run `tally backup resume` there";
+    `tally status --wait 60` on the operator's machine begins it, or `tally backup resume` if an \
+    older release made its folders. If it has run, restore a backup, start every replica, and run \
+    `tally backup resume` there";
 const DAMAGED: &str = "the ledger's checkpoint or the log was damaged: this replica rebuilds from \
     its peers as soon as a majority of the replicas answer with sound disks";
 

@@ -88,6 +88,27 @@ async fn replicas_on_other_machines_begin_at_the_operators_first_wait_and_never_
 }
 
 #[tokio::test]
+async fn folders_that_an_older_release_made_begin_as_their_alarm_says() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    let spec = NetworkSpec {
+        work_rounds: Some(1),
+        ..NetworkSpec::default()
+    };
+    let net = dir.path().join("net");
+    let cluster = LocalCluster::create(TALLY.as_ref(), &net, Shape::default(), spec).unwrap();
+    fs::remove_dir_all(net.join(Operator::FOLDER).join("first-start")).unwrap();
+    (cluster.nodes().into_iter()).for_each(|node| cluster.start(node).unwrap());
+    let advice = "`tally backup resume` if an older release made its folders";
+    for replica in ALL {
+        alarm_with(&cluster, replica, advice).await;
+    }
+    let dir = text(&net);
+    run(["backup", "resume", "--dir", dir]).await.success();
+    let status = run(["status", "--dir", dir, "--wait", "120"]).await;
+    status.success();
+}
+
+#[tokio::test]
 async fn replicas_that_lose_every_disk_and_witness_wait_for_a_resume() {
     let mut replicas = Replicas::start().await;
     let paid = [replicas.pay(1).await];

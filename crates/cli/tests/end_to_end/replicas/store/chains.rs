@@ -68,6 +68,35 @@ async fn a_drill_from_the_real_store_harms_no_backup_and_is_never_restored_unask
     replicas.audit_and_finish().await;
 }
 
+#[tokio::test]
+async fn a_folder_from_a_drill_does_not_stop_production() {
+    let mut replicas = Replicas::start_with(settings(None)).await;
+    replicas.pay_and_back_up().await;
+    let return_to_production = replicas.snapshot();
+    replicas.restore_all(&[]).await;
+    replicas.kill_all();
+    return_to_production("");
+    replicas.forget_heights();
+    replicas.restart_all().await;
+    replicas.pay(1).await;
+
+    let dir = replicas.dir().to_owned();
+    let list = ["credential", "--dir", text(&dir), "list"];
+    let refused = run(list).await;
+    for replica in ALL {
+        let alarm = replicas.status(replica).await.unwrap().alarm;
+        assert!(!alarm.is_some_and(|it| it.contains("tally backup resume")));
+    }
+    refused.fails_with("drill");
+    let paid = [replicas.pay(1).await];
+
+    // A rollback to before a resume looks the same, so the message's other step must work too.
+    let resume = ["backup", "resume", "--unnoticed", "--dir", text(&dir)];
+    run(resume).await.success();
+    run(list).await.success();
+    replicas.assert_all_keep(&paid).await;
+}
+
 /// Rolls `part` of every replica's folder back, past a payment.
 async fn assert_a_rollback_waits_for_resume(location: &str, part: &str) {
     let mut replicas = Replicas::start_with(settings(Some(location))).await;
@@ -199,6 +228,20 @@ async fn a_control_that_meets_a_rollback_does_not_erase_the_earlier_ones() {
     replicas.kill_all();
     replicas.resume_restored().await;
     assert_eq!(control(["show", "--json"]).await.json()["ceiling"], 5);
+}
+
+#[tokio::test]
+async fn a_change_of_keys_finds_a_rollback_to_before_the_last_one() {
+    let mut replicas = Replicas::start_with(settings(None)).await;
+    let dir = replicas.dir().to_owned();
+    let replace = ["credential", "--dir", text(&dir), "replace", "monitor"];
+    roll_all_back(&replicas, async || _ = run(replace).await.success()).await;
+    replicas.restart_all().await;
+    replicas.forget_heights();
+    replicas.pass_blocks(60).await;
+
+    run(replace).await.fails_with("tally backup resume");
+    replicas.alarm_with(ALL[0], "tally backup resume").await;
 }
 
 #[tokio::test]

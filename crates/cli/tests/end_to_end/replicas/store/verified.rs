@@ -6,9 +6,10 @@ use std::{
 };
 
 use tally_node::Peer;
+use tokio::process::Command;
 
 use super::{ALL, Replicas, files_under, flip_a_bit, flip_bits, objects, saved::number, settings};
-use crate::harness::{Ran, run, text};
+use crate::harness::{Ran, TALLY, copy_folder, run, text};
 
 impl Replicas {
     fn saved(&self) -> PathBuf {
@@ -65,6 +66,45 @@ async fn a_save_that_lacks_the_old_blocks_fails_and_deletes_no_backup() {
     save().await.fails_with("not the one that holds");
     let checked = check(&replicas.saved()).await.success();
     assert!(checked.starts_with(&format!("Backup {good} ")), "{checked}");
+}
+
+#[tokio::test]
+async fn a_save_of_an_old_or_emptied_disk_deletes_no_later_backup() {
+    let replicas = Replicas::start_with(settings(None)).await;
+    let save = async || replicas.on_saved("save", ALL[0], &["--keep", "1"]).await;
+    let (data, old) = (replicas.data(ALL[0]), replicas.dir().join("old-disk"));
+    replicas.stop(ALL[0]).await.unwrap();
+    copy_folder(&data, &old);
+    replicas.run_for_a_while(ALL[0]).await;
+    let good = format!("Backup {} ", number(&save().await.success()));
+    replicas.kill_all();
+
+    copy_folder(&old, &data);
+    save().await.success();
+    let checked = check(&replicas.saved()).await.success();
+    assert!(checked.contains(&good), "{checked}");
+
+    for replica in ALL {
+        replicas.wipe(replica).unwrap();
+        replicas.start_node(replica);
+    }
+    replicas.alarm_with(ALL[0], "restore a backup").await;
+    replicas.kill_all();
+    save().await.fails_with("holds no data to save");
+}
+
+#[tokio::test]
+async fn a_restore_needs_no_temporary_folder() {
+    let replicas = Replicas::start_with(settings(None)).await;
+    replicas.stop(ALL[0]).await.unwrap();
+    replicas.on_saved("save", ALL[0], &[]).await.success();
+    replicas.wipe(ALL[0]).unwrap();
+    let (folder, saved) = (replicas.folder_path(ALL[0]), replicas.saved());
+    let mut restore = Command::new(TALLY);
+    restore.args(["backup", "restore", "--dir", text(&folder)]);
+    restore.args(["--store", text(&saved)]);
+    restore.env("TMPDIR", replicas.dir().join("no-such-folder"));
+    Ran(restore.output().await.unwrap()).success();
 }
 
 #[tokio::test]
