@@ -88,8 +88,14 @@ impl Shares {
         let (before, after) = (&account.jobs[..index], &account.jobs[index + 1..]);
         if after.iter().any(|it| is_of_its_class(&it)) {
             self.disordered.insert(digest);
-            let parent = before.iter().rfind(is_of_its_class);
-            let free = parent.and_then(|it| Some(place_of(it.key)? + it.gap));
+            // Of rivals, only the first in line holds back the next nonce.
+            let earlier = || before.iter().filter(is_of_its_class).rev();
+            let parent = earlier().map(|it| it.nonce).find(|it| *it < job.nonce);
+            let parents = (earlier().skip_while(|it| it.nonce == job.nonce))
+                .take_while(|it| Some(it.nonce) == parent);
+            let free = parents
+                .filter_map(|it| Some(place_of(it.key)? + it.gap))
+                .min();
             return (earliest.max(free.unwrap_or_default()), account.is_heavy);
         }
         let place = earliest.max(account.next_place[job.class]);
@@ -138,13 +144,18 @@ impl Dispatcher {
             let mut jobs = self.shares.jobs_of(account).to_vec();
             jobs.sort_by_cached_key(|job| (job.nonce, self.rank_of(job.key)));
             let mut next_place = ByClass::<Time>::default();
+            let mut last_nonce = ByClass::<Option<u64>>::default();
             for (index, job) in jobs.into_iter().enumerate() {
                 let rank = self.rank_of(job.key);
                 let place = (rank.place.max(next_place[job.class])).min(now + MAX_SENIORITY);
                 let is_heavy = rank.is_heavy || index >= LIGHT_JOBS;
                 self.queue_at(job.key, job.class, place, is_heavy);
                 self.quote_if_put_back(now, job.key, rank.place);
-                next_place[job.class] = place + job.gap;
+                // A rival that was put back costs its share, and holds back no later nonce.
+                if last_nonce[job.class].replace(job.nonce) != Some(job.nonce) {
+                    next_place[job.class] = place;
+                }
+                next_place[job.class] += job.gap;
             }
             if let Some(account) = self.shares.accounts.get_mut(&account) {
                 account.next_place =

@@ -251,3 +251,26 @@ fn a_parent_that_comes_back_to_a_full_share_takes_the_place_of_the_last_child() 
     pool.run(secs(4));
     assert_eq!(pool.started()[5..], Vec::from_iter(1000..1010));
 }
+
+#[test]
+fn a_chain_that_is_sent_twice_does_not_wait_behind_its_own_spare_claim() {
+    let mut pool = Pool::new(1, 4);
+    (3000..3020).for_each(|number| pool.ask(claim(number)));
+    (0..60).for_each(|number| pool.ask(payment(number)));
+    for first in [1000, 2000] {
+        pool.ask(link(claim(first), PAYER, 0));
+        pool.ask(held(link(payment(first + 1), PAYER, 1)));
+        pool.run(STEP);
+        pool.input(|machine, now| machine.handle_check_wanted(now, first.into(), call(first)));
+        pool.run(STEP);
+        pool.input(|machine, now| machine.handle_release(now, (first + 1).into()));
+        pool.input(|machine, now| machine.handle_lift(now, first.into(), 2 * STEP));
+        pool.run(STEP);
+    }
+    // Others keep the queue as long as it was.
+    for number in 100..300 {
+        pool.ask(payment(number));
+        pool.run(PROOF / 4);
+    }
+    assert!(pool.answer(2000).is_some() && pool.answer(2001).is_some());
+}
