@@ -14,8 +14,8 @@ A key counted as dead only once the file had it as failed. An address that nothi
 
 ## Fix
 
-`shell/lists.rs` refuses a list with a stopped order or such an address. If a list mixes unfinished and new keys, the unfinished ones end first, and the rest is
-checked again.
+`shell/lists.rs` refuses a list with a stopped order or such an address. If a list mixes unfinished and new keys, the new ones are
+[tied to the unfinished ones](purse-6-list-loses-its-money-between-rounds.md).
 
 ## Tried and wrong guesses
 
@@ -31,4 +31,4 @@ either, so one that is resumed after a restart is not checked again.
 
 ## Cost
 
-Such a mixed list takes two transactions.
+Such a mixed list may take two transactions.

@@ -5,7 +5,7 @@ use std::{sync::mpsc, time::Duration};
 use futures::{future::join_all, poll};
 use tally_kernel::Address;
 use tally_protocol::SealingKey;
-use tally_wallet::{Action, Error, Key, OpenWallet, Options, Payment, Status};
+use tally_wallet::{Action, Error, Key, OpenWallet, Options, Payment, Status, Terms};
 
 use super::{Person, Town};
 use crate::harness::eventually;
@@ -105,4 +105,31 @@ async fn a_list_is_checked_again_when_the_network_has_lost_its_money() {
     let (refused, ()) = tokio::join!(list, loss);
     assert!(matches!(refused, Err(Error::Short { .. })), "{refused:?}");
     assert_eq!(shop.money().await, [0, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_list_with_an_unfinished_payment_keeps_its_money_from_a_later_call() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.funded(&issuer, "ann", 100).await;
+    let [goods, delivery, lunch] =
+        [("goods", 30), ("delivery", 50), ("lunch", 60)].map(|it| order(it.0, &issuer, it.1));
+    town.stop_proving();
+    let patient = Options {
+        patience: Duration::from_secs(120),
+        ..Options::default()
+    };
+    let wallet = OpenWallet::open(&ann.file, patient).await.unwrap();
+    wallet
+        .place(vec![goods.clone()], Terms::default())
+        .await
+        .unwrap();
+    let later = async {
+        let is_kept = async || (wallet.balance().await.unwrap().set_aside == 80).then_some(());
+        eventually("the list's money is set aside", is_kept).await;
+        tokio::join!(wallet.order(lunch.0, lunch.1), town.start_proving()).0
+    };
+    let (list, later) = tokio::join!(wallet.order_all(vec![goods, delivery]), later);
+    assert_eq!(list.unwrap().len(), 2);
+    assert_eq!(later.unwrap_err().code(), "overdraft");
+    town.network.finish().await;
 }

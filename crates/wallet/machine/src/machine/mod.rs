@@ -146,11 +146,11 @@ impl Wallet {
 
     /// What a store would hold after every `Save` so far, if `poll_output` has nothing left.
     pub fn saved(&self) -> Saved {
-        let orders = self.work.iter().flat_map(|work| work.orders.all());
+        let orders = self.work.iter().flat_map(|work| work.orders.open());
         Saved {
             keys: self.core.keys.clone(),
             progress: self.core.progress.clone(),
-            orders: orders.map(Pending::to_open).collect(),
+            orders: orders.collect(),
             notes: self.notes().cloned().collect(),
             consumed_ahead: self.core.notes.consumed_ahead().collect(),
         }

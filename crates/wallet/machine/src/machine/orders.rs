@@ -97,13 +97,6 @@ impl Pending {
     fn listing(&self) -> Listing {
         (self.stage, self.voiding, self.order.give_up_at)
     }
-
-    pub fn to_open(&self) -> OpenOrder {
-        OpenOrder {
-            order: self.order.clone(),
-            limit: self.limit,
-        }
-    }
 }
 
 impl Exposure {
@@ -111,6 +104,13 @@ impl Exposure {
         self.nonce = self.nonce.max(other.nonce);
         self.deadline_ms = self.deadline_ms.max(other.deadline_ms);
     }
+}
+
+/// Orders that are to be carried out only if earlier ones are.
+#[derive(Clone)]
+struct Tie {
+    leaders: BTreeSet<Key>,
+    followers: BTreeSet<Key>,
 }
 
 /// Orders stand under their place in line. The sets only find them.
@@ -125,6 +125,7 @@ pub(super) struct Orders {
     /// Of those that are not doomed.
     give_up_times: BTreeSet<(Time, u64)>,
     next_place: u64,
+    ties: Vec<Tie>,
     /// Those that the store lacks, or has another limit for.
     pub unsaved: Vec<Key>,
     /// Those that are to get a deadline from the next header.
@@ -160,8 +161,34 @@ impl Orders {
             .into_iter()
             .map(|it| &self.all[it])
             .filter(|it| !it.is_bare)
-            .map(Pending::to_open)
+            .map(|it| self.to_open(it))
             .collect()
+    }
+
+    /// All of them, as the store is to have them.
+    pub fn open(&self) -> impl Iterator<Item = OpenOrder> {
+        self.all().map(|it| self.to_open(it))
+    }
+
+    /// A later run knows of no tie, so it must not go on with a follower.
+    fn to_open(&self, pending: &Pending) -> OpenOrder {
+        let order = pending.order.clone();
+        let follows = self.ties.iter().any(|it| it.followers.contains(&order.key));
+        let limit = match follows && !pending.was_stopped() {
+            true => Limit::Withdrawn,
+            false => pending.limit,
+        };
+        OpenOrder { order, limit }
+    }
+
+    pub fn tie(&mut self, leaders: BTreeSet<Key>, followers: BTreeSet<Key>) {
+        self.ties.push(Tie { leaders, followers });
+    }
+
+    /// Gives the orders that followed `leader`.
+    pub fn untie(&mut self, leader: &Key) -> Vec<Key> {
+        let ties = self.ties.extract_if(.., |it| it.leaders.contains(leader));
+        ties.flat_map(|it| it.followers).collect()
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = &Pending> {
@@ -216,6 +243,12 @@ impl Orders {
         let place = self.places.remove(key)?;
         let pending = self.all.remove(&place)?;
         self.unlist(place, pending.listing());
+        for tie in &mut self.ties {
+            tie.leaders.remove(key);
+            tie.followers.remove(key);
+        }
+        let freed = self.ties.extract_if(.., |it| it.leaders.is_empty());
+        self.unsaved.extend(freed.flat_map(|it| it.followers));
         Some(pending)
     }
 

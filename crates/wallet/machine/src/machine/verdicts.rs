@@ -28,6 +28,24 @@ impl Work {
             (pending.stage, pending.since) = (Stage::Doomed(failure), core.next_call);
         });
         self.account.read_by(Time::ZERO);
+        self.withdraw_followers(core, key);
+    }
+
+    pub fn withdraw(&mut self, core: &mut Core, key: &Key) -> bool {
+        let known = self.orders.update(key, |it| {
+            if !matches!(it.stage, Stage::Doomed(_)) {
+                it.voiding = Voiding::Needless;
+            }
+        });
+        self.orders.stop(key, Limit::Withdrawn);
+        self.doom(core, key, Failure::Withdrawn);
+        known.is_some()
+    }
+
+    pub fn withdraw_followers(&mut self, core: &mut Core, leader: &Key) {
+        for key in self.orders.untie(leader) {
+            self.withdraw(core, &key);
+        }
     }
 }
 

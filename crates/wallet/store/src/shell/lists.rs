@@ -1,6 +1,6 @@
 //! Lists of orders that are carried out whole or not at all.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::{OpenWallet, Placed, Prepared, driver::Driver};
 use crate::{Action, Commit, Error, Failure, Key, MAX_ORDERS, OrderError, Wallet};
@@ -31,7 +31,7 @@ impl OpenWallet {
                 Ok(placed) => placed,
                 Err(refusal) => break Some(refusal),
             };
-            let (mut is_over, mut cause) = (placed.len() == orders.len(), None);
+            let (mut is_over, mut cause) = (true, None);
             for (key, placed) in placed {
                 match placed.outcome().await {
                     // An earlier round of this call may have paid it.
@@ -72,12 +72,14 @@ impl OpenWallet {
 
 impl Driver {
     /// Refuses new orders if it is known already that not all of the list can be carried out. One
-    /// that an earlier call left unfinished may yet fail alone, so such orders go first.
-    fn place_list(&mut self, mut orders: Vec<(Key, Action)>) -> Result<Vec<(Key, Placed)>, Error> {
-        let (mut new, mut dead) = (HashMap::new(), None);
+    /// that an earlier call left unfinished may yet fail alone, so the new ones are tied to it.
+    fn place_list(&mut self, orders: Vec<(Key, Action)>) -> Result<Vec<(Key, Placed)>, Error> {
+        let (mut new, mut unfinished, mut dead) = (HashMap::new(), BTreeSet::new(), None);
         for ((key, action), fate) in orders.iter().zip(self.fates(&orders, Prepared::default())?) {
-            if fate.is_none() && self.wallet.pending(key).is_none() {
-                new.insert(key, u128::from(action.cost()));
+            if self.wallet.pending(key).is_some() {
+                unfinished.insert(key.clone());
+            } else if fate.is_none() {
+                new.insert(key.clone(), u128::from(action.cost()));
             }
             dead = dead
                 .or_else(|| self.ending(key, fate)?.err())
@@ -91,13 +93,10 @@ impl Driver {
                 return Err(OrderError::TooManyOrders.into());
             }
             self.balance()?.check_covers(new.values().sum())?;
-            let is_unfinished = |(key, _): &(Key, Action)| self.wallet.pending(key).is_some();
-            if orders.iter().any(is_unfinished) {
-                orders.retain(is_unfinished);
-            }
         }
         let keys = Vec::from_iter(orders.iter().map(|(key, _)| key.clone()));
         let placed = self.place(orders, Prepared::default())?;
+        self.wallet.tie(unfinished, new.into_keys().collect());
         let guarded = &mut self.guards.lists.0;
         guarded.extend(keys.iter().cloned());
         guarded.retain(|key| self.wallet.pending(key).is_some());
