@@ -46,12 +46,15 @@ async fn a_cancel_stops_another_devices_new_try_also_if_it_was_saved_in_an_outag
     town.network.finish().await;
 }
 
-#[tokio::test]
-async fn a_new_try_that_is_still_catching_up_is_stopped_by_a_later_cancel() {
-    let (town, issuer) = Town::start().await;
-    let [phone, tablet, landlord] = after_a_failure(&town, &issuer).await;
+/// The phone's new try of `pay` waits for the network, and must fail by the tablet's cancel.
+async fn cancel_while_it_waits(
+    town: &Town,
+    [phone, tablet]: [&Person; 2],
+    pay: &[&str],
+    key: &str,
+) {
     town.go_offline();
-    let mut trying = phone.spawn(&[&rent(&landlord)[..], &["--again", "--timeout", "90"]].concat());
+    let mut trying = phone.spawn(&[pay, &["--again", "--timeout", "90"]].concat());
     let mut said = BufReader::new(trying.stderr.take().unwrap()).lines();
     assert!(said.next_line().await.unwrap().unwrap().contains("trying"));
     let pid = Pid::from_raw(trying.id().unwrap() as i32).unwrap();
@@ -59,9 +62,70 @@ async fn a_new_try_that_is_still_catching_up_is_stopped_by_a_later_cancel() {
     town.go_online();
     // Any sooner, the two count as made at once.
     tokio::time::sleep(2 * SLOWEST_ANSWER).await;
-    tablet.json(&["cancel", "rent"]).await;
+    tablet.json(&["cancel", key]).await;
     kill_process(pid, Signal::CONT).unwrap();
     assert_eq!(trying.wait().await.unwrap().code(), Some(4));
+}
+
+#[tokio::test]
+async fn a_new_try_of_a_request_is_dated_before_it_waits_for_the_network() {
+    let (town, issuer) = Town::start().await;
+    let [phone, tablet, landlord] = after_a_failure(&town, &issuer).await;
+    let request = landlord.json(&["request", "5000"]).await;
+    let pay = ["pay", request["uri"].as_str().unwrap()];
+    let (_, failed) = phone.refusal(&pay).await;
+    issuer.pay(&phone, 9000, &[]).await;
+    let key = failed["key"].as_str().unwrap();
+    cancel_while_it_waits(&town, [&phone, &tablet], &pay, key).await;
+    assert_eq!(landlord.money().await, [0, 0, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_new_try_passes_the_void_that_its_device_owed_however_late_that_commits() {
+    let (town, issuer) = Town::start().await;
+    let [phone, _, landlord] = after_a_failure(&town, &issuer).await;
+    town.go_offline();
+    assert_eq!(phone.hurried(&["cancel", "rent"]).await, 3);
+    let pay = [&rent(&landlord)[..], &["--again", "--timeout", "90"]].concat();
+    let outage = async {
+        tokio::time::sleep(2 * SLOWEST_ANSWER).await;
+        town.go_online();
+    };
+    assert_eq!(tokio::join!(phone.json(&pay), outage).0["repeat"], false);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_cancel_that_cannot_be_saved_is_not_called_unknown() {
+    let (town, issuer) = Town::start().await;
+    let [_, tablet, _] = after_a_failure(&town, &issuer).await;
+    town.go_offline();
+    let (code, answer) = tablet.refusal(&["cancel", "rent", "--timeout", "1"]).await;
+    assert_eq!((code, answer["code"].as_str()), (1, Some("unavailable")));
+}
+
+#[tokio::test]
+async fn a_lost_cancel_is_made_again_though_an_older_void_of_its_key_survives() {
+    let (town, issuer) = Town::start().await;
+    let [phone, tablet, landlord] = after_a_failure(&town, &issuer).await;
+    let rent = rent(&landlord);
+    town.back_up().await;
+    town.go_offline();
+    assert_eq!(phone.hurried(&again(&rent)).await, 3);
+    town.go_online();
+    tablet.json(&["cancel", "rent"]).await;
+    town.lose_every_disk().await;
+    tablet.json(&["balance"]).await;
+    assert_eq!(phone.refusal(&rent).await.0, 4);
+    assert_eq!(landlord.money().await, [0, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_new_try_that_is_still_catching_up_is_stopped_by_a_later_cancel() {
+    let (town, issuer) = Town::start().await;
+    let [phone, tablet, landlord] = after_a_failure(&town, &issuer).await;
+    cancel_while_it_waits(&town, [&phone, &tablet], &rent(&landlord), "rent").await;
     assert_eq!(landlord.money().await, [0, 0, 0]);
     town.network.finish().await;
 }

@@ -90,8 +90,8 @@ impl<'a> Payout<'a> {
 
         let new_try = match naming {
             Name::Again(_) => {
-                let keys = rows.iter().map(|(key, _)| key.clone());
-                Some(wallet.begin_try(keys.collect()).await?)
+                let keys = Vec::from_iter(rows.iter().map(|(key, _)| key));
+                wallet.begin_try(Terms::RETRY, keys).await?
             }
             _ => None,
         };

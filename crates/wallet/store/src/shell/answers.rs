@@ -4,30 +4,13 @@
 //! under way, or have paid. So a failure is repeated only after catching up, each cancel makes a void
 //! of its own, and a new try passes over only the voids that are older than it.
 
-use tally_timing::SLOWEST_ANSWER;
-
-use super::{OpenWallet, Placed, Prepared, Terms, driver::Driver};
-use crate::{Error, Failure, Fate, Key, Time};
-
-/// When a user asked for a new try, and the chain clock that the wallet had seen by then.
-#[derive(Clone, Copy)]
-pub(crate) struct NewTry {
-    at: Time,
-    seen_ms: u64,
-}
-
-impl NewTry {
-    /// The chain clock up to which a void is older than the try, from the newest clock that the
-    /// wallet has seen by `now`. That header may be as old as the slowest answer.
-    fn began_ms(self, now: Time, seen_ms: u64) -> u64 {
-        let since = now.saturating_sub(self.at + SLOWEST_ANSWER);
-        (seen_ms.saturating_sub(since.as_millis() as u64)).max(self.seen_ms)
-    }
-}
+use super::{OpenWallet, Placed, Prepared, Terms, driver::Driver, tries::NewTry};
+use crate::{Error, Failure, Fate, Key};
 
 impl OpenWallet {
     /// Returns once no try under `key` that was begun before can commit, on any device, or gives
-    /// [`Error::TooLate`]. After [`Error::Unknown`] the wallet goes on cancelling what it knew of.
+    /// [`Error::TooLate`]. After [`Error::Unknown`] the wallet goes on cancelling. With no network,
+    /// a key that this device has never read gives [`Error::Unreachable`], and nothing is saved.
     pub async fn cancel(&self, key: Key) -> Result<(), Error> {
         let stop = async || {
             let key = key.clone();
@@ -40,10 +23,14 @@ impl OpenWallet {
         }
         let wanted = key.clone();
         let from_the_file = self.with(move |driver| {
-            if let Some(why) = unreached.filter(|_| !driver.wallet.is_alone())
-                && driver.may_have_changed(&wanted, Terms::default())? != Some(false)
-            {
-                return Err(Error::Unknown(wanted, why));
+            if let Some(why) = unreached.filter(|_| !driver.wallet.is_alone()) {
+                match driver.may_have_changed(&wanted, Terms::default())? {
+                    Some(false) => {}
+                    Some(true) => return Err(Error::Unknown(wanted, why)),
+                    None => return Err(Error::Unreachable(format!(
+                        "{why}. This device has no order under key {wanted:?}, so the cancel is not saved: repeat it"
+                    ))),
+                }
             }
             let ending = driver.ending(&wanted, driver.store.book().fate(&wanted)?);
             ending.ok_or(Error::NoSuchOrder(wanted))?
@@ -66,6 +53,7 @@ impl OpenWallet {
     pub(super) async fn catch_up_on_repeats(
         &self,
         terms: Terms,
+        new_try: Option<NewTry>,
         keys: Vec<Key>,
         requests: Vec<Key>,
     ) -> Result<Prepared, Error> {
@@ -81,10 +69,6 @@ impl OpenWallet {
                 ..terms.into()
             });
         }
-        let new_try = match terms.retry_failed {
-            true => Some(self.begin_try(keys.clone()).await?),
-            false => None,
-        };
         let unreached = self.catch_up().await?;
         let prepared = Prepared {
             given_at,
@@ -106,32 +90,6 @@ impl OpenWallet {
         });
         wait_for_all(voids.await?).await.map(|()| prepared)
     }
-
-    /// Call it before catching up. It waits for the voids that this device owes `keys`.
-    pub(crate) async fn begin_try(&self, keys: Vec<Key>) -> Result<NewTry, Error> {
-        wait_for_all(self.with(|it| Ok(it.wait_for_stopped(keys))).await?).await?;
-        self.with(|driver| {
-            let (at, seen_ms) = (driver.now(), driver.wallet.progress().seen_clock_ms);
-            Ok(NewTry { at, seen_ms })
-        })
-        .await
-    }
-
-    /// Call it just after catching up.
-    pub(crate) async fn date_try(
-        &self,
-        terms: Terms,
-        new_try: Option<NewTry>,
-    ) -> Result<Prepared, Error> {
-        self.with(move |driver| {
-            let (now, seen_ms) = (driver.now(), driver.wallet.progress().seen_clock_ms);
-            Ok(Prepared {
-                began_ms: new_try.map(|it| it.began_ms(now, seen_ms)),
-                ..terms.into()
-            })
-        })
-        .await
-    }
 }
 
 pub(super) async fn wait_for_all(stopped: Vec<Placed>) -> Result<(), Error> {
@@ -146,6 +104,7 @@ pub(super) async fn wait_for_all(stopped: Vec<Placed>) -> Result<(), Error> {
 impl Driver {
     /// `None` if nothing is to be stopped, as far as the file knows.
     fn cancel(&mut self, key: Key) -> Result<Option<Placed>, Error> {
+        self.guards.tries.cancel(&key);
         if self.wallet.pending(&key).is_none() {
             let fate = self.store.book().fate(&key)?;
             if self.wallet.is_alone() || !fate.is_some_and(|it| it.has_failed()) {

@@ -71,6 +71,7 @@ impl Exchange<'_> {
                 }
                 Output::Event(Event::Settled(settled)) => {
                     self.guards.inspect(&settled, self.wallet);
+                    self.guards.tries.inspect(genesis, &settled);
                     // A new address is shown only once the file has it.
                     if settled.own && settled.orders.iter().all(|it| it.action != Action::Rotate) {
                         self.waiters

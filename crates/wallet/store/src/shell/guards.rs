@@ -4,7 +4,7 @@
 
 use super::{
     lists::ListGuard, payouts::PayoutGuard, refunds::RefundGuard, requests::RequestGuard,
-    spelling::SpellingGuard,
+    spelling::SpellingGuard, tries::Tries,
 };
 use crate::{Settled, Wallet};
 
@@ -15,6 +15,7 @@ pub(super) struct Guards {
     pub requests: RequestGuard,
     pub refunds: RefundGuard,
     pub spelling: SpellingGuard,
+    pub tries: Tries,
 }
 
 impl Guards {

@@ -21,6 +21,7 @@ mod refunds;
 mod requests;
 mod saving;
 mod spelling;
+mod tries;
 mod unnamed;
 mod waiters;
 

@@ -4,7 +4,7 @@ use std::{collections::HashMap, mem, slice, time::Duration};
 
 use tokio::sync::{broadcast::error::RecvError, oneshot};
 
-use super::{OpenWallet, driver::Driver, request_of, saving::LONG_WRITE};
+use super::{OpenWallet, driver::Driver, request_of, saving::LONG_WRITE, tries::NewTry};
 use crate::{
     Action, Commit, Error, Event, Failure, Fate, Key, Order, OrderError, Payment, Seed, Time,
 };
@@ -108,19 +108,23 @@ impl OpenWallet {
     }
 
     pub async fn order_on(&self, terms: Terms, key: Key, action: Action) -> Result<Commit, Error> {
-        self.carry_out(terms, key, action, |_, _| {}).await
+        let new_try = self.begin_try(terms, [&key]).await?;
+        self.carry_out(terms, new_try, key, action, |_, _| {}).await
     }
 
     /// Sees one order to its end. `note` runs in the job that places it.
     pub(super) async fn carry_out(
         &self,
         terms: Terms,
+        new_try: Option<NewTry>,
         key: Key,
         action: Action,
         note: fn(&mut Driver, &Key),
     ) -> Result<Commit, Error> {
         let order = (key, action);
-        let prepared = self.prepare(slice::from_ref(&order), terms).await?;
+        let prepared = self
+            .prepare(slice::from_ref(&order), terms, new_try)
+            .await?;
         let (checks_spelling, mut has_caught_up) = (terms.is_typed && !terms.again, false);
         loop {
             let (key, action) = order.clone();
@@ -166,17 +170,25 @@ impl OpenWallet {
         orders: Vec<(Key, Action)>,
         terms: Terms,
     ) -> Result<Vec<Placed>, Error> {
-        let prepared = self.prepare(&orders, terms).await?;
+        let keys = Vec::from_iter(orders.iter().map(|(key, _)| key));
+        let new_try = self.begin_try(terms, keys).await?;
+        let prepared = self.prepare(&orders, terms, new_try).await?;
         self.with(move |it| it.place(orders, prepared)).await
     }
 
     /// Reads what the wallet must know before it takes `orders`.
-    async fn prepare(&self, orders: &[(Key, Action)], terms: Terms) -> Result<Prepared, Error> {
+    async fn prepare(
+        &self,
+        orders: &[(Key, Action)],
+        terms: Terms,
+        new_try: Option<NewTry>,
+    ) -> Result<Prepared, Error> {
         let keys = orders.iter().map(|(key, _)| key.clone()).collect();
         let requests = orders.iter().filter_map(|(_, action)| request_of(action));
         let requests = requests.collect();
         let terms = self.on_own_clock(terms, orders).await?;
-        self.catch_up_on_repeats(terms, keys, requests).await
+        self.catch_up_on_repeats(terms, new_try, keys, requests)
+            .await
     }
 
     /// Shuts out every other device of the account. The address changes, and old ones still work.

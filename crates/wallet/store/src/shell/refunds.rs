@@ -62,7 +62,9 @@ impl OpenWallet {
     /// Pays a claimed payment back to its return address.
     pub async fn refund(&self, refund: Refund) -> Result<(Key, Action, Commit), Error> {
         let (key, mut has_synced) = (refund.key(refund.part), false);
-        let prepared = self.catch_up_on_repeats(refund.terms(), vec![key.clone()], Vec::new());
+        let new_try = self.begin_try(refund.terms(), [&key]).await?;
+        let prepared =
+            self.catch_up_on_repeats(refund.terms(), new_try, vec![key.clone()], Vec::new());
         let prepared = prepared.await?;
         loop {
             let placed = self.with(move |driver| {

@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use super::{
     OpenWallet, Terms,
     driver::{Driver, Input},
+    tries::NewTry,
 };
 use crate::{Action, Commit, Error, Key};
 
@@ -45,14 +46,21 @@ impl OpenWallet {
             earlier = self.sync().await.and(find().await);
         }
         if let Ok(Some((key, _))) = earlier {
-            self.catch_up_on_repeats(Terms::default(), vec![key], Vec::new())
+            self.catch_up_on_repeats(Terms::default(), None, vec![key], Vec::new())
                 .await?;
             earlier = find().await;
         }
         if let Some((key, is_repeat)) = earlier? {
             let outcome = match (terms.again, is_repeat) {
                 (true, _) => None,
-                (_, true) => Some(self.order_until_answered(&key, &action, terms).await),
+                (_, true) => Some(
+                    async {
+                        let new_try = self.begin_try(terms, [&key]).await?;
+                        self.order_until_answered(&key, &action, terms, new_try)
+                            .await
+                    }
+                    .await,
+                ),
                 (_, false) => Some(self.order(key.clone(), action.clone()).await),
             };
             match outcome {
@@ -65,7 +73,7 @@ impl OpenWallet {
             }
         }
         let key = Key::random();
-        let commit = self.order_until_answered(&key, &action, terms);
+        let commit = self.order_until_answered(&key, &action, terms, None);
         commit.await.map(|commit| (key.clone(), commit))
     }
 
@@ -78,6 +86,7 @@ impl OpenWallet {
         key: Key,
         action: Action,
     ) -> Result<(Key, Commit), Error> {
+        let new_try = self.begin_try(terms, [&key]).await?;
         let wanted = key.clone();
         let is_listed = move |it: &mut Driver| {
             let is_told = it.store.told.as_ref() == Some(&wanted);
@@ -98,7 +107,10 @@ impl OpenWallet {
             again: false,
             ..terms
         };
-        match self.order_until_answered(&key, &action, once).await {
+        match self
+            .order_until_answered(&key, &action, once, new_try)
+            .await
+        {
             Ok(commit) if commit.repeat && !was_cut_off => {
                 self.answered(key.clone()).await?;
                 Err(Error::Repeat(key, commit.into()))
@@ -134,9 +146,16 @@ impl OpenWallet {
         key: &Key,
         action: &Action,
         terms: Terms,
+        new_try: Option<NewTry>,
     ) -> Result<Commit, Error> {
-        self.carry_out(terms, key.clone(), action.clone(), Driver::note_cut_off)
-            .await
+        self.carry_out(
+            terms,
+            new_try,
+            key.clone(),
+            action.clone(),
+            Driver::note_cut_off,
+        )
+        .await
     }
 }
 

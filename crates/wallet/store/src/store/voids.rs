@@ -18,10 +18,12 @@ pub(crate) struct OwedVoid {
     pub is_cancel: bool,
 }
 
-/// A void that only replaces a lost one keeps that one's time, so that it ends no new try.
+/// A void that only replaces a lost one keeps that one's time, so that it ends no new try. An older
+/// one that has survived does not replace it.
 pub(super) fn put_void(db: &Connection, key: &Key, clock_ms: u64, own: bool) -> Result<(), Error> {
     let sql = "INSERT INTO voided VALUES (?1, ?2, 0) ON CONFLICT DO UPDATE
-        SET clock_ms = iif(?3 AND owed = ?4, clock_ms, ?2), owed = iif(?3 OR owed = ?4, 0, owed)";
+        SET clock_ms = iif(owed = ?4 AND (?3 OR ?2 < clock_ms), clock_ms, ?2),
+            owed = iif(?3 OR (owed = ?4 AND ?2 >= clock_ms), 0, owed)";
     run(db, sql, params![key.as_str(), clock_ms, own, LOST])
 }
 
