@@ -59,7 +59,7 @@ pub async fn balance(wallet: &WalletArgs, offline: bool) -> Result<()> {
     if !offline {
         wallet.sync().await?;
     }
-    print_balance(wallet, Book::open(&wallet.path)?.balance()?)
+    print_balance(wallet, wallet.book()?.balance()?)
 }
 
 pub fn print_balance(wallet: &WalletArgs, balance: Balance) -> Result<()> {
@@ -93,7 +93,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     if !args.offline {
         wallet.sync().await?;
     }
-    let book = Book::open(&wallet.path)?;
+    let book = wallet.book()?;
     let first = args.from.map_or(0, |it| *it.start());
     let period = first..=args.to.map_or(u64::MAX, |it| *it.end());
     if args.csv {

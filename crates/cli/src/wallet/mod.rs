@@ -19,7 +19,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use serde::Serialize;
 use serde_json::json;
-use tally_wallet::{Action, Book, Key, Terms, payout::parse_amount};
+use tally_wallet::{Action, Key, Terms, payout::parse_amount};
 
 use self::{errors::ErrorReport, open::WalletArgs};
 
@@ -139,7 +139,7 @@ async fn execute(wallet: &WalletArgs, command: Command) -> Result<()> {
         Command::New(args) => setup::new(wallet, args).await,
         Command::Restore(args) => setup::restore(wallet, args).await,
         Command::Address => {
-            let address = Book::open(&wallet.path)?.address()?;
+            let address = wallet.book()?.address()?;
             wallet.print(
                 &json!({"address": address, "account": address.account}),
                 address,

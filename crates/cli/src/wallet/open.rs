@@ -83,6 +83,19 @@ impl WalletArgs {
         result
     }
 
+    /// Only a server of an earlier release keeps the file from being read.
+    pub fn book(&self) -> Result<Book> {
+        if Server::of(&self.path).is_none() {
+            return Ok(Book::open(&self.path)?);
+        }
+        match Book::open_within(&self.path, Duration::ZERO) {
+            Err(in_use @ Error::InUse(_)) => Err(in_use).context(
+                "an earlier release's `tally wallet serve` has the wallet, so restart it with this program",
+            ),
+            book => Ok(book?),
+        }
+    }
+
     /// Waiting for the file is of no use while a server has it.
     pub fn check_not_served(&self) -> Result<()> {
         match Server::of(&self.path) {
@@ -134,7 +147,7 @@ impl WalletArgs {
     /// The passphrase of the existing wallet, if it has one.
     pub fn passphrase(&self) -> Result<Option<Zeroizing<String>>> {
         match &self.passphrase_file {
-            _ if !Book::open(&self.path)?.has_passphrase()? => Ok(None),
+            _ if !self.book()?.has_passphrase()? => Ok(None),
             Some(file) => read_passphrase(file).map(Some),
             None if std::io::stdin().is_terminal() => ask("Passphrase: ").map(Some),
             None => Err(Error::NeedsPassphrase).context("give --passphrase-file"),

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use serde_json::{Value, json};
 use tally_protocol::Hash;
 use tally_wallet::{
-    Action, Book, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, Reclaimable, Refund,
+    Action, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, Reclaimable, Refund,
     Submitted, Terms, payout::parse_amount,
 };
 
@@ -91,7 +91,7 @@ pub async fn pay(wallet: &WalletArgs, args: PayArgs) -> Result<()> {
     let blocks = |window| match window {
         Window::Blocks(blocks) => anyhow::Ok(blocks),
         Window::Time(time) => Ok(Payment::reclaim_blocks(
-            &Book::open(&wallet.path)?.network()?.genesis,
+            &wallet.book()?.network()?.genesis,
             time,
         )),
     };

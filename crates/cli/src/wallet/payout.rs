@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use tally_wallet::{
-    Book, OpenWallet,
+    OpenWallet,
     payout::{Name, Payout, read_sheet},
 };
 
@@ -32,7 +32,7 @@ pub struct Args {
 pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let file = args.file.display();
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
-    let network = Book::open(&wallet.path)?.network()?.genesis.network();
+    let network = wallet.book()?.network()?.genesis.network();
     let rows = read_sheet(&bytes, &args.encoding, &network);
     let rows = rows.with_context(|| format!("nothing was paid from {file}"))?;
     let style =

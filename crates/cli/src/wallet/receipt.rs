@@ -8,9 +8,7 @@ use tally_client::CheckedReader;
 use tally_kernel::Address;
 use tally_node::files;
 use tally_protocol::HeaderChecker;
-use tally_wallet::{
-    Book, Delivery, Key, NoteStatus, PaymentProof, PaymentRequest, Reclaimable, look_up,
-};
+use tally_wallet::{Delivery, Key, NoteStatus, PaymentProof, PaymentRequest, Reclaimable, look_up};
 
 use super::{format_time, open::WalletArgs, print, print_json};
 use crate::network::NetworkArg;
@@ -38,10 +36,10 @@ pub enum Command {
 
 /// `tally wallet receipt`.
 pub async fn show(wallet: &WalletArgs, key: &Key, offline: bool) -> Result<()> {
-    if !offline && !Book::open(&wallet.path)?.has_last_word_on(key)? {
+    if !offline && !wallet.book()?.has_last_word_on(key)? {
         wallet.sync().await?;
     }
-    print(Book::open(&wallet.path)?.payment_proof(key)?.to_json())
+    print(wallet.book()?.payment_proof(key)?.to_json())
 }
 
 pub fn read_proof(file: &Path) -> Result<PaymentProof> {

@@ -10,7 +10,7 @@ use qrcode::{
 use serde_json::{Value, json};
 use tally_kernel::Address;
 use tally_node::files;
-use tally_wallet::{Book, Key, PaymentRequest, payout::parse_amount};
+use tally_wallet::{Key, PaymentRequest, payout::parse_amount};
 
 use super::open::WalletArgs;
 
@@ -64,7 +64,7 @@ impl Args {
 }
 
 pub fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
-    let book = Book::open(&wallet.path)?;
+    let book = wallet.book()?;
     let request = args.request(book.address()?)?;
     book.remember_request(&request)?;
     let uri = request.to_string();

@@ -11,7 +11,7 @@ use serde_json::json;
 use tally_api::Call;
 use tally_client::Client;
 use tally_node::{ClientFile, Secret, files};
-use tally_wallet::{Book, Keys, OpenWallet, Seed, Store, Unpublished, new_phrase};
+use tally_wallet::{Keys, OpenWallet, Seed, Store, Unpublished, new_phrase};
 use zeroize::Zeroizing;
 
 use super::{
@@ -137,7 +137,7 @@ pub async fn restore(wallet: &WalletArgs, args: RestoreArgs) -> Result<()> {
     let open = OpenWallet::restore(&wallet.path, &network, &seed, options).await?;
     let balance = open.balance().await;
     open.close().await;
-    let book = Book::open(&wallet.path)?;
+    let book = wallet.book()?;
     if book.is_unused()? {
         let address = book.address()?;
         eprintln!("This account has never been used. If yours has, check the phrase.\n{address}");

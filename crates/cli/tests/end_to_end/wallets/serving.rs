@@ -250,3 +250,28 @@ async fn a_server_whose_log_cannot_be_written_posts_again_after_a_failure() {
     assert_eq!(server.ok("GET /v1/balance", json!({})).await["balance"], 5);
     town.network.finish().await;
 }
+
+#[tokio::test]
+async fn beside_an_earlier_releases_server_a_command_says_at_once_to_restart_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let till = Person {
+        file: dir.path().join("till"),
+        address: String::new(),
+        phrase: String::new(),
+    };
+    let released = include_bytes!("../../../../wallet/store/tests/voids/wallet-5");
+    std::fs::write(&till.file, released).unwrap();
+    // What that server holds.
+    let announcement = json!({"url": "", "token_file": ""}).to_string();
+    let held = [("till-lock", ""), ("till-server", &announcement)].map(|(name, contents)| {
+        std::fs::write(dir.path().join(name), contents).unwrap();
+        let file = std::fs::File::open(dir.path().join(name)).unwrap();
+        file.lock().unwrap();
+        file
+    });
+    for command in [&["address"][..], &["history", "--offline"]] {
+        till.run(command).await.fails_with("restart it");
+    }
+    held.iter().for_each(|it| it.unlock().unwrap());
+    till.run(&["address"]).await.success();
+}

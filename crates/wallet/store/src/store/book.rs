@@ -37,6 +37,12 @@ pub struct Book {
 
 impl Book {
     pub fn open(path: &Path) -> Result<Self, Error> {
+        Self::open_within(path, LONGEST_WAIT)
+    }
+
+    /// A file of an earlier release is first brought up to date. That gives [`Error::InUse`] if another
+    /// process keeps it for longer than `patience`.
+    pub fn open_within(path: &Path, patience: Duration) -> Result<Self, Error> {
         if !path.is_file() {
             return Err(Error::Missing(path.to_owned()));
         }
@@ -54,7 +60,7 @@ impl Book {
         }
         match plain.version()? {
             VERSION => {}
-            OLDEST_VERSION..VERSION => migrate(&plain, path)?,
+            OLDEST_VERSION..VERSION => migrate(&plain, path, patience)?,
             other => return Err(Error::UnknownVersion(other)),
         }
         let book = Self::connect(path, Some(pages::checking()))?;
@@ -94,20 +100,20 @@ impl Book {
         let name = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
         let connection = Connection::open_with_flags(format!("file:{name}?immutable=1"), flags)?;
-        if (Self { connection }.writes()).is_ok_and(|writes| writes < lock.writes()) {
+        if (Self { connection }.split_mark()).is_ok_and(|(_, writes)| writes < lock.writes()) {
             let journal = File::options().write(true).truncate(true).open(journal)?;
             journal.sync_all()?;
         }
         Ok(())
     }
 
-    /// [`Mark::writes`], in a file of any version.
-    fn writes(&self) -> Result<u64, Error> {
+    /// The mark's other bytes, and [`Mark::writes`], in a file of any version.
+    pub(super) fn split_mark(&self) -> Result<(Vec<u8>, u64), Error> {
         let body: Vec<u8> = self.value("SELECT body FROM settings WHERE name = 'mark'", [])?;
-        let writes = checked(&body)
-            .and_then(<[u8]>::last_chunk)
+        let (rest, writes) = checked(&body)
+            .and_then(<[u8]>::split_last_chunk)
             .ok_or(Error::Damaged)?;
-        Ok(u64::from_le_bytes(*writes))
+        Ok((rest.to_vec(), u64::from_le_bytes(*writes)))
     }
 
     /// A [`snapshot`](Self::snapshot) of a file that holds the whole account.

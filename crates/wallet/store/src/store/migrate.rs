@@ -2,17 +2,18 @@
 
 mod look_ups;
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use borsh::BorshDeserialize;
 use rusqlite::params;
+use tally_config::files::with_checksum;
 use tally_kernel::Note;
 use tally_protocol::{Genesis, Hash, IntentId};
 
 use super::{
     Book, Commit, Fate, VERSION,
     book::pages,
-    lock::{LONGEST_WAIT, Lock},
+    lock::Lock,
     lost,
     mend::UNCHECKED,
     outbox,
@@ -64,8 +65,8 @@ enum OldFate {
     Failed(Failure),
 }
 
-pub(super) fn migrate(plain: &Book, path: &Path) -> Result<(), Error> {
-    let lock = Lock::take(path, LONGEST_WAIT)?;
+pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(), Error> {
+    let lock = Lock::take(path, patience)?;
     let version = plain.version()?;
     if version == VERSION {
         return Ok(());
@@ -75,6 +76,7 @@ pub(super) fn migrate(plain: &Book, path: &Path) -> Result<(), Error> {
     if version > 3 {
         outbox::recover(plain, &lock)?;
     }
+    count_a_write(plain, &lock)?;
     let book = &with_checksums(plain, path)?;
     let db = &book.connection;
     let changes = db.unchecked_transaction()?;
@@ -93,6 +95,16 @@ pub(super) fn migrate(plain: &Book, path: &Path) -> Result<(), Error> {
         Vault::Plain(keys) => book.mend(&keys),
         Vault::Sealed { .. } => Ok(()),
     }
+}
+
+/// Tells the file from its earlier copies, which a journal of the rewritten pages would ruin.
+fn count_a_write(plain: &Book, lock: &Lock) -> Result<(), Error> {
+    let (mut mark, writes) = plain.split_mark()?;
+    mark.extend((writes + 1).to_le_bytes());
+    let sql = "UPDATE settings SET body = ? WHERE name = 'mark'";
+    run(&plain.connection, sql, [with_checksum(mark)])?;
+    lock.set_writes(writes + 1)?;
+    Ok(lock.file().sync_data()?)
 }
 
 /// Rewrites every page twice, since undoing one write that did both would put checksums into pages

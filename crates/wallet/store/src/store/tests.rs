@@ -1,3 +1,5 @@
+use std::fs;
+
 use tally_protocol::testing::TestNetwork;
 
 use super::*;
@@ -31,4 +33,25 @@ fn a_passphrase_that_is_stopped_half_way_is_not_set_over_plain_keys() {
         let is_on = db.pragma_query_value(None, pragma, |row| row.get::<_, bool>(0));
         assert!(is_on.unwrap(), "{pragma}");
     }
+}
+
+#[test]
+fn a_crash_in_a_migration_is_not_undone_in_the_copy_from_before() {
+    let dir = tempfile::tempdir().unwrap();
+    let [path, journal] = ["wallet", "wallet-journal"].map(|it| dir.path().join(it));
+    let copy = include_bytes!("../../tests/voids/wallet-5");
+    fs::write(&path, copy).unwrap();
+    let book = Book::open(&path).unwrap();
+    let history = book.history().unwrap();
+    // Like the migration's last writes, this changes the rewritten pages and leaves the mark alone.
+    let write = "BEGIN; DELETE FROM orders; DELETE FROM notes; CREATE TABLE new (id)";
+    book.connection.execute_batch(write).unwrap();
+    book.connection.cache_flush().unwrap();
+    let undo = fs::read(&journal).unwrap();
+    drop(book);
+
+    fs::write(&path, copy).unwrap();
+    fs::write(&journal, undo).unwrap();
+    let again = Book::open(&path).unwrap().history().unwrap();
+    assert_eq!(format!("{again:?}"), format!("{history:?}"));
 }
