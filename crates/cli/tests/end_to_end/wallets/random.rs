@@ -98,6 +98,7 @@ async fn no_answer_of_either_of_two_devices_is_taken_back() {
                 Ok(Ok(None)) => (told.is_tried_again, told.is_dead) = (false, true),
                 Ok(Err(Error::Failed(..))) => told.is_dead |= !told.is_tried_again,
                 Ok(Err(Error::NoSuchOrder(_) | Error::Unknown(..))) | Err(_) => {}
+                Ok(Err(Error::Unreachable(_))) if cancels && is_offline => {}
                 Ok(Err(other)) => panic!("{other}"),
             }
             wallet.close().await;
