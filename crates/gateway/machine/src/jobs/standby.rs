@@ -54,7 +54,17 @@ impl<C: Caller> Jobs<C> {
 
     /// Sends it after those of its ancestors. False if it has to wait for a peer with room.
     fn send_copy(&mut self, chain: Option<&Chain>, now: Instant, id: JobId) -> bool {
-        let needs_copy = |it: &&Job<C>| it.promise == Promise::Uncopied && now < it.patience_ends;
+        // With no blocks, nothing else shows that a deadline has passed.
+        let is_overdue = |it: &Job<C>| {
+            let deadline = it
+                .intent
+                .deadline
+                .saturating_add(millis(ACCEPT_AFTER).into());
+            chain.is_some_and(|chain| chain.time_until(now, deadline).is_zero())
+        };
+        let needs_copy = |it: &&Job<C>| {
+            it.promise == Promise::Uncopied && now < it.patience_ends && !is_overdue(it)
+        };
         let Some(job) = self.table.get(id).filter(needs_copy) else {
             return true;
         };

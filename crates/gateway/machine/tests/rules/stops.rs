@@ -97,3 +97,17 @@ fn two_gateways_that_stop_together_leave_their_jobs_with_a_third() {
     network.run(12_000);
     assert_eq!(network.committed(2, &payments), 5);
 }
+
+#[test]
+fn a_gateway_does_not_stay_for_jobs_whose_deadlines_pass_while_no_block_comes() {
+    let mut network = Network::new(&[0]);
+    let world = &network.worlds[0];
+    let deadline_ms = world.ledger.tip().clock_ms + 20_000;
+    let payment = world.changed(&world.first(1), |it| it.deadline = deadline_ms);
+    network.accept(&[payment]);
+    (network.worlds[0].replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    network.run(15_000);
+    assert!(!network.stop(0));
+    network.run(10_000);
+    assert!(network.stop(0));
+}
