@@ -29,6 +29,7 @@ key's last, which would hide a cancel just before it.
 
 `a_new_try_of_a_request_is_dated_before_it_waits_for_the_network`. `a_new_try_passes_the_void_that_its_device_owed_however_late_that_commits` guards what worked
 before.
+The first was seen to fail without the fix.
 
 ## Cost
 

@@ -25,6 +25,7 @@ None.
 ## Test
 
 `a_lost_cancel_is_made_again_though_an_older_void_of_its_key_survives`.
+It was seen to fail without the fix.
 
 ## Cost
 

@@ -24,6 +24,7 @@ None.
 ## Test
 
 `a_crash_in_a_migration_is_not_undone_in_the_copy_from_before`.
+It was seen to fail without the fix.
 
 ## Cost
 

@@ -26,6 +26,7 @@ Reading a migrated copy was weighed and not built: it would put the keys in a se
 ## Test
 
 `beside_an_earlier_releases_server_a_command_says_at_once_to_restart_it`.
+It was seen to fail without the fix.
 
 ## Cost
 

@@ -25,6 +25,7 @@ failed with no void.
 ## Test
 
 `a_cancel_that_cannot_be_saved_is_not_called_unknown`.
+It was seen to fail without the fix.
 
 ## Cost
 

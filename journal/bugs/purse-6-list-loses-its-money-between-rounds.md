@@ -30,6 +30,7 @@ can still be short.
 ## Test
 
 `a_list_with_an_unfinished_payment_keeps_its_money_from_a_later_call` and `an_order_that_is_tied_to_another_is_not_paid_without_it`.
+The first was seen to fail without the fix, and the second with the withdrawal left out.
 
 ## Cost
 

@@ -73,7 +73,7 @@ async fn a_new_try_of_a_request_is_dated_before_it_waits_for_the_network() {
     let [phone, tablet, landlord] = after_a_failure(&town, &issuer).await;
     let request = landlord.json(&["request", "5000"]).await;
     let pay = ["pay", request["uri"].as_str().unwrap()];
-    let (_, failed) = phone.refusal(&pay).await;
+    let (_, failed) = tablet.refusal(&pay).await;
     issuer.pay(&phone, 9000, &[]).await;
     let key = failed["key"].as_str().unwrap();
     cancel_while_it_waits(&town, [&phone, &tablet], &pay, key).await;

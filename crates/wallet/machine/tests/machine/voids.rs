@@ -318,14 +318,13 @@ fn an_order_that_is_tied_to_another_is_not_paid_without_it() {
         world.order(&mut phone, "delivery", pay);
         phone.tie([key("goods")].into(), [key("delivery")].into());
         world.run(2, &mut [&mut phone]);
-        if !restarts {
-            world.run(40, &mut [&mut phone]);
-        }
         if gives_up {
             world.run(40, &mut []);
-            phone = phone.restarted();
-            phone.network = Box::new(|_| Fate::Deliver);
         }
+        if restarts {
+            phone = phone.restarted();
+        }
+        phone.network = Box::new(|_| Fate::Deliver);
         world.finish(&mut [&mut phone]);
         assert_eq!(world.notes_made(), if gives_up { 0 } else { 2 });
     }
