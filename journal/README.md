@@ -142,3 +142,184 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The simulation](simulation.md)
 - [Simulating the real machines](simulating-the-machines.md)
 - [Version 2 in three zones](three-zones.md)
+
+## Bugs
+
+One file for each bug that was fixed or tried: who found it, its cause, the fix, the wrong guesses, its test and its cost. Each is named for the test that found it.
+See also [what the fixes cost](cost-of-the-fixes.md) and [the review of the tests that they changed](changed-tests-2.md).
+
+- apps-1: [A request with U+FFFD in its memo made a till call its file damaged](bugs/apps-1-odd-memo-damages-the-till.md)
+- apps-2: [Steady reads starved a till](bugs/apps-2-reads-starve-the-till.md)
+- apps-3: [More connections than `serve` had open files for stopped its wallet](bugs/apps-3-many-connections-stop-the-till.md)
+- apps-4: [`watch` never stepped aside in an outage](bugs/apps-4-watch-keeps-the-wallet-in-an-outage.md)
+- apps-5: [A new try dropped its request's id](bugs/apps-5-new-try-drops-the-requests-id.md)
+- apps-6: [A cancelled row was paid once it had moved](bugs/apps-6-cancelled-row-that-moves-is-paid.md)
+- apps-7: [A request that was taken back read as paid](bugs/apps-7-request-that-was-taken-back-reads-paid.md)
+- apps-8: [A paid request could be given another amount](bugs/apps-8-paid-request-changes-its-amount.md)
+- apps-9: [The give-up time started late](bugs/apps-9-give-up-starts-late.md)
+- apps-10: [A reclaim never answered on a busy till](bugs/apps-10-reclaim-hangs-on-a-busy-till.md)
+- apps-11: [A restored app refunded a payment twice](bugs/apps-11-restored-app-refunds-twice.md)
+- apps-12: [A payout with `--again` overrode a later cancel](bugs/apps-12-again-payout-overrides-a-later-cancel.md)
+- backup-1: [A disk from before a loss joined the new chain](bugs/backup-1-disk-from-before-a-loss.md)
+- backup-2: [`backup save` said "Saved" without the old blocks, and deleted the good backup](bugs/backup-2-save-without-old-blocks.md)
+- backup-3: [A confirmed freeze is missing from the operator's record](bugs/backup-3-freeze-forgotten-by-resume.md)
+- backup-4: [Running replicas deleted backups that were saved into their store](bugs/backup-4-replicas-prune-saved-backups.md)
+- backup-5: [A backup from before an earlier loss replaced the survivor's chain](bugs/backup-5-old-chain-wins-a-second-resume.md)
+- backup-6: [No resume after a removal](bugs/backup-6-no-resume-after-a-removal.md)
+- backup-7: [A resumed network began anew when every machine was replaced](bugs/backup-7-emptied-network-starts-anew.md)
+- backup-8: [A restore left the replica on the store's damaged copy of the old blocks](bugs/backup-8-restore-keeps-the-damaged-copy.md)
+- backup-9: [With half of the disks lost, the alarm said to resume and the resume refused](bugs/backup-9-half-the-disks-cannot-resume.md)
+- backup-10: [A resume threw away a newer backup that was restored on one replica](bugs/backup-10-restored-backup-loses-to-held-disks.md)
+- backup-11: [A backup that was saved just after a resume was refused as too old](bugs/backup-11-backup-saved-after-resume-is-refused.md)
+- backup-12: [Commands ignored `--timeout` while the replicas were down](bugs/backup-12-wallet-ignores-timeout-while-the-ledger-waits.md)
+- backup-13: [Rot in a growing segment was uploaded over the store's good copy](bugs/backup-13-rot-overwrites-the-stores-good-copy.md)
+- backup-14: [After a rollback, a replica whose witness showed the loss held only itself](bugs/backup-14-one-witness-holds-only-itself.md)
+- backup-15: [`backup check` passed a backup that lacked a file of its checkpoint](bugs/backup-15-check-passes-a-backup-that-cannot-start.md)
+- backup-16: [A resume with a slow date recorded nothing](bugs/backup-16-resume-with-a-slow-date-records-nothing.md)
+- backup-17: [Block 0 was never mended](bugs/backup-17-block-0-is-never-mended.md)
+- chain-1: [A control that meets a rollback erases the folder's freezes](bugs/chain-1-order-after-a-rollback-erases-the-freezes.md)
+- chain-2: [A resume from a second folder lifts a freeze that the backup holds](bugs/chain-2-resume-from-a-second-folder-undoes-a-kept-freeze.md)
+- chain-3: [A cut-off `credential replace pool` can never be finished](bugs/chain-3-cut-off-pool-key-change-cannot-be-repeated.md)
+- chain-4: [A change of keys does not find a rollback](bugs/chain-4-key-change-does-not-hear-the-witness.md)
+- chain-6: [`tally status` from a drill's folder stops production](bugs/chain-6-status-from-a-drills-folder-stops-production.md)
+- chain-8: [Folders from an older `tally init` do not begin as the alarm says](bugs/chain-8-network-made-by-71001ba-cannot-begin.md)
+- client-1: [A gateway whose only dispatcher could not prove called itself well](bugs/client-1-gateway-without-a-usable-dispatcher-stays-well.md)
+- client-2: [An accepted payment lost its nonce to its own claim](bugs/client-2-accepted-payment-loses-to-its-own-claim.md)
+- client-3: [A large payout paid a row that another device had cancelled](bugs/client-3-large-payout-pays-a-cancelled-row.md)
+- client-4: [An accepted payment died with its parent's own proof](bugs/client-4-accepted-child-dies-with-an-expired-own-proof.md)
+- client-5: [A network that had grown from one gateway said `accepted` with no standby](bugs/client-5-grown-network-accepts-with-no-standby.md)
+- client-6: [A lost claim of a revocable payment was not named](bugs/client-6-lost-claim-of-a-revocable-payment-is-not-named.md)
+- client-7: [A failed key was paid by another device after a loss of blocks](bugs/client-7-failed-key-is-paid-by-another-device.md)
+- client-8: [Ctrl-C during `restore` left a hidden wallet with the keys in the clear](bugs/client-8-interrupted-restore-leaves-the-keys.md)
+- client-9: [A new wallet took up another account's webhook cursor](bugs/client-9-webhook-cursor-of-another-account.md)
+- client-10: [A forked child kept its dead parent's lock](bugs/client-10-forked-child-keeps-a-dead-parents-lock.md)
+- client-11: [The guard against a mistyped payroll name went by the replicas' dates](bugs/client-11-payroll-guard-goes-by-dates.md)
+- client-12: [A keyless payment swallowed the next equal one](bugs/client-12-keyless-pay-swallows-the-next.md)
+- client-13: [A restored wallet called 1 a full payment of 900](bugs/client-13-restored-wallet-passes-an-underpayment.md)
+- client-14: [`--on-device` sent witnesses to the pool in silence](bugs/client-14-on-device-sends-witnesses-silently.md)
+- client-15: [A history cursor from before a loss of blocks skipped payments that survived](bugs/client-15-history-cursor-across-a-loss.md)
+- core-1: [One flipped bit in the leader's checkpoint kept every other replica from being rebuilt](bugs/core-1-damaged-checkpoint-is-sent.md)
+- core-2: [One replica's wrong date, and then a restart, set the chain clock wrong for good](bugs/core-2-one-wrong-date-moves-the-chain-clock.md)
+- core-3: [An unreadable sector in the ledger or the log kept a replica from ever starting](bugs/core-3-unreadable-sector-is-not-repaired.md)
+- core-4: [A partial cut stopped all blocks, though the leader kept its majority](bugs/core-4-cut-between-followers-stops-blocks.md)
+- core-5: [One damaged checkpoint kept a restarted network down for good](bugs/core-5-one-damaged-checkpoint-stops-a-restart.md)
+- core-6: [Sound replicas declared a loss of blocks that never happened](bugs/core-6-false-loss-of-blocks.md)
+- core-7: [A passing read error at a start cut a sound log](bugs/core-7-passing-read-error-cuts-the-log.md)
+- gateway-1: [Any account holder could abort a quiet gateway](bugs/gateway-1-late-jobs-abort-the-gateway.md)
+- gateway-2: [A longer patience was accepted and ignored](bugs/gateway-2-longer-patience-is-accepted-and-ignored.md)
+- gateway-3: [An accepted child was dropped while a control held its parent](bugs/gateway-3-accepted-child-dropped-under-a-control.md)
+- gateway-6: [An outage of the pool was taken for poison](bugs/gateway-6-outage-counts-as-poison.md)
+- gateway-7: [After an outage, accepted payments were dropped with half of their time left](bugs/gateway-7-half-the-time-after-an-outage.md)
+- gateway-8: [While a dispatcher was down the scaler replaced no prover](bugs/gateway-8-no-replacement-while-a-dispatcher-is-down.md)
+- gateway-9: [With no dispatcher, a rolling restart of the gateways lost every accepted payment](bugs/gateway-9-rolling-restart-without-dispatchers.md)
+- gateway-10: [`GetOutcome` was answered with a stranger's refusal](bugs/gateway-10-onlooker-gets-a-strangers-refusal.md)
+- gateway-11: [After one kill or restart, the whole pool proved an accepted chain's tail for ever](bugs/gateway-11-chain-livelocks-the-pool.md)
+- gateway-13: [When a queue moved, an account's first payment was put behind its second](bugs/gateway-13-first-tap-loses-its-place.md)
+- history-1: [Catching up from a peer's checkpoint spoilt the trees of spent notes](bugs/history-1-twin-checkpoint-file.md)
+- history-2: [A rolling restart during a backlog dropped accepted payments](bugs/history-2-rolling-restart-drops-accepted.md)
+- ledger-1: [Replicas that were rolled back to snapshots went on with no alarm and no record](bugs/ledger-1-rollback-goes-unrecorded.md)
+- ledger-2: [One restart while most dates were wrong moved the chain clock by the whole error](bugs/ledger-2-dates-ahead-at-a-restart.md)
+- ledger-3: [Two lost disks of five began a second chain](bugs/ledger-3-minority-starts-a-second-chain.md)
+- ledger-4: [`tally control` says "In force" of a freeze that it never ordered](bugs/ledger-4-control-believes-a-stale-replica.md)
+- ledger-5: [Old keys still proved blocks above the tip](bugs/ledger-5-old-keys-prove-new-blocks.md)
+- ledger-6: [One passing error made a pruning destroy a backup that was to be kept](bugs/ledger-6-passing-error-prunes-a-kept-backup.md)
+- ledger-7: [`backup save` reused a piece that had rotted in its folder](bugs/ledger-7-save-shares-a-rotten-piece.md)
+- ledger-8: [No check read a saved backup's log](bugs/ledger-8-check-never-reads-the-log.md)
+- ledger-9: [A refused `backup set-store` had already replaced a replica's keys](bugs/ledger-9-set-store-spoils-the-keys.md)
+- ledger-10: [A change of keys writes 127.0.0.1 back into `client.json`](bugs/ledger-10-charter-drops-the-public-host.md)
+- ledger-11: [Two replicas of five served their old tip as fresh](bugs/ledger-11-stale-tip-during-an-add.md)
+- ledger-12: [Losing two replicas within one step of an addition stopped the chain](bugs/ledger-12-add-stalls-with-a-majority-up.md)
+- ledger-13: [A second `replace replica-N` passes the majority guard](bugs/ledger-13-majority-guard-passes-a-second-change.md)
+- load-1: [A standby gave back a job that its gateway had dropped](bugs/load-1-standby-gives-back-a-job-that-its-gateway-dropped.md)
+- load-2: [After one pause, a dispatcher dropped every payment with a short deadline](bugs/load-2-paused-dispatcher-refuses-short-deadlines-for-good.md)
+- load-3: [`GetOutcome` called a phone's own proof accepted](bugs/load-3-own-proof-is-called-accepted.md)
+- merchant-1: [A refund outlived the loss of its payment](bugs/merchant-1-refund-after-loss.md)
+- merchant-2: [A paid row that moved up was paid again](bugs/merchant-2-payout-moved-row-paid-twice.md)
+- merchant-3: [`notices` missed an address that was listed while it was cut off](bugs/merchant-3-notices-miss-new-address.md)
+- merchant-4: [`notices` took a half-written file for the whole list](bugs/merchant-4-notices-file-rewritten.md)
+- merchant-5: [`notices --after` took a height from lost blocks](bugs/merchant-5-notices-after-lost-height.md)
+- merchant-6: [History pages left out payments that committed between two pages](bugs/merchant-6-history-pages-skip.md)
+- merchant-7: [A request that was paid in time read `expired`](bugs/merchant-7-paid-request-reads-expired.md)
+- merchant-8: [`history --from` and `--to` dropped a time's offset](bugs/merchant-8-statement-drops-time-zone.md)
+- merchant-9: [Under `serve`, one waiting reclaim hung all others](bugs/merchant-9-one-reclaim-blocks-all.md)
+- merchant-10: [One bad history cursor stopped `serve`'s wallet for good](bugs/merchant-10-history-cursor-kills-serve.md)
+- merchant-11: [`watch` kept the wallet while its output was full](bugs/merchant-11-watch-keeps-wallet-while-pipe-is-full.md)
+- merchant-12: [A till's keys starved a payout](bugs/merchant-12-colon-keys-starve-payout.md)
+- merchant-13: [Commands that went through `serve` ignored `--timeout`](bugs/merchant-13-commands-through-serve.md)
+- merchant-14: [A receipt was given for a payment that another device had taken back](bugs/merchant-14-receipt-of-payment-taken-back.md)
+- merchant-15: [`payments.lost` was not posted for a post that had no answer](bugs/merchant-15-webhook-never-hears-of-loss.md)
+- merchant-16: [After `rotate`, `receipt verify --to` called a good payment undeliverable](bugs/merchant-16-verify-after-rotation.md)
+- merchant-17: [A payroll forgot a row that was cancelled in an outage](bugs/merchant-17-payout-forgets-cancel.md)
+- merchant-18: [A wallet whose date was behind paid an expired request](bugs/merchant-18-slow-clock-pays-expired-request.md)
+- merchant-19: [A quotation mark in a payroll's header dropped rows](bugs/merchant-19-header-quote-drops-rows.md)
+- merchant-20: [`serve` panicked at a failed webhook if its log could not be written](bugs/merchant-20-serve-dies-when-log-is-full.md)
+- merchant-21: [Different payments had the same `webhook-id`](bugs/merchant-21-webhook-ids-collide.md)
+- merchant-22: [A hundred odd memos jammed the webhook](bugs/merchant-22-memos-jam-webhooks.md)
+- merchant-23: [A reusable link had no check](bugs/merchant-23-reusable-link-has-no-check.md)
+- merchant-24: [A payroll's guards let through a second currency and decimal commas](bugs/merchant-24-payroll-guards-let-through.md)
+- operator-1: [After a network shrank, a new folder could not start](bugs/operator-1-moved-replica-cannot-start.md)
+- operator-2: [A rebuilt replica waited for ever for replicas that were up](bugs/operator-2-rebuilt-replica-waits-for-ever.md)
+- operator-3: [A backup from before a removal could never be resumed](bugs/operator-3-backup-from-before-a-removal-never-resumes.md)
+- operator-4: [After a replica's key was replaced, one crash stalled the chain](bugs/operator-4-rekeyed-replica-stalls-the-chain.md)
+- operator-5: [`--finish` trusts a TLS authority whose key was lost](bugs/operator-5-tls-finish-trusts-a-lost-key.md)
+- operator-6: [`backup resume` drops confirmed freezes](bugs/operator-6-resume-forgets-confirmed-freezes.md)
+- operator-7: [`revoke` misses the key that a begun `replace` set aside](bugs/operator-7-revoke-misses-the-stolen-prover-key.md)
+- operator-8: [`replace prover-N --finish` shuts out a pool that runs 447d41e](bugs/operator-8-prover-finish-ignores-old-release.md)
+- operator-9: [`replicas add` and `remove` cannot be repeated after a Ctrl-C](bugs/operator-9-replicas-add-and-remove-unsafe-to-repeat.md)
+- operator-10: [Three empty disks began a second chain while two replicas held every block](bugs/operator-10-second-chain-from-genesis.md)
+- operator-11: [A spare folder could not find replicas that had moved](bugs/operator-11-spare-folder-cannot-find-moved-replicas.md)
+- operator-12: [A slower change of keys undoes a confirmed one](bugs/operator-12-a-confirmed-key-change-is-undone.md)
+- operator-13: [A running scaler never learns a new charter](bugs/operator-13-scaler-never-learns-a-charter.md)
+- operator-14: [Gateways that 447d41e issued or revoked are never published](bugs/operator-14-gateways-changed-under-447d41e-are-never-published.md)
+- operator-15: [A replaced dispatcher keeps its links](bugs/operator-15-replaced-dispatcher-keeps-its-links.md)
+- purse-1: [`cancel` missed a new try that waited before it was dated](bugs/purse-1-cancel-misses-a-try-that-waits-first.md)
+- purse-2: [A lost cancel hid behind an older void](bugs/purse-2-lost-cancel-hides-behind-an-older-void.md)
+- purse-3: [A killed migration ruined the copy that was put back](bugs/purse-3-backup-is-ruined-after-a-killed-migration.md)
+- purse-4: [Commands hung beside an earlier release's `serve`](bugs/purse-4-commands-hang-beside-an-old-serve.md)
+- purse-5: [A `cancel` exited with 3 and was not saved](bugs/purse-5-offline-cancel-exits-3-and-is-not-saved.md)
+- purse-6: [A later call took a list's money between its two rounds](bugs/purse-6-list-loses-its-money-between-rounds.md)
+- record-4: [`accepted` was said of a committed payment, and six reads went backward](bugs/record-4-accepted-after-a-commit.md)
+- record-5: [A leader that was paused just after installing a checkpoint never answered again](bugs/record-5-paused-leader-never-answered.md)
+- record-6: [`watch` could skip a hidden note for good](bugs/record-6-watch-skips-a-hidden-note.md)
+- reports-1: [A short outage of a shared store made every replica forget old blocks for good](bugs/reports-1-store-outage-loses-blocks-for-good.md)
+- reports-2: [A store folder whose mount hung held up starts and stops](bugs/reports-2-hung-store-mount-stops-replicas.md)
+- reports-3: [A node whose standard error was a full pipe froze at its next log line](bugs/reports-3-full-log-pipe-freezes-nodes.md)
+- reports-4: [After one failed write, `serve` failed every call and never exited](bugs/reports-4-serve-stays-dead-after-disk-error.md)
+- reports-5: [One unreadable sector ended a replica's backups, and its disk filled](bugs/reports-5-unreadable-sector-ends-backups.md)
+- reports-6: [An unreadable sector in the log's index or the archive's catalog kept a replica from ever starting](bugs/reports-6-unreadable-index-or-catalog-crash-loop.md)
+- reports-7: [A slow `backup check` called sound backups damaged](bugs/reports-7-slow-check-reports-false-damage.md)
+- reports-8: [Different accounts posted under the same `webhook-id`](bugs/reports-8-webhook-ids-collide.md)
+- reports-9: [A webhook post grew past 100 kB](bugs/reports-9-webhook-post-too-large.md)
+- reports-10: [A replica whose date was 1970 never rejoined](bugs/reports-10-replica-dated-1970-never-rejoins.md)
+- surge-1: [A standby of 71001ba drops the claim below an accepted payment](bugs/surge-1-old-standby-drops-the-claim-below-a-payment.md)
+- surge-2: [A restarted gateway's holds outlive their jobs](bugs/surge-2-hold-outlives-its-job-and-locks-claims-out.md)
+- surge-3: [Ctrl-C of `tally up` in a backlog takes 30 s and fails](bugs/surge-3-ctrl-c-of-tally-up-hangs-and-fails.md)
+- surge-4: [A payment waits behind its claim's spare copy, and expires](bugs/surge-4-payment-waits-behind-its-claims-twin.md)
+- surge-5: [A stopping gateway stays long after its jobs' deadlines](bugs/surge-5-gateway-outstays-a-stopped-network.md)
+- tests-1: [A moment's lag had a change of replicas refused](bugs/tests-1-a-moments-lag-refuses-a-change.md)
+- till-1: [A request read `expired`, and then `paid`](bugs/till-1-expired-request-turns-paid.md)
+- till-2: [A reclaim that waited across a loss of blocks was told that the payment is final](bugs/till-2-waiting-reclaim-is-called-final-after-a-loss.md)
+- till-4: [`watch` never printed beside steady commands on a slow link](bugs/till-4-watch-never-prints-beside-steady-commands.md)
+- till-5: [An outage of half the time-out ended a waiting reclaim](bugs/till-5-short-outage-ends-a-waiting-reclaim.md)
+- tools-1: [A gateway that is issued after a revocation never has a standby](bugs/tools-1-gateway-issued-after-a-revocation-has-no-standby.md)
+- tools-2: [`replace pool --finish` passes over unlisted provers of 447d41e](bugs/tools-2-old-unlisted-provers-fail-accepted-payments.md)
+- tools-3: [A resume voided the proofs of blocks that rolled-back replicas had made](bugs/tools-3-resume-voids-the-proofs-of-held-blocks.md)
+- tools-4: [`tally status` calls a working chain stalled](bugs/tools-4-status-calls-a-working-chain-stalled.md)
+- vault-1: [An unreadable sector in `data/chain` keeps a replica from starting](bugs/vault-1-unreadable-chain-label-crash-loop.md)
+- vault-2: [A save of an emptied replica deletes the only backup](bugs/vault-2-save-of-an-emptied-replica-prunes-the-backup.md)
+- vault-5: [A restore fails without a writable `TMPDIR`](bugs/vault-5-restore-needs-tmpdir.md)
+- wallet-1: [`cancel` missed another device's new try](bugs/wallet-1-cancel-misses-a-new-try.md)
+- wallet-2: [With no network, a paid key was called failed](bugs/wallet-2-offline-says-failed-of-a-paid-key.md)
+- wallet-3: [`rotate` did not shut out a device on which an earlier `rotate` was cut off](bugs/wallet-3-rotate-leaves-a-device-in.md)
+- wallet-4: [One flipped bit in a wallet file paid a key twice, or hid a note](bugs/wallet-4-flipped-bit-pays-twice.md)
+- wallet-5: [One waiting reclaim hung every other claim](bugs/wallet-5-claim-waits-for-a-reclaim.md)
+- wallet-6: [A list was half paid beside a key that was failing](bugs/wallet-6-pay-many-partial-alone.md)
+- wallet-7: [A second `pay --no-wait` said `accepted` and never committed](bugs/wallet-7-second-no-wait-is-dropped.md)
+- wallet-8: [A key in other capitals paid twice](bugs/wallet-8-misspelt-key-pays-twice.md)
+- wallet-9: [A long reclaim window ended two minutes late](bugs/wallet-9-long-reclaim-window-is-late.md)
+- wallet-10: [Money sent to a lost rotation's address was invisible](bugs/wallet-10-lost-rotation-hides-notes.md)
+- wallet-11: [An upgraded file paid a key twice](bugs/wallet-11-upgraded-file-pays-a-key-twice.md)
+- wallet-12: [`claim` never stopped waiting while the provers were down](bugs/wallet-12-claim-ignores-timeout.md)
+- wallet-13: [Overlapping lists counted the same money](bugs/wallet-13-overlapping-pay-many-partial.md)
+- wallet-14: [A listener was not told that a payer had taken a note back](bugs/wallet-14-listener-misses-changes.md)
+- wallet-15: [A lost reclaim was not named](bugs/wallet-15-lost-reclaim-is-not-named.md)

@@ -68,6 +68,9 @@ A model that did not write these two changes read them. It did not read the othe
 | `no_answer_of_either_of_two_devices_is_taken_back` | An offline cancel may end as unreachable | As strict. That case was unknown before, and neither counts as an answer. Any other call that ends so still fails the test |
 | The ports of nodes that a test adds | They come from a range that no network takes | The same steps and assertions. The old probe could choose a port that another network held for a stopped node. One of 63 runs lost an added replica to "Address already in use" |
 
+Another model that did not write it read the last such change. `only_a_clock_that_is_plainly_slow_moves_an_expiry` asserted that a lag of 1 s is ignored, which was [a bug](bugs/till-1-expired-request-turns-paid.md).
+Its replacement keeps the other two cases and adds three, so it is as strict.
+
 ## The checksum layer under SQLite
 
 We read [pages.rs](../crates/wallet/store/src/store/book/pages.rs) against the bundled SQLite 3.55.0, and found no way to a wrong answer or lost data.
