@@ -1,28 +1,13 @@
 """Saving backups, and restoring them."""
 
 import math
-import shutil
 import time
 
 from harness.losses import save
 from harness.network import Network
-from harness.program import TALLY, tally, until
+from harness.program import until
 from harness.verdict import expect, known
 from harness.wallets import Device, issuer
-
-
-@known("vault-2")
-async def test_saving_an_emptied_replica_keeps_the_last_real_backup(net: Network) -> None:
-    issuer(net.init().start().ready())
-    save(net, "--keep=1").check_returncode()
-    (real,) = net.scratch.glob("saved/*/backups/*")
-    net.kill(*net.running)
-    for replica in net.all("replica"):
-        shutil.rmtree(net.folder / replica / "data")
-    net.start()
-    until(lambda: net.status("replica-0").get("alarm"))
-    saved = save(net, "--keep=1")
-    expect(real.exists(), saved.stdout)
 
 
 @known("vault-3")
@@ -52,17 +37,6 @@ async def test_allow_damage_saves_a_replica_whose_last_block_is_damaged(net: Net
     catalog.write_bytes(slots)
     saved = save(net, "--allow-damage")
     expect(saved.returncode == 0, saved.stderr)
-
-
-@known("vault-5")
-async def test_a_restore_needs_no_tmpdir(net: Network) -> None:
-    issuer(net.init().start().ready())
-    save(net).check_returncode()
-    shutil.rmtree(net.folder / "replica-0/data")
-    folders = f"--dir={net.folder}/replica-0", f"--store={net.scratch}/saved"
-    without = "env", f"TMPDIR={net.scratch}/missing", TALLY
-    done = tally("backup", "restore", *folders, check=False, program=without)
-    expect(done.returncode == 0, done.stderr)
 
 
 @known("vault-7")

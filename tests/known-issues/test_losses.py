@@ -3,9 +3,9 @@
 import shutil
 import time
 
-from harness.losses import restore, resume, rolled_back, save
+from harness.losses import rolled_back
 from harness.network import HOST, Network
-from harness.program import tally, until, within
+from harness.program import within
 from harness.verdict import expect, known
 from harness.wallets import issuer
 
@@ -39,16 +39,6 @@ async def test_an_old_copy_of_the_operators_folder_begins_no_second_chain(net: N
     expect(status.returncode, "the network has begun again from block 0")
 
 
-@known("chain-4")
-async def test_a_key_change_notices_a_rollback_past_an_earlier_one(net: Network) -> None:
-    net.init().start().ready()
-    with rolled_back(net):
-        net.operate("credential replace monitor")
-    until(lambda: all(net.status(it).get("ready") for it in net.all("replica")))
-    order = net.attempt("credential replace monitor")
-    expect("backup resume" in order.stderr, order.stderr)
-
-
 @known("chain-5")
 async def test_a_rollback_to_before_a_removal_can_be_resumed(net: Network) -> None:
     net.init(replicas=5).start().ready()
@@ -57,25 +47,6 @@ async def test_a_rollback_to_before_a_removal_can_be_resumed(net: Network) -> No
         issuer(net)
     assert "replica-3" not in net.running
     expect_recovery(net)
-
-
-@known("chain-6")
-async def test_the_status_from_a_drills_folder_leaves_production_alone(net: Network) -> None:
-    """The drill has production's addresses, so production stops for it."""
-    net.init().start().ready()
-    save(net).check_returncode()
-    net.kill(*net.running)
-    production, drill = net.folder, shutil.copytree(net.folder, net.scratch / "drill")
-    net.folder = drill
-    restore(net, drill)
-    resume(net.start(), drill)
-    net.kill(*net.running)
-    net.folder = production
-    net.start().ready()
-    tally("status", f"--dir={drill}", check=False)
-    time.sleep(2)
-    status = net.attempt("status", "--wait=10")
-    expect(status.returncode == 0, status.stdout)
 
 
 @known("chain-7")

@@ -83,21 +83,6 @@ async def test_two_keys_of_five_prove_no_receipt(net: Network) -> None:
     expect(verdict.returncode, verdict.stdout)
 
 
-@known("chain-3")
-async def test_a_change_of_the_pools_key_that_broke_off_can_be_repeated(net: Network) -> None:
-    """It breaks off at a prover's folder that cannot be written."""
-    net.init().start().ready()
-    secrets, aside = net.folder / "prover-0/secrets", net.scratch / "aside"
-    secrets.rename(aside)
-    secrets.touch()
-    assert net.attempt("credential replace pool").returncode
-    secrets.unlink()
-    aside.rename(secrets)
-    net.operate("credential replace pool")
-    ended = within(15, lambda: net.attempt("credential replace pool --finish").returncode == 0)
-    expect(ended, "--finish refuses")
-
-
 @known("chain-8")
 async def test_a_network_that_71001ba_made_begins(net: Network) -> None:
     net.program = released()

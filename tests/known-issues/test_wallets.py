@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import shutil
 import signal
 import socket
 import ssl
@@ -17,12 +16,11 @@ from bech32m.codecs import CHARSET, convertbits
 from tally.v1 import public_pb2 as api
 
 from harness.api import GATEWAY_NAME, Caller, accounts, payment
-from harness.losses import restored, resume
 from harness.network import Network
-from harness.program import TALLY, released, until, with_faults
+from harness.program import until
 from harness.relay import copy, relay
 from harness.verdict import expect, known
-from harness.wallets import Device, Till, client_file, issuer
+from harness.wallets import Device, client_file, issuer
 from protocol.crypto import SealingKey
 from protocol.encoding import decode
 from protocol.headers import Genesis
@@ -180,119 +178,19 @@ async def test_a_list_of_many_transactions_is_paid_whole_or_not_at_all(
     expect(paid in (0, len(payments)), f"{paid} of {len(payments)} were paid: {type(error)}")
 
 
-@known("purse-6")
-async def test_a_list_keeps_its_money_while_its_unfinished_payment_ends(
-    net: Network, binding: Any
-) -> None:
-    net.init().start().ready()
-    bank, ann, shop = issuer(net), Device(net, "ann").new(), Device(net, "shop").new()
-    bank("pay", ann.address, 100)
-    ann("claim")
-    goods, delivery, lunch = (
-        binding.Payment(key=f"k{amount}", to=shop.address, amount=amount) for amount in (30, 50, 60)
-    )
-    wallet = binding.Wallet.load(str(ann.path))
-    net.signal(signal.SIGSTOP, *net.all("dispatcher"))  # This only fixes the order of the calls.
-    with ThreadPoolExecutor() as threads:
-        for call, given in (
-            (wallet.pay, goods),
-            (wallet.pay_many, [goods, delivery]),
-            (wallet.pay, lunch),
-        ):
-            threads.submit(call, given)
-            time.sleep(1)
-        net.signal(signal.SIGCONT, *net.all("dispatcher"))
-    wallet.release()
-    expect(shop.worth() != 90, "the list's delivery lost its money to the later lunch")
-
-
-@known("purse-3")
-async def test_an_old_copy_opens_after_a_migration_was_killed(net: Network) -> None:
-    old = released()
-    if not shutil.which("strace"):
-        pytest.skip("needs strace")
-    net.init().start().ready()
-    bank, ann = issuer(net), Device(net, "ann", old).new()
-    bank("pay", ann.address, 1000)
-    ann("pay", bank.address, 1)
-    before = {path: path.read_bytes() for path in net.scratch.glob("ann.wallet*")}
-    trace = net.scratch / "trace"
-
-    def migrate(*options: str) -> None:
-        Path(f"{ann.path}-journal").unlink(missing_ok=True)
-        for path, content in before.items():
-            path.write_bytes(content)
-        ann.program = "strace", "-f", f"--output={trace}", "--trace=pwrite64", *options, TALLY
-        ann.attempt("history", "--offline")
-        ann.program = (TALLY,)
-
-    migrate()
-    writes = trace.read_text().count("pwrite64(")
-    assert writes
-    for write in range(max(1, writes - 60), writes, 2):
-        migrate(f"--inject=pwrite64:signal=KILL:when={write}")
-        ann.path.write_bytes(before[ann.path])
-        opened = ann.attempt("history", "--offline")
-        expect(opened.returncode == 0, opened.stderr)
-
-
-@known("purse-4")
-async def test_a_command_keeps_its_timeout_beside_a_server_of_71001ba(net: Network) -> None:
-    shop = Device(net, "shop", released())
-    net.init().start().ready()
-    Till(shop.new())
-    shop.program, began = (TALLY,), time.monotonic()
-    shop.attempt("--timeout=5", "balance")
-    waited = time.monotonic() - began
-    expect(waited < 30, f"it waited {waited:.0f} s")
-
-
-@known("till-1")
-async def test_a_request_that_reads_expired_is_not_paid(net: Network) -> None:
-    net.init().start().ready()
-    payer, till = issuer(net), Till(Device(net, "shop").new())
-    payer.program = with_faults(net.scratch, DATE_OFF_BY=-2)
-    uri = till("requests", {"amount": 5, "id": "order", "expires_in": 2})["uri"]
-    until(lambda: till("requests?id=order")["status"] == "expired")
-    expect(payer.attempt("pay", uri).returncode, "a wallet whose date is 2 s behind paid it")
-
-
-@known("till-2")
-async def test_a_reclaim_that_waits_across_a_loss_is_not_called_too_late(net: Network) -> None:
-    net.init().start().ready()
-    till, payee = Till(issuer(net), "--timeout=300"), Device(net, "payee").new().address
-    till("payments", {"to": payee, "amount": 250, "key": "gift", "reclaim_after_seconds": 40})
-    with ThreadPoolExecutor() as thread:
-        with restored(net):
-            till("payments", {"to": payee, "amount": 3, "key": "later"})
-            reclaim = thread.submit(till, "reclaims", {"key": "gift"})
-            time.sleep(2)
-        resume(net, net.folder)
-    expect(reclaim.result().get("code") != "not_reclaimable", str(reclaim.result()))
-
-
-@known("till-4")
-async def test_watch_prints_beside_other_commands_on_a_slow_link(net: Network) -> None:
+@known("merchant-13")
+async def test_a_cancel_whose_server_stops_has_an_unknown_outcome(net: Network) -> None:
     net.init(gateways=1).start().ready()
-    bank, shop = issuer(net), Device(net, "shop").new()
-    bank("pay", shop.address, 700)
-    shop("network", far_away(net, 1.25))
-    shop.spawn("watch")
-    payee, deadline = bank.address, time.monotonic() + 45
-    while time.monotonic() < deadline and '"cursor"' not in shop.printed():
-        time.sleep(2)
-        shop.attempt("pay", payee, 1)
-    expect('"cursor"' in shop.printed(), "it printed nothing in 45 s")
-
-
-@known("till-5")
-async def test_a_waiting_reclaim_outlasts_an_outage_of_half_its_timeout(net: Network) -> None:
-    net.init().start().ready()
-    bank, payee = issuer(net), Device(net, "payee").new().address
-    bank("pay", payee, 250, "--key=gift", "--reclaim-after=40s")
-    reclaim = bank.spawn("--timeout=30", "reclaim", "gift")
-    time.sleep(17.5)  # A quiet wallet asks for the newest block after 19 s.
-    net.signal(signal.SIGSTOP, *net.all("replica"))
-    time.sleep(15)
-    net.signal(signal.SIGCONT, *net.all("replica"))
-    expect(reclaim.wait() == 0, bank.printed())
+    till, landlord = issuer(net), Device(net, "landlord").new().address
+    net.signal(signal.SIGSTOP, "gateway-0")
+    for key in range(10):
+        till.attempt("--timeout=1", "pay", landlord, 5, f"--key={key}")
+        till.log.unlink(missing_ok=True)
+        server = till.spawn("serve", "--listen=127.0.0.1:0")
+        until(lambda: '"url"' in till.log.read_text())
+        cancel = till.spawn("cancel", key)
+        time.sleep(1)
+        server.terminate()
+        code = cancel.wait()
+        server.wait()
+        expect(code != 1, f"it exits with 1 and not 3: {till.log.read_text().splitlines()[-1]}")

@@ -17,7 +17,7 @@ from client.wallet import Plan, Transaction, Wallet, build
 from harness.network import HOST, OPENING_BALANCE, Network
 from harness.program import PATIENCE_S
 from protocol.headers import Genesis, Header, committed_header
-from protocol.pages import Page, proved_page
+from protocol.pages import Page
 from protocol.transactions import Note
 
 GATEWAY_NAME = "gateway.tally.internal"
@@ -107,19 +107,6 @@ class Caller:
 
     def prove(self, made: Transaction) -> asyncio.Task[api.Reply]:
         return self.call(prove=self.job(made))
-
-    async def claim(self, wallet: Wallet, note: Note, life_s: float = 600) -> Transaction:
-        """Of the only note in the wallet's mailbox."""
-        listed = await self.call(get_notes={"tag": wallet.address.mailbox(), "wait_ms": 60_000})
-        page = proved_page(self.genesis, listed.notes)
-        consumes = {page.notes[0].position: note}
-        return payment(wallet, page.tip, life_s, page, pays=[], consumes=consumes)
-
-    async def give(self, payer: Wallet, payees: list[Wallet]) -> list[Note]:
-        notes = [Note(payee.account, 50, os.urandom(16)) for payee in payees]
-        pays = [(note, payee.address) for note, payee in zip(notes, payees, strict=True)]
-        await self.commit(payment(payer, await self.tip(), pays=pays))
-        return notes
 
     async def crowd(self, payers: list[Wallet], life_s: float = 600) -> list[Transaction]:
         """Sends a payment of each at once, and gives those that hear `accepted`."""

@@ -5,10 +5,9 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
 
 from harness.network import Network
-from harness.program import tally, until
+from harness.program import tally
 
 
 @contextmanager
@@ -36,26 +35,3 @@ def save(net: Network, *options: str) -> subprocess.CompletedProcess[str]:
         net.stop("replica-0")
     folders = f"--dir={net.folder}/replica-0", f"--store={net.scratch}/saved"
     return tally("backup", "save", *folders, *options, check=False)
-
-
-def restore(net: Network, folder: Path) -> None:
-    """Puts the saved backup on every replica of the network's folder, or of a copy."""
-    for replica in net.all("replica"):
-        shutil.rmtree(folder / replica / "data")
-        tally("backup", "restore", f"--dir={folder / replica}", f"--store={net.scratch}/saved")
-
-
-@contextmanager
-def restored(net: Network) -> Iterator[None]:
-    """Afterwards the replicas run from a backup that was saved before, and wait for a resume."""
-    save(net).check_returncode()
-    net.start().ready()
-    yield
-    net.kill(*net.running)
-    restore(net, net.folder)
-    net.start()
-
-
-def resume(net: Network, folder: Path) -> None:
-    until(lambda: tally("backup", "resume", f"--dir={folder}", check=False).returncode == 0)
-    net.ready()

@@ -5,7 +5,6 @@ import os
 import subprocess
 import time
 from collections.abc import Callable, Sequence
-from pathlib import Path
 from typing import Any, TypeVar
 
 import pytest
@@ -30,15 +29,6 @@ def released() -> list[str]:
     if "TALLY_71001BA" not in os.environ:
         pytest.skip("needs TALLY_71001BA, the program of that release")
     return [os.environ["TALLY_71001BA"]]
-
-
-def with_faults(scratch: Path, **settings: object) -> list[str]:
-    """The program, with the end-to-end tests' library that shifts its date and fails its reads."""
-    source = Path(__file__).parents[3] / "crates/cli/tests/end_to_end/replicas/faults.c"
-    library = scratch / "faults.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    variables = [f"{name}={value}" for name, value in settings.items()]
-    return ["env", f"LD_PRELOAD={library}", *variables, TALLY]
 
 
 def json_lines(text: str) -> list[Any]:

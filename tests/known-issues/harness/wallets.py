@@ -1,22 +1,18 @@
 """Wallet files, used through `tally wallet`."""
 
 import json
-import re
 import subprocess
-import urllib.error
-import urllib.request
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Self
 
-from harness.network import DIRECT, Network
-from harness.program import PATIENCE_S, TALLY, json_lines, tally, until
+from harness.network import Network
+from harness.program import PATIENCE_S, TALLY, json_lines, tally
 
 
 class Device:
-    def __init__(self, net: Network, name: str, program: Sequence[str] = (TALLY,)) -> None:
+    def __init__(self, net: Network, name: str) -> None:
         self.net, self.name, self.phrase = net, name, ""
-        self.program = program
+        self.log = net.scratch / f"{name}.log"
         self.path = net.scratch / f"{name}.wallet"
         self._words = ["wallet", "--json", f"--wallet={self.path}"]
 
@@ -31,23 +27,17 @@ class Device:
         return twin
 
     def attempt(self, *words: object) -> subprocess.CompletedProcess[str]:
-        return tally(*self._words, *words, check=False, program=self.program)
+        return tally(*self._words, *words, check=False)
 
     def lines(self, *words: object, stdin: str = "") -> list[Any]:
-        done = tally(
-            *self._words, f"--timeout={PATIENCE_S}", *words, stdin=stdin, program=self.program
-        )
+        done = tally(*self._words, f"--timeout={PATIENCE_S}", *words, stdin=stdin)
         return json_lines(done.stdout)
 
     def __call__(self, *words: object, stdin: str = "") -> Any:
         return self.lines(*words, stdin=stdin)[0]
 
     def spawn(self, *words: object) -> subprocess.Popen[bytes]:
-        return self.net.spawn(*self.program, *self._words, *words, log=self.name)
-
-    def printed(self) -> str:
-        """By the commands that were spawned."""
-        return (self.net.scratch / f"{self.name}.log").read_text()
+        return self.net.spawn(TALLY, *self._words, *words, log=self.name)
 
     @property
     def address(self) -> str:
@@ -56,30 +46,6 @@ class Device:
     def worth(self) -> int:
         funds = self("balance")
         return int(funds["balance"] + funds["unclaimed"])
-
-
-class Till:
-    """A wallet behind `serve`."""
-
-    def __init__(self, device: Device, *options: str) -> None:
-        self.server = device.spawn(*options, "serve", "--listen=127.0.0.1:0")
-        line = until(lambda: re.findall(r'(?m)^\{.*"url".*\n', device.printed()))[0]
-        self._announced = json.loads(line)
-
-    def __call__(self, path: str, body: Any = None) -> Any:
-        """The answer's JSON, whatever its status."""
-        token = Path(self._announced["token_file"]).read_text().strip()
-        request = urllib.request.Request(
-            f"{self._announced['url']}/v1/{path}",
-            body and json.dumps(body).encode(),
-            {"Authorization": f"Bearer {token}"},
-        )
-        try:
-            answer = DIRECT.open(request)
-        except urllib.error.HTTPError as refusal:
-            answer = refusal
-        with answer:
-            return json.load(answer)
 
 
 def issuer(net: Network) -> Device:
