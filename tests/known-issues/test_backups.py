@@ -5,7 +5,7 @@ import time
 
 from harness.losses import save
 from harness.network import Network
-from harness.program import until
+from harness.program import tally, until
 from harness.verdict import expect, known
 from harness.wallets import Device, issuer
 
@@ -60,3 +60,19 @@ async def test_a_save_reports_damage_in_the_newest_blocks_of_the_log(net: Networ
     segment.write_bytes(entries)
     saved = save(net)
     expect(saved.returncode, saved.stdout)
+
+
+@known("last-3")
+async def test_a_save_keeps_a_killed_replicas_later_backup(net: Network) -> None:
+    """The payment comes just after the archive was synced, as it is every 32 blocks."""
+    bank, shop = issuer(net.init().start().ready()), Device(net, "shop").new()
+    address = shop.address
+    until(lambda: net.status("replica-0")["height"] % 32 in (2, 3, 4))
+    net.stop("replica-0")
+    height = bank("pay", address, 70)["height"]
+    until(lambda: net.status("replica-1")["height"] > height)
+    net.kill(*net.running)
+    tally("backup", "save", f"--dir={net.folder}/replica-1", f"--store={net.scratch}/saved")
+    (later,) = net.scratch.glob("saved/*/backups/*")
+    save(net, "--keep=1")
+    expect(later.exists(), "the only backup that held the payment was pruned")

@@ -16,6 +16,7 @@ from bech32m.codecs import CHARSET, convertbits
 from tally.v1 import public_pb2 as api
 
 from harness.api import GATEWAY_NAME, Caller, accounts, payment
+from harness.losses import restore, resume, save
 from harness.network import Network
 from harness.program import until
 from harness.relay import copy, relay
@@ -194,3 +195,19 @@ async def test_a_cancel_whose_server_stops_has_an_unknown_outcome(net: Network) 
         code = cancel.wait()
         server.wait()
         expect(code != 1, f"it exits with 1 and not 3: {till.log.read_text().splitlines()[-1]}")
+
+
+@known("last-4")
+async def test_a_reclaim_of_all_that_is_ready_outlasts_a_loss(net: Network) -> None:
+    net.init().start().ready()
+    bank, payee = issuer(net), Device(net, "payee").new()
+    bank("pay", payee.address, 250, "--reclaim-after=3s")
+    until(lambda: bank("balance")["reclaimable"])
+    time.sleep(10)
+    save(net).check_returncode()
+    net.start().ready().signal(signal.SIGSTOP, "prover-0")
+    reclaim = bank.spawn("--timeout=120", "reclaim")
+    time.sleep(1.5)
+    restore(net)
+    resume(net, net.folder)
+    expect(reclaim.wait() or not payee("claim")["amount"], bank.log.read_text())

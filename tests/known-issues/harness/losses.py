@@ -5,9 +5,10 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from harness.network import Network
-from harness.program import tally
+from harness.program import tally, until
 
 
 @contextmanager
@@ -35,3 +36,17 @@ def save(net: Network, *options: str) -> subprocess.CompletedProcess[str]:
         net.stop("replica-0")
     folders = f"--dir={net.folder}/replica-0", f"--store={net.scratch}/saved"
     return tally("backup", "save", *folders, *options, check=False)
+
+
+def restore(net: Network) -> None:
+    """Afterwards the replicas run from the newest saved backup, and wait for a resume."""
+    net.kill(*net.running)
+    for replica in net.all("replica"):
+        shutil.rmtree(net.folder / replica / "data")
+        tally("backup", "restore", f"--dir={net.folder / replica}", f"--store={net.scratch}/saved")
+    net.start()
+
+
+def resume(net: Network, folder: Path) -> None:
+    until(lambda: tally("backup", "resume", f"--dir={folder}", check=False).returncode == 0)
+    net.ready()
