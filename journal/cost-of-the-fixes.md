@@ -1,20 +1,41 @@
 # What the fixes cost
 
-We timed 71001ba (old) against c42f4bd (new), alternately, three runs each, with no warm-up. Later commits were not timed.
-Each run was to have three parts: the evening peak, a surge, and the wallet's command line. **The evening peak failed to start, so its cost is not measured.**
+We timed 71001ba (old) against a newer commit, alternately, three runs each, with no warm-up. **New is c42f4bd for the surge and the wallet's command line, and a26474c for the evening peak**,
+which failed to start the first time and was timed later, by itself. No other commit was timed.
 
 The machine was a virtual AMD EPYC with 32 hardware threads and 125 GiB, which ran nothing else. Its host had other tenants: its CPUs waited for the host's
-for 10 s in all in old run 3, for 20 s in new run 3, and for under 0.5 s in each other run. Both programs were built with `cargo build --release --locked`.
+for 10 s in all in old run 3, for 20 s in new run 3, and for under 0.5 s in each other run. The peak had a fresh machine with as many threads, whose CPUs waited 0.3 to 0.7 s a run.
+All programs were built with `cargo build --release --locked`.
 Proofs are 200 ms **timers** throughout, so nothing here measures proving. The tables are in the order of the runs.
 
-## The evening peak: no figures
+## The evening peak
 
 ```sh
-tally bench workloads/evening-peak.toml --out peak --scale 0.5 --set wallets=500000 --set 'bursts=[]' --until 60
+tally bench workloads/evening-peak.toml --out peak --scale 0.5 --set wallets=501000 --set 'bursts=[]' --until 60
 ```
 
-All six runs exited with 1 at once: "`payer_skew` names wallet 500999, of only 500000". The mistake was in our command, and our small trial had hidden it by emptying the skew.
-With `--set wallets=501000` both programs take the workload. We tried that only for 3 s at `--scale 0.02` on a busy machine, which measures nothing.
+Our first six runs, of 71001ba and c42f4bd, had `wallets=500000` and exited with 1 at once: "`payer_skew` names wallet 500999, of only 500000". The mistake was in our command,
+and our small trial had hidden it by emptying the skew. These are all the runs with 501000, of 71001ba and a26474c. None had a late second or an unpaid tap.
+
+| Run | Valid | Audit | Taps | Transactions/s on the plateau | Longest stall, ms | Servers' CPU for a transaction, µs | The whole machine's CPU, s |
+|---|---|---|---|---|---|---|---|
+| Old 1 | Yes | Clean | 274,172 | 8,689 | 38 | 240.1 | 400 |
+| New 1 | Yes | Clean | 274,170 | 8,719 | **104** | **244.3** | 410 |
+| Old 2 | Yes | Clean | 274,172 | 8,684 | 50 | 235.6 | 401 |
+| New 2 | Yes | Clean | 274,171 | 8,718 | 67 | 236.6 | 395 |
+| Old 3 | Yes | Clean | 274,172 | 8,688 | 67 | 226.7 | 390 |
+| New 3 | Yes | Clean | 274,169 | 8,721 | **83** | **245.5** | 408 |
+
+Each run had 243,439 ordinary taps, and about 45,000 of them in its worst 10 s.
+
+| Run | Ordinary p50, ms | p99 | p99.9 | Longest | Worst 10 s: p99 | All taps: p50; p99; p99.9; longest | Claim lag p99 of phones; of the busiest merchant |
+|---|---|---|---|---|---|---|---|
+| Old 1 | 347 | 506 | 616 | 950 | 510 | 347; 511; 630; 1,236 | 701; 354 |
+| New 1 | 344 | 504 | 618 | 993 | 509 | 344; 510; 630; 1,234 | 698; 249 |
+| Old 2 | 344 | 504 | 615 | 960 | 507 | 344; 509; 630; 1,244 | 699; 247 |
+| New 2 | 344 | 504 | 618 | 965 | 507 | 345; 509; 629; 1,238 | 699; 247 |
+| Old 3 | 344 | 503 | 614 | 944 | 508 | 344; 509; 628; 1,243 | 698; 247 |
+| New 3 | 344 | 504 | 617 | 958 | 509 | 345; 510; 631; 1,237 | 699; 247 |
 
 ## The surge
 
@@ -81,7 +102,14 @@ No payment failed, and every run ended with the right balance, 997,580.
 
 A difference within the old program's range is none. Three runs make a narrow range, so one just outside it is weak evidence.
 
-- **Nothing follows about the evening peak**: neither its waits nor its CPU. The surge has about a tenth of its transactions a second, and cannot stand in for it.
+- **At half the evening peak, the p50, the p99 and the worst 10 s are unchanged**: medians of 344, 504 and 509 ms against 344, 504 and 508.
+  The p99.9 is 617 to 618 ms against 614 to 616: above the old range in every run, by 1 or 2 ms. The longest wait, which is one tap, is 958 to 993 ms against 944 to 960.
+- **The servers may use about 4% more CPU for a transaction there**: a median of 244.3 µs against 235.6. Two new runs are above the old range and one is inside it,
+  and the old runs differ by 6% among themselves. Three runs neither show that cost nor rule it out.
+- The peak's longest stall is 67 to 104 ms against 38 to 67. That is one event a run. The new program also commits 0.4% more transactions a second on the plateau, in every run,
+  though the schedule is the same, so that is no gain in capacity. We traced neither.
+- The peak ran for 60 s, with one seed, half the rate, a sixth of the wallets and no burst, and kept under 5 of the 32 threads busy on average. **Nothing follows about the full peak or the ledger's limit.**
+  Each program is its own load generator, and the comparison covers every change between the commits, so it blames no one fix. The surge and the command line were not timed again at a26474c.
 - **A payment from the command line takes about 4 ms longer**, or 1.4%: a median of 291.5 against 287.5 ms with no key, and 295.5 against 291.5 with one. Every new run is above the old range.
   That is with a nearly empty wallet, on loopback, on this disk.
 - **The surge's slowest ordinary taps are slower in every new run.** The p99.9 is 2.2 to 3.1 s against 1.6, and the longest wait 7.6 to 12.0 s against 5.3 to 7.6.
