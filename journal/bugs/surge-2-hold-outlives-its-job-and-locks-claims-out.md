@@ -10,6 +10,8 @@
 
 **Tried and wrong guesses.** The report suggested letting any gateway end any note of the intent. But two well gateways may hold copies with different patience, and the first to give up would then free a claim to beat the other's accepted payment.
 
+**What remains** (last-5, found by a model that tested this fix). If the standby is killed too, no gateway has the job, so none ends the hold. Letting an orphaned hold lapse unless somebody announces it again is untried.
+
 **Test.** `a_hold_ends_with_its_job_at_the_gateway_that_took_it_up`.
 
 **Cost.** One look-up at each peer for a job that ends with no commit.

@@ -164,3 +164,19 @@ fn an_onlooker_is_not_given_the_refusal_that_a_strangers_copy_earned() {
     world.run(50);
     assert!(stranger.reply().is_err() && owner.is_pending());
 }
+
+/// A known issue: no gateway is left to say that the job is over.
+#[test]
+#[should_panic(expected = "the hold outlives its job")]
+fn a_hold_ends_when_its_job_is_lost_with_two_gateways() {
+    let mut network = Network::new(&[0, 1, 0]);
+    let payment = network.payments(1);
+    network.accept(&payment);
+    [0, 1].into_iter().for_each(|it| network.restart(it));
+    network.run(5000);
+    let world = &mut network.worlds[2];
+    let claim = [claiming(world, &payment[0], 1)];
+    world.submit(&claim[0]);
+    network.run(2000);
+    assert_eq!(network.committed(2, &claim), 1, "the hold outlives its job");
+}
