@@ -13,7 +13,6 @@ use tally_protocol::SealingKey;
 
 use crate::servers::{Network, Script, eventually, payment, receipt, send, subscription};
 
-/// Long enough that a busy machine's delays do not look like loss.
 const ROUND_TRIP_MS: u32 = 1000;
 
 async fn behind(script: Script, conditions: Conditions) -> (Client, Proxy, Network) {
@@ -213,7 +212,7 @@ async fn a_phone_calls_one_gateway_only() {
     assert_eq!(second.traffic().bytes(), 32);
 }
 
-/// The clock is paused only between exchanges, so that the network always has time to answer.
+/// The clock jumps only between exchanges, so that the network always has time to answer.
 #[tokio::test]
 async fn a_subscribed_phone_is_silent_for_minutes_and_needs_under_200_kb_a_day() {
     let network = Network::serve([Script::Holds]).await;
@@ -222,9 +221,7 @@ async fn a_subscribed_phone_is_silent_for_minutes_and_needs_under_200_kb_a_day()
     phone.send(subscription().into(), |reply| panic!("{reply:?}"));
     let settle = async || tokio::time::sleep(Duration::from_secs(3)).await;
     let skip = async |seconds| {
-        tokio::time::pause();
         tokio::time::advance(Duration::from_secs(seconds)).await;
-        tokio::time::resume();
         settle().await;
         proxy.traffic().bytes()
     };

@@ -200,8 +200,6 @@ async fn a_busy_link_finds_a_frozen_server_as_soon_as_a_quiet_one() {
     let (quiet, busy) = (network.back_end().await, network.back_end().await);
     quiet.send(payment(1000), drop);
     eventually("it freezes", || network.servers[0].calls.lock().len() == 1).await;
-    // Nothing more will come over the network, so time can be exact.
-    tokio::time::pause();
     let start = tokio::time::Instant::now();
     let mut found = [None; 2];
     while found.contains(&None) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tally_api::{Answer, MAX_WAIT_MS, NotesPage, Response};
 use tally_node::testing::{Conditions, Proxy};
 use tally_protocol::testing::TestNetwork;
-use tokio::time::{advance, pause, resume, sleep};
+use tokio::time::{advance, sleep};
 
 use crate::servers::{Network, Script, eventually, subscription};
 
@@ -44,9 +44,7 @@ async fn a_whole_day_of_listening_takes_under_200_kb() {
             eventually("it is subscribed", || !held.lock().is_empty()).await;
             for _ in 0..hour.div_duration_f32(STEP) as u32 {
                 let before = proxy.traffic().tcp_bytes;
-                pause();
                 advance(STEP).await;
-                resume();
                 sleep(Duration::from_millis(1)).await;
                 if proxy.traffic().tcp_bytes > before {
                     let is_answered = || proxy.traffic().tcp_bytes >= before + 2 * PING_BYTES;

@@ -8,7 +8,6 @@ use tally_node::testing::{Conditions, Proxy};
 
 use crate::servers::{Network, Script, eventually, payment, receipt, send, subscription, tip};
 
-/// Long enough that a busy machine's delays do not look like silence.
 const ROUND_TRIP_MS: u32 = 600;
 
 /// Gateways that go round three zones, each behind its own proxy.

@@ -19,6 +19,8 @@ use tally_node::{
 use tally_protocol::{Header, SealingKey, Tag, hpke::SealingSecret, testing::TestNetwork};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::clock;
+
 pub enum Script {
     /// Honest about being behind.
     At(u64),
@@ -145,8 +147,9 @@ pub struct Network {
 }
 
 impl Network {
-    /// Each server has a thread of its own.
+    /// The servers share the test's thread and its clock, but for one that is to freeze.
     pub async fn serve(scripts: impl IntoIterator<Item = Script>) -> Self {
+        clock::run_in_step();
         let (tls, stop) = (
             TestAuthority::new().identity(Peer::gateway(0)),
             CancellationToken::new(),
@@ -164,6 +167,7 @@ impl Network {
                 listener.into_std().unwrap(),
                 SealingSecret::new(&rand::random()),
             );
+            let freezes = matches!(script, Script::Freezes(_));
             let server = Server::new(script);
             network.addresses.push(address);
             network.keys.push(secret.public());
@@ -179,11 +183,13 @@ impl Network {
                     stop,
                 )
                 .await
+                .unwrap()
             };
-            let runtime = tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build();
-            std::thread::spawn(|| runtime.unwrap().block_on(serving).unwrap());
+            if freezes {
+                serve_on_a_thread(serving);
+            } else {
+                tokio::spawn(serving);
+            }
         }
         // Once a server has shaken hands, it listens for datagrams too, and soon answers them.
         network.back_end().await;
@@ -207,6 +213,13 @@ impl Network {
         let learned = serde_json::json!({ "seed": seed, "round_trip_ms": round_trip_ms });
         Client::phone(&gateways, serde_json::from_value(learned).unwrap())
     }
+}
+
+pub fn serve_on_a_thread(serving: impl Future + Send + 'static) {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
+    std::thread::spawn(|| drop(runtime.unwrap().block_on(serving)));
 }
 
 pub async fn send(client: &Client, body: CallBody) -> ReplyBody {

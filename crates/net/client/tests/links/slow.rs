@@ -11,7 +11,10 @@ use tally_node::{
 use tally_timing::{SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP};
 use tokio_util::sync::CancellationToken;
 
-use crate::servers::{Network, Script, Server, payment, receipt, send};
+use crate::{
+    clock,
+    servers::{Network, Script, Server, payment, receipt, send, serve_on_a_thread},
+};
 
 /// Each takes 15 s on the slowest link, which outlasts every time-out.
 const LARGE: usize = 120_000;
@@ -117,6 +120,7 @@ async fn a_phone_that_does_not_know_its_link_is_slow_learns_it_from_one_payment(
 #[tokio::test]
 async fn a_large_message_crosses_a_slow_link_between_servers() {
     const BYTES: usize = 400_000;
+    clock::run_in_step();
     let authority = TestAuthority::new();
     let (listener, address) = loopback_listener();
     let server = InternalServer::new(&authority.identity(Peer::replica(0)))
@@ -172,10 +176,7 @@ async fn a_channel_between_servers_ends_when_its_server_freezes() {
             .serve(listener.try_into().unwrap(), CancellationToken::new())
             .await
     };
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build();
-    std::thread::spawn(|| runtime.unwrap().block_on(serving));
+    serve_on_a_thread(serving);
     let channel = authority
         .identity(Peer::gateway(0))
         .channel(Peer::replica(0), &address);
