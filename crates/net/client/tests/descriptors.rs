@@ -1,5 +1,7 @@
 //! A program of its own, since the limit on open files is the whole process's.
 
+#[path = "links/clock.rs"]
+mod clock;
 #[expect(dead_code, reason = "the other program uses the rest")]
 #[path = "links/servers.rs"]
 mod servers;
