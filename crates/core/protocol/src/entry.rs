@@ -79,6 +79,17 @@ impl Entry {
         matches!(bytes.first(), Some(&(VERSION_1_CLOSE | CLOSE)))
     }
 
+    /// Tells a close from its length alone. Every other entry holds a signature.
+    pub fn may_be_close(length: usize) -> bool {
+        length < size_of::<Signature>()
+    }
+
+    /// The directive in these bytes, if they are one. Its signature is not checked.
+    pub fn directive_in(bytes: &[u8]) -> Option<Directive> {
+        let signed = decode::<SignedDirective>("directive", bytes.strip_prefix(&[DIRECTIVE])?);
+        Some(signed.ok()?.directive)
+    }
+
     pub fn to_bytes(&self) -> Bytes {
         match self {
             Self::Batch(batch) => batch.bytes().clone(),

@@ -46,9 +46,15 @@ impl Writer {
     }
 
     /// Keeps `newest`, which has just been verified and written, and the highest others on its
-    /// chain, `keep` in all. The operator also keeps every higher one. Returns the backups that could
+    /// chain, `keep` in all. It also keeps each that `is_needed`. Returns the backups that could
     /// not be read, and so held all pieces.
-    pub fn prune(self, store: &Store, newest: Backup, keep: usize) -> Result<Vec<Backup>> {
+    pub fn prune(
+        self,
+        store: &Store,
+        newest: Backup,
+        keep: usize,
+        is_needed: impl Fn(Backup) -> Result<bool>,
+    ) -> Result<Vec<Backup>> {
         let record = format!("{}/{RECORD}", self.folder());
         let recorded = store.get_sound(&record, |it| open_sealed(RECORD_TAG, &it))?;
         let has_record = recorded.is_some();
@@ -68,9 +74,7 @@ impl Writer {
             let is_on_chain = backup.chain == newest.chain;
             // The one just saved stays, even if higher ones are there.
             let is_rival = is_on_chain && backup != newest;
-            // The saved replica may be behind, or may have been rolled back.
-            let is_needed = self == Self::Operator && backup.height > newest.height;
-            let is_due = is_rival && room == 0 && !is_needed;
+            let is_due = is_rival && room == 0 && !is_needed(backup)?;
             match backup.read(store)? {
                 Some(manifest) if !self.owns(&manifest) => {}
                 Some(manifest) => {

@@ -180,7 +180,7 @@ impl Saver {
         if is_taken {
             return Ok(());
         }
-        for unread in writer.prune(store, start.backup, KEPT_BACKUPS)? {
+        for unread in writer.prune(store, start.backup, KEPT_BACKUPS, |_| Ok(false))? {
             store.check_mark()?;
             store.report_failure(format!("{} is damaged or gone", unread.name()));
         }

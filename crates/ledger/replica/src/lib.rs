@@ -23,6 +23,7 @@ mod feed;
 mod history;
 mod intake;
 mod links;
+mod logged;
 pub mod machine;
 mod offers;
 mod peers;
@@ -42,6 +43,7 @@ pub mod wire {
 
 pub use chores::recall_headers;
 pub use feed::{Feed, summarize};
+pub use logged::LoggedBlocks;
 pub use machine::Tip;
 pub use reads::{Answers, Failure};
 pub use restore::StartOver;

@@ -69,7 +69,7 @@ enum Command {
         /// A folder of saved backups [default: the replica's object store]
         #[arg(long)]
         store: Option<PathBuf>,
-        /// The backup's number, which is the height of its last block [default: the newest]
+        /// The backup's number, which is the last block that its archive had synced [default: the newest]
         #[arg(long)]
         backup: Option<u64>,
         /// Which chain's backup [default: the one that the other replicas are on]
@@ -141,7 +141,8 @@ pub async fn run(args: Args) -> Result<()> {
                 Some(_) => None,
             };
             let is_several = !source.backups()?.is_sorted_by(|a, b| a.chain == b.chain);
-            let mut found = source.choose(chain.or(running.filter(|_| is_several)), backup)?;
+            let chain = chain.or(running.filter(|_| is_several));
+            let mut found = source.choose(chain, backup, &folder.data_dir())?;
             if let Some((Backup { chain, .. }, running)) = found.backup.zip(running) {
                 ensure!(
                     chain == running,
@@ -149,8 +150,12 @@ pub async fn run(args: Args) -> Result<()> {
                      start this one empty, or insist with --chain {chain}"
                 );
             }
-            let Verdict { coverage, cut } =
-                in_parallel(|| restore(&mut found, &folder, store.is_some(), allow_damage))?;
+            let Verdict {
+                coverage,
+                log,
+                is_cut,
+                ..
+            } = in_parallel(|| restore(&mut found, &folder, store.is_some(), allow_damage))?;
             let (size, saved) = (
                 megabytes(found.manifest.bytes()),
                 ago(found.manifest.saved_ms),
@@ -162,8 +167,8 @@ pub async fn run(args: Args) -> Result<()> {
                     println!("It needs a store or a replica that has what it lacks: {lack:#}.")
                 }
             }
-            if let Some(reach) = cut {
-                println!("The blocks after {} are left out.", reach.height);
+            if let Some(log) = log.filter(|_| is_cut) {
+                println!("The blocks after {} are left out.", log.height);
             }
             println!(
                 "The replica gets later blocks from the others. If most have lost their disks, \
@@ -206,7 +211,7 @@ fn check(source: &BackupSource, limit: Option<Duration>) -> Result<()> {
     let mut failures = Vec::new();
     for found in source.worth_checking()? {
         let checked = found.and_then(|mut found| {
-            let checked = in_parallel(|| found.check(limit));
+            let checked = in_parallel(|| found.check(limit)?.coverage);
             let Coverage { read, blocks } = checked.with_context(|| format!("backup {found}"))?;
             let verdict = match read == blocks {
                 true => format!("is whole: {blocks} blocks"),

@@ -63,7 +63,7 @@ impl OpenBackup {
         }
     }
 
-    fn fetch_file(&self, saved: &SavedFile, to: Option<&Path>) -> Result<()> {
+    pub fn fetch_file(&self, saved: &SavedFile, to: Option<&Path>) -> Result<()> {
         let create = |path: &Path| {
             tally_files::create_folder(path.parent().unwrap_or(path))?;
             File::create_new(path)

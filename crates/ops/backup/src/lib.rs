@@ -8,7 +8,7 @@ extern crate anstream;
 mod command;
 mod fetch;
 mod first_format;
-mod log;
+mod order;
 mod restore;
 mod save;
 mod set_store;

@@ -12,8 +12,9 @@ use tally_files::{ANNOUNCED_LOSS, ARCHIVE, LEDGER, RESTORED_MARK};
 use tally_history::{Listed, MARK, Reader, Settings, Store};
 use tally_ledger::Checkpoints;
 use tally_node::{NodeFolder, files};
+use tally_replica::LOG;
 
-use crate::{log, source::OpenBackup, stored_segments::StoredSegments, verify::Verdict};
+use crate::{source::OpenBackup, stored_segments::StoredSegments, verify::Verdict};
 
 /// A file system makes it at the top of a mounted disk.
 pub const LOST_AND_FOUND: &str = "lost+found";
@@ -83,7 +84,7 @@ fn fill(
     let segments = Reader::new(store.unwrap_or_else(|| found.store.clone()), manifest, None);
     let verdict = found.verify(&data, Arc::new(segments), Some(READING_TIME))?;
     // Such a backup lacks the blocks that had moved to the replica's store.
-    let is_excused = found.backup.is_none() && data.join(MARK).exists() && verdict.cut.is_none();
+    let is_excused = found.backup.is_none() && data.join(MARK).exists() && !verdict.is_cut;
     let verdict = match verdict.coverage {
         Err(damage) if !allows_damage && !is_excused => {
             return Err(damage.context(
@@ -94,11 +95,11 @@ fn fill(
         _ => verdict,
     };
 
-    if let Some(reach) = &verdict.cut {
-        if !reach.opens {
-            fs::remove_dir_all(data.join(log::FOLDER))?;
+    if let Some(log) = verdict.log.as_ref().filter(|_| verdict.is_cut) {
+        if !log.opens {
+            fs::remove_dir_all(data.join(LOG))?;
         }
-        tally_archive::cut_back(&data.join(ARCHIVE), reach.height)?;
+        tally_archive::cut_back(&data.join(ARCHIVE), verdict.last_archived)?;
     } else if !manifest.has_log {
         let checkpoints = Checkpoints::open(data.join(LEDGER))?;
         let checkpoint = checkpoints.latest().context("it has no checkpoint")?;

@@ -10,20 +10,21 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tally_archive::Blocks;
-use tally_files::{ARCHIVE, BODIES, Bodies, with_remote_reads};
+use tally_files::{ARCHIVE, BODIES, Bodies, unless_damaged, with_remote_reads};
 use tally_history::{
     Backup, Listed, MARK, Manifest, OUTGOING, SavedFile, Settings, Store, Upload, Uploaded, Writer,
 };
 use tally_node::{NodeFolder, files};
+use tally_replica::LOG;
 use tally_timing::unix_time;
 use walkdir::WalkDir;
 
 use crate::{
-    log,
+    order::Newest,
     restore::LOST_AND_FOUND,
     source::{BackupSource, OpenBackup},
     stored_segments::StoredSegments,
-    verify::shows_damage,
+    verify::{Coverage, shows_damage},
 };
 
 /// The manifest of a copy made while the replica ran. It saves the next backup work, and no more.
@@ -70,13 +71,13 @@ pub fn save(
     let advice = "stop the replica first; `--warm-up` beforehand keeps that stop short";
     let (mut backup, mut copied, mut saved) = copy_stopped(Listed::Trust, advice)?;
     eprintln!("Copied. The replica may start while the backup is read back.");
-    let mut checked = copied.check(None);
+    let mut checked = check(&mut copied, &mut backup);
     if checked.as_ref().is_err_and(shows_damage) {
         // It may be in what the folder held already, and the replica's own copy sound.
         let advice =
             "the copy is damaged: stop the replica, save again, and leave it stopped meanwhile";
         (backup, copied, saved) = copy_stopped(Listed::Compare, advice)?;
-        checked = copied.check(None);
+        checked = check(&mut copied, &mut backup);
     }
     let keep = match checked {
         Ok(_) => keep,
@@ -97,13 +98,31 @@ pub fn save(
             ));
         }
     };
+    let newest = Newest {
+        store,
+        height: backup.height,
+        end: copied.end(dir)?,
+        spare: dir,
+    };
+    ensure!(
+        newest.end_of(backup)? <= newest.end,
+        "nothing was saved: it would replace backup {copied}, whose log has later blocks"
+    );
     copied.manifest.write(store, &backup.name())?;
     store.delete(WARM_UP)?;
-    for unread in Writer::Operator.prune(store, backup, keep)? {
+    let is_needed = |other| newest.may_lack_blocks_of(other);
+    for unread in Writer::Operator.prune(store, backup, keep, is_needed)? {
         let name = unread.name();
         eprintln!("{name} is damaged or gone, so no room was freed.");
     }
     Ok((backup.height, saved))
+}
+
+/// Only reading it shows which chain it is on, if its archive has yet to or is damaged.
+fn check(copied: &mut OpenBackup, backup: &mut Backup) -> Result<Coverage> {
+    let verdict = copied.check(None)?;
+    backup.chain = backup.chain.max(verdict.restored_ms);
+    verdict.coverage
 }
 
 /// Copies from a running replica, so that the next [`save`] has little left to do.
@@ -126,19 +145,18 @@ fn last_block(folder: &NodeFolder, allows_damage: bool) -> Result<Backup> {
     let held = blocks.held()?;
     // An emptied replica opens no log until it may join.
     ensure!(
-        allows_damage || !held.is_empty() || data.join(log::FOLDER).exists(),
+        allows_damage || !held.is_empty() || data.join(LOG).exists(),
         "{peer} holds no data to save"
     );
     ensure!(
         allows_damage || held.iter().all(|held| held.start == 0),
         "{peer} has yet to fetch some old blocks: let it run until it has, or save another replica"
     );
-    let last = held.last().map(|held| held.end - 1);
-    let last = last.map(|height| with_remote_reads(|| blocks.get(height)));
-    let last = last.transpose()?.map(|block| block.header().clone());
+    let height = held.last().map_or(0, |held| held.end - 1);
+    let last = with_remote_reads(|| unless_damaged(|| blocks.get(height)))?;
     Ok(Backup {
-        chain: last.as_ref().map_or(0, |header| header.restored_ms),
-        height: last.map_or(0, |header| header.height),
+        chain: last.map_or(0, |block| block.header().restored_ms),
+        height,
         replica: folder.config.index,
     })
 }

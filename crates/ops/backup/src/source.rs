@@ -133,12 +133,18 @@ impl BackupSource {
     }
 
     /// The newest on `chain`, or the one with this number. It never picks one of several chains.
-    pub fn choose(&self, chain: Option<u64>, number: Option<u64>) -> Result<OpenBackup> {
+    /// `spare` is for [`OpenBackup::end`].
+    pub fn choose(
+        &self,
+        chain: Option<u64>,
+        number: Option<u64>,
+        spare: &Path,
+    ) -> Result<OpenBackup> {
         let (all, numbers) = (self.backups()?, self.numbers()?);
         let fits = |it: &&Backup| {
             chain.is_none_or(|chain| chain == it.chain) && number.is_none_or(|n| n == it.height)
         };
-        let fitting: Vec<_> = all.iter().filter(fits).collect();
+        let fitting: Vec<_> = all.iter().filter(fits).copied().collect();
         if let [first, .., last] = fitting[..]
             && first.chain != last.chain
         {
@@ -150,10 +156,10 @@ impl BackupSource {
             );
         }
         let first = numbers.iter().rfind(|it| number.is_none_or(|n| n == **it));
-        match (fitting.last(), first) {
-            (Some(backup), _) => Ok(OpenBackup {
+        match (fitting.split_last(), first) {
+            (Some((backup, lower)), _) => Ok(OpenBackup {
                 is_pinned: number.is_some(),
-                ..self.read(**backup)?
+                ..self.read(*backup)?.or_later(lower, spare)?
             }),
             (None, Some(first)) if all.is_empty() || number.is_some() => self.read_first(*first),
             _ if all.is_empty() && numbers.is_empty() => {

@@ -15,13 +15,11 @@ use tally_files::{ARCHIVE, BODIES, Bodies, LEDGER, Remote, damaged, is_damage, w
 use tally_history::{MARK, Reader, SEGMENT_LIST, stored_segments};
 use tally_ledger::{Checkpoint, Checkpoints, StorageError};
 use tally_protocol::Header;
+use tally_replica::LoggedBlocks;
 
-use crate::{
-    fetch::scratch_folder,
-    log::{self, Reach},
-    source::OpenBackup,
-};
+use crate::{fetch::scratch_folder, source::OpenBackup};
 
+pub const LOG_INDEX: &str = "log/index";
 /// Each thread reads this many neighbours at a time.
 const STRETCH_BLOCKS: u64 = 256;
 /// Reads in a row that may fail for the moment: a minute of a store's time-outs.
@@ -37,8 +35,15 @@ pub struct Coverage {
 pub struct Verdict {
     /// Or the first damage that was found.
     pub coverage: Result<Coverage>,
-    /// If the log does not lead to the archive's last block, how far it does.
-    pub cut: Option<Reach>,
+    /// `None` in a backup that is a checkpoint and the archive.
+    pub log: Option<LoggedBlocks>,
+    /// The log is damaged, or ends before the archive does. A replica would make the later blocks
+    /// anew, and differently.
+    pub is_cut: bool,
+    /// The archive's last block that a replica would keep.
+    pub last_archived: u64,
+    /// The latest loss that its checkpoint or its log records, or 0.
+    pub restored_ms: u64,
 }
 
 /// Whether a failure shows damage, as opposed to a store or a disk that is out of reach for now.
@@ -52,18 +57,18 @@ pub fn shows_damage(error: &anyhow::Error) -> bool {
 impl OpenBackup {
     /// Verifies it in a temporary folder. With a `limit`, it reads as many blocks as there is time
     /// for, spread over the chain.
-    pub fn check(&mut self, limit: Option<Duration>) -> Result<Coverage> {
+    pub fn check(&mut self, limit: Option<Duration>) -> Result<Verdict> {
         let scratch = scratch_folder()?;
         self.fetch(scratch.path(), |name| {
             (Blocks::FILES.iter()).any(|file| name == Path::new(ARCHIVE).join(file))
-                || [LEDGER, log::INDEX, MARK, SEGMENT_LIST]
+                || [LEDGER, LOG_INDEX, MARK, SEGMENT_LIST]
                     .iter()
                     .any(|it| name.starts_with(it))
         })?;
         // A restore takes no other segments from a folder of saved backups.
         let listed = stored_segments(scratch.path())?.filter(|_| self.manifest.has_log);
         let segments = Arc::new(Reader::new(self.store.clone(), &self.manifest, listed));
-        self.verify(scratch.path(), segments, limit)?.coverage
+        self.verify(scratch.path(), segments, limit)
     }
 
     /// `data` holds at least the files that [`Self::check`] fetches, and the segments that it lacks
@@ -90,9 +95,11 @@ impl OpenBackup {
             Err(error) => return Err(error),
         };
         let header = checkpoint.as_ref().map(Checkpoint::header);
-        let (mut end, mut cut) = (header.map_or(0, |it| it.height + 1), None);
+        let mut end = header.map_or(0, |it| it.height + 1);
+        let (mut log, mut is_cut) = (None, false);
         if self.manifest.has_log {
-            let reach = with_remote_reads(|| log::reach(data, &bodies, checkpoint.as_ref()));
+            let reach =
+                with_remote_reads(|| LoggedBlocks::read(data, &bodies, checkpoint.as_ref()));
             let reach = match (reach.map_err(hide_folder), damage.take()) {
                 (Err(_), Some(cause)) => return Err(cause),
                 (reach, cause) => reach.inspect(|_| damage = cause)?,
@@ -106,11 +113,12 @@ impl OpenBackup {
             }
             end = held_end.min(reach.height + 1);
             let last = held_end.saturating_sub(1);
-            if reach.height < last || !reach.opens {
-                let height = reach.height;
-                let why = format!("its log is damaged after block {height} of {last}");
-                (damage, cut) = (damage.or(Some(damaged(why).into())), Some(reach));
+            let ends_early = (reach.height < last).then(|| format!("its archive has block {last}"));
+            if let Some(cause) = reach.damage.clone().or(ends_early) {
+                let why = format!("its log is damaged after block {}: {cause}", reach.height);
+                (damage, is_cut) = (damage.or(Some(hide_folder(damaged(why).into()))), true);
             }
+            log = Some(reach);
         } else if checkpoint.is_none() {
             return Err(damaged("it has no checkpoint").into());
         }
@@ -118,10 +126,26 @@ impl OpenBackup {
             Some(damage) => Err(damage),
             None => read_blocks(&blocks, end, header, limit).map_err(hide_folder),
         };
-        match read {
-            Err(error) if !shows_damage(&error) => Err(error),
-            coverage => Ok(Verdict { coverage, cut }),
-        }
+        // The log's have been read whole.
+        let logged = (log.as_ref()).map_or(0, |it| it.height + 1 - end);
+        let coverage = match read {
+            Err(error) if !shows_damage(&error) => return Err(error),
+            read => read.map(|it| Coverage {
+                read: it.read + logged,
+                blocks: it.blocks + logged,
+            }),
+        };
+        let losses = [
+            header.map(|it| it.restored_ms),
+            log.as_ref().map(|it| it.restored_ms),
+        ];
+        Ok(Verdict {
+            restored_ms: losses.into_iter().flatten().max().unwrap_or(0),
+            coverage,
+            log,
+            is_cut,
+            last_archived: end.saturating_sub(1),
+        })
     }
 }
 

@@ -20,8 +20,14 @@ use crate::{Location, Position, ReplicaSet, files};
 
 /// About 80,000 entries. A chunk is deleted once all of them are purged.
 const CHUNK_BYTES: usize = 4 << 20;
+/// The record of an entry with a payload: its kind, position, location and checksum.
+pub const ENTRY_BYTES: u64 = 4 + 16 + 17 + 8;
 
-pub struct Index(RaftLog<Records>);
+pub struct Index {
+    log: RaftLog<Records>,
+    /// How much of its end was cut off as it was opened.
+    pub cut_bytes: u64,
+}
 
 impl Index {
     pub fn open(folder: &Path, alarms: &mut Vec<String>) -> anyhow::Result<Self> {
@@ -34,14 +40,15 @@ impl Index {
             flush_batch_wait: Some(Duration::ZERO),
             ..chunked_wal::Config::new(chunks.to_str().context("the path is not UTF-8")?)
         };
-        alarms.extend(repair::cut_torn_tail(&wal, &folder.join("damaged"))?);
+        let cut_bytes = repair::cut_torn_tail(&wal, &folder.join("damaged"), alarms)?;
         // `LogState` is the cache.
         let config = raft_log::Config {
             wal,
             log_cache_max_items: Some(0),
             ..Default::default()
         };
-        Ok(Self(RaftLog::open(Arc::new(config))?))
+        let log = RaftLog::open(Arc::new(config))?;
+        Ok(Self { log, cut_bytes })
     }
 
     /// Syncs first: what a killed process wrote may be readable without being durable.
@@ -51,7 +58,7 @@ impl Index {
         self.sync(vec![completion], None)?;
         synced.recv().map_err(io::Error::other)??;
 
-        let state = self.0.log_state();
+        let state = self.log.log_state();
         Ok(Recovered {
             vote: state.vote().map(|vote| vote.0.0),
             roster: state.user_data.as_ref().map(|it| it.0.0.clone()),
@@ -62,7 +69,7 @@ impl Index {
     }
 
     pub fn entries(&self) -> io::Result<Vec<(Position, Option<Location>)>> {
-        let first = next_index(self.0.log_state().purged().map(|purged| purged.0));
+        let first = next_index(self.log.log_state().purged().map(|purged| purged.0));
         let check = |(index, record): (u64, io::Result<(Borsh<Position>, Borsh<_>)>)| {
             let (Borsh(position), Borsh(location)) = record?;
             match position.index == index {
@@ -73,39 +80,39 @@ impl Index {
             }
         };
         (first..)
-            .zip(self.0.read(first, u64::MAX))
+            .zip(self.log.read(first, u64::MAX))
             .map(check)
             .collect()
     }
 
     pub fn save_vote(&mut self, vote: Vote) -> io::Result<()> {
-        self.0.save_vote(Borsh(ByTerm(vote))).map(drop)
+        self.log.save_vote(Borsh(ByTerm(vote))).map(drop)
     }
 
     pub fn save_roster(&mut self, roster: &Roster) -> io::Result<()> {
         (self
-            .0
+            .log
             .save_user_data(Some(Borsh(Versioned(roster.clone())))))
         .map(drop)
     }
 
     pub fn append(&mut self, position: Position, location: Option<Location>) -> io::Result<()> {
-        self.0
+        self.log
             .append([(Borsh(position), Borsh(location))])
             .map(drop)
     }
 
     pub fn truncate(&mut self, from: u64) -> io::Result<()> {
-        self.0.truncate(from).map(drop)
+        self.log.truncate(from).map(drop)
     }
 
     pub fn purge(&mut self, through: Position) -> io::Result<()> {
-        self.0.purge(Borsh(through)).map(drop)
+        self.log.purge(Borsh(through)).map(drop)
     }
 
     /// Starts a sync, and leaves it to finish the completions once `bodies` are synced too.
     pub fn sync(&mut self, completions: Vec<Completion>, bodies: Option<Synced>) -> io::Result<()> {
-        self.0.flush(true, Some(Group(completions, bodies)))
+        self.log.flush(true, Some(Group(completions, bodies)))
     }
 }
 

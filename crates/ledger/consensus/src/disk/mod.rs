@@ -72,10 +72,20 @@ impl FileDisk {
     }
 }
 
+pub struct StoppedIndex {
+    pub log: Recovered,
+    /// More was cut from its end than a crash in the middle of a record leaves.
+    pub is_damaged: bool,
+}
+
 /// What a start would find in the index of the stopped log in `folder`. It repairs as a start does,
 /// so give it a copy. Blocks.
-pub fn read_index(folder: &Path) -> anyhow::Result<Recovered> {
-    Ok(Index::open(folder, &mut Vec::new())?.recover()?)
+pub fn read_index(folder: &Path) -> anyhow::Result<StoppedIndex> {
+    let mut index = Index::open(folder, &mut Vec::new())?;
+    Ok(StoppedIndex {
+        is_damaged: index.cut_bytes >= index::ENTRY_BYTES,
+        log: index.recover()?,
+    })
 }
 
 /// Makes `voters` the only members that the stopped log in `folder` has ever had. Its changes of

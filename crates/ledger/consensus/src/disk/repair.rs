@@ -24,11 +24,15 @@ pub struct LogUnreadable(io::Error);
 
 /// A blackout can leave a hole in the newest records of every replica at once, and raft-log refuses
 /// to open such a chunk. Keeps a copy in `evidence`, cuts the chunk at its last good record, and
-/// returns the alarms. It cuts only where a second reading finds a bad record too.
+/// returns the bytes cut. It cuts only where a second reading finds a bad record too.
 ///
 /// The newest records need not be in the newest file. A full chunk's successor is created before
 /// the chunk's last sync, and first written after it.
-pub fn cut_torn_tail(config: &Config, evidence: &Path) -> anyhow::Result<Vec<String>> {
+pub fn cut_torn_tail(
+    config: &Config,
+    evidence: &Path,
+    alarms: &mut Vec<String>,
+) -> anyhow::Result<u64> {
     let lock = Wal::acquire_lock(config).context("another process has it open")?;
     let Scan {
         last_written,
@@ -48,7 +52,7 @@ pub fn cut_torn_tail(config: &Config, evidence: &Path) -> anyhow::Result<Vec<Str
         let seconds = unix_time().as_secs();
         let copy = evidence.join(format!("{seconds}-{}", Config::chunk_file_name(chunk)));
         files::create_folder(evidence)?;
-        fs::copy(&path, &copy)?;
+        let all_bytes = fs::copy(&path, &copy)?;
         File::open(&copy)?.sync_all()?;
         files::sync_folder(evidence)?;
 
@@ -57,11 +61,12 @@ pub fn cut_torn_tail(config: &Config, evidence: &Path) -> anyhow::Result<Vec<Str
         file.set_len(good_bytes)?;
         file.sync_all()?;
         let copy = copy.display();
-        Ok(format!(
+        alarms.push(format!(
             "cut {path} at a damaged record at byte {good_bytes}; its copy is {copy}"
-        ))
+        ));
+        Ok(all_bytes.saturating_sub(good_bytes))
     };
-    damage.into_iter().map(cut).collect()
+    damage.into_iter().map(cut).sum()
 }
 
 struct Scan {
@@ -214,6 +219,38 @@ mod tests {
         let refusal = Index::open(folder.path(), &mut Vec::new()).err();
         assert!(refusal.unwrap().to_string().contains("is damaged at byte"));
         assert_eq!(file.metadata().unwrap().len(), length);
+    }
+
+    #[test]
+    fn a_stopped_index_that_is_short_is_not_damaged_and_one_with_a_wrong_byte_is() {
+        let folder = tempfile::tempdir().unwrap();
+        let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
+        let mut index = Index::open(folder.path(), &mut Vec::new()).unwrap();
+        for (number, location) in (0..).zip(bodies.writer().write(&[[7; 9]; 3]).unwrap()) {
+            let position = Position {
+                term: 1,
+                index: number,
+            };
+            index.append(position, Some(location)).unwrap();
+        }
+        index.recover().unwrap();
+        drop(index);
+        let name = Path::new("index").join(Config::chunk_file_name(ChunkId(0)));
+        let whole = fs::read(folder.path().join(&name)).unwrap();
+        let read = |bytes: &[u8]| {
+            let copy = tempfile::tempdir().unwrap();
+            fs::create_dir(copy.path().join("index")).unwrap();
+            fs::write(copy.path().join(&name), bytes).unwrap();
+            let index = crate::read_index(copy.path()).unwrap();
+            (index.log.entries.len(), index.is_damaged)
+        };
+        assert_eq!(read(&whole), (3, false));
+        for at in whole.len() - super::super::index::ENTRY_BYTES as usize..whole.len() {
+            assert_eq!(read(&whole[..at]), (2, false), "{at}");
+            let mut flipped = whole.clone();
+            flipped[at] ^= 1;
+            assert_eq!(read(&flipped), (2, true), "{at}");
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@ mod bucket;
 mod chains;
 mod damage;
 mod disk;
+mod logged;
 mod outages;
 mod s3;
 mod saved;

@@ -12,11 +12,11 @@ use super::{ALL, Replicas, files_under, flip_a_bit, flip_bits, objects, saved::n
 use crate::harness::{Ran, TALLY, copy_folder, run, text};
 
 impl Replicas {
-    fn saved(&self) -> PathBuf {
+    pub(super) fn saved(&self) -> PathBuf {
         self.dir().join("saved")
     }
 
-    async fn on_saved(&self, action: &str, replica: Peer, more: &[&str]) -> Ran {
+    pub(super) async fn on_saved(&self, action: &str, replica: Peer, more: &[&str]) -> Ran {
         let saved = self.saved();
         let args = [&["--store", text(&saved)], more].concat();
         self.backup(action, replica, &args).await
@@ -31,7 +31,7 @@ impl Replicas {
     }
 
     /// The replica's data is damaged, and so no command passes a copy of it.
-    async fn assert_is_not_whole(&self, replica: Peer, cause: &str) {
+    pub(super) async fn assert_is_not_whole(&self, replica: Peer, cause: &str) {
         self.on_saved("save", replica, &[]).await.fails_with(cause);
         check(&self.saved()).await.fails_with("holds no backups");
         let anyway = self.on_saved("save", replica, &["--allow-damage"]).await;
@@ -44,7 +44,7 @@ impl Replicas {
     }
 }
 
-async fn check(folder: &Path) -> Ran {
+pub(super) async fn check(folder: &Path) -> Ran {
     run(["backup", "check", "--store", text(folder)]).await
 }
 
@@ -218,7 +218,7 @@ async fn a_replica_that_was_killed_before_it_synced_a_block_is_saved_with_its_lo
     replicas.finish().await;
 }
 
-fn newest_index(data: &Path) -> PathBuf {
+pub(super) fn newest_index(data: &Path) -> PathBuf {
     let files = files_under(&data.join("log/index")).into_iter();
     files
         .filter(|it| it.extension() == Some("wal".as_ref()))

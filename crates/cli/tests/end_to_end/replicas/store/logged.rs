@@ -1,0 +1,132 @@
+//! A killed replica's last blocks, which only its log holds.
+
+use std::{fs, path::Path};
+
+use tally_files::{BODIES, Bodies};
+use tally_ledger::Ledger;
+use tally_node::Peer;
+use tally_proof::Verifier;
+use tally_replica::LoggedBlocks;
+
+use super::{
+    ALL, Replicas, files_under, flip_a_bit, objects,
+    verified::{check, newest_index},
+};
+use crate::harness::{copy_folder, text};
+
+impl Replicas {
+    async fn start_with_no_checkpoints() -> Self {
+        Self::start_with(toml::toml! { checkpoint_blocks = 1_000_000 }).await
+    }
+
+    /// Leaves the replica as if it had been killed before its archive's first sync.
+    fn unsync_archive(&self, replica: Peer) {
+        let files = files_under(&self.data(replica).join("archive"));
+        files.iter().for_each(|it| fs::remove_file(it).unwrap());
+    }
+}
+
+fn logged(data: &Path) -> LoggedBlocks {
+    LoggedBlocks::read(data, &Bodies::open(&data.join(BODIES)).unwrap(), None).unwrap()
+}
+
+#[tokio::test]
+async fn damage_to_blocks_that_only_the_log_holds_is_reported_and_a_torn_write_is_not() {
+    let mut replicas = Replicas::start_with_no_checkpoints().await;
+    let kept = [replicas.pay(1).await];
+    replicas.pass_blocks(3).await;
+    let lost = replicas.pay(1).await;
+    replicas.assert_keeps(ALL[0], &kept).await;
+    replicas
+        .assert_keeps(ALL[0], std::slice::from_ref(&lost))
+        .await;
+    replicas.pass_blocks(3).await;
+    replicas.kill_all();
+    replicas.unsync_archive(ALL[0]);
+    let (data, folder) = (replicas.data(ALL[0]), replicas.folder(ALL[0]).unwrap());
+
+    let (whole, genesis) = (logged(&data), folder.genesis());
+    let ledger = Ledger::from_genesis(genesis.clone(), folder.funded_accounts().unwrap());
+    let bodies = Bodies::open(&data.join(BODIES)).unwrap();
+    let headers = whole.replay(&bodies, ledger.unwrap(), &Verifier::new(genesis.clone()));
+    let (_, header) = &headers.unwrap()[lost.1.height() as usize - 1];
+    assert_eq!(*header, lost.1.block.header);
+
+    let segment = files_under(&data.join(BODIES)).remove(0);
+    let entries = fs::read(&segment).unwrap();
+    fs::write(&segment, &entries[..entries.len() - 1]).unwrap();
+    assert_eq!(logged(&data).damage, None);
+    fs::write(&segment, &entries[..entries.len() / 2]).unwrap();
+    assert!(logged(&data).damage.is_some());
+    fs::write(&segment, &entries).unwrap();
+
+    let index = newest_index(&data);
+    let near_the_end = index.metadata().unwrap().len() - 100;
+    flip_a_bit(&index, near_the_end);
+    let refused = replicas.on_saved("save", ALL[0], &[]).await;
+    refused.fails_with("its log is damaged");
+    flip_a_bit(&index, near_the_end);
+
+    let account = lost.0.account().0;
+    for at in (0..entries.len()).filter(|at| entries[*at..].starts_with(&account)) {
+        flip_a_bit(&segment, at as u64);
+    }
+    replicas
+        .assert_is_not_whole(ALL[0], "its log is damaged")
+        .await;
+    let saved = replicas.saved();
+    (replicas.restore_all(&["--store", text(&saved), "--allow-damage"])).await;
+    replicas.assert_all_keep(&kept).await;
+    replicas.audit_and_finish().await;
+}
+
+#[tokio::test]
+async fn a_backup_whose_log_has_later_blocks_is_kept_and_restored_whatever_its_number() {
+    let mut replicas = Replicas::start_with_no_checkpoints().await;
+    let old = replicas.dir().join("old-disk");
+    replicas
+        .assert_keeps(ALL[0], &[replicas.pay(1).await])
+        .await;
+    replicas.stop(ALL[0]).await.unwrap();
+    copy_folder(&replicas.data(ALL[0]), &old);
+    let paid = [replicas.pay(1).await];
+    replicas.assert_keeps(ALL[1], &paid).await;
+    replicas.kill_all();
+    replicas.unsync_archive(ALL[1]);
+
+    let save = async |replica| replicas.on_saved("save", replica, &["--keep", "1"]).await;
+    save(ALL[1]).await.success();
+    save(ALL[0]).await.success();
+    assert_eq!(objects(&replicas.saved(), "backups").len(), 2);
+    let blocks = logged(&replicas.data(ALL[1])).height + 1;
+    let checked = check(&replicas.saved()).await.success();
+    assert!(
+        checked.contains(&format!("replica-1 is whole: {blocks} blocks")),
+        "{checked}"
+    );
+
+    // This one would have the same name.
+    copy_folder(&old, &replicas.data(ALL[1]));
+    replicas.unsync_archive(ALL[1]);
+    save(ALL[1]).await.fails_with("has later blocks");
+
+    let saved = replicas.saved();
+    replicas.restore_all(&["--store", text(&saved)]).await;
+    replicas.assert_all_keep(&paid).await;
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_replica_whose_last_block_is_damaged_is_saved_if_damage_is_allowed() {
+    let replicas = Replicas::start_with_no_checkpoints().await;
+    replicas
+        .assert_keeps(ALL[0], &[replicas.pay(1).await])
+        .await;
+    replicas.stop(ALL[0]).await.unwrap();
+    let catalog = replicas.data(ALL[0]).join("archive/catalog");
+    let last = fs::read(&catalog).unwrap().iter().rposition(|it| *it != 0);
+    flip_a_bit(&catalog, last.unwrap() as u64);
+    replicas.assert_is_not_whole(ALL[0], "is damaged").await;
+    let restored = replicas.on_saved("restore", ALL[0], &["--allow-damage"]);
+    restored.await.success();
+}
