@@ -6,12 +6,8 @@ import signal
 import socket
 import ssl
 import time
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
-from typing import Any
 
-import pytest
 from bech32m.codecs import CHARSET, convertbits
 from tally.v1 import public_pb2 as api
 
@@ -27,11 +23,6 @@ from protocol.encoding import decode
 from protocol.headers import Genesis
 from protocol.pages import proved_page
 from protocol.transactions import Address, Note
-
-
-@pytest.fixture
-def binding() -> Any:
-    return pytest.importorskip("tally_wallet", reason="needs crates/wallet/ffi/check's wheel")
 
 
 def far_away(net: Network, seconds: float) -> Path:
@@ -153,30 +144,6 @@ async def test_a_tills_key_is_not_taken_for_a_payrolls_row(net: Network) -> None
     sheet.write_text(f"address,amount\n{supplier},777\n")
     paid = bank.attempt("payout", sheet)
     expect(paid.returncode == 0, paid.stdout + paid.stderr)
-
-
-@known("wallet-6")
-async def test_a_list_of_many_transactions_is_paid_whole_or_not_at_all(
-    net: Network, binding: Any
-) -> None:
-    """The provers stop after its first transaction, until its give-up time has passed."""
-    net.init(slots=1).start().ready()
-    bank, payee = issuer(net), Device(net, "payee").new()
-    address, proofs = payee.address, partial(net.metric, "prover-0", "prover_proofs")
-    payments = [binding.Payment(key=f"k{it}", to=address, amount=1) for it in range(5000)]
-    wallet = binding.Wallet.load(str(bank.path), binding.Options(give_up_seconds=20))
-    before = proofs()
-    with ThreadPoolExecutor() as thread:
-        paying = thread.submit(wallet.pay_many, payments)
-        until(lambda: proofs() > before or paying.done())
-        net.signal(signal.SIGSTOP, "prover-0")
-        time.sleep(22)
-        net.signal(signal.SIGCONT, "prover-0")
-        error = paying.exception()
-    wallet.release()
-    paid = payee.worth()
-    assert proofs() > before, error
-    expect(paid in (0, len(payments)), f"{paid} of {len(payments)} were paid: {type(error)}")
 
 
 @known("merchant-13")

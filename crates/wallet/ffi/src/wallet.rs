@@ -232,7 +232,7 @@ impl Wallet {
     }
 
     /// Pays all of them, or none if one is not valid or the money is short. Only a race, such as
-    /// with another device, can end in `Partial`.
+    /// with another device, can end in `Partial`. After `Unknown`, repeat the list to finish it.
     fn pay_many(&self, payments: Vec<Payment>) -> Result<Vec<Commit>> {
         let genesis = self.0.get()?.genesis();
         let orders = payments.into_iter().map(|it| it.into_order(genesis));

@@ -9,7 +9,7 @@ mod request;
 
 pub use keys::{Generation, Keys, PhraseError, Seed, new_phrase};
 pub use machine::{
-    BlockMark, CallId, Change, DeviceJob, Done, Event, Exposure, HeldNote, Limit, OpenOrder,
+    BlockMark, CallId, Change, DeviceJob, Done, Event, Exposure, HeldNote, Limit, List, OpenOrder,
     Output, Progress, ProgressV1, Proving, Saved, Settled, Wallet,
 };
 pub use order::{

@@ -49,7 +49,11 @@ impl Fixture {
             give_up_at: Duration::from_secs(9),
         };
         let limit = Limit::Deadline(7);
-        OpenOrder { order, limit }
+        OpenOrder {
+            order,
+            limit,
+            list: None,
+        }
     }
 
     fn files(&self) -> impl Iterator<Item = PathBuf> {

@@ -133,3 +133,47 @@ async fn a_list_with_an_unfinished_payment_keeps_its_money_from_a_later_call() {
     assert_eq!(later.unwrap_err().code(), "overdraft");
     town.network.finish().await;
 }
+
+#[tokio::test]
+async fn a_list_that_is_resumed_is_checked_again() {
+    let (town, issuer) = Town::start().await;
+    let (ann, shop) = (
+        town.funded(&issuer, "ann", 100).await,
+        town.person("shop").await,
+    );
+    let tablet = town.restore("tablet", &ann).await;
+    town.stop_proving();
+    let list = vec![order("a", &shop, 30), order("b", &shop, 30)];
+    let wallet = ann.open().await;
+    let is_saved = async || (ann.count_sent(Status::Pending) == 2).then_some(());
+    tokio::select! {
+        early = wallet.order_all(list.clone()) => panic!("{early:?}"),
+        () = eventually("the list is saved", is_saved) => wallet.close().await,
+    }
+    town.drop_jobs().await;
+    town.start_proving().await;
+    tablet.pay(&issuer, 60, &[]).await;
+    let refused = ann.open().await.order_all(list).await;
+    assert!(matches!(refused, Err(Error::Short { .. })), "{refused:?}");
+    assert_eq!(shop.money().await, [0, 0, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_list_that_is_paid_in_part_is_not_failed_by_its_give_up_time() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.funded(&issuer, "ann", 100).await;
+    ann.pay(&issuer, 30, &["--key", "a"]).await;
+    let list = vec![order("a", &issuer, 30), order("b", &issuer, 30)];
+    let hasty = Options {
+        give_up_after: Duration::ZERO,
+        ..Options::default()
+    };
+    let wallet = OpenWallet::open(&ann.file, hasty).await.unwrap();
+    let late = wallet.order_all(list.clone()).await;
+    assert_eq!(late.unwrap_err().code(), "unknown");
+    wallet.close().await;
+    let paid = ann.open().await.order_all(list).await.unwrap();
+    assert!(paid[0].repeat && !paid[1].repeat);
+    town.network.finish().await;
+}

@@ -250,7 +250,7 @@ impl Step<'_> {
                     .filter_map(|at| self.core.notes.get(*at));
                 let ride = notes.map(|it| it.reclaim_ms).all(|it| it > deadline_ms);
                 let funds = if ride { funds } else { before };
-                pending.order.action.cost() <= funds.balance && !funds.is_unopened()
+                self.work.orders.lists.needs(pending) <= funds.balance && !funds.is_unopened()
             });
         let outgrown = || {
             let claims = from_it().filter(|it| it.goal == Goal::SafeNotes);

@@ -22,6 +22,7 @@ mod claims;
 mod clock;
 mod device;
 mod doubts;
+mod lists;
 mod losses;
 mod mailbox;
 mod notes;
@@ -35,7 +36,7 @@ mod types;
 mod verdicts;
 mod work;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use rand::CryptoRng;
@@ -50,7 +51,7 @@ use self::{
     orders::{Pending, Stage, Voiding},
     work::{Step, Work},
 };
-pub use self::{saved::*, types::*};
+pub use self::{lists::List, saved::*, types::*};
 use crate::{Failure, Generation, Key, Keys, MAX_ORDERS, Order, OrderError, Seed, Time};
 
 /// One device's view of one account. It holds no history: see [`Wallet::order`].
@@ -120,7 +121,15 @@ impl Wallet {
             // An attempt from before the restart may have committed since.
             work.mark_stale(core);
         }
-        for OpenOrder { order, limit } in saved.orders {
+        let is_stopped = |it: &&OpenOrder| matches!(it.limit, Limit::Cancelled | Limit::Withdrawn);
+        let stopped_lists = saved.orders.iter().filter(is_stopped);
+        let stopped_lists = BTreeSet::from_iter(stopped_lists.filter_map(|it| it.list));
+        for OpenOrder { order, limit, list } in saved.orders {
+            let is_left_over = list.is_some_and(|it| stopped_lists.contains(&it));
+            let limit = match is_left_over && limit != Limit::Cancelled {
+                true => Limit::Withdrawn,
+                false => limit,
+            };
             let (stage, latest_ms) = match limit {
                 Limit::Unmeasured => (Stage::Dormant, u64::MAX),
                 Limit::Deadline(deadline_ms) => (Stage::Waiting, deadline_ms),
@@ -133,6 +142,7 @@ impl Wallet {
             };
             work.orders.push(Pending {
                 limit,
+                list,
                 latest_ms,
                 stage,
                 exposure: core.progress.exposure,

@@ -5,7 +5,7 @@ use std::{
     mem,
 };
 
-use super::{CallId, Exposure, Limit, OpenOrder, chain::Serial};
+use super::{CallId, Exposure, Limit, List, OpenOrder, chain::Serial, lists::Lists};
 use crate::{Action, Failure, Key, Order, Time};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,6 +41,7 @@ impl Voiding {
 pub(super) struct Pending {
     pub order: Order,
     pub limit: Limit,
+    pub list: Option<List>,
     /// No attempt gets a later deadline. It comes from an earlier run, whose clock is gone.
     pub latest_ms: u64,
     pub stage: Stage,
@@ -57,13 +58,14 @@ pub(super) struct Pending {
     pub sent_in: Serial,
 }
 
-type Listing = (Stage, Voiding, Time);
+type Listing = (Stage, Voiding, Time, Option<(List, u64)>);
 
 impl Pending {
     pub fn new(order: Order, since: CallId, voiding: Voiding) -> Self {
         Self {
             order,
             limit: Limit::Unmeasured,
+            list: None,
             latest_ms: u64::MAX,
             stage: Stage::Waiting,
             voiding,
@@ -95,7 +97,8 @@ impl Pending {
 
     /// What decides the sets that it is in.
     fn listing(&self) -> Listing {
-        (self.stage, self.voiding, self.order.give_up_at)
+        let share = self.list.map(|list| (list, self.order.action.cost()));
+        (self.stage, self.voiding, self.order.give_up_at, share)
     }
 }
 
@@ -126,6 +129,7 @@ pub(super) struct Orders {
     give_up_times: BTreeSet<(Time, u64)>,
     next_place: u64,
     ties: Vec<Tie>,
+    pub lists: Lists,
     /// Those that the store lacks, or has another limit for.
     pub unsaved: Vec<Key>,
     /// Those that are to get a deadline from the next header.
@@ -178,7 +182,14 @@ impl Orders {
             true => Limit::Withdrawn,
             false => pending.limit,
         };
-        OpenOrder { order, limit }
+        let list = pending.list;
+        OpenOrder { order, limit, list }
+    }
+
+    /// In their order of arrival.
+    pub fn members(&self, list: List) -> Vec<Key> {
+        let places = self.lists.get(list).into_iter().flat_map(|it| &it.places);
+        places.map(|it| self.all[it].order.key.clone()).collect()
     }
 
     pub fn tie(&mut self, leaders: BTreeSet<Key>, followers: BTreeSet<Key>) {
@@ -270,7 +281,10 @@ impl Orders {
         total
     }
 
-    fn list(&mut self, place: u64, (stage, voiding, give_up_at): Listing) {
+    fn list(&mut self, place: u64, (stage, voiding, give_up_at, share): Listing) {
+        if let Some((list, cost)) = share {
+            self.lists.add(list, place, stage, cost);
+        }
         if matches!(stage, Stage::Doomed(_)) {
             self.doomed.insert(place);
             self.to_void
@@ -283,7 +297,10 @@ impl Orders {
         }
     }
 
-    fn unlist(&mut self, place: u64, (.., give_up_at): Listing) {
+    fn unlist(&mut self, place: u64, (stage, _, give_up_at, share): Listing) {
+        if let Some((list, cost)) = share {
+            self.lists.remove(list, place, stage, cost);
+        }
         self.give_up_times.remove(&(give_up_at, place));
         self.waiting.remove(&place);
         self.doomed.remove(&place);

@@ -88,23 +88,39 @@ impl Step<'_> {
         self.chain_ms(give_up_at).min(pending.latest_ms)
     }
 
-    /// The run of payments at the front, or one order of another kind.
+    /// The run of payments at the front, or one order of another kind. A list that fits in a
+    /// transaction waits for the next, rather than be split.
     fn front_run(&self) -> impl Iterator<Item = &Pending> {
         let is_payment = |it: &&Pending| matches!(it.order.action, Action::Pay(_));
         let first = self.work.orders.waiting().next();
         let most = first.filter(is_payment).map_or(1, |_| MAX_NOTES);
         let seen_ms = self.core.progress.seen_clock_ms;
-        let run = self.work.orders.waiting().take(most);
-        run.take_while(move |it| (most == 1 || is_payment(it)) && it.latest_ms > seen_ms)
+        let (orders, mut last_list) = (&self.work.orders, None);
+        let run = orders.waiting().take(most).enumerate();
+        let run = run.take_while(move |(before, it)| {
+            let begins = mem::replace(&mut last_list, it.list) != it.list;
+            let list = it.list.and_then(|it| orders.lists.get(it));
+            let size = list.filter(|_| begins).map_or(1, |it| it.waiting);
+            (size > MAX_NOTES || before + size <= MAX_NOTES)
+                && (most == 1 || is_payment(it))
+                && it.latest_ms > seen_ms
+        });
+        run.map(|(_, pending)| pending)
     }
 
     fn plan_orders(&mut self, state: AccountState) -> Option<Plan> {
-        let (first, deadline_ms) = loop {
+        let (first, short, deadline_ms) = loop {
             let first = self.work.orders.waiting().next()?;
             let (key, deadline_ms) = (first.order.key.clone(), self.deadline_of(first));
             match self.hopeless(first, state) {
                 Some(failure) => self.doom(&key, failure),
-                None => break (first.order.action.clone(), deadline_ms),
+                None => {
+                    break (
+                        first.order.action.clone(),
+                        self.shortfall(state, first),
+                        deadline_ms,
+                    );
+                }
             }
         };
         let (size, total) = self.front_run().fold((0, 0u64), |(size, total), it| {
@@ -122,7 +138,6 @@ impl Step<'_> {
             return None;
         }
         self.work.chain.order_is_next = false;
-        let short = shortfall(state, &first);
         let mut inputs = None;
         if short > 0 {
             let wanted = total.saturating_sub(state.balance).max(short);
@@ -135,11 +150,14 @@ impl Step<'_> {
         let inputs = self.with_riders(inputs, deadline_ms);
         let mut funds = state.balance.saturating_add(self.worth_of(inputs.as_ref()));
         let mut plan = Plan::new(Goal::Funds, inputs, deadline_ms);
+        let mut last_list = None;
         for pending in self.front_run() {
-            let Some(left) = funds.checked_sub(pending.order.action.cost()) else {
+            let begins = mem::replace(&mut last_list, pending.list) != pending.list;
+            if (begins || pending.list.is_none()) && funds < self.work.orders.lists.needs(pending) {
                 break;
-            };
-            (funds, plan.goal) = (left, Goal::Orders);
+            }
+            funds = funds.saturating_sub(pending.order.action.cost());
+            plan.goal = Goal::Orders;
             plan.deadline_ms = plan.deadline_ms.min(self.deadline_of(pending));
             plan.orders.push(pending.order.clone());
         }
@@ -156,7 +174,8 @@ impl Step<'_> {
         let is_next = || work.chain.attempts.iter().all(|it| it.keys.is_empty());
         let supply = core.tip.as_ref().filter(|_| self.has_recent_tip());
         let action = &first.order.action;
-        let lacks = shortfall(state, action) > core.notes.free_worth() && has_looked && is_next();
+        let lacks =
+            self.shortfall(state, first) > core.notes.free_worth() && has_looked && is_next();
         match action {
             _ if first.latest_ms <= core.progress.seen_clock_ms => Some(Failure::GaveUp),
             Action::Rotate
@@ -258,13 +277,11 @@ impl Step<'_> {
         }
         Some(Plan::new(Goal::Race, inputs, deadline_ms))
     }
-}
 
-/// What the notes of its transaction must add up to. Only a note or a mint opens an account.
-fn shortfall(state: AccountState, action: &Action) -> u64 {
-    let opens = state.is_unopened() && !matches!(action, Action::Mint(_));
-    action
-        .cost()
-        .saturating_sub(state.balance)
-        .max(opens.into())
+    /// What the notes of its transaction must add up to. Only a note or a mint opens an account.
+    fn shortfall(&self, state: AccountState, pending: &Pending) -> u64 {
+        let opens = state.is_unopened() && !matches!(pending.order.action, Action::Mint(_));
+        let needs = self.work.orders.lists.needs(pending);
+        needs.saturating_sub(state.balance).max(opens.into())
+    }
 }

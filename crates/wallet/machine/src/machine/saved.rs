@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::AccountState;
 use tally_protocol::{CheckedHeader, Genesis, LIFETIME_BLOCKS};
 
-use super::{HeldNote, Settled, clock::to_ms};
+use super::{HeldNote, List, Settled, clock::to_ms};
 use crate::{Failure, Generation, Keys, Order, Time, keys::leading};
 
 /// What version 1 gave an order unless it was told otherwise.
@@ -101,6 +101,7 @@ pub enum Limit {
 pub struct OpenOrder {
     pub order: Order,
     pub limit: Limit,
+    pub list: Option<List>,
 }
 
 #[derive(Debug, Clone)]

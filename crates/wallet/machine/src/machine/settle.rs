@@ -1,6 +1,6 @@
 //! Moves the wallet past a committed transaction, whichever device made it.
 
-use std::{iter, sync::Arc};
+use std::{collections::BTreeSet, iter, sync::Arc};
 
 use tally_api::{CommittedTransaction, Refusal};
 use tally_kernel::AccountState;
@@ -149,11 +149,23 @@ impl Step<'_> {
 
     fn end_orders(&mut self, settled: &Arc<Settled>, own: Option<Serial>) {
         let mut commitments = settled.intent.outputs().map(|output| output.commitment);
+        let mut begun = BTreeSet::new();
         for done in &settled.orders {
             let note = done.note.as_ref().and_then(|_| commitments.next());
-            let Some(Pending { order, is_bare, .. }) = self.work.orders.remove(&done.key) else {
+            let known = self.work.orders.get(&done.key);
+            if known.is_some_and(|it| !it.is_bare && it.order.action != done.action) {
+                self.doom(&done.key, Failure::KeyReused);
+            }
+            let Some(Pending {
+                order,
+                is_bare,
+                list,
+                ..
+            }) = self.work.orders.remove(&done.key)
+            else {
                 continue;
             };
+            begun.extend(list);
             self.tell(if is_bare || order.action == done.action {
                 Event::Committed {
                     key: order.key,
@@ -166,6 +178,9 @@ impl Step<'_> {
                     failure: Failure::KeyReused,
                 }
             });
+        }
+        for list in begun {
+            self.work.keep_keys_of(self.core, list);
         }
         for key in &settled.voided {
             self.voided(key, own);

@@ -1,7 +1,5 @@
 //! The ways in which a caller stops an order, and whether each voids its key.
 
-use std::collections::BTreeSet;
-
 use super::{
     Limit, Wallet,
     orders::{Pending, Stage, Voiding},
@@ -65,20 +63,6 @@ impl Wallet {
     pub fn withdraw(&mut self, key: &Key) -> bool {
         let work = self.work.as_mut();
         work.is_some_and(|it| it.withdraw(&mut self.core, key))
-    }
-
-    /// Withdraws the `followers`, which were just given, if one of the unfinished `leaders` is stopped
-    /// or the wallet is loaded again before those have committed. Orders go first come first served, so
-    /// no attempt that was built until then pays a follower without the leaders.
-    pub fn tie(&mut self, leaders: BTreeSet<Key>, followers: BTreeSet<Key>) {
-        let is_stopped = |it: &&Key| self.stopped_by(it).is_some();
-        let stopped = leaders.iter().find(is_stopped).cloned();
-        if let Some(work) = &mut self.work
-            && !(leaders.is_empty() || followers.is_empty())
-        {
-            work.orders.tie(leaders, followers);
-            stopped.inspect(|it| work.withdraw_followers(&mut self.core, it));
-        }
     }
 
     /// Voids a key that has failed before, unless it is unfinished. That ends in a `Failed` event, or

@@ -16,9 +16,18 @@ use crate::{Failure, Key, Time};
 pub(super) const DEADLINE_SLACK: Duration = tally_timing::SLOWEST_ROUND_TRIP;
 
 impl Work {
-    /// The order gets no new attempt. One that is doomed already keeps its first cause, unless that
-    /// is a withdrawal, which is no answer.
+    /// The order gets no new attempt, and nor does the rest of its list.
     pub fn doom(&mut self, core: &mut Core, key: &Key, failure: Failure) {
+        let live = self.orders.get(key);
+        let live = live.filter(|it| !matches!(it.stage, Stage::Doomed(_)));
+        match live.and_then(|it| it.list) {
+            Some(list) => self.stop_list(core, list, key, failure),
+            None => self.doom_alone(core, key, failure),
+        }
+    }
+
+    /// One that is doomed already keeps its first cause, unless that is a withdrawal, which is no answer.
+    pub fn doom_alone(&mut self, core: &mut Core, key: &Key, failure: Failure) {
         match self.orders.get(key).map(|it| it.stage) {
             Some(Stage::Waiting | Stage::Dormant | Stage::Doomed(Failure::Withdrawn)) => {}
             None | Some(Stage::Doomed(_)) => return,
@@ -32,20 +41,23 @@ impl Work {
     }
 
     pub fn withdraw(&mut self, core: &mut Core, key: &Key) -> bool {
-        let known = self.orders.update(key, |it| {
+        self.mark_withdrawn(key);
+        self.doom(core, key, Failure::Withdrawn);
+        self.orders.get(key).is_some()
+    }
+
+    pub fn withdraw_alone(&mut self, core: &mut Core, key: &Key) {
+        self.mark_withdrawn(key);
+        self.doom_alone(core, key, Failure::Withdrawn);
+    }
+
+    fn mark_withdrawn(&mut self, key: &Key) {
+        self.orders.update(key, |it| {
             if !matches!(it.stage, Stage::Doomed(_)) {
                 it.voiding = Voiding::Needless;
             }
         });
         self.orders.stop(key, Limit::Withdrawn);
-        self.doom(core, key, Failure::Withdrawn);
-        known.is_some()
-    }
-
-    pub fn withdraw_followers(&mut self, core: &mut Core, leader: &Key) {
-        for key in self.orders.untie(leader) {
-            self.withdraw(core, &key);
-        }
     }
 }
 

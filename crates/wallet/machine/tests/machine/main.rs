@@ -4,6 +4,7 @@ mod chain;
 mod chains;
 mod clocks;
 mod devices;
+mod lists;
 mod losses;
 mod notes;
 mod payments;

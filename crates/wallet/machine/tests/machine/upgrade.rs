@@ -121,6 +121,7 @@ impl Old {
             orders: vec![OpenOrder {
                 order,
                 limit: self.0.limit(genesis),
+                list: None,
             }],
             notes: Vec::new(),
             consumed_ahead: Vec::new(),

@@ -301,31 +301,3 @@ fn a_long_reclaim_window_ends_within_five_seconds_of_what_was_asked() {
         "{window_ms}"
     );
 }
-
-#[test]
-fn an_order_that_is_tied_to_another_is_not_paid_without_it() {
-    for (gives_up, restarts) in [(false, false), (true, false), (true, true)] {
-        let mut world = World::new();
-        let mut phone = world.device(0);
-        let pay = Action::Pay(Payment::new(world.keys(1).address(), 5));
-        phone.sync();
-        world.finish(&mut [&mut phone]);
-        phone.network = Box::new(move |call| match gives_up && is_attempt(call) {
-            true => Fate::Swallow,
-            false => Fate::Deliver,
-        });
-        world.order_until(&mut phone, "goods", pay.clone(), 5 * SECOND);
-        world.order(&mut phone, "delivery", pay);
-        phone.tie([key("goods")].into(), [key("delivery")].into());
-        world.run(2, &mut [&mut phone]);
-        if gives_up {
-            world.run(40, &mut []);
-        }
-        if restarts {
-            phone = phone.restarted();
-        }
-        phone.network = Box::new(|_| Fate::Deliver);
-        world.finish(&mut [&mut phone]);
-        assert_eq!(world.notes_made(), if gives_up { 0 } else { 2 });
-    }
-}

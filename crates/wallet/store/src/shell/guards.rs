@@ -22,6 +22,7 @@ impl Guards {
     /// For the orders that `wallet` was loaded with.
     pub fn resume(unfinished_payout: Option<String>, wallet: &mut Wallet) -> Self {
         let mut guards = Self::default();
+        guards.lists.resume(wallet);
         for order in wallet.unfinished() {
             if !guards.payouts.resume(unfinished_payout.as_deref(), order) {
                 guards.spelling.note(&order.key);

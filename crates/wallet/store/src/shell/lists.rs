@@ -3,13 +3,19 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::{OpenWallet, Placed, Prepared, driver::Driver};
-use crate::{Action, Commit, Error, Failure, Key, MAX_ORDERS, OrderError, Wallet};
+use crate::{
+    Action, Book, Commit, Error, Failure, Fate, Key, List, MAX_ORDERS, OrderError, Wallet,
+};
 
 /// The keys of the lists that may be unfinished.
 #[derive(Default)]
 pub(super) struct ListGuard(HashSet<Key>);
 
 impl ListGuard {
+    pub fn resume(&mut self, wallet: &Wallet) {
+        self.0.extend(wallet.listed().cloned());
+    }
+
     /// The money that a list was checked against may be gone.
     pub fn blocks_were_lost(&mut self, wallet: &mut Wallet) {
         self.0.drain().for_each(|key| _ = wallet.withdraw(&key));
@@ -19,33 +25,54 @@ impl ListGuard {
 impl OpenWallet {
     /// Carries out all of the orders, or none if one is not valid or has failed, or the money is
     /// short. Only a race, such as with another device, can still end in [`Error::Partly`].
+    ///
+    /// Once a part of the list is paid, the give-up time fails none of the rest. The call goes on for
+    /// as long as each such time sees more paid. It then gives [`Error::Unknown`], and a repeat goes on.
     pub async fn order_all(&self, orders: Vec<(Key, Action)>) -> Result<Vec<Commit>, Error> {
         let mut paid = HashMap::<Key, Commit>::new();
         let cause = loop {
             let placed = async {
                 let orders = orders.clone();
                 self.sync().await?;
-                self.with(|driver| driver.place_list(orders)).await
+                let place = |it: &mut Driver| Ok((it.now(), it.place_list(orders)?));
+                self.with(place).await
             };
-            let placed = match placed.await {
+            let (began, placed) = match placed.await {
                 Ok(placed) => placed,
-                Err(refusal) => break Some(refusal),
+                Err(refusal) => {
+                    // The network may have lost what an earlier round paid.
+                    if !paid.is_empty() {
+                        paid = self.read(|book| still_paid(book, paid)).await?;
+                    }
+                    break Some(refusal);
+                }
             };
-            let (mut is_over, mut cause) = (true, None);
+            let (mut withdrawn, mut cause, mut has_paid_more) = (None, None, false);
             for (key, placed) in placed {
                 match placed.outcome().await {
                     // An earlier round of this call may have paid it.
                     Ok(commit) if commit.repeat => _ = paid.entry(key).or_insert(commit),
-                    Ok(commit) => _ = paid.insert(key, commit),
-                    Err(Error::Failed(_, Failure::Withdrawn)) => is_over = false,
+                    Ok(commit) => {
+                        paid.insert(key, commit);
+                        has_paid_more = true;
+                    }
+                    Err(Error::Failed(_, Failure::Withdrawn)) => _ = withdrawn.get_or_insert(key),
                     Err(error @ (Error::Failed(..) | Error::TakenBack(_) | Error::Refused(_))) => {
                         cause.get_or_insert(error);
                     }
                     Err(unknown) => return Err(unknown),
                 }
             }
-            if is_over {
+            let Some(unpaid) = withdrawn else {
                 break cause;
+            };
+            let is_late = move |it: &mut Driver| Ok(it.now() - began >= it.give_up_after);
+            if !(has_paid_more || paid.is_empty() || cause.is_some()) && self.with(is_late).await? {
+                let why = format!(
+                    "{} of the list's payments are made, and the network has not taken the rest in time. Repeat the list to finish it",
+                    paid.len()
+                );
+                return Err(Error::Unknown(unpaid, why));
             }
         };
         let keys = orders.into_iter().map(|(key, _)| key);
@@ -68,6 +95,16 @@ impl OpenWallet {
             },
         })
     }
+}
+
+fn still_paid(book: &Book, paid: HashMap<Key, Commit>) -> Result<HashMap<Key, Commit>, Error> {
+    let mut kept = HashMap::new();
+    for (key, commit) in paid {
+        if matches!(book.fate(&key)?, Some(Fate::Committed(_))) {
+            kept.insert(key, commit);
+        }
+    }
+    Ok(kept)
 }
 
 impl Driver {
@@ -96,7 +133,11 @@ impl Driver {
         }
         let keys = Vec::from_iter(orders.iter().map(|(key, _)| key.clone()));
         let placed = self.place(orders, Prepared::default())?;
-        self.wallet.tie(unfinished, new.into_keys().collect());
+        let list = List {
+            id: rand::random(),
+            size: HashSet::<&Key>::from_iter(&keys).len() as u64,
+        };
+        self.wallet.tie(list, unfinished, new.into_keys().collect());
         let guarded = &mut self.guards.lists.0;
         guarded.extend(keys.iter().cloned());
         guarded.retain(|key| self.wallet.pending(key).is_some());

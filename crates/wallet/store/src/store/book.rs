@@ -20,7 +20,7 @@ use super::{
     lock::{LONGEST_WAIT, Lock},
     migrate::{OLDEST_VERSION, migrate},
     outbox,
-    rows::{Mark, Memory, StoredTransaction, column},
+    rows::{Mark, Memory, StoredTransaction, column, unpack},
     vault::Vault,
 };
 use crate::{
@@ -255,23 +255,23 @@ impl Book {
 
     /// Oldest first.
     pub(crate) fn pending_orders(&self) -> Result<Vec<OpenOrder>, Error> {
-        let open = "SELECT body FROM orders WHERE NOT committed ORDER BY place";
-        let order = |stored: StoredOrder| match stored.fate {
-            Fate::Pending { give_up_ms, limit } => Some(OpenOrder {
-                order: Order {
-                    key: stored.key,
-                    action: stored.action,
+        let sql = "SELECT body, list FROM orders WHERE NOT committed ORDER BY place";
+        let mut query = self.connection.prepare_cached(sql)?;
+        let (mut rows, mut open) = (query.query([])?, Vec::new());
+        while let Some(row) = rows.next()? {
+            let StoredOrder { key, action, fate } = column(row, 0)?;
+            if let Fate::Pending { give_up_ms, limit } = fate {
+                let list: Option<Vec<u8>> = row.get(1)?;
+                let list = list.as_deref().map(unpack).transpose()?;
+                let order = Order {
+                    key,
+                    action,
                     give_up_at: Time::from_millis(give_up_ms),
-                },
-                limit,
-            }),
-            _ => None,
-        };
-        Ok(self
-            .bodies(open, [])?
-            .into_iter()
-            .filter_map(order)
-            .collect())
+                };
+                open.push(OpenOrder { order, limit, list });
+            }
+        }
+        Ok(open)
     }
 
     /// Whether one of `keys` has committed or failed, or is a request's that any key has paid.

@@ -37,7 +37,7 @@ use self::{
     rows::{Mark, Memory, unpack},
     vault::{Cipher, Vault},
     write::{
-        SAFE_WRITES, close_note, forget_order, put, put_keys, put_network, put_note,
+        SAFE_WRITES, close_note, forget_order, put, put_keys, put_list, put_network, put_note,
         put_open_order, put_settled,
     },
 };
@@ -221,6 +221,9 @@ impl Store {
                 Change::Ordered(open) => {
                     let (order, fate) = (&open.order, Fate::pending(open));
                     put_open_order(&db, &order.key, &order.action, fate)?;
+                    if open.list.is_some() {
+                        put_list(&db, &order.key, open.list)?;
+                    }
                 }
                 Change::Failed(order, Failure::Withdrawn | Failure::Unfunded) => {
                     forget_order(&db, &order.key)?
@@ -232,6 +235,7 @@ impl Store {
                 }
                 Change::Failed(order, why) => {
                     put_open_order(&db, &order.key, &order.action, Fate::Failed(*why))?;
+                    put_list(&db, &order.key, None)?;
                 }
                 Change::Settled(settled) => {
                     mark.committed_keys += put_settled(&db, &self.genesis, settled)?;

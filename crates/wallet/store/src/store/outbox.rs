@@ -42,7 +42,7 @@ struct Outbox {
 }
 
 impl Store {
-    /// Whether `changes` are now durable, which they are if they only hold a few orders and their
+    /// Whether `changes` are now durable, which they are if they only hold a few single orders and their
     /// attempts' bounds. Either way, [`apply`](Self::apply) must be given them next.
     pub fn write_ahead(&mut self, changes: &[Change]) -> Result<bool, Error> {
         let (mut progress, mut orders) = (self.mark.progress.clone(), Vec::new());
@@ -53,7 +53,7 @@ impl Store {
                 Change::Progress(new) if new.generation == progress.generation => {
                     progress.clone_from(new)
                 }
-                Change::Ordered(open) => orders.push(StoredOrder {
+                Change::Ordered(open) if open.list.is_none() => orders.push(StoredOrder {
                     key: open.order.key.clone(),
                     action: open.order.action.clone(),
                     fate: Fate::pending(open),

@@ -46,7 +46,7 @@ pub enum Fate {
 }
 
 impl Fate {
-    pub(super) fn pending(OpenOrder { order, limit }: &OpenOrder) -> Self {
+    pub(super) fn pending(OpenOrder { order, limit, .. }: &OpenOrder) -> Self {
         Self::Pending {
             give_up_ms: order.give_up_at.as_millis().try_into().unwrap_or(u64::MAX),
             limit: *limit,

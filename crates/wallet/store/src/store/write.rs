@@ -11,7 +11,7 @@ use super::{
     vault::{Cipher, Vault},
     voids::put_void,
 };
-use crate::{Action, Error, HeldNote, Key, Keys, PaymentRequest, Settled, shell::request_of};
+use crate::{Action, Error, HeldNote, Key, Keys, List, PaymentRequest, Settled, shell::request_of};
 
 /// Not a write-ahead log, which outlives a crash and is then replayed into whatever backup has
 /// taken the file's place. On Apple's systems only `fullfsync` empties the drive's cache. Our own
@@ -58,6 +58,12 @@ pub(super) fn put_open_order(
     run(db, sql, params![key.as_str(), body])
 }
 
+/// For an order that [`put_open_order`] has just saved.
+pub(super) fn put_list(db: &Connection, key: &Key, list: Option<List>) -> Result<(), Error> {
+    let sql = "UPDATE orders SET list = ? WHERE key = ? AND NOT committed";
+    run(db, sql, params![list.as_ref().map(pack), key.as_str()])
+}
+
 /// They are about to be put back in other places, so the history's cursors end here.
 pub(super) fn forget_committed(db: &Connection) -> Result<(), Error> {
     run(db, "DELETE FROM orders WHERE committed", [])?;
@@ -90,7 +96,7 @@ pub(super) fn put_committed(
     let sql = "INSERT INTO orders (key, committed, body) VALUES (?, 1, ?)
         ON CONFLICT (key) DO UPDATE
         SET open_place = place, place = (SELECT max(place) + 1 FROM orders),
-            committed = 1, body = excluded.body
+            committed = 1, body = excluded.body, list = NULL
         WHERE NOT committed";
     run(db, sql, params![key.as_str(), body])?;
     if db.changes() == 0 {
