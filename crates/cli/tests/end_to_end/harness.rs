@@ -397,6 +397,13 @@ pub fn copy_folder(from: &Path, to: &Path) {
     assert!(copy.arg("-a").args([from, to]).status().unwrap().success());
 }
 
+/// Of the network in `dir`. `--dir` takes it as it takes the original.
+pub fn copy_of_operator(dir: &Path) -> tempfile::TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    copy_folder(&dir.join("operator"), &copy.path().join("operator"));
+    copy
+}
+
 pub fn text(path: &Path) -> &str {
     path.to_str().unwrap()
 }

@@ -25,7 +25,7 @@ const FORMER_GATEWAYS: usize = 200;
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct KeyRecord {
-    /// The highest that a charter or a certificate has been given. None is given to two charters.
+    /// The highest that a certificate, or a charter that changes something, has been given.
     pub serial: u32,
     /// Certificates from this serial on are the newest TLS authority's.
     pub authority_serial: u32,
@@ -67,11 +67,7 @@ impl Operator {
         let rules = self.ask_replicas(ask, |rules| rules.height).await?;
         adopt_charter(self.genesis(), &rules.charter)?;
         self.folder().save_charter()?;
-        // A ledger that was rolled back would pass for one in which the controls were lifted.
-        if self.key_record(|record| record.controls.seen_serial())? != rules.serial {
-            self.check_for_loss().await?;
-        }
-        self.key_record(|record| record.controls.observe(&rules))?;
+        self.record_controls(&rules).await?;
         Ok(rules)
     }
 
@@ -102,12 +98,15 @@ impl Operator {
     /// Orders a charter that `change` makes from the one in force, and returns once it holds. A
     /// command holds its [`Turn`](crate::Turn) meanwhile. `change` runs again if a charter from
     /// another copy of the folder gets there first.
+    ///
+    /// Each charter gets the very next serial, so the ledger ignores one that was made from any but
+    /// the charter in force. Serials that this folder has spent are passed by charters that change
+    /// nothing.
     pub(crate) async fn amend_charter(
         &self,
         change: impl Fn(&mut Charter) -> Result<()>,
     ) -> Result<()> {
-        // The serial that it was made from, and the charter.
-        let proposed: Mutex<Option<(u32, Arc<Charter>)>> = Mutex::default();
+        let proposed: Mutex<Option<Arc<Charter>>> = Mutex::default();
         let refusal = Mutex::new(None);
         let needed = async || {
             let rules = self.read_rules(&[]).await?;
@@ -122,15 +121,22 @@ impl Operator {
             );
             let mut proposed = proposed.lock();
             match &*proposed {
-                Some((_, next)) if *next == in_force => return Ok(Vec::new()),
-                Some((base, _)) if *base == in_force.serial => {}
+                Some(next) if *next == in_force => return Ok(Vec::new()),
+                Some(next) if next.serial == in_force.serial + 1 => {}
+                _ if self.latest_serial()? > in_force.serial => {
+                    let same = Charter {
+                        serial: in_force.serial + 1,
+                        ..Charter::clone(&in_force)
+                    };
+                    return Ok(vec![Directive::Charter(same.into())]);
+                }
                 _ => match self.next_charter(&in_force, rules.height, &change) {
-                    Ok(next) => *proposed = Some((in_force.serial, next.into())),
+                    Ok(next) => *proposed = Some(next.into()),
                     Err(error) => *refusal.lock() = Some(error),
                 },
             }
             let next = proposed.iter().filter(|_| refusal.lock().is_none());
-            Ok(next.map(|it| Directive::Charter(it.1.clone())).collect())
+            Ok(next.map(|it| Directive::Charter(it.clone())).collect())
         };
         self.order("change", ORDER_TIMEOUT, needed).await?;
         refusal.into_inner().map_or(Ok(()), Err)?;
@@ -145,10 +151,8 @@ impl Operator {
         height: u64,
         change: impl Fn(&mut Charter) -> Result<()>,
     ) -> Result<Charter> {
-        let serial = self.key_record(|record| {
-            record.serial = record.serial.max(in_force.serial) + 1;
-            record.serial
-        })?;
+        let serial = in_force.serial + 1;
+        self.key_record(|record| record.serial = serial)?;
         let mut next = Charter {
             serial,
             time_ms: tally_timing::unix_ms(),
@@ -196,7 +200,7 @@ impl Operator {
     /// Tells wallets of the gateways that have been issued or revoked.
     pub async fn publish(&self) -> Result<()> {
         self.check_upgraded(&[]).await?;
-        self.read_rules(&[]).await?;
+        self.rules(&[]).await?;
         self.amend_charter(|_| Ok(())).await
     }
 
@@ -223,16 +227,6 @@ impl Operator {
         let folders = self.key_holders()?.into_iter().map(|it| self.folder_of(it));
         (folders.filter(|it| it.exists()))
             .try_for_each(|it| NodeFolder::write_charter(&it, self.genesis()))
-    }
-
-    /// What a chain that has lost blocks must be told again. Each counts only once.
-    pub(crate) fn standing_orders(&self) -> Result<Vec<Directive>> {
-        let charter = self
-            .genesis()
-            .charter()
-            .map(|it| it.to_directive().directive);
-        let controls = self.key_record(|record| record.controls.clone())?;
-        Ok(charter.into_iter().chain(controls.directives()).collect())
     }
 }
 

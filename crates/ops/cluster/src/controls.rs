@@ -5,16 +5,20 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tally_api::pb::Rules;
-use tally_protocol::{AccountId, Control, Directive};
+use tally_api::pb::{BlockId, Rules};
+use tally_protocol::{AccountId, Control, Directive, Hash};
 
-use crate::{Operator, directives::ORDER_TIMEOUT};
+use tally_timing::unix_ms;
+
+use crate::{Operator, charters::KeyRecord, directives::ORDER_TIMEOUT};
 
 /// A directive of 128 KiB.
 const PERMITS_AT_ONCE: usize = 4096;
 /// Controls are ordered under multiples of this. The serials just below one are then free for all
 /// that is in force after it, and count on every earlier state of the ledger and on no later one.
 const STRIDE: u64 = 1 << 20;
+/// A later date is a mistake, and must not use up the serials.
+const LATEST_DATE_MS: u64 = u64::MAX / STRIDE / 2;
 
 pub fn accounts_in(bytes: &[u8]) -> impl Iterator<Item = AccountId> {
     bytes.as_chunks().0.iter().copied().map(AccountId)
@@ -37,6 +41,7 @@ fn subject(control: Control) -> Subject {
 }
 
 /// The ledger's controls after the one numbered `serial`.
+#[derive(Default)]
 struct InForce {
     serial: u64,
     frozen: BTreeSet<AccountId>,
@@ -87,13 +92,28 @@ pub(crate) struct ControlRecord {
     /// The ledger's serial in that state.
     #[serde(skip_serializing_if = "Option::is_none")]
     seen_control: Option<u64>,
+    /// The height and hash of the first block that was seen in that state.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    seen_in: Option<(u64, Hash)>,
     /// The highest that has been signed, whether or not it reached the ledger.
     signed_control: u64,
 }
 
 impl ControlRecord {
-    pub fn directives(&self) -> impl Iterator<Item = Directive> {
-        (self.controls.iter()).map(|&(serial, control)| Directive::Control { serial, control })
+    /// What a resume orders, by rising serial.
+    ///
+    /// If the block `seen_in` is lost, another copy of the folder may since have given a later
+    /// serial to a ledger that never had these controls. So those that restrict also get the newest.
+    fn after_loss(&mut self, keeps_block: bool, now_ms: u64) -> Vec<(u64, Control)> {
+        let mut all = self.controls.clone();
+        if !keeps_block {
+            let restricts = |it: &Control| !InForce::default().holds(*it);
+            let restrictions = self.controls.iter().map(|it| it.1).filter(restricts);
+            let restrictions: Vec<_> = restrictions.collect();
+            let last = self.draw_serial(0, now_ms);
+            all.extend((last + 1 - restrictions.len() as u64..).zip(restrictions));
+        }
+        all
     }
 
     pub fn seen_serial(&self) -> u64 {
@@ -101,9 +121,12 @@ impl ControlRecord {
         self.seen_control.unwrap_or(last)
     }
 
-    /// Gives a serial that overrules every control so far, also one that is still on its way.
-    fn draw_serial(&mut self, rules: &Rules) -> u64 {
-        let highest = (self.signed_control.max(self.seen_serial())).max(rules.serial);
+    /// Gives a serial that overrules every control so far, also one that is still on its way. The
+    /// date puts it above those that other copies of the folder have seen in lost blocks.
+    fn draw_serial(&mut self, in_force: u64, now_ms: u64) -> u64 {
+        let highest = (self.signed_control.max(self.seen_serial()))
+            .max(in_force)
+            .max(now_ms.min(LATEST_DATE_MS) * STRIDE);
         self.signed_control = (highest + 1).next_multiple_of(STRIDE);
         self.signed_control
     }
@@ -124,16 +147,71 @@ impl ControlRecord {
             };
         }
         self.controls.retain(|it| !lacking.contains(&subject(it.1)));
+        self.seen_control = Some(in_force.serial);
+        self.add(lacking.iter().map(|it| in_force.setting(it)));
+    }
+
+    /// Covers the subject of a confirmed control. A backup may hold a restriction of it that no
+    /// read has shown.
+    fn cover(&mut self, control: Control) {
+        let lifted = InForce::default().setting(&subject(control));
+        if (self.controls.iter()).all(|it| subject(it.1) != subject(control)) {
+            self.add([lifted]);
+        }
+    }
+
+    fn add(&mut self, settings: impl IntoIterator<Item = Control>) {
         let used: BTreeSet<_> = self.controls.iter().map(|it| it.0).collect();
-        let free = (1..=in_force.serial).rev().filter(|it| !used.contains(it));
-        let settings = lacking.iter().map(|it| in_force.setting(it));
+        let free = (1..=self.seen_serial())
+            .rev()
+            .filter(|it| !used.contains(it));
         self.controls.extend(free.zip(settings));
         self.controls.sort_by_key(|it| it.0);
-        self.seen_control = Some(in_force.serial);
     }
 }
 
 impl Operator {
+    pub(crate) async fn record_controls(&self, rules: &Rules) -> Result<()> {
+        let seen = self.key_record(|record| record.controls.clone())?;
+        let is_new = |seen: &ControlRecord| match seen.seen_in {
+            Some(_) => rules.serial > seen.seen_serial(),
+            None => rules.serial >= seen.seen_serial().max(1),
+        };
+        // A ledger that was rolled back would pass for one in which the controls were lifted.
+        if seen.seen_serial() != rules.serial || is_new(&seen) {
+            self.check_for_loss().await?;
+        }
+        let block = match is_new(&seen) {
+            true => Some((rules.height, self.block_hash(rules.height).await?)),
+            false => None,
+        };
+        self.key_record(|KeyRecord { controls, .. }| {
+            if is_new(controls) {
+                controls.seen_in = block;
+            }
+            controls.observe(rules);
+        })
+    }
+
+    /// Of the block in which this folder saw its newest controls.
+    pub(crate) fn height_of_controls(&self) -> Result<Option<u64>> {
+        self.key_record(|record| record.controls.seen_in.map(|it| it.0))
+    }
+
+    /// `kept` has the blocks at [`Self::height_of_controls`] that the new chain will have.
+    pub(crate) fn controls_after_loss<'a>(
+        &self,
+        mut kept: impl Iterator<Item = &'a BlockId>,
+    ) -> Result<Vec<Directive>> {
+        let controls = self.key_record(|KeyRecord { controls, .. }| {
+            let keeps_block =
+                (controls.seen_in).is_none_or(|(_, hash)| kept.any(|it| *it.hash == hash.0));
+            controls.after_loss(keeps_block, unix_ms())
+        })?;
+        let directive = |(serial, control)| Directive::Control { serial, control };
+        Ok(controls.into_iter().map(directive).collect())
+    }
+
     /// Returns a height at which it holds. It is ordered even if it seems to hold already, since the
     /// replica that says so may be behind.
     pub async fn control(&self, control: Control) -> Result<u64> {
@@ -145,11 +223,14 @@ impl Operator {
             let serial = match *signed {
                 Some(serial) if rules.serial < serial => serial,
                 Some(_) if InForce::from(&rules).holds(control) => {
+                    self.key_record(|record| record.controls.cover(control))?;
                     *height.lock() = rules.height;
                     return Ok(None);
                 }
                 // The ledger ignores a control that a higher serial has overtaken.
-                _ => self.key_record(|record| record.controls.draw_serial(&rules))?,
+                _ => {
+                    self.key_record(|record| record.controls.draw_serial(rules.serial, unix_ms()))?
+                }
             };
             *signed = Some(serial);
             Ok(Some(Directive::Control { serial, control }))
@@ -234,9 +315,10 @@ mod tests {
                     }
                     (_, Some(serial), _) if rules.serial < serial => {}
                     (control, Some(_), _) if InForce::from(&rules).holds(control) => {
+                        record.cover(control);
                         commands.remove(at);
                     }
-                    (control, ..) => commands[at] = (control, Some(record.draw_serial(&rules)), false),
+                    (control, ..) => commands[at] = (control, Some(record.draw_serial(rules.serial, 0)), false),
                 }
             }
             let newest = resumed(states.last().unwrap().clone(), &ControlRecord::default());
@@ -244,6 +326,47 @@ mod tests {
                 prop_assert_eq!(&resumed(backup, &record), &newest);
             }
         }
+    }
+
+    /// Orders a control as a command does, at that date.
+    fn order(control: Control, ledger: &mut Controls, record: &mut ControlRecord, now_ms: u64) {
+        ledger.obey(record.draw_serial(ledger.serial, now_ms), control);
+        record.observe(&rules_of(ledger));
+        record.cover(control);
+    }
+
+    #[test]
+    fn a_confirmed_unfreeze_lifts_a_freeze_that_no_read_showed() {
+        let (ada, mut record) = (AccountId([1; 32]), ControlRecord::default());
+        let mut ledger = Controls::default();
+        order(
+            Control::Freeze(ada),
+            &mut ledger,
+            &mut ControlRecord::default(),
+            1,
+        );
+        let backup = ledger.clone();
+        order(Control::Unfreeze(ada), &mut ledger, &mut record, 2);
+        assert!(resumed(backup, &record).frozen.is_empty());
+    }
+
+    #[test]
+    fn a_resume_keeps_the_freezes_of_two_folders_that_saw_different_histories() {
+        let [ada, bob] = [1, 2].map(|it| AccountId([it; 32]));
+        let (mut lost, mut first) = <(Controls, ControlRecord)>::default();
+        for control in [
+            Control::Freeze(ada),
+            Control::Freeze(bob),
+            Control::Unfreeze(bob),
+        ] {
+            order(control, &mut lost, &mut first, 100);
+        }
+        let (mut kept, mut second) = <(Controls, ControlRecord)>::default();
+        order(Control::Freeze(bob), &mut kept, &mut second, 200);
+        for (serial, control) in first.after_loss(false, 300) {
+            kept.obey(serial, control);
+        }
+        assert_eq!(kept.frozen, [ada, bob].into());
     }
 
     /// The states that a ledger passes through under 71001ba, whose serials have no gaps.
@@ -274,7 +397,7 @@ mod tests {
         record.observe(&rules_of(&backups[1]));
         assert_eq!(resumed(backups[1].clone(), &record), newest);
 
-        ledger.obey(record.draw_serial(&rules_of(&ledger)), Control::Freeze(bob));
+        ledger.obey(record.draw_serial(ledger.serial, 0), Control::Freeze(bob));
         record.observe(&rules_of(&ledger));
         for backup in backups {
             assert_eq!(resumed(backup, &record), newest);

@@ -182,12 +182,15 @@ impl Operator {
     pub async fn replace_issuer(&self, owner: Option<PublicKey>) -> Result<()> {
         self.check_upgraded(&[]).await?;
         let path = self.folder().secret_path(SecretName::Issuer.file_name());
-        let (secret, next) = (Secret::generate(), path.with_extension("key.new"));
+        let next = path.with_extension("key.new");
         let issuer = match owner {
             Some(owner) => owner,
             None => {
-                secret.write(&next)?;
-                tally_wallet_machine::Seed::from_bytes(*secret).first_owner()
+                // A charter may already name the key of a try that was cut off.
+                if !next.try_exists()? {
+                    Secret::generate().write(&next)?;
+                }
+                tally_wallet_machine::Seed::from_bytes(*Secret::read(&next)?).first_owner()
             }
         };
         self.amend_charter(|charter| {
@@ -200,10 +203,17 @@ impl Operator {
             Ok(())
         })
         .await?;
-        if owner.is_none() {
-            move_durably(&next, &path)?;
+        match owner {
+            None => move_durably(&next, &path),
+            Some(_) if next.try_exists()? => {
+                let serial = self.genesis().charter_serial();
+                move_durably(
+                    &next,
+                    &path.with_file_name(format!("issuer-unfinished-{serial}.key")),
+                )
+            }
+            Some(_) => Ok(()),
         }
-        Ok(())
     }
 
     /// Only the dispatchers know the provers that share a folder, such as a scaler's.

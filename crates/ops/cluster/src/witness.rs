@@ -90,15 +90,18 @@ impl Operator {
         if tip.chain != seen.chain || tip.height < seen.height {
             return Some(tip.chain > seen.chain);
         }
+        Some(self.block_hash(seen.height).await.ok()? == seen.hash)
+    }
+
+    pub(crate) async fn block_hash(&self, height: u64) -> Result<Hash> {
         let folder = self.folder();
-        let replicas = folder.tls.replica_client(&folder.config.replicas).ok()?;
+        let replicas = folder.tls.replica_client(&folder.config.replicas)?;
         let call = Call::Block {
-            block: seen.height,
+            block: height,
             from_entry: 0,
         };
         let page = timeout(SLOWEST_ANSWER, replicas.ask::<BlockPage>(call.at_least(0))).await;
-        let header = page.ok()?.ok()?.header.header;
-        Some(header.hash() == seen.hash)
+        Ok(page??.header.header.hash())
     }
 
     async fn report_loss(&self, Seen { chain, height, .. }: Seen) -> Result<()> {

@@ -27,7 +27,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Request, Response};
 
-use crate::harness::{Network, Ran, TALLY, eventually, text};
+use crate::harness::{Network, Ran, TALLY, copy_of_operator, eventually, run, text};
 
 /// Runs commands that raise a signal at a chosen step: see `cut.c`.
 struct Cutter<'a>(&'a Network, TempDir);
@@ -176,6 +176,46 @@ async fn a_slow_change_of_keys_does_not_undo_one_that_was_confirmed() {
     let charter = Operator::open(network.dir()).unwrap().genesis().keys();
     assert_eq!(nodes.map(|it| charter.has_retired(it, 0)), [true, true]);
     is_well(&network).await;
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_from_another_copy_of_the_folder_that_has_spent_a_serial() {
+    let network = Network::start().await;
+    let (cutter, second) = (Cutter::new(&network).await, copy_of_operator(network.dir()));
+    let replace = ["credential", "replace", "dispatcher-0"];
+    assert!(cutter.kill(&replace, "dispatcher-0", 1).await);
+    let slow = cutter.spawn(&replace, Signal::STOP, "dispatcher-0", 1);
+    eventually("it stops", async || slow.is_stopped().then_some(())).await;
+    let other = [
+        "credential",
+        "replace",
+        "monitor",
+        "--dir",
+        text(second.path()),
+    ];
+    run(other).await.success();
+    slow.go_on().await;
+    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    assert_eq!(
+        ["dispatcher-0", "monitor-0"].map(|it| charter.has_retired(it, 0)),
+        [true, true]
+    );
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_of_the_issuer_that_is_repeated_keeps_the_key_of_its_first_try() {
+    let network = Network::start().await;
+    let (cutter, replace) = (
+        Cutter::new(&network).await,
+        ["credential", "replace", "issuer"],
+    );
+    let key = |name| fs::read(network.dir().join("operator/secrets").join(name)).unwrap();
+    assert!(cutter.kill(&replace, "operator/secrets", 1).await);
+    let named = key("issuer.key.new");
+    network.tally(&replace).await.success();
+    assert_eq!(key("issuer.key"), named);
     network.finish().await;
 }
 

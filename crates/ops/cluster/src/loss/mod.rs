@@ -64,8 +64,12 @@ impl Operator {
             "no replica is waiting after a loss of blocks, so nothing was done. If blocks are \
              lost all the same, give --unnoticed"
         );
-        let holdings = disks::holdings(folder, &disks, self.heights_past_old_keys()).await?;
+        let mut heights = self.heights_past_old_keys();
+        heights.extend(self.height_of_controls()?);
+        let holdings = disks::holdings(folder, &disks, heights).await?;
         let replaced = disks_to_replace(&holdings)?;
+        let kept = holdings.iter().filter(|it| replaced & 1 << it.replica == 0);
+        let controls = self.controls_after_loss(kept.flat_map(|it| &it.blocks.found))?;
 
         self.keep_blocks_proved(&holdings)?;
         self.spend_first_start()?;
@@ -105,12 +109,19 @@ impl Operator {
             let all = upgrade
                 .into_iter()
                 .chain(revocations)
-                .chain(self.standing_orders()?);
+                .chain(
+                    self.genesis()
+                        .charter()
+                        .map(|it| it.to_directive().directive),
+                )
+                .chain(controls.iter().cloned());
             Ok(all.chain([Directive::Restored { time_ms }]).collect())
         };
         self.order("loss", START_TIMEOUT, needed).await?;
         self.share_charter()?;
         self.write_client_file()?;
+        // The record of the controls is then of a block that the new chain has.
+        _ = self.read_rules(&[]).await;
         (self.end_old_keys_at_the_tip().await)
             .context("the replicas serve, but replaced keys may prove blocks: run this again with --unnoticed")?;
         let replaced = named_by(replaced).map(Peer::replica).collect();

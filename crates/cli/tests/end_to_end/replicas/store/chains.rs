@@ -1,11 +1,11 @@
 //! Drills, and disks that go back in time.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use tally_node::NodeFolder;
 
 use super::{ALL, Replicas, objects, settings};
-use crate::harness::{copy_folder, run, text};
+use crate::harness::{Ran, copy_folder, copy_of_operator, run, text};
 
 impl Replicas {
     /// Copies each replica's whole folder, and returns what puts `part` of each back.
@@ -214,8 +214,7 @@ async fn the_operators_folder_shows_a_rollback_that_no_replica_can_see() {
 async fn a_control_that_meets_a_rollback_does_not_erase_the_earlier_ones() {
     let mut replicas = Replicas::start_with(settings(None)).await;
     let dir = replicas.dir().to_owned();
-    let control =
-        async |args: [&str; 2]| run([&["control", "--dir", text(&dir)], &args[..]].concat()).await;
+    let control = async |args: [&str; 2]| control(&dir, args).await;
     roll_all_back(&replicas, async || {
         _ = control(["ceiling", "5"]).await.success()
     })
@@ -228,6 +227,40 @@ async fn a_control_that_meets_a_rollback_does_not_erase_the_earlier_ones() {
     replicas.kill_all();
     replicas.resume_restored().await;
     assert_eq!(control(["show", "--json"]).await.json()["ceiling"], 5);
+}
+
+async fn control(folder: &Path, args: [&str; 2]) -> Ran {
+    run([&["control", "--dir", text(folder)], &args[..]].concat()).await
+}
+
+#[tokio::test]
+async fn a_resume_keeps_what_each_folder_ordered_on_either_side_of_a_rollback() {
+    let mut replicas = Replicas::start_with(settings(None)).await;
+    let (first, second) = (replicas.dir().to_owned(), copy_of_operator(replicas.dir()));
+    let cap = async || _ = control(&first, ["ceiling", "5"]).await.success();
+    roll_all_back(&replicas, cap).await;
+    replicas.restart_all().await;
+    replicas.forget_heights();
+    control(second.path(), ["permits", "on"]).await.success();
+
+    (control(&first, ["show", "--json"]).await).fails_with("tally backup resume");
+    replicas.kill_all();
+    replicas.resume_restored().await;
+    let rules = control(&first, ["show", "--json"]).await.json();
+    assert_eq!(rules["ceiling"], 5);
+    assert_eq!(rules["requires_permits"], true);
+}
+
+#[tokio::test]
+async fn a_resume_undoes_nothing_that_another_folder_ordered_later_in_blocks_that_are_kept() {
+    let replicas = Replicas::start_with(settings(None)).await;
+    let (first, second) = (replicas.dir(), copy_of_operator(replicas.dir()));
+    control(first, ["permits", "on"]).await.success();
+    control(second.path(), ["permits", "off"]).await.success();
+    let resume = ["backup", "resume", "--unnoticed", "--dir", text(first)];
+    run(resume).await.success();
+    let rules = control(first, ["show", "--json"]).await.json();
+    assert_eq!(rules["requires_permits"], false);
 }
 
 #[tokio::test]
