@@ -95,10 +95,7 @@ pub async fn run(
 }
 
 async fn replace_issuer(operator: &Operator, owner: Option<PublicKey>) -> Result<String> {
-    operator.check_upgraded(&[]).await?;
-    operator.rules(&[]).await?;
-    let old = operator.genesis().issuer_account();
-    operator.replace_issuer(owner).await?;
+    let former = operator.replace_issuer(owner).await?;
     let (new, name) = (
         operator.genesis().issuer_account(),
         SecretName::Issuer.file_name(),
@@ -111,8 +108,11 @@ async fn replace_issuer(operator: &Operator, owner: Option<PublicKey>) -> Result
         ),
         Some(_) => String::new(),
     };
+    let advice = former.iter().map(|old| {
+        format!("\nThe old key can still spend what its account holds. To stop that: tally control freeze {old}")
+    });
+    let advice: String = advice.collect();
     Ok(format!(
-        "Only account {new} mints and redeems now.{wallet}\n\
-         The old key can still spend what its account holds. To stop that: tally control freeze {old}"
+        "Only account {new} mints and redeems now.{wallet}{advice}"
     ))
 }

@@ -34,6 +34,9 @@ pub(crate) struct KeyRecord {
     /// The hosts of a `replicas add` that has not ended, and the replicas that it chose for them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub adding: Option<(Vec<String>, Vec<Peer>)>,
+    /// Every account that has been the issuer when a replacement began.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub issuers: BTreeSet<AccountId>,
     /// To be ordered again after a loss of blocks.
     #[serde(flatten)]
     pub controls: ControlRecord,

@@ -6,9 +6,9 @@ use std::{io, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use tally_node::{NodeFolder, Peer, Role, Secret, SecretName};
-use tally_protocol::{Charter, Grant, PublicKey, SealingKey};
+use tally_protocol::{AccountId, Charter, Grant, PublicKey, SealingKey};
 
-use crate::{NodeReport, Operator, credentials::OLD, tls_authority::move_durably};
+use crate::{NodeReport, Operator, accounts_in, credentials::OLD, tls_authority::move_durably};
 
 impl Operator {
     /// A year, and a month in which to renew it.
@@ -178,8 +178,9 @@ impl Operator {
     }
 
     /// Makes the account whose first owner key is `owner` the only one that mints and redeems. With
-    /// none, it makes a key and keeps it as `issuer.key`.
-    pub async fn replace_issuer(&self, owner: Option<PublicKey>) -> Result<()> {
+    /// none, it makes a key and keeps it as `issuer.key`. Returns the former issuers that can still
+    /// spend, since a try that was cut off has named none.
+    pub async fn replace_issuer(&self, owner: Option<PublicKey>) -> Result<Vec<AccountId>> {
         self.check_upgraded(&[]).await?;
         let path = self.folder().secret_path(SecretName::Issuer.file_name());
         let next = path.with_extension("key.new");
@@ -199,6 +200,8 @@ impl Operator {
             if path.exists() {
                 Secret::read(&path)?.write(&kept)?;
             }
+            let old = AccountId::derive(&self.genesis().network(), &charter.issuer);
+            self.key_record(|record| record.issuers.insert(old))?;
             charter.issuer = issuer;
             Ok(())
         })
@@ -213,7 +216,15 @@ impl Operator {
                 )
             }
             Some(_) => Ok(()),
-        }
+        }?;
+        let rules = self.rules(&[]).await?;
+        let harmless: Vec<_> =
+            (accounts_in(&rules.frozen).chain([self.genesis().issuer_account()])).collect();
+        let former = self.key_record(|record| record.issuers.clone())?;
+        Ok(former
+            .into_iter()
+            .filter(|it| !harmless.contains(it))
+            .collect())
     }
 
     /// Only the dispatchers know the provers that share a folder, such as a scaler's.

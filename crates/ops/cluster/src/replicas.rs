@@ -3,6 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use tally_node::{NodeConfig, NodeFolder, Peer, Role, Secret, SecretName, files};
 use tally_protocol::{Charter, MAX_REPLICAS, MIN_REPLICAS, Member};
 use tally_timing::{HICCUP, RESTART};
@@ -33,8 +34,7 @@ impl Operator {
                         "{node} has just been added on another host"
                     );
                     // The order of an earlier try may land after this one has made another key.
-                    let held = NodeFolder::inspect(self.folder_of(node))?.signing_key()?;
-                    if charter.key_number(&held.public()) == Some(member.key) {
+                    if self.folder_with_key(charter, node).is_some() {
                         continue;
                     }
                 }
@@ -149,8 +149,7 @@ impl Operator {
     /// its attestation key, which it does if its folder is at hand.
     pub async fn move_replica(&mut self, node: Peer, host: &str, first_port: u16) -> Result<bool> {
         self.check_can_spare(node).await?;
-        let kept = NodeFolder::inspect(self.folder_of(node)).ok();
-        let kept = kept.filter(|folder| folder.signing_key().is_ok());
+        let keeps_key = Mutex::new(false);
         let relocate = |layout: &mut Layout| {
             layout.0.retain(|place| place.node != node);
             layout.add(node, host, first_port)
@@ -164,7 +163,9 @@ impl Operator {
                 .member(node.index)
                 .context("it has just been removed")?
                 .key;
-            if let Some(mut folder) = kept.clone() {
+            let kept = self.folder_with_key(charter, node);
+            *keeps_key.lock() = kept.is_some();
+            if let Some(mut folder) = kept {
                 folder.config = NodeConfig {
                     settings: folder.config.settings,
                     ..moved.node_config(node, &mut None)?
@@ -180,7 +181,7 @@ impl Operator {
         .await?;
         self.change_layout(relocate)?;
         self.end_broken_sets().await?;
-        Ok(kept.is_some())
+        Ok(keeps_key.into_inner())
     }
 
     /// Gives a replica a new attestation key and a new TLS key, and ends the old ones at once.
@@ -241,6 +242,14 @@ impl Operator {
         };
         // A sound replica is not ready during an election, or while it lags for a moment.
         retry(RESTART, HICCUP, look).await
+    }
+
+    /// The replica's folder, if it is at hand and has the key that `charter` names. A command that
+    /// was cut off may have left another.
+    fn folder_with_key(&self, charter: &Charter, node: Peer) -> Option<NodeFolder> {
+        let folder = NodeFolder::inspect(self.folder_of(node)).ok()?;
+        let held = charter.key_number(&folder.signing_key().ok()?.public())?;
+        (held == charter.member(node.index)?.key).then_some(folder)
     }
 
     /// With the settings of another replica whose folder is at hand.

@@ -1,6 +1,7 @@
 //! The operator's commands when they are cut off, run side by side, or told something old.
 
 mod reach;
+mod repeats;
 
 use std::{
     fs::{self, File},
@@ -201,21 +202,6 @@ async fn nor_does_one_from_another_copy_of_the_folder_that_has_spent_a_serial() 
         ["dispatcher-0", "monitor-0"].map(|it| charter.has_retired(it, 0)),
         [true, true]
     );
-    network.finish().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replacement_of_the_issuer_that_is_repeated_keeps_the_key_of_its_first_try() {
-    let network = Network::start().await;
-    let (cutter, replace) = (
-        Cutter::new(&network).await,
-        ["credential", "replace", "issuer"],
-    );
-    let key = |name| fs::read(network.dir().join("operator/secrets").join(name)).unwrap();
-    assert!(cutter.kill(&replace, "operator/secrets", 1).await);
-    let named = key("issuer.key.new");
-    network.tally(&replace).await.success();
-    assert_eq!(key("issuer.key"), named);
     network.finish().await;
 }
 
