@@ -12,9 +12,9 @@ Another says that it waits. Revocations and controls do not wait: they are urgen
 **Tried and wrong guesses.** The report suggested a lock around `amend_charter` alone. That is too short: the guards on a majority run before it ([ledger-13](ledger-13-majority-guard-passes-a-second-change.md)),
 and a command that had waited would sign with a TLS authority that it read before the wait.
 
-**What remains.** The lock does not reach another *copy* of the folder. Two copies usually draw the same serial, so that the ledger ignores the second, whose command then builds on the first.
-But a copy that has spent serials on orders that never landed draws a higher one. Only a rule in the ledger closes that, and a charter has no field for its predecessor.
+**Across copies of the folder.** The lock does not reach another copy, and a copy that had spent serials on orders that never landed drew a higher one and won. We first thought that only a new field for the predecessor could close that.
+But the ledger already ignores an equal serial. So every charter now gets the very next one, and spent serials are first passed by charters that change nothing.
 
-**Test.** `a_slow_change_of_keys_does_not_undo_one_that_was_confirmed` stops each command between making its charter and ordering it. It fails on 71001ba.
+**Test.** `a_slow_change_of_keys_does_not_undo_one_that_was_confirmed` stops each command between making its charter and ordering it. It fails on 71001ba. `nor_does_one_from_another_copy_of_the_folder_that_has_spent_a_serial` fails with the lock alone.
 
-**Cost.** Such commands run one at a time, about a second each. One that is suspended holds up the others until it is resumed or killed.
+**Cost.** Such commands run one at a time, about a second each. One that is suspended holds up the others until it is resumed or killed. A command that was cut off or refused costs the next one a further charter.

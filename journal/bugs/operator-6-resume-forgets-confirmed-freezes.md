@@ -15,6 +15,7 @@ A record that 71001ba left short is mended as far as its gaps allow by the next 
 - Having the resume order "whatever does not hold" needs the restored chain's rules, and a replica that waits for a resume answers no read.
 - The first fix numbered what the record lacked *above* the ledger's serial, since a backup from between two lower ones would ignore one. The risk to a second copy of the folder was seen, and judged too rare. A test showed it within minutes ([chain-2](chain-2-resume-from-a-second-folder-undoes-a-kept-freeze.md)).
 - It also took any ledger with a high enough serial for the truth ([chain-1](chain-1-order-after-a-rollback-erases-the-freezes.md)).
+- It recorded only what a read had shown. If a freeze and its unfreeze both landed between two reads, a backup from between them stayed frozen. The random search below found that on one of its later runs, so a confirmed control now always enters the record (`a_confirmed_unfreeze_lifts_a_freeze_that_no_read_showed`).
 
 **Tests.** `a_resume_orders_again_a_freeze_that_was_cut_off_and_repeated` fails on 71001ba. `the_record_brings_every_backup_up_to_the_confirmed_controls` interleaves commands and stale reads at random,
 and resumes from every state that the ledger passed through. `a_record_that_dropped_controls_is_mended_by_the_next_control` starts from a record of 71001ba.

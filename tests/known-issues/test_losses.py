@@ -3,10 +3,10 @@
 import shutil
 import time
 
-from harness.api import Caller, accounts
-from harness.losses import restore, resume, rolled_back, save
+from harness.api import Caller
+from harness.losses import rolled_back
 from harness.network import HOST, Network
-from harness.program import tally, until, within
+from harness.program import within
 from harness.verdict import expect, known
 from harness.wallets import issuer
 
@@ -63,37 +63,3 @@ async def test_a_rollback_to_before_an_addition_hears_the_newcomers(net: Network
     expect(status.returncode == 0, status.stdout)
     left = (await Caller(net).tip()).supply
     expect(left == supply, "a mint that two replicas held is gone")
-
-
-@known("last-1")
-async def test_a_resume_keeps_a_freeze_beside_a_second_folders_control(net: Network) -> None:
-    second = shutil.copytree(net.init(funded=2).folder, net.scratch / "second")
-    net.start().ready()
-    thief, other = (it.account.hex() for it in accounts(net))
-    with rolled_back(net):
-        net.operate("control freeze", thief)
-    until(lambda: all(net.status(it).get("ready") for it in net.all("replica")))
-    tally("control", "freeze", other, f"--dir={second}", check=False)
-    until(lambda: "backup resume" in net.attempt("status").stderr)
-    resume(net, net.folder)
-    expect(thief in net.operate("control show"), "the freeze is gone after the resume")
-
-
-@known("last-2")
-async def test_a_resume_keeps_a_freeze_that_a_second_folder_ordered_since(net: Network) -> None:
-    second = shutil.copytree(net.init().folder, net.scratch / "second")
-    net.start().ready()
-    (thief,) = (it.account.hex() for it in accounts(net))
-    save(net).check_returncode()
-    net.start().ready()
-    for verb in "freeze", "unfreeze":
-        net.operate(f"control {verb}", thief)
-    restore(net)
-    resume(net, second)
-    tally("control", "freeze", thief, f"--dir={second}")
-    assert thief in net.operate("control show")
-    shutil.rmtree(net.scratch / "saved")
-    save(net).check_returncode()
-    restore(net)
-    resume(net, net.folder)
-    expect(thief in net.operate("control show"), "the freeze is gone after the resume")

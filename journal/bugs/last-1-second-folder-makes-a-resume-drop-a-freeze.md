@@ -1,0 +1,23 @@
+# last-1: a control from a second folder makes the resume drop a freeze
+
+**Found by** a model that tested the last fixes to the operator's commands.
+
+**How it showed.** One folder froze an account, and the replicas were rolled back to before that. A second copy of the folder, which had seen nothing, froze another account.
+The first folder then found the loss and resumed, and its own freeze was gone.
+
+**Cause.** Both controls had the same serial, as each folder counted on from the ledger that it saw. The ledger ignored the first when it was ordered again.
+A serial says that a ledger's controls are *later* than the record. It does not say that they *include* it.
+
+**Fix** (`ControlRecord::after_loss`). The record now names the block in which it first saw its controls, and the resume asks the disks for that block.
+If they have it, all is as before. If not, the record's restrictions are also ordered under the newest serials. What lifts a restriction keeps its old serial, so it never undoes a later freeze.
+
+**Tried and wrong guesses.**
+- [Serials from the date](last-2-resume-lifts-a-later-freeze.md) were expected to mend this too. They make it certain: the second folder's serial is then always the higher.
+- The folder already remembers the last block that it saw. That block is too new for this: it can be lost while another folder's unfreeze, from just before it, is kept.
+- One serial for each account in the ledger would merge any two histories exactly. It needs a new directive and a new checkpoint format, and no freeze could be ordered until every node had them. We did not build it.
+
+**What remains.** If both histories set the same subject, the restriction of the folder that resumes wins, even over a later unfreeze or a lower ceiling. The command cannot read a held ledger's rules to compare.
+
+**Tests.** `a_resume_keeps_what_each_folder_ordered_on_either_side_of_a_rollback` fails without the fix. `a_resume_undoes_nothing_that_another_folder_ordered_later_in_blocks_that_are_kept` guards the other side.
+
+**Cost.** One more read of a block when the controls have changed. `keys.json` gains that block's height and hash.
