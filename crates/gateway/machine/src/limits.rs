@@ -95,6 +95,12 @@ pub const PROMISES_IN_BULLETIN: usize = 4096;
 /// A peer that is silent for this long keeps no copies, and its jobs are taken up. They are a second or
 /// more from their proofs, and a false alarm costs a second copy of each in the pool's queue.
 pub const PEER_SILENCE: Duration = part(STALL, 1, 2);
+/// A gateway calls each replica's roster this often. One that has called lately is running, though its
+/// peers may not hear it.
+pub const ROSTER_PERIOD: Duration = part(PEER_SILENCE, 1, 2);
+pub const ROSTER_MEMORY: Duration = part(ROSTER_PERIOD, 3, 1);
+/// A failed gateway's holds last this long, by when its standby has announced those that still have a job.
+pub const ORPHANED_HOLD: Duration = part(PEER_SILENCE, 3, 1);
 /// Other gateways' jobs: as much as a gateway's own, since each job has one copy.
 pub const DORMANT_BYTES: usize = JOB_BYTES;
 pub const DORMANT_OVERHEAD_BYTES: usize = 320;
