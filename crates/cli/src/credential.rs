@@ -38,7 +38,8 @@ pub enum Command {
         #[arg(long, default_value_t = Operator::CERTIFICATE_DAYS, value_parser = clap::value_parser!(u32).range(1..=36_500))]
         days: u32,
     },
-    /// Tell wallets of gateways that were issued or revoked while the ledger could not be told.
+    /// Tell wallets of gateways that were issued or revoked while the ledger could not be told,
+    /// and of replicas that were added.
     Publish,
 }
 
@@ -96,6 +97,9 @@ pub async fn run(args: Args) -> Result<()> {
             let (operator, _turn) = Operator::open_in_turn(dir)?;
             operator.publish().await?;
             println!("Wallets now learn the present gateways.");
+            if operator.end_outgrown_sets().await? {
+                println!("A block's proof now takes a majority of the present replicas.");
+            }
             Ok(())
         }
         Command::List => list(&Operator::open(dir)?).await,

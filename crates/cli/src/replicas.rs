@@ -56,6 +56,10 @@ pub async fn run(args: Args) -> Result<()> {
             for node in operator.add_replicas(&hosts, ports.first_port).await? {
                 println!("Added {node}. {}", how_to_run(&operator, node)?);
             }
+            println!(
+                "Once all vote, run `tally credential publish`. Until then, the keys of a majority \
+                 of the earlier replicas can forge a receipt."
+            );
         }
         Command::Remove { replicas } => {
             operator.remove_replicas(&replicas).await?;

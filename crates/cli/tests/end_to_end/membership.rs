@@ -8,8 +8,8 @@ use std::sync::{
 };
 
 use futures::future::join_all;
-use tally_node::{NodeStatus, Peer, Role};
-use tally_protocol::Directive;
+use tally_node::{ClientFile, NodeFolder, NodeStatus, Peer, Role};
+use tally_protocol::{Attestation, Directive, SignedHeader};
 
 use crate::harness::{Network, eventually, free_ports};
 
@@ -143,6 +143,38 @@ async fn three_replicas_become_five_and_then_another_three() {
         busy.settles_on(&[2, 3, 4]).await;
     })
     .await;
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn once_five_replicas_are_published_two_of_the_first_three_prove_nothing() {
+    let (network, publish) = (Network::start().await, ["credential", "publish"]);
+    while_paying(&network, async |busy| {
+        (run_with_ports(&network, &["replicas", "add", "127.0.0.1,127.0.0.1"])).await;
+        (network.tally(&publish).await).fails_with("replica-3 does not vote yet");
+        busy.start(&[3, 4]);
+        busy.settles_on(&[0, 1, 2, 3, 4]).await;
+        busy.run(&publish).await;
+    })
+    .await;
+
+    let header = network.tip().await.signed().header.clone();
+    let attest = |replica: u8| {
+        let folder = NodeFolder::inspect(network.folder_path(Peer::replica(replica.into())));
+        let signature = folder.unwrap().signing_key().unwrap().sign(&header.hash());
+        Attestation { replica, signature }
+    };
+    let file = ClientFile::read(&network.dir().join(ClientFile::FILE_NAME)).unwrap();
+    let is_proved_by = |count| {
+        let (header, attestations) = (header.clone(), (0..count).map(attest).collect());
+        (SignedHeader {
+            header,
+            attestations,
+        })
+        .check(&file.genesis)
+        .is_ok()
+    };
+    assert_eq!([2, 3].map(is_proved_by), [false, true]);
     network.finish().await;
 }
 

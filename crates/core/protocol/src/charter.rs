@@ -17,6 +17,8 @@ pub const MAX_REPLICAS: usize = 5;
 pub const MIN_REPLICAS: usize = 2;
 /// It must fit a TLS handshake.
 pub const MAX_CHARTER_BYTES: usize = 48 << 10;
+/// A last height that no chain reaches.
+const NOT_YET_KNOWN: u64 = 1 << 62;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Charter {
@@ -49,7 +51,7 @@ pub struct Charter {
 pub struct KeySet {
     /// Rising places in `replica_keys`.
     pub keys: Vec<u8>,
-    /// It proves no later header. Set once one of its keys has been removed.
+    /// It proves no later header. Set once one of its keys has been removed, or it is given up.
     pub last_height: Option<u64>,
 }
 
@@ -196,14 +198,27 @@ impl Charter {
         }
     }
 
-    /// Ends every set that has lost a key. `height` must be one at which this charter's replicas
-    /// were already in force, or headers that such a set rightly proved would stop holding.
+    /// Ends every set that has lost a key or been given up, by `height` at the latest. That must be
+    /// one at which this charter was already in force, or headers that such a set rightly proved
+    /// would stop holding.
     pub fn end_broken_sets(&mut self, height: u64) {
         for place in 0..self.key_sets.len() {
             if !self.is_whole(&self.key_sets[place]) {
-                self.key_sets[place].last_height.get_or_insert(height);
+                let last = self.key_sets[place].last_height.get_or_insert(height);
+                *last = height.min(*last);
             }
         }
+    }
+
+    /// Has the replicas prove with the newest set alone. It voids no proof: the next charter ends
+    /// the others, once their last header is known. Returns whether any was still in use.
+    pub fn give_up_earlier_sets(&mut self) -> bool {
+        let earlier = self.key_sets.iter_mut().rev().skip(1);
+        let in_use = earlier.filter(|set| set.last_height.is_none());
+        in_use
+            .map(|set| set.last_height = Some(NOT_YET_KNOWN))
+            .count()
+            > 0
     }
 
     fn present_set(&self) -> KeySet {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use tally_node::{NodeConfig, NodeFolder, Peer, Role, Secret, SecretName, files};
 use tally_protocol::{Charter, MAX_REPLICAS, MIN_REPLICAS, Member};
@@ -203,11 +203,41 @@ impl Operator {
     /// Only once a change holds is it known up to which block the old keys prove headers.
     async fn end_broken_sets(&self) -> Result<()> {
         let mut ended = Charter::clone(&self.genesis().keys());
-        ended.end_broken_sets(0);
+        ended.end_broken_sets(u64::MAX);
         if ended != *self.genesis().keys() {
             (self.amend_charter(|_| Ok(())).await).context("run `tally credential publish`")?;
         }
         Ok(())
+    }
+
+    /// Once replicas that were added all vote, a majority of the earlier ones must prove no more
+    /// blocks. Returns whether that was due.
+    pub async fn end_outgrown_sets(&self) -> Result<bool> {
+        let mut in_force = Charter::clone(&self.genesis().keys());
+        if !in_force.give_up_earlier_sets() {
+            return Ok(false);
+        }
+        let reports = self.reports().await;
+        let votes = |member: &Member| {
+            let voters = reports
+                .iter()
+                .filter_map(|it| it.status.details["voters"].as_array());
+            voters.flatten().any(|it| *it == member.index)
+        };
+        let give_up = |charter: &mut Charter| {
+            if let Some(member) = charter.replicas.iter().find(|it| !votes(it)) {
+                bail!(
+                    "replica-{} does not vote yet, so a majority of the earlier replicas still \
+                     proves a block: start it, and run this again",
+                    member.index
+                );
+            }
+            charter.give_up_earlier_sets();
+            Ok(())
+        };
+        self.amend_charter(give_up).await?;
+        self.amend_charter(|_| Ok(())).await?;
+        Ok(true)
     }
 
     async fn check_can_spare(&self, node: Peer) -> Result<()> {

@@ -45,11 +45,7 @@ impl Operator {
         }
         let tip = self.rules(&[]).await?.height;
         if self.heights_past_old_keys().iter().any(|it| *it > tip + 1) {
-            let end = |charter: &mut Charter| {
-                last_heights(charter).for_each(|last| *last = tip.min(*last));
-                Ok(())
-            };
-            self.amend_charter(end).await?;
+            self.amend_charter(|_| Ok(())).await?;
         }
         Ok(())
     }
