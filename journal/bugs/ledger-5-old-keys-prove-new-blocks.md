@@ -15,16 +15,24 @@ A majority of any set of keys proves a header up to that set's last height. Afte
 
 ## Fix
 
-The resume [lowers every last height to the tip](tools-3-resume-voids-the-proofs-of-held-blocks.md). **The second form is not fixed.**
+The resume [lowers every last height to the tip](tools-3-resume-voids-the-proofs-of-held-blocks.md).
+
+For the second form, `tally credential publish` ends every set but the newest, once all members vote. It takes two charters. The first gives those sets a last height that no chain reaches, which 71001ba's replicas too take as a sign to stop using them.
+The second lowers it to a height at which the first was in force. `replicas add` names that step.
 
 ## Tried and wrong guesses
 
-Nothing was tried for the second form. Ending the first set when replicas are added would stop every wallet that knows only genesis from checking new blocks.
+These were ruled out by reasoning:
+
+- Ending the set in `replicas add` itself. The newcomers do not run yet, so every proof would need all of the first three, and one crash would stop receipts.
+- One charter with the present height. The replicas go on using the set until that charter is ordered, and those blocks would lose their proofs.
+- Proving each block with all of the first three, which is a majority under both sets and keeps wallets of 447d41e working. Every receipt would wait for the slowest of them.
 
 ## Test
 
 `keys_that_were_replaced_in_lost_blocks_prove_nothing_above_the_resumed_tip` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs). It failed against the program of 71001ba.
+For the second form, `once_five_replicas_are_published_two_of_the_first_three_prove_nothing`.
 
 ## Cost
 
-One more charter at such a resume.
+One more charter at such a resume. Growing a network takes one more command, which wallets of 447d41e cannot follow, and a proof then has three signatures for two.

@@ -6,15 +6,10 @@ import shutil
 import socket
 from pathlib import Path
 
-from harness.api import Caller
-from harness.network import HOST, Network
-from harness.program import released, tally, until, within
+from harness.network import Network
+from harness.program import released, until, within
 from harness.relay import copy, relay
 from harness.verdict import expect, known
-from harness.wallets import Device, issuer
-from protocol.encoding import decode
-from protocol.headers import Receipt, SignedHeader
-from protocol.transactions import Intent, Note, intent_id
 
 
 @known("record-12")
@@ -47,40 +42,6 @@ async def test_a_replica_is_rebuilt_over_links_that_keep_breaking(net: Network) 
     net.start("replica-2")
     is_ready = within(30, lambda: net.status("replica-2").get("ready"))
     expect(is_ready, f"it is not ready after 30 s, in which its links carried {carried} bytes")
-
-
-@known("ledger-5")
-async def test_two_keys_of_five_prove_no_receipt(net: Network) -> None:
-    """The keys are two of the first three. Their receipt has a true one's amount raised."""
-    net.init().start().ready()
-    bank = issuer(net)
-    bank("pay", Device(net, "shop").new().address, 1, "--key=true")
-    true = json.loads(bank.attempt("receipt", "true").stdout)
-    net.operate("replicas add", f"{HOST},{HOST}", net.ports(4))
-    net.start().ready()
-    until(lambda: any(len(net.status(it)["details"]["voters"]) == 5 for it in net.all("replica")))
-    net.operate("credential publish")
-
-    note = decode(Note.read, bytes.fromhex(true["note"]))._replace(amount=10**6)
-    intent = Intent.decode(bytes.fromhex(true["statement"]))
-    outputs = [intent.outputs[0]._replace(commitment=note.commitment())]
-    statement = intent._replace(outputs=outputs).encode()
-    tip = await Caller(net).tip()
-    root = intent_id(tip.network, statement)
-    header = tip._replace(height=tip.height + 40, transaction_count=1, transaction_root=root)
-    keys = [net.key(f"replica-{place}/secrets/signing.key") for place in (0, 1)]
-    block = SignedHeader(
-        header, [(place, key.sign(header.hash())) for place, key in enumerate(keys)]
-    )
-    false = {
-        "statement": statement,
-        "note": note.encode(),
-        "receipt": Receipt(block, 0, []).encode(),
-    }
-    path = net.scratch / "receipt.json"
-    path.write_text(json.dumps(true | {name: value.hex() for name, value in false.items()}))
-    verdict = tally("receipt", "verify", path, f"--network={net.client}", check=False)
-    expect(verdict.returncode, verdict.stdout)
 
 
 @known("chain-8")
