@@ -53,6 +53,7 @@ impl Gateway {
             credential: setting.network.certify(Grant::Gateway, &key),
             key,
             datagram_key: None,
+            has_gateway_list: true,
             cores: 2,
             run: net.now.as_micros() as u64 + 1,
             near_replicas: Vec::new(),

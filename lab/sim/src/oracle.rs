@@ -340,7 +340,13 @@ impl Oracle {
                     "P8: a server called a committed transaction pending"
                 );
             }
-            Outcome::Accepted { .. } => self.promised.accepted(id),
+            Outcome::Accepted { tip, .. } => match committed_at {
+                Some(at) => ensure!(
+                    at > tip.header.height,
+                    "P8: a server called a committed transaction accepted"
+                ),
+                None => self.promised.accepted(id),
+            },
         }
         Ok(())
     }

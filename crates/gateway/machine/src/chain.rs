@@ -16,7 +16,7 @@ use tally_protocol::{
 use crate::{
     accounts::{Accounts, State},
     block::Notes,
-    limits::{FRESH_FOR, RECENT_BLOCKS, RECENT_NOTE_BYTES, SILENCE},
+    limits::{FRESH_FOR, LONG_OUTAGE, RECENT_BLOCKS, RECENT_NOTE_BYTES, SILENCE},
     placed::Placed,
     replicas::Replicas,
 };
@@ -106,6 +106,11 @@ impl Chain {
     /// after a pause, old ones are still in the socket. A question asked lately does.
     pub fn can_answer(&self, now: Instant, min_height: u64) -> bool {
         min_height <= self.height() && self.confirmed.is_some_and(|at| now <= at + FRESH_FOR)
+    }
+
+    /// A first block may be the last before an outage of any length.
+    pub fn has_had_a_block_lately(&self, now: Instant) -> bool {
+        self.recent.len() > 1 && now <= self.tip_came + LONG_OUTAGE
     }
 
     /// With no block by then, something is wrong. A version 1 header names no interval.

@@ -104,19 +104,18 @@ impl<C: Caller> Listeners<C> {
         mut listener: Listener<C>,
         reply: ReplyBody,
     ) {
-        match (reply, chain) {
-            (ReplyBody::Notes(page), Some(chain))
-                if is_empty(&page) && out.now < listener.until =>
-            {
+        match reply {
+            ReplyBody::Notes(page) if is_empty(&page) && out.now < listener.until => {
                 // The replica may be ahead of the feed, whose older tip could not vouch for that position.
                 listener.asker.min_height = listener.asker.min_height.max(page.height);
                 listener.from = page.next_position;
-                match listener.from >= chain.tip().next_position() {
+                // A first block comes without its notes, and so wakes everyone.
+                match chain.is_none_or(|it| listener.from >= it.tip().next_position()) {
                     true => self.park(out, listener),
-                    false => self.serve(Some(chain), out, listener),
+                    false => self.serve(chain, out, listener),
                 }
             }
-            (reply, _) => out.reply(listener.asker.caller, reply),
+            reply => out.reply(listener.asker.caller, reply),
         }
     }
 
@@ -144,7 +143,7 @@ impl<C: Caller> Listeners<C> {
         }
     }
 
-    pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+    pub fn tick(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>) {
         self.work.forget_paid(out.now);
         if self.parked.is_empty() {
             return;
@@ -166,8 +165,10 @@ impl<C: Caller> Listeners<C> {
                 out.refuse(caller, client, too_many());
             } else if listener.until <= out.now {
                 let mut listener = self.take(key);
-                listener.from = listener.from.max(chain.tip().next_position());
-                self.serve(Some(chain), out, listener);
+                listener.from = listener
+                    .from
+                    .max(chain.map_or(0, |it| it.tip().next_position()));
+                self.serve(chain, out, listener);
             }
         }
     }

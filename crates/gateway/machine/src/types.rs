@@ -20,6 +20,8 @@ pub struct Config {
     pub credential: Credential,
     /// By which a charter lists it.
     pub datagram_key: Option<SealingKey>,
+    /// Its folder names the gateways that the network had. Those of release 447d41e do not.
+    pub has_gateway_list: bool,
     /// How many verifications may run at once.
     pub cores: usize,
     /// A random number, which tells peers that this is a new process.

@@ -79,6 +79,7 @@ impl Driver {
             key: folder.signing_key()?,
             credential: folder.credential()?,
             datagram_key: Some(folder.datagram_secret()?.public()),
+            has_gateway_list: !folder.config.gateways.is_empty(),
             run: rand::random(),
             near_replicas: (folder.config.replicas.iter().enumerate())
                 .filter(|(_, address)| folder.config.zone_of(address) == folder.config.zone)
@@ -206,11 +207,12 @@ impl Driver {
                 machine.handle_grant(now, stream, &grant);
             }
             Input::Roster(entries) => {
-                for entry in entries {
-                    if let Some(shares_zone) = self.peers.meet(&entry) {
+                for entry in &entries {
+                    if let Some(shares_zone) = self.peers.meet(entry) {
                         machine.meet(now, entry.gateway, shares_zone);
                     }
                 }
+                machine.handle_roster(now, &entries);
             }
             Input::Bulletin(from, bulletin, _room) => machine.handle_bulletin(now, from, bulletin),
             Input::StreamEnded(stream, leader) => machine.handle_stream_ended(now, stream, leader),

@@ -9,8 +9,9 @@ use tally_api::pb::{
     standby_client::StandbyClient,
     standby_server::{self, StandbyServer},
 };
-use tally_gateway_machine::limits::TICK;
-use tally_node::{NodeFolder, Peer, Role, Tls, roster, threads};
+use tally_gateway_machine::limits::{ROSTER_PERIOD, TICK};
+use tally_node::{NodeFolder, Peer, Role, Tls, threads};
+use tally_timing::SLOWEST_ANSWER;
 use tokio::{
     sync::{Semaphore, broadcast},
     task::JoinSet,
@@ -50,6 +51,7 @@ impl Peers {
             gateway,
             address: address.clone(),
             zone: config.zone_of(address).to_owned(),
+            silent_ms: None,
         };
         let mut listed: Vec<_> = (0..).zip(&config.gateways).map(entry).collect();
         listed.retain(|it| !it.address.is_empty());
@@ -64,6 +66,7 @@ impl Peers {
                 .or(config.listen.map(|it| it.to_string()))
                 .unwrap_or_default(),
             zone: config.zone.clone(),
+            silent_ms: None,
         };
         let mut asking = JoinSet::new();
         for replica in folder
@@ -113,13 +116,10 @@ impl Peers {
 async fn keep_asking(replica: Channel, own: RosterEntry, inbox: Inbox) {
     let mut client = RosterClient::new(replica);
     loop {
-        match timeout(roster::PERIOD, client.exchange(own.clone())).await {
-            Ok(Ok(answer)) => {
-                _ = inbox.send(Input::Roster(answer.into_inner().entries));
-                sleep(roster::PERIOD).await;
-            }
-            _ => sleep(roster::PERIOD / 4).await,
+        if let Ok(Ok(answer)) = timeout(SLOWEST_ANSWER, client.exchange(own.clone())).await {
+            _ = inbox.send(Input::Roster(answer.into_inner().entries));
         }
+        sleep(ROSTER_PERIOD).await;
     }
 }
 

@@ -79,10 +79,11 @@ impl Refusal {
         self.message == UNKNOWN_CALL
     }
 
+    /// However short the wait, it is not 0, which means that there is no time to return.
     #[must_use]
     pub fn with_retry_after(self, wait: Duration) -> Self {
         Self {
-            retry_after_ms: wait.as_millis().try_into().unwrap_or(u32::MAX),
+            retry_after_ms: wait.as_millis().max(1).try_into().unwrap_or(u32::MAX),
             ..self
         }
     }

@@ -1,4 +1,5 @@
-//! The gateways that have called this server lately, which is how they find each other.
+//! The gateways that have called this server lately, which is how they find each other, and tell one
+//! that has stopped from one that they cannot reach.
 
 use std::{
     collections::BTreeMap,
@@ -11,13 +12,11 @@ use tally_api::pb::{
     RosterEntries, RosterEntry,
     roster_server::{self, RosterServer},
 };
-use tally_timing::{RESTART, RETRY_PAUSE};
+use tally_timing::RESTART;
 use tonic::{Request, Response, Status};
 
 use crate::{Caller, Peer, Role};
 
-/// How often a gateway calls.
-pub const PERIOD: Duration = RETRY_PAUSE;
 pub const CALLERS: &[Role] = &[Role::Gateway];
 const ENTRY_LIFE: Duration = RESTART.saturating_mul(2);
 const MAX_ENTRY_BYTES: usize = 1024;
@@ -49,7 +48,11 @@ impl roster_server::Roster for Roster {
         let mut known = self.0.lock();
         known.insert(gateway, (entry, now));
         known.retain(|_, (_, heard)| now < *heard + ENTRY_LIFE);
-        let entries = known.values().map(|(entry, _)| entry.clone()).collect();
+        let entries = known.values().map(|(entry, heard)| RosterEntry {
+            silent_ms: Some((now - *heard).as_millis() as u32),
+            ..entry.clone()
+        });
+        let entries = entries.collect();
         Ok(Response::new(RosterEntries { entries }))
     }
 }

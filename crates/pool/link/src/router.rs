@@ -59,6 +59,7 @@ struct Tracked {
     wants_check: bool,
     /// When it was lifted, and how long its payment had waited by then.
     lifted: Option<(Time, Duration)>,
+    is_promised: bool,
     was_sent: bool,
     was_queued: bool,
 }
@@ -92,6 +93,7 @@ impl Router {
                     since: now,
                     at: None,
                     lifted: None,
+                    is_promised: false,
                     was_sent: false,
                     was_queued: false,
                 };
@@ -103,6 +105,7 @@ impl Router {
             }
             Command::Check(id) => self.amend(id, Sent::Check(id), |it| it.wants_check = true),
             Command::Lift { job, waited } => self.lift(now, job, waited),
+            Command::Promise(id) => self.amend(id, Sent::Promise(id), |it| it.is_promised = true),
             Command::Withdraw(id) => {
                 self.amend(id, Sent::Withdraw(id), |_| {});
                 self.jobs.remove(&id);
@@ -276,7 +279,8 @@ impl Router {
             return self.end(id, Event::Refused { job: id, refusal });
         }
         let tracked = self.jobs.get_mut(&id).expect("it was just found");
-        let (prove, lifted) = (tracked.request(now), tracked.lifted);
+        let (prove, lifted, is_promised) =
+            (tracked.request(now), tracked.lifted, tracked.is_promised);
         let bytes = prove.sealed.as_ref().map_or(0, wire::Sealed::bytes);
         let is_backlog = tracked.was_queued || now >= tracked.since + CLOGGED_AFTER;
         let lane = match bytes > LARGE_JOB_BYTES || is_backlog {
@@ -296,6 +300,9 @@ impl Router {
             status.free_slots = status.free_slots.saturating_sub(1);
         }
         self.send(dispatcher, lane, Sent::Prove(prove));
+        if is_promised {
+            self.send(dispatcher, lane, Sent::Promise(id));
+        }
         if let Some((since, waited)) = lifted {
             self.lift(now, id, waited + (now - since));
         }

@@ -14,6 +14,12 @@ pub use tally_protocol::Reference;
 /// wait for a block.
 pub const COMMIT_MARGIN: Duration = tally_timing::HICCUP.saturating_mul(3);
 
+/// The longest wait for its proof with which a job may be promised. Quotes run a quarter short, and
+/// the rest is for a failover and the commit. A promised job that has waited so long goes first.
+pub fn longest_promise(time_left: Duration) -> Duration {
+    time_left.saturating_sub(tally_timing::SLOWEST_ANSWER) / 5 * 4
+}
+
 /// The gateway chooses it, and never uses it again.
 pub type JobId = u64;
 
@@ -57,6 +63,8 @@ pub enum Command {
         job: JobId,
         waited: Duration,
     },
+    /// Its phone may have left, so it is not to wait beyond its [`longest_promise`].
+    Promise(JobId),
     /// Nobody wants the proof any more. Events already on their way may still name the job.
     Withdraw(JobId),
     /// Bars the prover. To have the intent proved again, send a new job.

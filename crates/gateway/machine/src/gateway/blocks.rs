@@ -80,8 +80,8 @@ impl<C: Caller> Gateway<C> {
         chain.revoked.extend(&block.revoked);
         let charter = self.genesis.keys();
         self.replicas.grow(now, charter.index_limit());
-        self.jobs.peers.are_chartered =
-            (charter.added_gateways.iter()).any(|it| it.datagram_key != self.datagram_key);
+        self.jobs.peers.may_be_more = !self.has_gateway_list
+            || (charter.added_gateways.iter()).any(|it| it.datagram_key != self.datagram_key);
         chain.compare(now, &self.replicas);
         _ = chain.accounts.merge(height, &block.changes);
         let foreign = self.jobs.settle(chain, out, &block);

@@ -33,8 +33,9 @@ pub struct Gateway<C> {
     genesis_reply: ReplyBody,
     key: PublicKey,
     datagram_key: Option<SealingKey>,
+    has_gateway_list: bool,
     batcher: Batcher,
-    /// Absent until the first block. Without it there are no listeners, and no job moves.
+    /// Absent until the first block. Without it no job moves.
     chain: Option<Chain>,
     restored_ms: u64,
     is_asking_for_paths: bool,
@@ -58,6 +59,7 @@ impl<C: Caller> Gateway<C> {
             key,
             credential,
             datagram_key,
+            has_gateway_list,
             near_replicas,
             ..
         } = config;
@@ -66,6 +68,7 @@ impl<C: Caller> Gateway<C> {
             genesis_reply: Response { height: 0, answer }.into(),
             key: credential.key,
             datagram_key,
+            has_gateway_list,
             batcher: Batcher::new(&genesis, key, credential),
             chain: None,
             restored_ms: 0,
@@ -155,6 +158,11 @@ impl<C: Caller> Gateway<C> {
     /// Tells of another gateway of the network, by its index.
     pub fn meet(&mut self, now: Instant, peer: u32, shares_zone: bool) {
         self.jobs.peers.meet(now, peer, shares_zone);
+    }
+
+    /// A replica's answer, which lists the gateways that have called it lately.
+    pub fn handle_roster(&mut self, now: Instant, entries: &[pb::RosterEntry]) {
+        self.jobs.peers.hear_roster(now, entries);
     }
 
     pub fn handle_bulletin(&mut self, now: Instant, from: u32, bulletin: pb::Bulletin) {
@@ -250,8 +258,8 @@ impl<C: Caller> Gateway<C> {
             (self.jobs).set_has_pool(chain, &mut self.out, self.fitness.has_pool(now));
             self.jobs.tick(chain, &mut self.out, blocks);
             self.jobs.advance(chain, &mut self.out);
-            self.listeners.tick(chain, &mut self.out);
         }
+        self.listeners.tick(self.chain.as_ref(), &mut self.out);
     }
 
     pub fn poll_output(&mut self, now: Instant) -> Option<Output<C>> {

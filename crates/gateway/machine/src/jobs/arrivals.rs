@@ -67,20 +67,26 @@ impl<C: Caller> Jobs<C> {
             asker,
             is_sender: true,
             until: job.witness().map(|_| now + ACCEPT_AFTER),
+            own_proof: job.witness().and_then(Witness::own_proof),
         };
         let slot = job.slot();
 
         let copy = self.table.at(&slot).find(|(_, held)| held.covers(&job));
         if let Some((id, _)) = copy {
             let held = &mut self.table[id];
-            // Its copy would be dropped too soon.
-            if job.patience_ends > held.patience_ends + ACCEPT_AFTER && held.is_promised() {
-                (held.promise, held.hold) = (Promise::Uncopied, None);
-                self.marked.push_back(id);
-                self.owed_copies.push_back(id);
-            }
+            let is_more_patient = job.patience_ends > held.patience_ends + ACCEPT_AFTER;
             held.patience_ends = held.patience_ends.max(job.patience_ends);
+            // Its copy and its hold would be dropped too soon.
+            if is_more_patient {
+                if held.is_promised() {
+                    held.promise = Promise::Uncopied;
+                    self.owed_copies.push_back(id);
+                }
+                self.hold_again(chain, now, id);
+                self.marked.push_back(id);
+            }
             self.join(out, id, waiter);
+            self.advance(chain, out);
             return self.accept(chain, out, id);
         }
         // A late copy is owed its receipt or its "never", whatever is short.
@@ -192,6 +198,7 @@ impl<C: Caller> Jobs<C> {
             asker,
             is_sender: false,
             until: Some(out.now + wait),
+            own_proof: None,
         };
         self.join(out, id, waiter);
         if wait.is_zero() {

@@ -46,7 +46,7 @@ impl<C: Caller> Jobs<C> {
         match event {
             Event::Queued { wait, .. } => {
                 *ready_at = Some(out.now + wait.min(LONGEST_JOB));
-                self.accept(chain, out, id);
+                self.marked.push_back(id);
             }
             Event::Checked { .. } => self.found_owners(id),
             Event::Proved {
@@ -302,9 +302,13 @@ fn ending_for(refusal: pool::Refusal) -> Ending {
         pool::Cause::Full => Cause::PoolFull,
         pool::Cause::BadWitness => Cause::BadWitness,
     };
-    Ending::Refuse(Refusal {
+    let mut told = Refusal {
         expected_wait_ms: millis(refusal.expected_wait),
         ticket: refusal.ticket,
-        ..Refusal::new(cause, refusal.message).with_retry_after(refusal.retry_after)
-    })
+        ..Refusal::new(cause, refusal.message)
+    };
+    if cause.is_temporary() {
+        told = told.with_retry_after(refusal.retry_after);
+    }
+    Ending::Refuse(told)
 }

@@ -1,15 +1,13 @@
 //! One transaction under way, and how far it has got.
 
-use std::{
-    num::NonZeroU64,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tally_pool_link::Maker;
 use tally_proof::Proved;
 use tally_protocol::Reference;
+use tally_timing::PROOF;
 
 use super::Unverified;
 use crate::{
@@ -17,7 +15,7 @@ use crate::{
     chain::Chain,
     limits::JOB_OVERHEAD_BYTES,
     outbox::Asker,
-    peers::CopyId,
+    peers::{CopyId, Grip},
     placed::{Placed, Slot},
 };
 
@@ -34,6 +32,12 @@ pub(crate) struct Witness {
     pub own_proof_ms: u32,
 }
 
+impl Witness {
+    pub fn own_proof(&self) -> Option<Duration> {
+        (self.own_proof_ms > 0).then(|| Duration::from_millis(self.own_proof_ms.into()))
+    }
+}
+
 pub(crate) enum Stage {
     /// For a parent, a block or a replica's answer. It has cost nothing yet.
     Waiting {
@@ -47,6 +51,8 @@ pub(crate) enum Stage {
         /// The pool checks it, and will prove it once [`Job::must_be_held`] is false.
         is_held: bool,
         is_check_asked: bool,
+        /// When it was last free to be proved.
+        since: Instant,
         /// When the pool said that the proof would be ready.
         ready_at: Option<Instant>,
     },
@@ -140,6 +146,8 @@ pub(crate) struct Footing {
     /// Each has a witness, so can be proved again, and no rival that may win. Only then can a phone
     /// be told that it may leave.
     pub is_sure: bool,
+    /// The pool should have each one's proof well within its time.
+    pub is_in_time: bool,
 }
 
 impl Footing {
@@ -147,12 +155,14 @@ impl Footing {
         lineage: Lineage::Broken,
         is_moving: false,
         is_sure: false,
+        is_in_time: false,
     };
     /// The account's state itself.
     pub const FIRM: Self = Self {
         lineage: Lineage::Sent,
         is_moving: true,
         is_sure: true,
+        is_in_time: true,
     };
 
     /// Either of two copies of a parent will do.
@@ -161,6 +171,7 @@ impl Footing {
             lineage: self.lineage.max(other.lineage),
             is_moving: self.is_moving || other.is_moving,
             is_sure: self.is_sure || other.is_sure,
+            is_in_time: self.is_in_time || other.is_in_time,
         }
     }
 }
@@ -180,6 +191,8 @@ pub(crate) struct Waiter<C> {
     pub is_sender: bool,
     /// From then on it is answered with "accepted".
     pub until: Option<Instant>,
+    /// How long it would take to prove the job itself, if it can.
+    pub own_proof: Option<Duration>,
 }
 
 pub(crate) struct Job<C> {
@@ -188,8 +201,8 @@ pub(crate) struct Job<C> {
     pub stage: Stage,
     pub account: Account,
     pub promise: Promise,
-    /// It holds its nonce against claims, and peers were told so under this number.
-    pub hold: Option<NonZeroU64>,
+    /// It holds its nonce, and peers were told so under this number.
+    pub hold: Option<(u64, Grip)>,
     /// What its children stand on.
     pub footing: Footing,
     /// A kernel or a proof has shown that the owner signed it.
@@ -315,7 +328,7 @@ impl<C> Job<C> {
     }
 
     /// What its children stand on, given what it stands on itself.
-    pub fn footing_on(&self, parents: Footing, is_contested: bool) -> Footing {
+    pub fn footing_on(&self, parents: Footing, is_contested: bool, is_in_time: bool) -> Footing {
         let lineage = match self.stage {
             _ if self.is_sent() && !self.was_stopped => Lineage::Sent,
             _ if self.is_owners => Lineage::Owners,
@@ -328,6 +341,7 @@ impl<C> Job<C> {
             lineage: lineage.min(parents.lineage),
             is_moving: parents.is_moving && is_proved && !self.was_stopped,
             is_sure: parents.is_sure && self.witness().is_some() && !is_contested,
+            is_in_time: parents.is_in_time && is_in_time,
         }
     }
 
@@ -347,6 +361,20 @@ impl<C> Job<C> {
             Stage::Pooled { ready_at, .. } => ready_at,
             _ => None,
         }
+    }
+
+    /// A proof that is overdue is expected to be so for as long again.
+    pub fn wait_for_proof(&self, now: Instant) -> Duration {
+        let due = match self.stage {
+            Stage::Pooled {
+                is_held: false,
+                since,
+                ready_at,
+                ..
+            } => ready_at.unwrap_or(since + PROOF),
+            _ => now,
+        };
+        (due.max(now) - due.min(now)).max(PROOF)
     }
 
     pub fn proof(&self) -> Option<&Proof> {
@@ -391,9 +419,16 @@ impl<C> Job<C> {
         self.promise != Promise::None
     }
 
+    pub fn grip(&self) -> Option<Grip> {
+        self.hold.map(|(_, grip)| grip)
+    }
+
     /// A claim that no payment is built on, which gives way to one that holds its nonce.
     pub fn may_yield(&self) -> bool {
-        self.intent.is_claim && self.lifted_to.is_none() && self.hold.is_none() && !self.is_sent()
+        self.intent.is_claim
+            && self.lifted_to.is_none()
+            && self.grip() < Some(Grip::Firm)
+            && !self.is_sent()
     }
 
     /// Until its deadline or the end of its patience, whichever is first.

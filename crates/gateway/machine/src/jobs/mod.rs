@@ -200,8 +200,10 @@ impl<C: Caller> Jobs<C> {
             for waiter in std::mem::take(&mut job.waiters) {
                 out.refuse_now(waiter.asker.caller, refusal.clone());
             }
-            if all || !goes_on {
-                self.remove(out, id);
+            if (all || !goes_on)
+                && let Some(job) = self.remove(out, id)
+            {
+                self.release_hold(out.now, &job);
             }
         }
         if all {

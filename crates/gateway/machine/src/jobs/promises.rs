@@ -1,18 +1,20 @@
 //! "Accepted" is a promise that a job goes on without its phone, and without any one gateway. So it
 //! is said only once a peer keeps a copy, and the peer takes the job up if this gateway fails.
+//! Nor is it said of a job whose time may run out in the pool's queue.
 
 use std::time::{Duration, Instant};
 
 use tally_api::{
-    ReplyBody,
+    Cause, Refusal, ReplyBody,
     pb::{self, Bulletin, outcome_response::Outcome},
 };
-use tally_timing::PROOF;
+use tally_pool_link::{Command, longest_promise};
+use tally_timing::RETRY_PAUSE;
 
 use super::{
     Blocks, JobId, Jobs,
     job::{Account, Job, Lineage, Promise, Waiter},
-    look_up,
+    look_up, pool_id, refuse,
 };
 use crate::{
     Caller,
@@ -29,13 +31,12 @@ impl<C: Caller> Jobs<C> {
             return;
         };
         let is_far_back = job.ready_at() > Some(now + ACCEPT_AFTER);
+        let wait = job.wait_for_proof(now);
         // A sender that hears nothing tries a second gateway by itself.
         let may_be_cut_off = self.blocks == Blocks::MaybeCutOff;
-        // A job that is only held up on its way, and may run out of time, is not worth a promise.
-        let may_last = job.ready_at().is_some() || job.time_left(chain, now) > ACCEPT_AFTER;
         let is_due = |it: &Waiter<C>| match (it.until, it.is_sender) {
             (None, _) => false,
-            (Some(at), true) => !may_be_cut_off && may_last && (is_far_back || at <= now + TICK),
+            (Some(at), true) => !may_be_cut_off && (is_far_back || at <= now + TICK),
             (Some(at), false) => at <= now + TICK,
         };
         // The answer carries the tip, which is old when this gateway has just woken from a pause.
@@ -46,23 +47,43 @@ impl<C: Caller> Jobs<C> {
         let is_open = matches!(job.account, Account::Extended | Account::Unopened)
             || chain.is_undecided(&job.intent);
         // The kernel's checks come first, so that a phone which leaves misses no refusal.
-        let is_checked = job.footing.lineage >= Lineage::Owners && job.footing.is_sure && is_open;
-        if is_checked {
-            self.promise(chain, now, id);
+        let is_owners = job.footing.lineage >= Lineage::Owners && is_open;
+        let is_checked = is_owners && job.footing.is_sure && !self.is_contested(now, job);
+        let is_in_time = job.footing.is_in_time && self.is_in_time(chain, now, id);
+        // One that is only held up on its way has no wait to tell of.
+        let is_queued = job.ready_at().is_some();
+        let is_too_late = is_queued && is_checked && !is_in_time;
+        // Wallets replace queued claims. Such a one gets a moment for a payment to come and lift it.
+        let is_second_claim = is_queued && is_owners && !is_checked && job.intent.is_claim;
+        let is_sure =
+            is_checked && is_in_time && !may_be_cut_off && chain.has_had_a_block_lately(now);
+        if is_sure || (is_checked && !job.intent.is_claim) {
+            self.hold_line(chain, now, id);
+        }
+        if is_sure {
+            self.promise(out, id);
         }
         let job = &mut self.table[id];
         let (is_safe, will_be) = match job.promise {
-            _ if !is_checked => (false, false),
+            _ if !is_sure => (false, false),
             Promise::Copied(copy) if self.peers.will_do(copy) => {
-                let is_heeded = job.hold.is_none_or(|it| it.get() <= self.peers.heeded());
+                let is_heeded = job
+                    .hold
+                    .is_none_or(|(number, _)| number <= self.peers.heeded(now));
                 (is_heeded && self.peers.is_confirmed(copy), true)
             }
             _ => (self.peers.is_alone(), self.peers.any_takes_copies()),
         };
         for waiter in std::mem::take(&mut job.waiters) {
-            if is_due(&waiter) && is_safe {
+            let proves_sooner = waiter.own_proof.is_some_and(|own| own < wait);
+            let must_stay = is_too_late || (is_second_claim && waiter.until <= Some(now + TICK));
+            if !is_due(&waiter) {
+                job.waiters.push(waiter);
+            } else if waiter.is_sender && is_open && (must_stay || proves_sooner) {
+                refuse(chain, out, waiter.asker, still_queued(wait));
+            } else if is_safe {
                 tell_accepted(chain, out, job, waiter.asker);
-            } else if is_due(&waiter) && !will_be && !waiter.is_sender {
+            } else if !will_be && !waiter.is_sender {
                 look_up(chain, out, waiter.asker, &job.intent);
             } else {
                 job.waiters.push(waiter);
@@ -70,14 +91,27 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
+    /// Whether its own proof and its parent's should come well within its time.
+    pub(super) fn is_in_time(&self, chain: &Chain, now: Instant, id: JobId) -> bool {
+        let job = &self.table[id];
+        let parent = (job.account != Account::Extended).then(|| self.best_parent(id));
+        let parents_wait = parent
+            .flatten()
+            .map(|it| self.table[it].wait_for_proof(now));
+        let time_left = job
+            .time_left(chain, now)
+            .saturating_sub(self.margin.extra());
+        job.wait_for_proof(now)
+            .max(parents_wait.unwrap_or_default())
+            <= longest_promise(time_left)
+    }
+
     /// It cannot commit without its ancestors, so they are promised with it.
-    fn promise(&mut self, chain: &Chain, now: Instant, id: JobId) {
-        if !self.table[id].intent.is_claim {
-            self.hold_line(chain, now, id);
-        }
+    fn promise(&mut self, out: &mut Outbox<C>, id: JobId) {
         let mut next = Some(id);
         while let Some(id) = next.filter(|it| !self.table[*it].is_promised()) {
             self.table[id].promise = Promise::Uncopied;
+            out.commands.push(Command::Promise(pool_id(id)));
             match self.peers.is_alone() {
                 true => self.owed_copies.push_back(id),
                 false => self.to_copy.push_back(id),
@@ -103,13 +137,13 @@ impl<C: Caller> Jobs<C> {
         if self.peers.take_missed(out.now) {
             self.hold_all_again(chain, out.now);
         }
-        confirmed.extend(self.take_heeded());
+        confirmed.extend(self.take_heeded(out.now));
         (confirmed.into_iter()).for_each(|id| self.accept(chain, out, id));
         self.advance(chain, out);
     }
 
-    pub(super) fn take_heeded(&mut self) -> Vec<JobId> {
-        let heeded = self.peers.heeded();
+    pub(super) fn take_heeded(&mut self, now: Instant) -> Vec<JobId> {
+        let heeded = self.peers.heeded(now);
         let count = self
             .unheeded
             .partition_point(|(number, _)| *number <= heeded);
@@ -117,15 +151,24 @@ impl<C: Caller> Jobs<C> {
     }
 }
 
+/// The job keeps its place, since the pool may grow. Its caller learns the wait, and stays or proves.
+fn still_queued(wait: Duration) -> Refusal {
+    let why = "it is queued, but this gateway cannot promise that it will commit";
+    Refusal {
+        is_queued: true,
+        expected_wait_ms: millis(wait),
+        ..Refusal::new(Cause::PoolFull, why).with_retry_after(wait.min(RETRY_PAUSE))
+    }
+}
+
 fn tell_accepted<C: Caller>(chain: &Chain, out: &mut Outbox<C>, job: &Job<C>, asker: Asker<C>) {
     if asker.min_height > chain.height() {
         return look_up(chain, out, asker, &job.intent);
     }
-    let for_proof = (job.ready_at()).map_or(Duration::ZERO, |at| at.duration_since(out.now));
     let response = pb::OutcomeResponse {
         height: chain.height(),
         outcome: Some(Outcome::Accepted(pb::Accepted {
-            expected_wait_ms: millis(for_proof.max(PROOF)),
+            expected_wait_ms: millis(job.wait_for_proof(out.now)),
         })),
         tip: chain.signed.clone(),
     };

@@ -26,7 +26,7 @@ impl<C: Caller> Jobs<C> {
         let now = out.now;
         self.blocks = blocks;
         self.note_tick(now);
-        for id in self.take_heeded() {
+        for id in self.take_heeded(now) {
             self.accept(chain, out, id);
         }
         if blocks != Blocks::Coming {
@@ -90,8 +90,9 @@ impl<C: Caller> Jobs<C> {
         {
             return self.end(chain, out, id, Ending::Decided);
         }
-        // Nothing else shows that a peer's hold has run out.
-        let is_unsure = job.is_owners && !job.footing.is_sure;
+        // Nothing else shows that a peer's hold has run out, or that time alone has changed its chances.
+        let is_unsure = job.is_owners
+            && (!job.footing.is_sure || job.footing.is_in_time != self.is_in_time(chain, now, id));
         if waits
             || is_unsure
             || job.intent.deadline <= chain.tip().clock_ms

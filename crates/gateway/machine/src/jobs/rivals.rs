@@ -2,44 +2,62 @@
 //!
 //! A wallet that pays while its claim is queued takes the claim's notes along, under the same nonce.
 //! So a promised payment, with the claims below it, *holds* its nonce at every gateway, and other
-//! claims yield. Any other rival may be its owner's cancel, and races it.
+//! claims yield. Any other rival may be its owner's cancel, and races it. A promised claim holds
+//! its nonce loosely: it still yields, and only keeps a second claim from being promised too.
 
-use std::{num::NonZeroU64, time::Instant};
+use std::time::Instant;
 
 use tally_api::pb::Promised;
 
-use super::{JobId, Jobs, job::Job, standby::time_to_keep, table::Rivals};
+use super::{Blocks, JobId, Jobs, job::Job, standby::time_to_keep, table::Rivals};
 use crate::{
     Caller,
     chain::Chain,
     limits::{PEER_SILENCE, TICK},
     offers::millis,
-    peers::slot_of,
+    peers::{Grip, slot_of},
 };
 
 impl<C: Caller> Jobs<C> {
-    /// Whether a peer's hold, or one of the job's rivals here, `stands` in its way.
-    fn has_rival(&self, now: Instant, job: &Job<C>, stands: impl Fn(&Job<C>) -> bool) -> bool {
+    /// Whether a peer's hold of the `least` grip, or one of the job's rivals here, `stands` in its way.
+    fn has_rival(
+        &self,
+        now: Instant,
+        job: &Job<C>,
+        least: Grip,
+        stands: impl Fn(&Job<C>) -> bool,
+    ) -> bool {
         let (slot, id) = (job.slot(), job.intent.id());
         (self.table.at(&slot)).any(|(_, it)| it.intent.id() != id && stands(it))
-            || self.peers.have_rival(now, &slot, job.intent.short_id())
+            || self
+                .peers
+                .have_rival(now, &slot, job.intent.short_id(), least)
     }
 
     /// An earlier job that is still being checked may be the owner's too.
     pub(super) fn is_contested(&self, now: Instant, job: &Job<C>) -> bool {
         let may_be_owners =
             |it: &Job<C>| it.is_owners || (!it.is_waiting() && it.arrived <= job.arrived);
-        self.has_rival(now, job, |it| may_be_owners(it) && !it.may_yield())
+        let least = if job.may_yield() {
+            Grip::Loose
+        } else {
+            Grip::Firm
+        };
+        self.has_rival(now, job, least, |it| {
+            it.grip() >= Some(least) || (may_be_owners(it) && !it.may_yield())
+        })
     }
 
     pub(super) fn must_yield(&self, now: Instant, job: &Job<C>) -> bool {
-        job.may_yield() && self.has_rival(now, job, |it| it.hold.is_some())
+        job.may_yield() && self.has_rival(now, job, Grip::Firm, |it| it.grip() == Some(Grip::Firm))
     }
 
-    /// Peers stop waiting for a gateway that stands still. When it runs again, they get as long
-    /// to tell it what it has missed.
+    /// Peers stop waiting for a gateway that stands still, or is cut off from them and the ledger.
+    /// When it is back, they get as long to tell it what it has missed.
     pub(super) fn note_tick(&mut self, now: Instant) {
-        if self.has_stood_still(now) {
+        if self.has_stood_still(now)
+            || (self.blocks != Blocks::Coming && self.peers.any_is_silent())
+        {
             self.catching_up_until = now + PEER_SILENCE;
         }
         self.last_tick = now;
@@ -53,25 +71,34 @@ impl<C: Caller> Jobs<C> {
         (self.has_stood_still(now) || now < self.catching_up_until) && !self.peers.is_alone()
     }
 
-    /// Has the job and its ancestors hold their nonces.
+    /// Has the job and its ancestors hold their nonces: firmly, from the last payment down.
     pub(super) fn hold_line(&mut self, chain: &Chain, now: Instant, id: JobId) {
         let line = std::iter::successors(Some(id), |id| self.best_parent(*id));
-        let line = Vec::from_iter(line.take_while(|id| self.table[*id].hold.is_none()));
+        let line = line.scan(Grip::Loose, |grip, id| {
+            let job = &self.table[id];
+            *grip = if job.intent.is_claim {
+                *grip
+            } else {
+                Grip::Firm
+            };
+            (job.grip() < Some(*grip)).then_some((id, *grip))
+        });
         // A child's number then covers its ancestors'.
-        line.into_iter()
-            .rev()
-            .for_each(|id| self.hold(chain, now, id));
+        for (id, grip) in Vec::from_iter(line).into_iter().rev() {
+            self.hold(chain, now, id, grip);
+        }
     }
 
-    pub(super) fn hold(&mut self, chain: &Chain, now: Instant, id: JobId) {
+    pub(super) fn hold(&mut self, chain: &Chain, now: Instant, id: JobId, grip: Grip) {
         let job = &mut self.table[id];
         let hold = Promised {
             time_left_ms: millis(time_to_keep(Some(chain), now, job)),
             waited_ms: if job.intent.is_claim { u32::MAX } else { 0 },
+            may_yield: grip == Grip::Loose,
             ..name_of(job)
         };
         let number = self.peers.announce(now, &hold);
-        job.hold = NonZeroU64::new(number);
+        job.hold = Some((number, grip));
         if !job.waiters.is_empty() {
             self.unheeded.push_back((number, id));
         }
@@ -80,7 +107,9 @@ impl<C: Caller> Jobs<C> {
 
     /// The job has ended with no commit.
     pub(super) fn release_hold(&mut self, now: Instant, job: &Job<C>) {
-        if job.hold.is_some() {
+        let is_twin =
+            |(_, it): (_, &Job<C>)| it.intent.id() == job.intent.id() && it.hold.is_some();
+        if job.hold.is_some() && !self.table.at(&job.slot()).any(is_twin) {
             let over = Promised {
                 is_over: true,
                 waited_ms: u32::MAX,
@@ -95,14 +124,14 @@ impl<C: Caller> Jobs<C> {
         self.marked.extend(rivals.iter().filter(|it| **it != id));
     }
 
-    /// Claims here yield to a peer's hold. The peer is told of every rival that will not.
+    /// Claims here yield to a peer's firm hold. The peer is told of every rival that will not.
     pub(super) fn heed(&mut self, chain: &Chain, now: Instant, hold: &Promised) {
         let rivals = slot_of(hold).map(|slot| Rivals::from_slice(self.table.rivals(&slot)));
         for id in rivals.unwrap_or_default() {
             let job = &self.table[id];
             let is_rival = !hold.is_over && job.intent.short_id() != hold.intent;
-            if is_rival && job.is_owners && job.hold.is_none() && !job.may_yield() {
-                self.hold(chain, now, id);
+            if is_rival && job.is_owners && job.grip() < Some(Grip::Firm) && !job.may_yield() {
+                self.hold(chain, now, id, Grip::Firm);
             }
             self.marked.push_back(id);
         }
@@ -112,7 +141,14 @@ impl<C: Caller> Jobs<C> {
         let mut ids = self.table.ids();
         ids.retain(|id| self.table[*id].hold.is_some());
         ids.sort_by_cached_key(|id| self.table[*id].hold);
-        ids.into_iter().for_each(|id| self.hold(chain, now, id));
+        ids.into_iter()
+            .for_each(|id| self.hold_again(chain, now, id));
+    }
+
+    pub(super) fn hold_again(&mut self, chain: &Chain, now: Instant, id: JobId) {
+        if let Some(grip) = self.table[id].grip() {
+            self.hold(chain, now, id, grip);
+        }
     }
 }
 

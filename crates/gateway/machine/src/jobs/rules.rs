@@ -116,7 +116,7 @@ impl<C: Caller> Jobs<C> {
             Ground::On(_) if job.footing.lineage == Lineage::Broken => return Ok(()),
             // Its parent may have committed unseen, through a standby. Reviews end it as an orphan.
             Ground::On(_) if job.is_promised() => {
-                self.set_footing(out.now, id, Footing::NONE);
+                self.set_footing(chain, out.now, id, Footing::NONE);
                 self.start_again(out, id, Some(out.now + ORPHAN_WAIT));
                 return Ok(());
             }
@@ -140,9 +140,9 @@ impl<C: Caller> Jobs<C> {
         let job = &mut self.table[id];
         match &mut job.stage {
             Stage::Waiting { .. } => self.start(chain, out, id, must_be_held)?,
-            Stage::Pooled { is_held, .. } if *is_held && !must_be_held => {
+            Stage::Pooled { is_held, since, .. } if *is_held && !must_be_held => {
                 out.commands.push(Command::Release(pool_id(id)));
-                *is_held = false;
+                (*is_held, *since) = (false, out.now);
                 self.proving += usize::from(job.is_being_proved());
             }
             Stage::Verified { order, .. } if *order == Order::Queued && parents < Lineage::Sent => {
@@ -168,15 +168,14 @@ impl<C: Caller> Jobs<C> {
                 self.have_checked(out, rival);
             }
         }
-        self.set_footing(out.now, id, footing);
-        let job = &self.table[id];
-        if job.is_promised() && !job.intent.is_claim && job.hold.is_none() {
+        self.set_footing(chain, out.now, id, footing);
+        if self.table[id].is_promised() {
             self.hold_line(chain, out.now, id);
         }
         if parents == Lineage::Owners && self.table[id].is_owners {
             self.lift_parents(out, id);
         }
-        if self.table[id].is_pooled() && self.table[id].is_owners {
+        if self.table[id].is_pooled() {
             self.accept(chain, out, id);
         }
         Ok(())
@@ -207,10 +206,11 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    fn set_footing(&mut self, now: Instant, id: JobId, parents: Footing) {
+    fn set_footing(&mut self, chain: &Chain, now: Instant, id: JobId, parents: Footing) {
         let is_contested = self.is_contested(now, &self.table[id]);
+        let is_in_time = self.is_in_time(chain, now, id);
         let job = &mut self.table[id];
-        let footing = job.footing_on(parents, is_contested);
+        let footing = job.footing_on(parents, is_contested, is_in_time);
         if std::mem::replace(&mut job.footing, footing) != footing {
             (self.marked).extend(self.table.children(&self.table[id].intent));
         }
@@ -279,7 +279,7 @@ impl<C: Caller> Jobs<C> {
             }
         };
         // A phone that was told "accepted" may have left, and cannot prove it after all.
-        let may_prove = witness.own_proof_ms > 0 && job.has_sender() && !job.is_promised();
+        let may_prove = job.has_sender() && !job.is_promised();
         out.commands.push(Command::Prove(pool::Job {
             id: pool_id(id),
             intent: (*job.intent).clone(),
@@ -288,14 +288,17 @@ impl<C: Caller> Jobs<C> {
             start: if is_held { Start::Held } else { Start::Now },
             time_left,
             waited: now - job.queued_since,
-            own_proof: may_prove.then(|| Duration::from_millis(witness.own_proof_ms.into())),
+            own_proof: witness.own_proof().filter(|_| may_prove),
             ticket: witness.ticket.clone(),
         }));
         job.stage = Stage::Pooled {
             is_held,
             is_check_asked: is_held,
+            since: now,
             ready_at: None,
         };
+        out.commands
+            .extend(job.is_promised().then(|| Command::Promise(pool_id(id))));
         self.proving += usize::from(!is_held);
         self.tell_of_lift(out, id);
         Ok(())
@@ -385,7 +388,7 @@ impl<C: Caller> Jobs<C> {
                 batch.push(id);
                 fetch_for_batch(job);
                 self.table.set_sent(id, out.now);
-                self.set_footing(out.now, id, Footing::FIRM);
+                self.set_footing(chain, out.now, id, Footing::FIRM);
             }
             self.advance(chain, out);
         }

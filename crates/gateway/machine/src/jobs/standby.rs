@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tally_api::pb::JobCopy;
+use tally_pool_link::Command;
 use tally_protocol::Intent;
 
 use super::{
     JobId, Jobs,
     job::{Job, Promise, Source, Witness},
+    pool_id,
 };
 use crate::{
     Caller, Client,
@@ -149,6 +151,7 @@ impl<C: Caller> Jobs<C> {
         if known.promise == Promise::None {
             known.promise = Promise::Uncopied;
             self.owed_copies.push_back(id);
+            out.commands.push(Command::Promise(pool_id(id)));
         }
         if known.ready_at() > Some(out.now + ACCEPT_AFTER)
             && job.queued_since + ACCEPT_AFTER < known.queued_since

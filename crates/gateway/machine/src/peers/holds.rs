@@ -1,5 +1,6 @@
 //! Which job holds a nonce. Each gateway tells every other of its own, and waits until they have
-//! heeded that before it says "accepted". A gap in the numbers has everything told again.
+//! heeded that before it says "accepted". A gap in the numbers has everything told again, and what is
+//! not is over.
 
 use std::{
     collections::VecDeque,
@@ -7,30 +8,48 @@ use std::{
 };
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use tally_api::pb::{Bulletin, Promised};
 
 use crate::{
     accounts::Accounts,
-    limits::{ACCEPT_AFTER, DORMANT_SWEPT, LONGEST_JOB, PROMISES_IN_BULLETIN},
+    limits::{ACCEPT_AFTER, DORMANT_SWEPT, LONGEST_JOB, ORPHANED_HOLD, PROMISES_IN_BULLETIN},
     placed::Slot,
 };
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Grip {
+    /// A claim's. No other claim is called accepted, and nothing yields.
+    Loose,
+    /// Claims yield, and nothing else is called accepted.
+    Firm,
+}
+
 struct Hold {
     intent: u64,
+    /// The highest of all if it is from an earlier run.
+    number: u64,
+    grip: Grip,
     ends: Instant,
-    /// It is from an earlier run, which can no longer say that it is over.
-    is_orphan: bool,
+}
+
+impl Hold {
+    fn stands(&self, now: Instant, void: u64) -> bool {
+        now < self.ends && self.number > void
+    }
 }
 
 /// What one peer and this gateway have told each other.
 #[derive(Default)]
 pub(super) struct Holds {
-    /// Its holds. They outlast its run, as its standby takes the jobs up.
-    theirs: HashMap<Slot, Hold>,
+    /// Its holds. They outlast its run until its standby has had time to announce them as its own.
+    theirs: HashMap<Slot, SmallVec<[Hold; 1]>>,
     /// Every key of `theirs`, in the order of the sweep.
     slots: VecDeque<Slot>,
     received: u64,
     lost: u64,
+    /// Those up to this number that it has not told again are over.
+    void: u64,
     /// What was last confirmed, which waits until the answers to it have gone.
     heeded: u64,
     /// This gateway's last few, for its next bulletins.
@@ -42,57 +61,59 @@ pub(crate) fn slot_of(promised: &Promised) -> Option<Slot> {
 }
 
 impl Holds {
-    pub fn start_run(&mut self) {
-        (self.received, self.lost, self.heeded) = (0, 0, 0);
-        self.theirs.values_mut().for_each(|it| it.is_orphan = true);
+    pub fn start_run(&mut self, now: Instant) {
+        for hold in self.theirs.values_mut().flatten() {
+            let is_void = hold.number <= self.void;
+            hold.ends = hold.ends.min(now + ORPHANED_HOLD * u32::from(!is_void));
+            hold.number = u64::MAX;
+        }
+        (self.received, self.lost, self.heeded, self.void) = (0, 0, 0, 0);
     }
 
-    pub fn hear(&mut self, now: Instant, promised: &[Promised], through: u64) {
-        let before = through.saturating_sub(promised.len() as u64);
+    /// `promised` has been taken out of `word`.
+    pub fn hear(&mut self, now: Instant, promised: &[Promised], word: &Bulletin) {
+        let before = word.promised_through.saturating_sub(promised.len() as u64);
         if before > self.received {
             self.lost = before;
         }
-        self.received = self.received.max(through);
-        for (slot, it) in promised.iter().filter_map(|it| Some((slot_of(it)?, it))) {
+        self.received = self.received.max(word.promised_through);
+        if self.lost <= word.promises_void {
+            self.void = self.void.max(word.promises_void);
+        }
+        for (place, it) in (1..).zip(promised) {
+            let Some(slot) = slot_of(it) else { continue };
+            let holds = self.theirs.entry(slot).or_insert_with(|| {
+                self.slots.push_back(slot);
+                SmallVec::new()
+            });
+            holds.retain(|known| known.intent != it.intent);
             let left = Duration::from_millis(it.time_left_ms.into());
-            let hold = Hold {
+            holds.extend((!it.is_over).then(|| Hold {
                 intent: it.intent,
+                number: before.saturating_add(place),
+                grip: if it.may_yield {
+                    Grip::Loose
+                } else {
+                    Grip::Firm
+                },
                 ends: now + left.clamp(ACCEPT_AFTER, LONGEST_JOB),
-                is_orphan: false,
-            };
-            match self.theirs.get_mut(&slot) {
-                Some(known) if it.is_over && known.intent == it.intent => known.ends = now,
-                _ if it.is_over => {}
-                Some(known) => *known = hold,
-                None => {
-                    self.theirs.insert(slot, hold);
-                    self.slots.push_back(slot);
-                }
-            }
+            }));
         }
     }
 
-    /// The gateway that took up one of this peer's jobs has ended it.
-    pub fn end_orphan(&mut self, now: Instant, over: &Promised, is_silent: bool) {
-        if let Some(known) = slot_of(over).and_then(|slot| self.theirs.get_mut(&slot))
-            && known.intent == over.intent
-            && (known.is_orphan || is_silent)
-        {
-            known.ends = now;
-        }
+    pub fn has_rival(&self, now: Instant, slot: &Slot, intent: u64, least: Grip) -> bool {
+        let mut holds = self.theirs.get(slot).into_iter().flatten();
+        holds.any(|it| it.intent != intent && it.grip >= least && it.stands(now, self.void))
     }
 
-    pub fn has_rival(&self, now: Instant, slot: &Slot, intent: u64) -> bool {
-        (self.theirs.get(slot)).is_some_and(|it| it.intent != intent && now < it.ends)
-    }
-
-    /// `last` is the number of this gateway's last hold.
-    pub fn fill(&mut self, bulletin: &mut Bulletin, last: u64) {
+    /// `last` is the number of this gateway's last hold. All in force were told again after `renewed`.
+    pub fn fill(&mut self, bulletin: &mut Bulletin, last: u64, renewed: u64) {
         let count = self.unsent.len().min(PROMISES_IN_BULLETIN);
         bulletin.promised = self.unsent.drain(..count).collect();
         bulletin.promised_through = last - self.unsent.len() as u64;
         if self.unsent.is_empty() {
             self.heeded = self.received;
+            bulletin.promises_void = renewed;
         }
         (bulletin.promises_heeded, bulletin.promises_lost) = (Some(self.heeded), self.lost);
     }
@@ -102,7 +123,10 @@ impl Holds {
         for _ in 0..self.slots.len().min(DORMANT_SWEPT) {
             let slot = self.slots.pop_front().expect("they were counted");
             let state = accounts.and_then(|accounts| accounts.get(&slot.0));
-            match self.theirs[&slot].ends <= now || state.is_some_and(|it| it.nonce >= slot.1) {
+            let is_held = self.theirs[&slot]
+                .iter()
+                .any(|it| it.stands(now, self.void));
+            match !is_held || state.is_some_and(|it| it.nonce >= slot.1) {
                 true => _ = self.theirs.remove(&slot),
                 false => self.slots.push_back(slot),
             }

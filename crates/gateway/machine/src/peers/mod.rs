@@ -6,23 +6,23 @@ mod holds;
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
-use tally_api::pb::{Bulletin, JobCopy, Promised, bulletin::State};
+use tally_api::pb::{Bulletin, JobCopy, Promised, RosterEntry, bulletin::State};
 use tally_health::Silence;
 
 use self::holds::Holds;
 pub(crate) use self::{
     dormant::{Dormant, Sleeper},
-    holds::slot_of,
+    holds::{Grip, slot_of},
 };
 use crate::{
     accounts::{AccountKey, Accounts},
     jobs::JobId,
     limits::{
-        ANNOUNCE_WITHIN, BULLETIN_BYTES, BULLETIN_PERIOD, COPY_WINDOW, DORMANT_BYTES, PEER_SILENCE,
-        TICK,
+        ANNOUNCE_WITHIN, BULLETIN_BYTES, BULLETIN_PERIOD, COPY_WINDOW, DORMANT_BYTES,
+        ORPHANED_HOLD, PEER_SILENCE, ROSTER_MEMORY, TICK,
     },
     placed::{Placed, Slot},
 };
@@ -39,6 +39,8 @@ struct Peer {
     /// Its last bulletin, without the copies. Absent while it is silent.
     word: Option<Bulletin>,
     heard_at: Option<Instant>,
+    /// When it last called a replica.
+    called_at: Option<Instant>,
     silence: Silence,
     /// For how long it has not said that it can finish its jobs, while this gateway could.
     absence: Silence,
@@ -84,6 +86,11 @@ impl Peer {
     /// Its last bulletin, if the two gateways hear each other.
     fn answer(&self, run: u64) -> Option<&Bulletin> {
         self.word.as_ref().filter(|it| it.your_run == run)
+    }
+
+    /// It may be sending claims to the log, and heeds no hold of this gateway's.
+    fn is_cut_off(&self, now: Instant, run: u64) -> bool {
+        self.answer(run).is_none() && self.called_at.is_some_and(|at| now < at + ROSTER_MEMORY)
     }
 
     /// Whether the copies that it has are safe there.
@@ -160,8 +167,10 @@ pub(crate) struct Peers {
     announced: u64,
     /// That number when all holds were last announced again, and the soonest for the next time.
     renewed: (u64, Option<Instant>),
-    /// The charter lists another gateway, whether or not it has been met.
-    pub are_chartered: bool,
+    /// When a replica last said who has called it.
+    roster_at: Option<Instant>,
+    /// The charter lists another gateway, met or not, or nothing says which there are.
+    pub may_be_more: bool,
 }
 
 impl Peers {
@@ -173,7 +182,8 @@ impl Peers {
             has_voided: false,
             announced: 0,
             renewed: (0, None),
-            are_chartered: false,
+            roster_at: None,
+            may_be_more: false,
         }
     }
 
@@ -182,6 +192,7 @@ impl Peers {
             shares_zone,
             word: None,
             heard_at: None,
+            called_at: None,
             silence: Silence::default(),
             absence: Silence::default(),
             next_bulletin: now,
@@ -200,7 +211,6 @@ impl Peers {
         mut word: Bulletin,
         promised: &[Promised],
     ) -> Vec<JobId> {
-        promised.iter().for_each(|it| self.end_orphans(now, it));
         // Every peer that was told that there is room may have a window on its way.
         let has_room = self.dormant_bytes() < DORMANT_BYTES + DORMANT_BYTES / 4;
         let Some(peer) = self.all.get_mut(&from) else {
@@ -214,9 +224,9 @@ impl Peers {
         if incoming.run != word.run {
             (incoming.run, incoming.received, incoming.lost) = (word.run, 0, 0);
             incoming.dormant.orphan_all();
-            peer.holds.start_run();
+            peer.holds.start_run(now);
         }
-        peer.holds.hear(now, promised, word.promised_through);
+        peer.holds.hear(now, promised, &word);
         let before = word.sent.saturating_sub(copies.len() as u64);
         if before > incoming.received {
             incoming.lost = before;
@@ -247,6 +257,17 @@ impl Peers {
             confirmed.push(job);
         }
         confirmed
+    }
+
+    pub fn hear_roster(&mut self, now: Instant, entries: &[RosterEntry]) {
+        for (index, silent_ms) in entries
+            .iter()
+            .filter_map(|it| Some((it.gateway, it.silent_ms?)))
+        {
+            self.roster_at = Some(now);
+            let called_at = now.checked_sub(Duration::from_millis(silent_ms.into()));
+            (self.all.entry(index)).and_modify(|it| it.called_at = it.called_at.max(called_at));
+        }
     }
 
     /// Peers hear of a change at once.
@@ -299,7 +320,7 @@ impl Peers {
 
     /// The network has no other gateway.
     pub fn is_alone(&self) -> bool {
-        self.all.is_empty() && !self.are_chartered
+        self.all.is_empty() && !self.may_be_more
     }
 
     /// Whether a copy at this peer is enough to say "accepted". One in this zone would be lost with
@@ -375,24 +396,23 @@ impl Peers {
             peer.holds.unsent.push_back(hold.clone());
             peer.next_bulletin = peer.next_bulletin.min(now + ANNOUNCE_WITHIN);
         }
-        self.end_orphans(now, hold);
         self.announced += 1;
         self.announced
-    }
-
-    fn end_orphans(&mut self, now: Instant, hold: &Promised) {
-        if hold.is_over {
-            let peers = self.all.values_mut();
-            peers.for_each(|it| it.holds.end_orphan(now, hold, it.word.is_none()));
-        }
     }
 
     fn answers(&self) -> impl Iterator<Item = &Bulletin> {
         self.all.values().filter_map(|it| it.answer(self.run))
     }
 
-    /// Every peer that answers has heeded the holds up to this number.
-    pub fn heeded(&self) -> u64 {
+    pub fn any_is_silent(&self) -> bool {
+        self.all.values().any(|it| it.word.is_none())
+    }
+
+    /// Every peer that is running has heeded the holds up to this number.
+    pub fn heeded(&self, now: Instant) -> u64 {
+        if self.all.values().any(|it| it.is_cut_off(now, self.run)) {
+            return 0;
+        }
         let heeded = |it: &Bulletin| match it.promises_lost > self.renewed.0 {
             true => Some(0),
             false => it.promises_heeded,
@@ -410,9 +430,12 @@ impl Peers {
         is_due
     }
 
-    /// Whether another intent holds this nonce at a peer.
-    pub fn have_rival(&self, now: Instant, slot: &Slot, intent: u64) -> bool {
-        (self.all.values()).any(|it| it.holds.has_rival(now, slot, intent))
+    /// Whether another intent holds this nonce at a peer, at least so firmly. A peer that neither this
+    /// gateway nor the replicas have heard of for a while holds nothing until it is back.
+    pub fn have_rival(&self, now: Instant, slot: &Slot, intent: u64, least: Grip) -> bool {
+        let is_gone =
+            |it: &Peer| it.heard_at.max(it.called_at).map(|at| at + ORPHANED_HOLD) < self.roster_at;
+        (self.all.values()).any(|it| it.holds.has_rival(now, slot, intent, least) && !is_gone(it))
     }
 
     pub fn poll(&mut self, now: Instant) -> Option<(u32, Bulletin)> {
@@ -441,7 +464,8 @@ impl Peers {
             is_full,
             ..Bulletin::default()
         };
-        peer.holds.fill(&mut bulletin, self.announced);
+        peer.holds
+            .fill(&mut bulletin, self.announced, self.renewed.0);
         if !peer.holds.unsent.is_empty() {
             peer.next_bulletin = now;
         }

@@ -201,3 +201,21 @@ fn one_connection_or_all_datagrams_get_only_a_short_burst_of_pages_built() {
         assert!(phones.iter().all(|it| page(it).notes.len() == 50));
     }
 }
+
+#[test]
+fn a_gateway_that_has_had_no_block_holds_a_listener_until_its_note_or_its_time() {
+    let mut world = World::new();
+    world.feed_is_frozen = true;
+    world.run(10);
+    world.restart();
+    let [brief, patient] = [1000, 60_000].map(|wait_ms| world.call(mailbox(0, 8, wait_ms)));
+    world.run(900);
+    assert!(brief.waits() && world.figures().height.is_none());
+    world.run(300);
+    assert!(page(&brief).notes.is_empty());
+    pay(&mut world, &[MINE]);
+    world.run(500);
+    world.feed_is_frozen = false;
+    world.run(1000);
+    assert_eq!(page(&patient).notes.len(), 1);
+}

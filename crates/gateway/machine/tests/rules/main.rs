@@ -9,6 +9,7 @@ mod network;
 mod overload;
 mod payments;
 mod payrolls;
+mod quotes;
 mod reads;
 mod rivals;
 mod setbacks;

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use tally_api::pb::RosterEntry;
+use tally_gateway_machine::limits::ROSTER_PERIOD;
 use tally_protocol::Intent;
 
 use crate::world::World;
@@ -12,6 +14,7 @@ pub const QUEUE: Duration = Duration::from_secs(10);
 pub struct Network {
     pub worlds: Vec<World>,
     zones: Vec<u8>,
+    called_ms: Vec<u64>,
     /// They neither run nor hear.
     pub stopped: Vec<usize>,
     /// Bulletins from the first to the second are lost.
@@ -23,6 +26,7 @@ impl Network {
         let mut network = Self {
             worlds: zones.iter().map(|_| World::new()).collect(),
             zones: zones.to_vec(),
+            called_ms: vec![0; zones.len()],
             stopped: Vec::new(),
             cuts: Vec::new(),
         };
@@ -41,8 +45,27 @@ impl Network {
         }
     }
 
+    /// The replicas hear from every gateway that runs and reaches them, and tell it of the others.
+    fn call_roster(&mut self, from: usize) {
+        let now = self.worlds[from].clock_ms();
+        let is_cut = self.worlds[from].replicas.iter().all(|it| it.is_cut);
+        let is_due = self.called_ms[from] + ROSTER_PERIOD.as_millis() as u64 <= now;
+        if is_due && !is_cut && !self.stopped.contains(&from) {
+            self.called_ms[from] = now;
+            let entries = (0..).zip(&self.called_ms).map(|(gateway, at)| RosterEntry {
+                gateway,
+                silent_ms: Some(now.saturating_sub(*at) as u32),
+                ..RosterEntry::default()
+            });
+            let world = &mut self.worlds[from];
+            (world.gateway).handle_roster(world.now, &Vec::from_iter(entries));
+        }
+    }
+
     pub fn run(&mut self, ms: u64) {
-        for from in (0..ms.div_ceil(5)).flat_map(|_| 0..self.zones.len()) {
+        let count = self.zones.len();
+        for from in (0..ms.div_ceil(5)).flat_map(|_| 0..count) {
+            self.call_roster(from);
             match self.stopped.contains(&from) {
                 true => self.worlds[from].freeze(5),
                 false => self.worlds[from].run(5),

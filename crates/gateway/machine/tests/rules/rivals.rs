@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tally_protocol::Intent;
+
 use crate::{
     network::Network,
     standby::claiming,
@@ -140,7 +142,7 @@ fn a_gateway_of_71001ba_is_told_to_drop_claims_only_for_a_payments_sake() {
     world.run(100);
     let told = world.bulletins.iter().flat_map(|it| &it.1.promised);
     let told = Vec::from_iter(told.map(|it| (it.nonce - claim.nonce(), it.waited_ms)));
-    assert_eq!(told, [(0, u32::MAX), (1, 0)]);
+    assert_eq!(told, [(0, u32::MAX), (0, u32::MAX), (1, 0)]);
 }
 
 #[test]
@@ -165,9 +167,7 @@ fn an_onlooker_is_not_given_the_refusal_that_a_strangers_copy_earned() {
     assert!(stranger.reply().is_err() && owner.is_pending());
 }
 
-/// A known issue: no gateway is left to say that the job is over.
 #[test]
-#[should_panic(expected = "the hold outlives its job")]
 fn a_hold_ends_when_its_job_is_lost_with_two_gateways() {
     let mut network = Network::new(&[0, 1, 0]);
     let payment = network.payments(1);
@@ -179,4 +179,128 @@ fn a_hold_ends_when_its_job_is_lost_with_two_gateways() {
     world.submit(&claim[0]);
     network.run(2000);
     assert_eq!(network.committed(2, &claim), 1, "the hold outlives its job");
+}
+
+#[test]
+fn a_hold_ends_when_two_gateways_are_lost_with_its_job_and_stay_down() {
+    let mut network = Network::new(&[0, 1, 0]);
+    let payment = network.payments(1);
+    network.accept(&payment);
+    network.stopped = vec![0, 1];
+    network.run(5000);
+    assert!(claim_commits(&mut network, 2, &payment[0]));
+}
+
+fn claim_commits(network: &mut Network, gateway: usize, against: &Intent) -> bool {
+    let world = &mut network.worlds[gateway];
+    let claim = [claiming(world, against, 1)];
+    world.submit(&claim[0]);
+    network.run(2000);
+    network.committed(gateway, &claim) == 1
+}
+
+#[test]
+fn a_hold_outlasts_its_gateway_while_a_standby_has_the_job_and_any_cut() {
+    for fault in 0..3 {
+        let mut network = Network::new(&[0, 1, 0]);
+        let payment = network.payments(1);
+        network.accept(&payment);
+        match fault {
+            0 => network.restart(0),
+            1 => network.stopped = vec![0],
+            _ => network.cuts = vec![(0, 2), (2, 0), (1, 2), (2, 1)],
+        }
+        network.run(5000);
+        assert!(!claim_commits(&mut network, 2, &payment[0]), "{fault}");
+    }
+}
+
+#[test]
+fn a_hold_ends_though_the_word_that_it_is_over_was_lost() {
+    let mut network = Network::new(&[0, 1, 0]);
+    let first = network.payments(1).remove(0);
+    let second = network.worlds[0].child(&first);
+    network.accept(&[first.clone(), second]);
+    network.cuts = vec![(0, 2)];
+    let cancel = network.worlds[0].rival(&first, 0);
+    for world in &mut network.worlds {
+        world.submit(&cancel);
+    }
+    network.run(500);
+    network.cuts.clear();
+    network.run(1000);
+    let next = network.worlds[2].child(&cancel);
+    assert!(claim_commits(&mut network, 2, &next));
+}
+
+#[test]
+fn a_hold_stands_when_a_rivals_hold_has_come_and_gone() {
+    let mut network = Network::new(&[0, 1, 0]);
+    let payment = network.payments(1);
+    network.accept(&payment);
+    // A peer's own rival makes the first gateway's second job hold the nonce too.
+    for (gateway, salt) in [(0, 0), (1, 1)] {
+        let world = &mut network.worlds[gateway];
+        world.prove_with(&world.rival(&payment[0], salt), GOOD_WITNESS, 2000);
+    }
+    network.run(100);
+    network.cuts = vec![(0, 1)];
+    let another = network.worlds[0].first(1);
+    network.worlds[0].prove(&another);
+    network.run(100);
+    network.cuts.clear();
+    network.run(5000);
+    assert!(!claim_commits(&mut network, 2, &payment[0]));
+}
+
+#[test]
+fn a_second_claim_for_a_nonce_is_not_accepted_at_any_gateway_and_both_yield_to_a_payment() {
+    for gateway in 0..3 {
+        let mut network = Network::new(&[0, 1, 0]);
+        let payment = network.payments(1);
+        let claims = [1, 2].map(|note| claiming(&network.worlds[0], &payment[0], note));
+        network.accept(&claims[..1]);
+        let phone = network.worlds[gateway].prove(&claims[1]);
+        network.run(2000);
+        assert!(phone.reply().is_err_and(|it| it.is_queued), "{gateway}");
+        network.accept(&payment);
+        network.run(11_000);
+        assert_eq!(network.committed(0, &payment), 1);
+        assert_eq!(network.committed(gateway, &claims), 0);
+    }
+}
+
+#[test]
+fn no_payment_is_accepted_while_a_gateway_that_reaches_the_ledger_cannot_be_told() {
+    let mut network = Network::new(&[0, 1, 2]);
+    network.cuts = vec![(0, 2), (2, 0), (1, 2), (2, 1)];
+    network.run(3000);
+    let payment = network.payments(1);
+    let phone = network.worlds[0].prove(&payment[0]);
+    network.run(3000);
+    assert!(phone.waits());
+    network.stopped = vec![2];
+    network.run(2000);
+    assert!(phone.is_accepted());
+}
+
+#[test]
+fn a_gateway_that_was_cut_off_from_everything_sends_no_claim_before_it_has_heard_its_peers() {
+    let mut network = Network::new(&[0, 1, 2]);
+    network.run(1000);
+    let (payment, world) = (network.payments(1), &mut network.worlds[2]);
+    let claim = [claiming(world, &payment[0], 1)];
+    world.pool.wait = Duration::from_secs(3);
+    world.prove(&claim[0]).hang_up();
+    network.run(100);
+    network.cuts = vec![(0, 2), (2, 0), (1, 2), (2, 1)];
+    (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    network.run(2000);
+    network.accept(&payment);
+    network.run(2000);
+    (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = false);
+    network.run(700);
+    network.cuts.clear();
+    network.run(3000);
+    assert_eq!(network.committed(2, &claim), 0);
 }

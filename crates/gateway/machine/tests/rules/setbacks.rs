@@ -13,7 +13,9 @@ fn queueing(seconds: u64) -> World {
     world
 }
 
+/// On a quote that the jobs can afford, whatever their wait turns out to be.
 fn accept(world: &mut World, intents: &[Intent], patience_ms: u32) {
+    world.pool.quote = Some(Duration::from_secs(2));
     let prove = |it| world.prove_with(it, GOOD_WITNESS, patience_ms);
     let phones: Vec<_> = intents.iter().map(prove).collect();
     world.run(100);

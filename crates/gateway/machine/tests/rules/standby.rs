@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use tally_api::{Call, Cause};
+use tally_gateway_machine::Config;
 use tally_protocol::{Charter, Directive, Hash, Intent, ListedGateway, Nullifier};
 
 use crate::{
     network::{Network, QUEUE},
-    world::{GOOD_WITNESS, World},
+    world::{GOOD_WITNESS, World, config},
 };
 
 #[test]
@@ -199,14 +200,15 @@ fn a_copy_goes_when_its_nonce_is_decided_or_its_patience_ends() {
     let mut network = Network::new(&[0, 1]);
     let payments = network.payments(2);
     network.accept(&payments[..1]);
-    network.worlds[0].prove_with(&payments[1], GOOD_WITNESS, 2000);
+    network.worlds[0].pool.quote = Some(Duration::from_secs(1));
+    network.worlds[0].prove_with(&payments[1], GOOD_WITNESS, 4000);
     network.run(100);
     assert_eq!(network.dormant(), [0, 2]);
     let cancel = network.worlds[1].rival(&payments[0], 0);
     network.worlds[1].commit_elsewhere(&cancel);
     network.run(400);
     assert_eq!(network.dormant(), [0, 1]);
-    network.run(1800);
+    network.run(3800);
     assert_eq!(network.dormant(), [0, 0]);
 }
 
@@ -346,7 +348,8 @@ fn a_gateway_that_alone_reaches_no_prover_leaves_its_jobs_and_callers_to_another
 fn a_child_outlasts_a_parent_that_ended_here_and_committed_unseen() {
     let mut network = Network::new(&[0, 1]);
     let (chain, world) = (network.worlds[0].chain(1, 3), &mut network.worlds[0]);
-    world.prove_with(&chain[0], GOOD_WITNESS, 3000);
+    world.pool.quote = Some(Duration::from_secs(1));
+    world.prove_with(&chain[0], GOOD_WITNESS, 4000);
     network.accept(&chain[1..]);
     (network.worlds[0].replicas.iter_mut()).for_each(|it| it.is_cut = true);
     network.worlds[0].commit_elsewhere(&chain[0]);
@@ -394,6 +397,20 @@ fn a_gateway_is_not_alone_while_the_charter_lists_another_that_it_has_not_met() 
     );
     world.pool.wait = QUEUE;
     world.run(200);
+    let phone = world.prove(&world.first(1));
+    world.run(3000);
+    assert!(phone.waits() && world.figures().lacks_standby);
+}
+
+#[test]
+fn a_gateway_whose_folder_lists_no_gateways_does_not_take_itself_for_the_only_one() {
+    let mut world = World::new();
+    world.restart_with(Config {
+        has_gateway_list: false,
+        ..config(&world.ledger.network, 2)
+    });
+    world.pool.wait = QUEUE;
+    world.run(3000);
     let phone = world.prove(&world.first(1));
     world.run(3000);
     assert!(phone.waits() && world.figures().lacks_standby);

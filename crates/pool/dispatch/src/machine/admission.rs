@@ -76,6 +76,7 @@ impl Dispatcher {
             arrival: self.arrivals,
             admitted: now,
             deadline,
+            due: None,
             callers: smallvec![caller],
             stage: Stage::Passing,
             check: Check::NotWanted,

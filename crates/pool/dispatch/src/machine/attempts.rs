@@ -133,7 +133,7 @@ impl Dispatcher {
     /// Restores the invariant.
     pub(super) fn fill_slots(&mut self, now: Time) {
         while let Some(prover) = self.provers.next_with_room(now, Task::Prove) {
-            let Some(key) = self.next_job() else {
+            let Some(key) = self.next_job(now) else {
                 self.last_idle = now;
                 break;
             };
@@ -142,13 +142,13 @@ impl Dispatcher {
         self.send_checks(now);
     }
 
-    fn next_job(&mut self) -> Option<JobKey> {
+    fn next_job(&mut self, now: Time) -> Option<JobKey> {
         while let Some(key) = self.retries.pop_front() {
             if self.run_that_needs(key, Need::AnySlot).is_some() {
                 return Some(key);
             }
         }
-        self.queue.next(self.config.claim_every)
+        self.next_queued(now)
     }
 
     fn run_that_needs(&mut self, key: JobKey, need: Need) -> Option<&mut Run> {
@@ -207,7 +207,7 @@ impl Dispatcher {
             && self.retries.is_empty()
             && self.suspects.is_empty()
             && self.provers.has_room_for_spare(prover)
-            && let Some(key) = self.queue.next(self.config.claim_every)
+            && let Some(key) = self.next_queued(now)
         {
             self.start_if_in_time(now, prover, key);
         }

@@ -32,9 +32,12 @@ impl Dispatcher {
         if let Some(entry) = self.jobs.get_mut(&key)
             && std::mem::replace(&mut entry.check, Check::Passed) != Check::Passed
         {
-            self.tell_callers(key, Message::Checked);
+            // A gateway promises a checked job by its last quote, so any new one comes first.
             if self.is_queued(key) {
                 self.charge_account(now, key);
+            }
+            if self.jobs.contains_key(&key) {
+                self.tell_callers(key, Message::Checked);
             }
         }
     }

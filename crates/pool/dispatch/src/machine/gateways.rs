@@ -56,6 +56,9 @@ impl Dispatcher {
             Some(Message::Lift(lift)) if let Some(&key) = gateway.jobs.get(&lift.job) => {
                 self.handle_lift(now, key, Duration::from_micros(lift.waited_us))
             }
+            Some(Message::Promise(job)) if let Some(&key) = gateway.jobs.get(&job) => {
+                self.handle_promise(now, key)
+            }
             Some(Message::BadProof(prover)) => self.examine_proofs_of(now, prover),
             Some(Message::Ping(ping)) => {
                 let round = Some(ping.round);
@@ -82,7 +85,11 @@ impl Dispatcher {
                 }
             }
             Some(
-                Message::Release(_) | Message::Check(_) | Message::Withdraw(_) | Message::Lift(_),
+                Message::Release(_)
+                | Message::Check(_)
+                | Message::Withdraw(_)
+                | Message::Lift(_)
+                | Message::Promise(_),
             )
             | None => {}
         }

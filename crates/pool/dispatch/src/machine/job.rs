@@ -88,6 +88,8 @@ pub(super) struct Entry {
     pub admitted: Time,
     /// A commit after this is too late.
     pub deadline: Time,
+    /// It was promised, and goes first from then on.
+    pub due: Option<Time>,
     /// Never empty.
     pub callers: SmallVec<[Call; 1]>,
     pub stage: Stage,

@@ -16,6 +16,7 @@ mod config;
 mod gateways;
 mod job;
 mod patience;
+mod promises;
 mod provers;
 mod queue;
 mod roster;
@@ -80,6 +81,8 @@ pub struct Dispatcher {
     shares: Shares,
     /// The jobs that have not started, by deadline and arrival.
     deadlines: BTreeMap<(Time, u64), JobKey>,
+    /// The queued jobs that were promised, by when they are due and by arrival.
+    promised: BTreeMap<(Time, u64), JobKey>,
     /// Jobs whose attempt was lost or is slow. They go before the queue.
     retries: VecDeque<JobKey>,
     /// Jobs that wait for a prover known to have been alive after that time.
@@ -170,6 +173,7 @@ impl Dispatcher {
             queue: Queue::default(),
             shares: Shares::default(),
             deadlines: BTreeMap::new(),
+            promised: BTreeMap::new(),
             retries: VecDeque::new(),
             suspects: VecDeque::new(),
             unchecked: VecDeque::new(),
@@ -332,6 +336,7 @@ impl Dispatcher {
             Stage::Held => self.held_bytes -= bytes,
             Stage::Queued { class, rank } => {
                 self.queue.remove(class, rank);
+                (entry.due).inspect(|due| _ = self.promised.remove(&(*due, arrival)));
                 if entry.queued_as().is_none() {
                     self.shares.remove(entry.applicant.account, key);
                 }
@@ -344,7 +349,11 @@ impl Dispatcher {
                 self.parked.entry(anchor).or_default().insert(arrival, key);
             }
             Stage::Held => self.held_bytes += bytes,
-            Stage::Queued { class, rank } => self.queue.push(class, rank, key, bytes),
+            Stage::Queued { class, rank } => {
+                self.queue.push(class, rank, key, bytes);
+                self.promised
+                    .extend(entry.due.map(|due| ((due, arrival), key)));
+            }
             Stage::Passing | Stage::Started(_) => {}
         }
         match [before, stage].map(|it| matches!(it, Stage::Passing | Stage::Started(_))) {

@@ -62,6 +62,12 @@ impl Shares {
         }
     }
 
+    /// The account's first job, if that has a lower nonce.
+    pub fn first_below(&self, applicant: Applicant) -> Option<JobKey> {
+        let first = self.jobs_of(applicant.account).first()?;
+        (first.nonce < applicant.nonce).then_some(first.key)
+    }
+
     fn jobs_of(&self, account: u64) -> &[Queued] {
         self.accounts.get(&account).map_or(&[], |it| &it.jobs)
     }

@@ -7,3 +7,4 @@ mod chaos;
 mod leases;
 mod overload;
 mod pool;
+mod promises;

@@ -11,7 +11,7 @@ use super::{
     Event, Exposure,
     build::FIRST_ATTEMPT,
     calls::{Lane, Question, millis},
-    chain::{Attempt, Chain, Device, EARLIER_RUN, Goal, Serial},
+    chain::{Attempt, Device, EARLIER_RUN, Goal, Serial},
     clock::to_ms,
     verdicts::DEADLINE_SLACK,
     work::{Step, unsound},
@@ -105,12 +105,7 @@ impl Step<'_> {
                 tip,
             } => {
                 let tip = self.check_tip(question, *tip)?;
-                self.accepted(
-                    serial,
-                    question,
-                    Duration::from_millis(expected_wait_ms.into()),
-                    &tip,
-                );
+                self.queued(serial, question, expected_wait_ms, &tip, true);
             }
             Outcome::Pending { tip } => {
                 self.check_tip(question, *tip)?;
@@ -158,34 +153,39 @@ impl Step<'_> {
         self.work.chain.get_mut(serial)
     }
 
-    /// Whether an accepted attempt can do without its user. The gateway keeps one that may miss its
-    /// deadline or an ancestor's, since the pool may grow. Nor need it know of an earlier run's
-    /// attempt, which is this one's rival. The user must stay to hear how those end.
-    fn is_sure_by(&self, serial: Serial, done_by_ms: u64, tip: &CheckedHeader) -> bool {
-        let Chain {
-            attempts,
-            earlier_run,
-            ..
-        } = &self.work.chain;
-        let has_rival =
-            self.is_at_large(*earlier_run, EARLIER_RUN) && earlier_run.deadline_ms > tip.clock_ms;
-        let mut line = attempts.iter().take_while(|it| it.serial <= serial);
-        !has_rival
-            && line.all(|it| it.receipt.is_some() || done_by_ms < it.signed.intent.deadline())
+    /// The attempt, and those below it that have not committed.
+    fn line(&self, serial: Serial) -> impl Iterator<Item = &Attempt> {
+        let attempts = self.work.chain.attempts.iter();
+        attempts.filter(move |it| it.serial <= serial && it.receipt.is_none())
+    }
+
+    /// A gateway need not know of a rival that this run has dropped, or an earlier run has sent. The
+    /// user must stay for so long, to hear how those end.
+    fn rivals_last_for(&self, serial: Serial, tip: &CheckedHeader) -> Duration {
+        let chain = &self.work.chain;
+        let earlier = Some(chain.earlier_run).filter(|it| self.is_at_large(*it, EARLIER_RUN));
+        let dropped = self.line(serial).map(|it| chain.dropped_rivals_end(it));
+        let end_ms = dropped.fold(earlier.map(|it| it.deadline_ms), Ord::max);
+        Duration::from_millis(end_ms.map_or(0, |it| it.saturating_sub(tip.clock_ms)))
     }
 
     /// Waiting is no submission, and keeps the attempt's place.
-    fn accepted(
+    fn queued(
         &mut self,
         serial: Serial,
         asked: &Question,
-        expected: Duration,
+        expected_ms: u32,
         tip: &CheckedHeader,
+        is_promised: bool,
     ) {
+        let expected = Duration::from_millis(expected_ms.into());
         let (own_time, now) = (self.own_proof_time(), self.now);
         let doubt = CLAIM_SHOWS_WITHIN * u32::from(self.work.chain.raced_nonce > self.core.nonce());
         let done_by_ms = (tip.clock_ms).saturating_add(to_ms(expected + expected / 4));
-        let is_sure = self.is_sure_by(serial, done_by_ms, tip);
+        // An older gateway accepts one that may miss its deadline or an ancestor's.
+        let is_in_time = (self.line(serial)).all(|it| done_by_ms < it.signed.intent.deadline());
+        let rivals_last = self.rivals_last_for(serial, tip);
+        let is_sure = is_promised && is_in_time && rivals_last.is_zero();
         let Some(attempt) = self.fit_to_wait(serial, expected) else {
             return;
         };
@@ -196,8 +196,12 @@ impl Step<'_> {
             attempt.promise_at = Some(tip.height + u64::from(doubt));
         }
         let promised = (attempt.promise_at).take_if(|at| is_sure && tip.height >= *at);
-        // A device that could prove comes back in time to hear that the pool has slowed down.
-        let longest = own_time.unwrap_or(Duration::MAX);
+        // A device that could prove comes back in time to hear that the pool has slowed down, and
+        // any device when it can be told that it may leave.
+        let mut longest = own_time.unwrap_or(Duration::MAX);
+        if !rivals_last.is_zero() {
+            longest = longest.min(rivals_last);
+        }
         let wait = match attempt.promise_at.filter(|at| tip.height < *at) {
             Some(_) => (doubt * Duration::from_millis(tip.interval_ms.into())).max(waited),
             None => (2 * expected).max(waited).min(longest) + SLOWEST_ANSWER,
@@ -284,10 +288,13 @@ impl Step<'_> {
         }
     }
 
-    /// Either the queue is full, or the pool leaves the job to a device that is quicker.
+    /// The queue is full, the pool leaves the job to a device that is quicker, or it makes no promise.
     fn pool_full(&mut self, serial: Serial, asked: Question, refusal: &Refusal) {
         let tip = decode("header", &refusal.tip).ok();
         let tip = tip.and_then(|tip| self.check_tip(&asked, tip).ok());
+        if let Some(tip) = tip.as_ref().filter(|_| refusal.is_queued) {
+            return self.queued(serial, &asked, refusal.expected_wait_ms, tip, false);
+        }
         let expected = Duration::from_millis(refusal.expected_wait_ms.into());
         let now = self.now;
         // A reclaim moment is not put off for a queue that the device need not join.

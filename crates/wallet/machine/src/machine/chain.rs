@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tally_kernel::SignedIntent;
-use tally_protocol::{CheckedReceipt, IntentId, MAX_NOTES, Reference};
+use tally_protocol::{CheckedReceipt, Hash, IntentId, MAX_NOTES, Reference};
 
 use super::{
     Core, Exposure,
@@ -125,6 +125,15 @@ impl Attempt {
     }
 }
 
+#[derive(Clone)]
+struct Abandoned {
+    id: IntentId,
+    serial: Serial,
+    /// The state that it extends, unless it is a claim, which gateways make yield.
+    rival_on: Option<Hash>,
+    deadline_ms: u64,
+}
+
 /// The first attempt extends the account's state, as the wallet has read it.
 #[derive(Clone, Default)]
 pub(super) struct Chain {
@@ -137,7 +146,7 @@ pub(super) struct Chain {
     /// Bounds the attempts that an earlier run sent, which this one cannot build on.
     pub earlier_run: Exposure,
     /// Dropped from the chain, but they may commit all the same.
-    abandoned: VecDeque<(IntentId, Serial)>,
+    abandoned: VecDeque<Abandoned>,
     /// Attempts that came to nothing since the last commit, and whether one has just now.
     pub setbacks: u32,
     pub needs_pause: bool,
@@ -184,12 +193,17 @@ impl Chain {
         self.attempts.get_mut(place)
     }
 
+    /// Until when a dropped attempt may take this one's nonce. A copy of it can reach a gateway late.
+    pub fn dropped_rivals_end(&self, attempt: &Attempt) -> Option<u64> {
+        let state = Some(attempt.signed.intent.old_commitment());
+        let rivals = self.abandoned.iter().filter(|it| it.rival_on == state);
+        rivals.map(|it| it.deadline_ms).max()
+    }
+
     /// Counts every attempt so far as alive, and gives a serial that stands for them all.
     pub fn forget_commits(&mut self) -> Serial {
         // They are still this wallet's own, but one that commits no longer ends those before it.
-        self.abandoned
-            .iter_mut()
-            .for_each(|(_, serial)| *serial = 0);
+        self.abandoned.iter_mut().for_each(|it| it.serial = 0);
         self.last_exposed = self.next_serial();
         self.last_exposed
     }
@@ -217,9 +231,13 @@ impl Work {
             if self.chain.abandoned.len() == MAX_ABANDONED {
                 self.chain.abandoned.pop_front();
             }
-            self.chain
-                .abandoned
-                .push_back((attempt.id(), attempt.serial));
+            let intent = &attempt.signed.intent;
+            self.chain.abandoned.push_back(Abandoned {
+                id: intent.id(),
+                serial: attempt.serial,
+                rival_on: (!intent.is_claim()).then(|| intent.old_commitment()),
+                deadline_ms: intent.deadline(),
+            });
             if let Some(inputs) = attempt.inputs {
                 self.paths.add(inputs.paths, &core.notes);
             }
@@ -257,10 +275,10 @@ impl Step<'_> {
             None => {
                 self.drop_attempts(0);
                 let abandoned = &mut self.work.chain.abandoned;
-                let place = abandoned.iter().position(|(own, _)| *own == id);
+                let place = abandoned.iter().position(|it| it.id == id);
                 place
                     .and_then(|it| abandoned.remove(it))
-                    .map(|(_, serial)| serial)
+                    .map(|it| it.serial)
             }
         };
         let chain = &mut self.work.chain;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tally_api::{Call, Cause, Refusal};
-use tally_protocol::BULK_CLAIM_NOTES;
+use tally_protocol::{BULK_CLAIM_NOTES, encode};
 use tally_wallet_machine::{Action, Event, Failure, Payment, Proving};
 
 use crate::world::{Device, Fate, GIVE_UP, SECOND, World, is_attempt, key};
@@ -523,4 +523,54 @@ fn a_long_queue_does_not_put_off_the_reclaim_of_what_the_phone_proves_itself() {
     let from = held.note.reclaim.unwrap().from;
     let window_ms = from.clock_ms(world.chain.genesis()) - held.clock_ms;
     assert!((20_000..=50_000).contains(&window_ms), "{window_ms}");
+}
+
+#[test]
+fn a_payment_that_is_queued_with_no_promise_waits_for_its_outcome_and_is_not_called_accepted() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    let refusal = Refusal {
+        is_queued: true,
+        expected_wait_ms: 1000,
+        tip: encode(&world.chain.signed_tip()).into(),
+        ..Refusal::new(Cause::PoolFull, "queued")
+    };
+    payer.spoil_attempts(1, move || Fate::refuse(refusal.clone()));
+    world.pay(&mut payer, "k", world.keys(1).address(), 5);
+    let mut after = payer
+        .calls()
+        .into_iter()
+        .skip_while(|it| !is_attempt(it))
+        .skip(1);
+    assert!(matches!(
+        after.next(),
+        Some(Call::Outcome { wait_ms: 1.., .. })
+    ));
+    assert_eq!(payer.count(|it| matches!(it, Event::Waiting { .. })), 1);
+    assert_eq!(payer.count(|it| matches!(it, Event::Accepted { .. })), 0);
+}
+
+#[test]
+fn a_payment_is_not_called_accepted_while_an_attempt_that_it_dropped_may_take_its_nonce() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    world.chain.pool_wait = Some(5 * SECOND);
+    payer.spoil_attempts(1, || Fate::refuse(Refusal::new(Cause::BadWitness, "a lie")));
+    world.tap(&mut payer, "k", world.keys(1).address(), 5);
+    world.run(40, &mut [&mut payer]);
+    assert_eq!(payer.attempts().len(), 2);
+    assert!(payer.count(|it| matches!(it, Event::Waiting { .. })) > 0);
+    assert_eq!(payer.count(|it| matches!(it, Event::Accepted { .. })), 0);
+}
+
+#[test]
+fn a_revocable_payment_is_called_accepted_once_its_hurried_attempt_has_expired() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    world.chain.pool_wait = Some(GIVE_UP / 2);
+    world.tap_reclaimable(&mut payer, "k", world.keys(1).address(), 80);
+    for (blocks, told) in [(32, 0), (32, 1)] {
+        world.run(blocks, &mut [&mut payer]);
+        assert_eq!(payer.count(|it| matches!(it, Event::Accepted { .. })), told);
+    }
 }

@@ -101,6 +101,7 @@ pub fn config(network: &TestNetwork, run: u64) -> Config {
         key: key(30),
         credential: network.certify(Grant::Gateway, &key(30)),
         datagram_key: None,
+        has_gateway_list: true,
         cores: 2,
         run,
         near_replicas: Vec::new(),

@@ -18,6 +18,8 @@ pub struct Pool {
     pub(super) jobs: BTreeMap<JobId, Job>,
     /// How long a job queues.
     pub wait: Duration,
+    /// What it says of that, if it is wrong.
+    pub quote: Option<Duration>,
     pub is_unreachable: bool,
     pub is_full: bool,
     /// A dispatcher answers, and has no prover.
@@ -38,6 +40,7 @@ pub struct Pool {
     pub jobs_sent: usize,
     /// The nonces of the claims that were lifted, with how long their payments had waited.
     pub lifted: Vec<(u64, Duration)>,
+    pub promised: usize,
     pub proofs: usize,
     pub bad_proofs: usize,
 }
@@ -65,6 +68,9 @@ impl World {
             Command::Lift { job, waited } => {
                 let nonce = self.pool.jobs.get(&job).map(|it| it.intent.nonce());
                 self.pool.lifted.extend(nonce.map(|it| (it, waited)));
+            }
+            Command::Promise(id) => {
+                self.pool.promised += usize::from(self.pool.jobs.contains_key(&id))
             }
             Command::Withdraw(id) => _ = self.pool.jobs.remove(&id),
             Command::BadProof(_) => self.pool.bad_proofs += 1,
@@ -114,7 +120,7 @@ impl World {
         if !wait.is_zero() {
             self.tell(Event::Queued {
                 job,
-                wait: wait + PROOF,
+                wait: self.pool.quote.unwrap_or(wait) + PROOF,
             });
             self.check(job);
         }

@@ -1,0 +1,134 @@
+//! "Accepted" is not said of a job whose time may run out. Its caller hears the wait, and stays.
+
+use std::time::Duration;
+
+use tally_api::{Call, Cause, Refusal};
+use tally_protocol::Intent;
+
+use crate::world::{GOOD_WITNESS, Phone, World};
+
+fn queue_of(seconds: u64) -> World {
+    let mut world = World::new();
+    world.pool.wait = Duration::from_secs(seconds);
+    world
+}
+
+fn due_in(world: &World, intent: &Intent, ms: u64) -> Intent {
+    world.changed(intent, |it| it.deadline = world.clock_ms() + ms)
+}
+
+fn still_queued(phone: &Phone) -> Refusal {
+    let refusal = phone.reply().expect_err("it was promised");
+    assert!(refusal.cause() == Cause::PoolFull && refusal.is_queued && refusal.retry_after_ms > 0);
+    refusal
+}
+
+#[test]
+fn a_job_is_accepted_only_if_its_wait_ends_well_before_its_deadline_and_its_patience() {
+    for (wait_s, left_ms, is_promised) in
+        [(10, 16_000, true), (10, 12_000, false), (1, 2500, false)]
+    {
+        let mut world = queue_of(wait_s);
+        let intents = [due_in(&world, &world.first(1), left_ms), world.first(2)];
+        let phones = [
+            world.prove(&intents[0]),
+            world.prove_with(&intents[1], GOOD_WITNESS, left_ms as u32),
+        ];
+        world.run(100);
+        for (phone, intent) in phones.iter().zip(&intents) {
+            let onlooker = world.await_outcome(intent, 0);
+            world.run(10);
+            match is_promised {
+                true => assert!(phone.is_accepted() && onlooker.is_accepted()),
+                false => {
+                    assert!(still_queued(phone).expected_wait_ms > 1000 && onlooker.is_pending())
+                }
+            }
+        }
+        assert_eq!(world.pool.promised, 2 * usize::from(is_promised));
+        let waiting = intents.each_ref().map(|it| world.await_outcome(it, 60_000));
+        world.run(11_000);
+        for (phone, intent) in waiting.iter().zip(&intents) {
+            world.receipt(phone, intent);
+        }
+    }
+}
+
+#[test]
+fn a_job_is_not_accepted_if_one_below_it_may_be_too_late() {
+    let mut world = queue_of(10);
+    let first = due_in(&world, &world.first(1), 8000);
+    let second = due_in(&world, &world.child(&first), 600_000);
+    let phones = [&first, &second, &world.child(&second)].map(|it| world.prove(it));
+    world.run(100);
+    phones.iter().for_each(|it| _ = still_queued(it));
+}
+
+#[test]
+fn an_overdue_job_is_not_called_accepted_as_its_deadline_comes_and_goes() {
+    let mut world = queue_of(2);
+    let intent = due_in(&world, &world.first(1), 10_000);
+    world.pool.starved_nonce = Some(intent.nonce());
+    let phone = world.prove(&intent);
+    world.run(7000);
+    assert!(phone.is_accepted());
+    for _ in 0..40 {
+        let onlooker = world.await_outcome(&intent, 0);
+        world.run(100);
+        assert!(!onlooker.is_accepted());
+    }
+}
+
+#[test]
+fn nobody_hears_accepted_after_20_s_with_no_block_even_from_a_gateway_that_has_restarted() {
+    for restarts in [false, true] {
+        let (mut world, intent) = (queue_of(60), World::new().first(1));
+        world.prove(&intent);
+        world.makes_blocks = false;
+        world.run(22_000);
+        if restarts {
+            world.restart();
+            world.run(3000);
+        }
+        let phone = world.prove(&intent);
+        world.run(2000);
+        let onlooker = world.await_outcome(&intent, 0);
+        world.run(2000);
+        assert!(phone.waits(), "{restarts}");
+        assert!(
+            onlooker.reply().is_err() || onlooker.is_pending(),
+            "{restarts}"
+        );
+        world.makes_blocks = true;
+        world.run(3000);
+        assert!(phone.is_accepted());
+    }
+}
+
+#[test]
+fn a_phone_that_can_prove_is_told_to_once_the_pool_is_that_late_and_its_job_goes_on() {
+    let mut world = World::new();
+    world.pool.is_empty = true;
+    let intent = world.first(1);
+    let mut call = World::prove_call(&intent, GOOD_WITNESS, 0);
+    if let Call::Prove { own_proof_ms, .. } = &mut call {
+        *own_proof_ms = 2000;
+    }
+    world.call(call.clone());
+    world.run(3000);
+    let phone = world.call(call);
+    world.run(1500);
+    assert!(!still_queued(&phone).tip.is_empty());
+    world.pool.is_empty = false;
+    world.run(1000);
+    assert!(world.ledger.height_of(&intent).is_some());
+}
+
+#[test]
+fn a_pool_that_is_full_for_under_a_millisecond_still_gives_a_time_to_return() {
+    let mut world = World::new();
+    world.pool.is_full = true;
+    let phone = world.prove(&world.first(1));
+    world.run(10);
+    assert!(phone.reply().unwrap_err().retry_after_ms > 0);
+}
