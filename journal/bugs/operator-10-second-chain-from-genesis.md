@@ -16,7 +16,7 @@ A replica took "everyone that I know of is empty" for a new network. The spare f
 
 Empty disks begin only with [the operator's leave](../../crates/net/node/src/first_start.rs), which `tally init` puts in the operator's folder alone. It is deleted before the first block.
 `tally status --wait`, already the manual's step after the first start, passes it on. A replica that runs beside the operator's folder takes its own, so `tally up` is unchanged. The benchmark that prepares a large ledger now makes each replica an empty log too.
-Even with leave, any disk, mark or charter that shows an earlier run forbids a beginning. Any other set of empty disks waits for `tally backup resume`.
+Even with leave, any disk, mark or charter that shows an earlier run forbids a beginning, and so does a gateway or dispatcher that [has seen a block](ledger-1-rollback-goes-unrecorded.md). Any other set of empty disks waits for `tally backup resume`.
 
 ## Tried and wrong guesses
 
@@ -25,11 +25,13 @@ Even with leave, any disk, mark or charter that shows an earlier run forbids a b
 - A window of time after `tally init` is unsound inside the window.
 - Binding the leave to its file's inode would make copies of the operator's folder harmless, but the manual has the folder made on one machine and used on another. So a copy from before the first start is still a way to a second chain,
   if every disk and witness is lost too and somebody runs `tally status --wait` from it. The manual says to delete such copies.
+  Every file is then as it was at the first start, so no rule can tell the two apart. A gateway that comes back later takes no block of the second chain, and has it held once the two are seen to differ.
 - Our first version told the replicas in one `try_join_all`, and took "not begun yet" for an error. The quickest answer then dropped the calls to the others, every time. Only a network behind slow proxies showed it.
 
 ## Test
 
 `the_first_three_of_five_begin_no_second_chain_from_their_spare_folders` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs). `replicas_on_other_machines_begin_at_the_operators_first_wait_and_never_again` in [histories.rs](../../crates/cli/tests/end_to_end/replicas/restores/histories.rs). Both failed against the program of 71001ba.
+`an_old_copy_of_the_operators_folder_begins_no_chain_beside_a_gateway_that_has_seen_one` shows the gateway's part.
 [A model](../../crates/net/node/tests/disks_model.rs) searches the whole family, and fails if the leave is taken out.
 
 ## Cost

@@ -52,6 +52,10 @@ impl Block {
         })
     }
 
+    pub fn header(&self) -> &CheckedHeader {
+        &self.header
+    }
+
     /// Keys that have been revoked, by this block or before it.
     pub fn revoked(&self) -> &[PublicKey] {
         &self.revoked

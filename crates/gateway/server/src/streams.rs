@@ -8,7 +8,7 @@ use tally_api::{
     pb::{self, replica_client::ReplicaClient, tally_client::TallyClient},
 };
 use tally_gateway_machine::{Block, StreamId};
-use tally_node::{NodeFolder, Role, threads};
+use tally_node::{LastBlock, NodeFolder, Role, threads};
 use tally_protocol::HeaderChecker;
 use tally_timing::RETRY_PAUSE;
 use tokio::{
@@ -84,6 +84,7 @@ impl Kind {
 pub(crate) struct Streams {
     inbox: Inbox,
     headers: Arc<HeaderChecker>,
+    last_block: LastBlock,
     blocks: Kind,
     accounts: Kind,
     offers: Kind,
@@ -106,6 +107,7 @@ impl Streams {
             copies: Copies::new(offers.replicas.clone()),
             inbox,
             headers: Arc::new(HeaderChecker::new(folder.genesis().clone())),
+            last_block: LastBlock::open(folder.path(), folder.genesis())?,
             blocks,
             accounts: Kind::new(folder)?,
             offers,
@@ -119,6 +121,7 @@ impl Streams {
             self.headers.clone(),
             Arc::new(Semaphore::new(QUEUED_MESSAGES)),
         );
+        let (last_block, request) = (self.last_block.clone(), self.last_block.shown_in(request));
         self.blocks.start(&self.inbox, stream, async move {
             let mut summaries = client.follow(request).await?.into_inner();
             while let Some(summary) = summaries.message().await? {
@@ -131,6 +134,7 @@ impl Streams {
                     true => check()?,
                     false => spawn_blocking(check).await??,
                 };
+                last_block.note(block.header());
                 _ = inbox.send(Input::Block(
                     block.into(),
                     room.clone().acquire_owned().await?,

@@ -1,8 +1,10 @@
 //! Settings, limits and timing.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tally_timing::{ELECTION, HICCUP, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND};
 
 use crate::campaign::TURN;
@@ -50,6 +52,9 @@ pub struct Config {
     /// The chain and height of a block that was committed, by the word of something that outlives
     /// the replica's disk. The log only passes it on, in [`Status`](crate::Status).
     pub high_water: (u64, u64),
+    /// Asked before each of the gate's polls. A peer that it rejects counts as silent, so this
+    /// replica takes no entry while it needs that peer's answer.
+    pub may_rejoin: Arc<dyn Fn(ReplicaIndex) -> BoxFuture<'static, bool> + Send + Sync>,
 }
 
 impl Config {
@@ -61,6 +66,7 @@ impl Config {
             stash: Stash::default(),
             retained_bytes: 1 << 30,
             high_water: (0, 0),
+            may_rejoin: Arc::new(|_| Box::pin(async { true })),
         }
     }
 

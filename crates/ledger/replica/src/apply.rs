@@ -16,10 +16,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    checkpoint::CheckpointStore,
-    driver::Driver,
-    feed::summarize,
-    machine::{ClosedBlock, Tip},
+    checkpoint::CheckpointStore, driver::Driver, feed::summarize, machine::ClosedBlock,
     publish::Event,
 };
 
@@ -109,8 +106,8 @@ impl Applier {
 
     fn install(&mut self, staging: &Path) -> Result<Checkpoint> {
         let restored = (self.checkpoints).install(self.ledger.view().genesis(), staging)?;
+        let tip = restored.tip();
         self.ledger = restored.ledger;
-        let tip = Tip::new(restored.header, self.ledger.view().clone());
         (self.driver).tell_progress(|machine, now| machine.handle_installed(now, &tip.view));
         // No block is attested until this thread has applied another, so these two keep their place.
         self.driver.feed.interrupt();

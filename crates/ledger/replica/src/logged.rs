@@ -30,6 +30,8 @@ pub struct LoggedBlocks {
     pub damage: Option<String>,
     /// Otherwise a replica starts only without the log.
     pub opens: bool,
+    /// The position of the log's last entry.
+    pub last: Option<Position>,
     /// Each block's entries, and the position of the last, which is its close.
     blocks: Vec<(Vec<Location>, Position)>,
 }
@@ -53,6 +55,7 @@ impl LoggedBlocks {
             restored_ms: 0,
             damage: None,
             opens: true,
+            last: None,
             blocks: Vec::new(),
         };
         let Some(StoppedIndex { log, is_damaged }) = read_index(data)? else {
@@ -62,6 +65,7 @@ impl LoggedBlocks {
         if log.purged > resume_at {
             return Err(damaged("it lacks the checkpoint that its log goes on from").into());
         }
+        logged.last = log.entries.last().map(|(at, _)| *at);
         // A crash can fall between installing a checkpoint and purging the log up to it.
         let place = (log.entries.iter()).position(|(at, _)| Some(*at) == resume_at);
         let first = match place {

@@ -26,7 +26,6 @@ use crate::{
     history,
     intake::Intake,
     links::{self, Links},
-    machine::Tip,
     offers::Offers,
     peers,
     publish::{Event, Publisher},
@@ -42,7 +41,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let mut stages = Stages::default();
     restore::finish_replacing(&folder.data_dir())?;
     let started = start(&folder, &mut stages, &shutdown, LogFault::None).await;
-    let fault = (started.as_ref().err()).and_then(|it| LogFault::behind(it, &folder.data_dir()));
+    let fault = (started.as_ref().err()).and_then(LogFault::behind);
     let consensus = match fault {
         Some(fault) => start(&folder, &mut stages, &shutdown, fault).await?,
         None => started?,
@@ -122,7 +121,8 @@ async fn start(
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
     let signer = folder.keep_reading(apply::read_signer)?;
-    let joining = Restore::wait_to_join(folder, &storage, log);
+    let tip = storage.restored.tip();
+    let joining = Restore::wait_to_join(folder, &storage, &tip, log);
     let Some((restore, listener)) = shutdown.run_until_cancelled(joining).await.transpose()? else {
         return Ok(None);
     };
@@ -130,7 +130,6 @@ async fn start(
     let for_attestations = new_links();
 
     let (restored, archive) = (storage.restored, storage.archive);
-    let tip = Tip::new(restored.header, restored.ledger.view().clone());
     let (driver, work) = Driver::new(index, tip);
     driver.tell(|machine, _| machine.copy_from(settings.copy_bytes_per_second));
     if let Some(alarm) = storage.alarm.or(log.alarm(&folder.data_dir())) {
@@ -144,7 +143,10 @@ async fn start(
         verifier: verifier.clone(),
         driver: driver.clone(),
     };
+    let (asker, to_any_chain) = (restore.clone(), Links::to_any_chain(folder));
+    let may_rejoin = move |peer| asker.clone().may_rejoin(to_any_chain.clone(), peer).boxed();
     let config = Config {
+        may_rejoin: Arc::new(may_rejoin),
         retained_bytes: settings.retained_log_bytes,
         stash: driver.stash.clone(),
         high_water,
@@ -250,6 +252,7 @@ async fn start(
             links: for_relays,
         },
         driver: driver.clone(),
+        restore: restore.clone(),
     };
     let server = InternalServer::on_chain(&folder.tls, restore.chain())
         .service(consensus.service(), &[Role::Replica])

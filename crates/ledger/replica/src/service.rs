@@ -13,7 +13,7 @@ use tally_api::{
     },
 };
 use tally_ledger::View;
-use tally_node::{Peer, Role};
+use tally_node::{Peer, Role, last_block};
 use tally_protocol::AccountId;
 use tally_timing::ELECTION;
 use tokio::{task::spawn_blocking, time::timeout};
@@ -23,6 +23,7 @@ use crate::{
     driver::Driver,
     machine::Sender,
     offers::{Grants, Offers},
+    restore::Restore,
 };
 
 /// A dispatcher reads the paths of old anchors.
@@ -45,6 +46,7 @@ const ACCOUNTS_PER_PAGE: usize = (1 << 20) / size_of::<AccountRow>();
 pub struct Service {
     pub offers: Offers,
     pub driver: Arc<Driver>,
+    pub restore: Arc<Restore>,
 }
 
 impl Service {
@@ -98,7 +100,11 @@ impl Replica for Service {
         &self,
         request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
-        let genesis = self.driver.serving_tip()?.view.genesis().clone();
+        let genesis = self.driver.tip.borrow().view.genesis().clone();
+        if let Some(seen) = last_block::shown(&request, &genesis) {
+            self.restore.hear_follower(seen).await?;
+        }
+        self.driver.serving_tip()?;
         _ = timeout(ELECTION, self.driver.feed.wait_for_a_block()).await;
         let mut sent = 0;
         let add_charter = move |mut summary: BlockSummary| {

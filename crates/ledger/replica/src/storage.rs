@@ -17,7 +17,7 @@ use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError, Vi
 use tally_node::NodeFolder;
 use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
 
-use crate::Settings;
+use crate::{Settings, machine::Tip};
 
 /// A data folder's log. One that has none is lost.
 pub const LOG: &str = "log";
@@ -42,6 +42,11 @@ pub struct Restored {
 impl Restored {
     pub fn from_checkpoint(genesis: &Genesis, checkpoint: &Checkpoint) -> Result<Self> {
         Self::load(genesis, checkpoint, |signed, _| Ok(signed.check(genesis)?))
+    }
+
+    pub(crate) fn tip(&self) -> Arc<Tip> {
+        let position = self.checkpoint.as_ref().map(|it| it.position);
+        Tip::new(self.header.clone(), self.ledger.view().clone(), position)
     }
 
     /// A replica that was rolled back to before a change of keys has proved blocks with the old
@@ -102,24 +107,27 @@ pub enum LogFault {
 }
 
 impl LogFault {
-    pub fn behind(error: &anyhow::Error, data_dir: &Path) -> Option<Self> {
+    pub fn behind(error: &anyhow::Error) -> Option<Self> {
         if error.is::<LogUnreadable>() {
             tracing::error!("{error:#}");
             return Some(Self::Unreadable);
         }
-        (error.is::<CheckpointMissing>() && lost_its_ledger(data_dir))
+        error
+            .is::<CheckpointMissing>()
             .then_some(Self::LacksCheckpoint)
     }
 
     /// Once the replica has joined the others.
     pub fn alarm(self, data_dir: &Path) -> Option<String> {
-        (self == Self::Unreadable).then(|| {
-            format!(
-                "the log was damaged by an unreadable sector, and is rebuilt from a peer; the old \
-                 index is in {}",
-                log_dir(data_dir).with_extension(DAMAGED).display()
-            )
-        })
+        let why = match self {
+            Self::None => return None,
+            Self::LacksCheckpoint => "had lost its checkpoint",
+            Self::Unreadable => "was damaged by an unreadable sector",
+        };
+        Some(format!(
+            "the log {why}, and is rebuilt from a peer; the old index is in {}",
+            log_dir(data_dir).with_extension(DAMAGED).display()
+        ))
     }
 }
 

@@ -157,9 +157,14 @@ impl Ledger {
 
     fn new(state: State) -> Self {
         share_charter(&state);
+        Self::from_view(View(Arc::new(state)))
+    }
+
+    /// It goes its own way, like a clone of the ledger that `view` is of.
+    pub fn from_view(view: View) -> Self {
         Self {
-            adopted: state.summary.header.height,
-            view: View(Arc::new(state)),
+            adopted: view.height(),
+            view,
             retired: VecDeque::new(),
             keys: 0,
         }

@@ -40,6 +40,11 @@ impl FirstStart {
         files::write_public(&self.file(replica), &self.network)
     }
 
+    /// Whether or not it is spent. An earlier release granted none.
+    pub fn was_ever_granted(&self) -> bool {
+        self.path.exists()
+    }
+
     pub fn is_granted(&self, replica: Peer) -> bool {
         fs::read_to_string(self.file(replica)).is_ok_and(|network| network == self.network)
     }

@@ -29,6 +29,16 @@ enum Without {
     CatchingUp,
     /// A kept disk joins replicas that were found to be rolled back.
     StayingOut,
+    /// A resume compares only the archives.
+    LoggedBlocks,
+    /// A resume compares only blocks, whatever terms the logs end in.
+    LastTerm,
+    /// Replicas go on while a resume compares their disks.
+    StandingStill,
+    /// Nobody shows its last block to replicas that do not know of it.
+    Showing,
+    /// Logs from before a removal are no reason to resume.
+    Removal,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,12 +54,16 @@ struct Block {
 struct Announcement {
     time_ms: u64,
     members: u32,
-    replaced: u32,
+    /// `None` while it is undecided.
+    replaced: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Data {
     log: Vec<Block>,
+    /// How many of the last blocks the archive lacks.
+    unarchived: usize,
+    /// Of the log's last entry, which may be a leader's first and come after every block.
     term: u64,
     voters: u32,
     chain: u64,
@@ -119,11 +133,11 @@ impl Replica {
             restored_ms: data.reached().0,
             high_water_chain: mark.0,
             high_water_height: mark.1 as u64,
-            voters: if data.is_joined() { data.voters } else { 0 },
             chain: Some(data.chain),
             is_damaged: data.is_damaged,
             is_doubted: data.is_doubted,
             is_leaving: data.leaving.is_some(),
+            is_undecided: data.leaving.is_some_and(|it| it.replaced.is_none()),
             ..Disk::default()
         }
     }
@@ -146,6 +160,8 @@ struct World {
     served: Vec<Block>,
     /// What the disks held at the last resume, unless one has been lost since.
     promised: BTreeSet<u64>,
+    /// The replicas that run without the others, which they do not know of.
+    apart: u32,
     counter: u64,
 }
 
@@ -164,6 +180,7 @@ impl World {
             images: Vec::new(),
             served: Vec::new(),
             promised: BTreeSet::new(),
+            apart: 0,
             counter: 0,
         }
     }
@@ -181,6 +198,23 @@ impl World {
         self.counter
     }
 
+    /// The gate waits for the voters of the newest log that it has heard of.
+    fn disk(&self, replica: &Replica) -> Disk {
+        let peers = self
+            .joined()
+            .map(|it| &it.data)
+            .filter(|it| it.chain == replica.data.chain);
+        let newest = peers.max_by_key(|it| (it.term, it.log.len()));
+        let voters = newest
+            .filter(|_| replica.data.is_joined())
+            .map_or(0, |it| it.voters);
+        Disk {
+            voters,
+            names_the_removed: voters & !self.members() != 0 && !self.lacks(Without::Removal),
+            ..replica.disk()
+        }
+    }
+
     fn disks(&self, asked: u32, silent: u32) -> Disks {
         let answer = |index| {
             self.replicas
@@ -189,7 +223,7 @@ impl World {
         };
         Disks(
             named_by(asked)
-                .map(|it| (it, answer(it).map(Replica::disk)))
+                .map(|it| (it, answer(it).map(|it| self.disk(it))))
                 .collect(),
         )
     }
@@ -222,6 +256,7 @@ impl World {
             Joining::AsMinority { chain } => {
                 if std::mem::take(&mut data.is_damaged) {
                     data.log.clear();
+                    (data.term, data.unarchived) = (0, 0);
                 }
                 if data.voters == 0 {
                     data.voters = asked;
@@ -230,7 +265,7 @@ impl World {
             }
             Joining::AfterLoss => {
                 let heard = data.leaving.take().unwrap();
-                if data.is_damaged || heard.replaced >> me & 1 == 1 {
+                if data.is_damaged || heard.replaced.unwrap() >> me & 1 == 1 {
                     *data = Data::default();
                 }
                 if !keeps_voters || data.voters == 0 {
@@ -251,7 +286,7 @@ impl World {
     /// The log that consensus would go on from, if its voters are past the gate.
     fn winner(&self) -> Option<Data> {
         let all = || self.joined().map(|it| &it.data);
-        let best = all().max_by_key(|it| (it.log.last().map(|it| it.term), it.log.len()))?;
+        let best = all().max_by_key(|it| (it.term, it.log.len()))?;
         let is_alike = |it: &Data| it.chain == best.chain || self.lacks(Without::Label);
         let answers = |voter| {
             self.replicas
@@ -291,6 +326,7 @@ impl World {
         }
         for missed_by in [None].into_iter().chain(lagging.map(Some)) {
             let (id, is_paid) = (self.next(), !is_held && self.rng.random());
+            let unarchived = self.rng.random_range(0..=best.log.len().min(2));
             best.log.push(Block {
                 id,
                 term,
@@ -305,6 +341,7 @@ impl World {
                 replica.knows = members;
                 replica.data = Data {
                     log: best.log.clone(),
+                    unarchived,
                     term,
                     voters: members,
                     chain: best.chain,
@@ -335,15 +372,18 @@ impl World {
     fn holdings(&self) -> Vec<Holdings> {
         let used = (self.replicas.iter()).filter(|(_, it)| !it.data.log.is_empty());
         let holdings = |(index, replica): (&u32, &Replica)| {
-            let (data, log) = (&replica.data, &replica.data.log);
+            let data = &replica.data;
+            let unseen = data.unarchived * usize::from(self.lacks(Without::LoggedBlocks));
+            let log = &data.log[..data.log.len() - unseen];
             let last_paid = log.iter().rposition(|it| it.is_paid).map_or(0, |at| at + 1);
             Holdings {
                 replica: *index,
-                disk: replica.disk(),
+                disk: self.disk(replica),
                 blocks: HeldBlocks {
                     newest: Some(data.block(log.len())),
                     last_paid: Some(data.block(last_paid)),
                     found: (0..=log.len()).map(|it| data.block(it)).collect(),
+                    last_term: data.term * u64::from(!self.lacks(Without::LastTerm)),
                     ..HeldBlocks::default()
                 },
             }
@@ -353,22 +393,48 @@ impl World {
 
     /// Only the `reached` hear of it. Returns false if the disks do not fit together.
     fn resume(&mut self, reached: u32, is_unnoticed: bool) -> bool {
-        let (members, disks) = (self.members(), self.disks(self.members(), 0));
+        let disks = self.disks(self.members(), 0);
         if disks.are_changing_chain() || !(is_unnoticed || disks.need_resume()) {
             return true;
         }
-        let replaced = match disks_to_replace(&self.holdings()) {
-            _ if self.lacks(Without::Comparison) => 0,
-            Ok(replaced) => replaced,
-            Err(_) => return false,
+        let Some(mut replaced) = self.compare() else {
+            return false;
         };
+        if self.rng.random_ratio(1, 4) {
+            self.go_on_apart();
+        }
+        if !self.lacks(Without::StandingStill) {
+            let stopped = if self.rng.random() { reached } else { u32::MAX };
+            self.announce(stopped, None);
+            if stopped != u32::MAX {
+                return true;
+            }
+            let Some(decided) = self.compare() else {
+                return false;
+            };
+            replaced = decided;
+        }
+        self.announce(reached, Some(replaced));
+        let payments = self.replicas.values().flat_map(|it| it.data.payments());
+        self.promised = payments.filter(|_| reached == u32::MAX).collect();
+        true
+    }
+
+    fn compare(&self) -> Option<u32> {
+        match self.lacks(Without::Comparison) {
+            true => Some(0),
+            false => disks_to_replace(&self.holdings()).ok(),
+        }
+    }
+
+    fn announce(&mut self, reached: u32, replaced: Option<u32>) {
+        let (members, disks) = (self.members(), self.disks(self.members(), 0));
         let date_ms = 10 * self.next();
         let time_ms = match self.lacks(Without::LaterTime) && self.rng.random() {
             true => 2,
             false => date_ms.max(disks.next_loss_ms()),
         };
-        let payments = self.replicas.values().flat_map(|it| it.data.payments());
-        self.promised = payments.filter(|_| reached == u32::MAX).collect();
+        self.promised.clear();
         for (index, replica) in &mut self.replicas {
             replica.has_leave = false;
             if reached >> index & 1 == 1 {
@@ -380,7 +446,66 @@ impl World {
                 replica.data.loss_ms = time_ms;
             }
         }
-        true
+    }
+
+    /// Those that are `apart` and still run elect a leader among themselves, and may make a block.
+    fn go_on_apart(&mut self) {
+        let (id, makes_block, is_paid) = (self.next(), self.rng.random(), self.rng.random());
+        let goes_on =
+            |it: &(&u32, &mut Replica)| self.apart >> it.0 & 1 == 1 && it.1.data.is_joined();
+        for (_, Replica { data, .. }) in self.replicas.iter_mut().filter(goes_on) {
+            data.term += 2;
+            let block = Block {
+                id,
+                term: data.term,
+                is_paid,
+                restored_ms: data.reached().0,
+            };
+            data.log.extend(Some(block).filter(|_| makes_block));
+        }
+    }
+
+    /// The voters of some snapshot go back to it with their whole folders, and know nothing of those
+    /// that were added since. An operator who knows of that may resume at any point.
+    fn roll_back_before_an_addition(&mut self) -> Checked {
+        if !self.all_serve()? {
+            return Ok(());
+        }
+        let (members, now) = (self.members(), self.winner().unwrap());
+        let fits = |it: &&Data| {
+            let is_before = it.voters != members && it.voters & members == it.voters;
+            let is_sound = it.is_joined() && it.loss_ms == 0;
+            is_before && is_sound && it.chain == now.chain && now.log.starts_with(&it.log)
+        };
+        let images = self.images.iter().map(|it| &it.1).filter(fits);
+        let Some(image) = images.choose(&mut self.rng).cloned() else {
+            return Ok(());
+        };
+        self.apart = image.voters;
+        for index in named_by(self.apart) {
+            // Their marks stay for later steps, which assume that some witness outlives a rollback.
+            self.replicas.get_mut(&index).unwrap().data = image.clone();
+        }
+        let first = |world: &Self| {
+            let index = named_by(world.apart).next().unwrap();
+            world.replicas[&index].data.clone()
+        };
+        while first(self).is_joined() && now.log.starts_with(&first(self).log) {
+            match self.rng.random_ratio(1, 3) {
+                true => _ = self.resume(u32::MAX, true),
+                false => self.go_on_apart(),
+            }
+        }
+        if first(self).is_joined() && !self.lacks(Without::Showing) {
+            for (index, Replica { data, .. }) in &mut self.replicas {
+                match self.apart >> index & 1 {
+                    1 => (data.is_doubted, data.loss_ms) = (true, data.chain + 1),
+                    _ => data.is_out = true,
+                }
+            }
+        }
+        self.apart = 0;
+        Ok(())
     }
 
     fn spoil(&mut self, index: u32) {
@@ -431,7 +556,7 @@ impl World {
     fn step(&mut self) -> Checked {
         let one = *self.replicas.keys().choose(&mut self.rng).unwrap();
         let some = self.rng.random::<u32>() & self.members();
-        match self.rng.random_range(0..14) {
+        match self.rng.random_range(0..15) {
             0 | 1 => _ = self.run(None)?,
             2 => _ = self.run(Some(one).filter(|_| self.replicas.len() > 2))?,
             3 => self.join(one, some)?,
@@ -445,7 +570,8 @@ impl World {
             9 => named_by(some).for_each(|it| self.spoil(it)),
             10 => _ = self.resume(some, false),
             11 | 12 => _ = self.resume(u32::MAX, false),
-            _ => self.change_members()?,
+            13 => self.change_members()?,
+            _ => self.roll_back_before_an_addition()?,
         }
         Ok(())
     }
@@ -458,14 +584,10 @@ impl World {
                 return Ok(());
             }
             let (members, disks) = (self.members(), self.disks(self.members(), 0));
-            let names_the_gone = self
-                .replicas
-                .values()
-                .any(|it| it.data.voters & !members != 0);
             let is_stranger = |it: &u32| !disks.strangers_to(*it).is_empty();
             let only_strangers_wait =
                 !disks.need_resume() && named_by(members).any(|it| is_stranger(&it));
-            if only_strangers_wait || !self.resume(u32::MAX, names_the_gone) {
+            if only_strangers_wait || !self.resume(u32::MAX, false) {
                 let used = self.replicas.iter().filter(|(_, it)| it.data.voters != 0);
                 let worth = |(_, it): &(_, &Replica)| (!it.data.is_damaged, it.data.chain);
                 let given_up = *used.min_by_key(worth).unwrap().0;
@@ -498,7 +620,18 @@ fn there_is_one_history_and_every_wait_ends() {
 fn each_rule_is_needed() {
     use Without::*;
     for rule in [
-        Leave, Label, Comparison, NewVoters, LaterTime, CatchingUp, StayingOut,
+        Leave,
+        Label,
+        Comparison,
+        NewVoters,
+        LaterTime,
+        CatchingUp,
+        StayingOut,
+        LoggedBlocks,
+        LastTerm,
+        StandingStill,
+        Showing,
+        Removal,
     ] {
         let (seed, why) = search(Some(rule)).expect_err(&format!("{rule:?} is not needed"));
         println!("without {rule:?}, {why} with seed {seed}");

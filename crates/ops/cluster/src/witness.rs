@@ -81,6 +81,10 @@ impl Operator {
         Ok(())
     }
 
+    pub(crate) fn has_seen_a_block(&self) -> Result<bool> {
+        Ok(self.read_file::<Option<Seen>>(RECORD)?.is_some())
+    }
+
     async fn served_tip(&self) -> Option<Seen> {
         Some(Seen::of(&self.read_chain().await.ok()?.tip))
     }

@@ -95,7 +95,7 @@ impl Replica {
             streams: BTreeMap::new(),
             gatherers: BTreeMap::new(),
             attestations: BTreeMap::new(),
-            tip: Tip::new(header, ledger.view().clone()),
+            tip: Tip::new(header, ledger.view().clone(), None),
             tip_taken: taken,
             fresh: None,
             ledger,

@@ -7,8 +7,8 @@ use std::{
 };
 
 use tally_cluster::{NetworkSpec, Operator, Shape};
-use tally_node::{NodeFolder, Peer, Role};
-use tally_protocol::Hash;
+use tally_node::{FirstStart, LastBlock, NodeFolder, NodeStatus, Peer, Role};
+use tally_protocol::{Hash, Header};
 use tokio::time::sleep;
 
 use super::{run_with_ports, settles_on};
@@ -158,13 +158,17 @@ async fn save(network: &Network, store: &Path) {
     (network.wait_ready(&network.nodes_of(Role::Replica)).await).unwrap();
 }
 
-async fn restore_and_resume(network: &Network, members: &[u32], store: &Path) {
+async fn restore(network: &Network, members: &[u32], store: &Path) {
     each(members).for_each(|it| network.kill(it));
     for replica in each(members) {
         network.wipe(replica).unwrap();
         backup(network, "restore", replica, store).await;
     }
     start(network, members);
+}
+
+async fn restore_and_resume(network: &Network, members: &[u32], store: &Path) {
+    restore(network, members, store).await;
     let resume = tokio::time::timeout(PATIENCE, network.tally(&["backup", "resume"]));
     resume.await.expect("the resume ends").success();
     settles_on(network, members).await;
@@ -244,6 +248,168 @@ fn copy_data(network: &Network, replica: Peer, way: impl Fn([PathBuf; 2]) -> [Pa
     copy_folder(&from, &to);
 }
 
+/// Stops every node, and returns what puts `part` of the first three replicas' folders back.
+fn snapshot(network: &Network) -> impl Fn(&str) {
+    network.kill_all();
+    let aside = |replica: Peer| network.dir().join(format!("snapshot-{}", replica.index));
+    each(&[0, 1, 2]).for_each(|it| copy_folder(&network.folder_path(it), &aside(it)));
+    move |part| {
+        network.kill_all();
+        for replica in each(&[0, 1, 2]) {
+            let folder = network.folder_path(replica).join(part);
+            copy_folder(&aside(replica).join(part), folder.components().as_path());
+        }
+    }
+}
+
+async fn status_shows(network: &Network, replicas: &[u32], holds: impl Fn(&NodeStatus) -> bool) {
+    let operator = Operator::open(network.dir()).unwrap();
+    for replica in each(replicas) {
+        let shows = async || operator.status(replica).await.ok().filter(&holds);
+        eventually(&format!("{replica}'s status has changed"), shows).await;
+    }
+}
+
+async fn wait_for_resume(network: &Network, replicas: &[u32]) {
+    let waits = |it: &NodeStatus| {
+        !it.ready && (it.alarm.as_ref()).is_some_and(|it| it.contains("tally backup resume"))
+    };
+    status_shows(network, replicas, waits).await;
+}
+
+async fn pay(network: &Network) -> Header {
+    let paid = network
+        .pay(&mut network.account(), &network.issuer(), 1)
+        .await;
+    paid.receipt.block.header
+}
+
+async fn assert_resume_keeps(network: &Network, members: &[u32], block: &Header) {
+    network.tally(&["backup", "resume"]).await.success();
+    settles_on(network, members).await;
+    let gateway = Peer::gateway(0);
+    network.kill(gateway);
+    network.start(gateway).unwrap();
+    let read = async || {
+        let reader = Operator::open(network.dir()).unwrap().reader().ok()?;
+        reader.block(block.height).await.ok()
+    };
+    assert_eq!(&eventually("it is served", read).await.signed.header, block);
+}
+
+async fn assert_newcomers_blocks_are_kept(restart: impl AsyncFnOnce(&Network)) {
+    let network = Network::start().await;
+    let roll_back = snapshot(&network);
+    network.start_all().await.unwrap();
+    add(&network, &[3, 4], &[0, 1, 2, 3, 4]).await;
+    let paid = pay(&network).await;
+    status_shows(&network, &[3, 4], |it| it.height > Some(paid.height)).await;
+    roll_back("");
+    restart(&network).await;
+    wait_for_resume(&network, &[0, 1, 2, 3, 4]).await;
+    status_shows(&network, &[3, 4], |it| it.state == "silent").await;
+    assert_resume_keeps(&network, &[0, 1, 2, 3, 4], &paid).await;
+}
+
+#[tokio::test]
+async fn newcomers_show_a_rollback_of_the_first_three_and_the_resume_keeps_what_their_logs_hold() {
+    let restart = async |network: &Network| {
+        start(network, &[0, 1, 2]);
+        status_shows(network, &[0, 1, 2], |it| it.ready).await;
+        start(network, &[3, 4]);
+    };
+    assert_newcomers_blocks_are_kept(restart).await;
+}
+
+#[tokio::test]
+async fn newcomers_take_no_entry_from_rolled_back_replicas_that_start_after_them() {
+    let restart = async |network: &Network| {
+        start(network, &[3, 4]);
+        status_shows(network, &[3, 4], |it| it.waiting_for == [0, 1, 2]).await;
+        start(network, &[0, 1, 2]);
+    };
+    assert_newcomers_blocks_are_kept(restart).await;
+}
+
+#[tokio::test]
+async fn replicas_from_before_a_removal_say_what_ends_their_wait() {
+    let network = Network::start_with(|shape, _| shape.replicas = 5).await;
+    let paid = pay(&network).await;
+    let roll_back = snapshot(&network);
+    network.start_all().await.unwrap();
+    remove(&network, &[3, 4]).await;
+    roll_back("data");
+    start(&network, &[0, 1, 2]);
+    wait_for_resume(&network, &[0, 1, 2]).await;
+    assert_resume_keeps(&network, &[0, 1, 2], &paid).await;
+}
+
+/// Once `witness` has noted the newest block, the replicas are rolled back and it alone restarts.
+async fn assert_shows_a_rollback(network: &Network, witness: Peer, later: impl AsyncFnOnce()) {
+    let kept = pay(network).await;
+    let roll_back = snapshot(network);
+    network.start_all().await.unwrap();
+    later().await;
+    let lost = pay(network).await;
+    let has_noted = async || {
+        let noted = LastBlock::open(&network.folder_path(witness), network.genesis());
+        let noted = noted.unwrap().header()?.header;
+        (noted.restored_ms == lost.restored_ms && noted.height >= lost.height).then_some(())
+    };
+    eventually("it has noted the block", has_noted).await;
+    roll_back("");
+    start(network, &[0, 1, 2]);
+    network.start(witness).unwrap();
+    wait_for_resume(network, &[0, 1, 2]).await;
+    assert_resume_keeps(network, &[0, 1, 2], &kept).await;
+}
+
+#[tokio::test]
+async fn a_gateway_shows_a_rollback_of_the_replicas_whole_folders() {
+    assert_shows_a_rollback(&Network::start().await, Peer::gateway(0), async || {}).await;
+}
+
+#[tokio::test]
+async fn a_dispatcher_shows_a_rollback_to_before_a_resume() {
+    let network = Network::start().await;
+    let resume = async || {
+        (network.tally(&["backup", "resume", "--unnoticed"]).await).success();
+        let has_moved_on = async || {
+            network
+                .reader
+                .tip()
+                .await
+                .ok()
+                .filter(|it| it.restored_ms > 0)
+        };
+        eventually("the gateways are on the new chain", has_moved_on).await;
+    };
+    assert_shows_a_rollback(&network, Peer::new(Role::Dispatcher, 0), resume).await;
+}
+
+#[tokio::test]
+async fn an_old_copy_of_the_operators_folder_begins_no_chain_beside_a_gateway_that_has_seen_one() {
+    let (network, elsewhere) = (Network::start().await, tempfile::tempdir().unwrap());
+    let gateway = Peer::gateway(0);
+    let has_noted = async || {
+        let noted = LastBlock::open(&network.folder_path(gateway), network.genesis());
+        noted.unwrap().header()
+    };
+    eventually("it has noted a block", has_noted).await;
+    network.kill_all();
+    lose_machines(&network, &[0, 1, 2]);
+    let copy = elsewhere.path().join(Operator::FOLDER);
+    copy_folder(network.operator().folder().path(), &copy);
+    let copy = Operator::open(&copy).unwrap();
+    each(&[0, 1, 2]).for_each(|it| FirstStart::of(copy.folder()).grant(it).unwrap());
+
+    start(&network, &[0, 1, 2]);
+    network.start(gateway).unwrap();
+    eventually("it runs", async || network.status(gateway).await.ok()).await;
+    wait_for_resume(&network, &[0, 1, 2]).await;
+    assert!(!copy.begin_if_new().await.unwrap());
+}
+
 /// Of the keys that the network began with.
 fn last_height_of_the_first_keys(network: &Network) -> u64 {
     let operator = Operator::open(network.dir()).unwrap();
@@ -298,8 +464,7 @@ async fn blocks_that_rolled_back_replicas_proved_with_replaced_keys_stay_proved(
     network.tally(&["audit"]).await.success();
 }
 
-#[tokio::test]
-async fn keys_that_were_replaced_in_lost_blocks_prove_nothing_above_the_resumed_tip() {
+async fn assert_replaced_keys_end_at_the_tip(resume: impl AsyncFnOnce(&Network, &Path)) {
     let (network, store) = (Network::start().await, tempfile::tempdir().unwrap());
     save(&network, store.path()).await;
     network
@@ -308,7 +473,7 @@ async fn keys_that_were_replaced_in_lost_blocks_prove_nothing_above_the_resumed_
     (network.tally(&["credential", "replace", "replica-1"]).await).success();
     settles_on(&network, &[0, 1, 2]).await;
     let ended_at = last_height_of_the_first_keys(&network);
-    restore_and_resume(&network, &[0, 1, 2], store.path()).await;
+    resume(&network, store.path()).await;
     let tip = Operator::open(network.dir())
         .unwrap()
         .rules(&[])
@@ -317,4 +482,26 @@ async fn keys_that_were_replaced_in_lost_blocks_prove_nothing_above_the_resumed_
         .height;
     assert!(last_height_of_the_first_keys(&network) <= tip.min(ended_at - 1));
     assert_audits(&network).await;
+}
+
+#[tokio::test]
+async fn keys_that_were_replaced_in_lost_blocks_prove_nothing_above_the_resumed_tip() {
+    let resume = async |it: &Network, store: &Path| restore_and_resume(it, &[0, 1, 2], store).await;
+    assert_replaced_keys_end_at_the_tip(resume).await;
+}
+
+#[tokio::test]
+async fn a_resume_that_stops_once_the_replicas_serve_is_finished_by_its_repeat() {
+    let resume = async |network: &Network, store: &Path| {
+        restore(network, &[0, 1, 2], store).await;
+        let client_file = network.dir().join("client.json");
+        fs::remove_file(&client_file).unwrap();
+        fs::create_dir(&client_file).unwrap();
+        (network.tally(&["backup", "resume"]).await).fails_with("client.json");
+        fs::remove_dir(&client_file).unwrap();
+        assert!(network.operator().has_unfinished_resume().unwrap());
+        network.tally(&["backup", "resume"]).await.success();
+        (network.tally(&["backup", "resume"]).await).fails_with("no replica is waiting");
+    };
+    assert_replaced_keys_end_at_the_tip(resume).await;
 }

@@ -7,9 +7,10 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use super::{Action, Gate, Own, copy};
-use crate::Phase;
 use crate::log::Vote;
 use crate::node::Node;
+use crate::wire::Report;
+use crate::{Phase, ReplicaIndex};
 
 /// How often the gate looks at the log and the clock.
 const TICK: Duration = Duration::from_millis(10);
@@ -27,7 +28,7 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
         match action {
             Some(Action::Poll { round, peer }) => {
                 let node = &node;
-                polls.push(async move { (round, peer, node.poll(peer).await) });
+                polls.push(async move { (round, peer, poll(node, peer).await) });
             }
             Some(Action::Silence) => node.stop_raft().await,
             Some(Action::Hold { term }) => {
@@ -51,7 +52,7 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
             None => tokio::select! {
                 biased;
                 Some((round, peer, answer)) = polls.next() => {
-                    if let Ok(report) = answer {
+                    if let Some(report) = answer {
                         if let Some(roster) = &report.roster {
                             node.log.adopt_roster(roster, report.last);
                         }
@@ -62,6 +63,11 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
             },
         }
     }
+}
+
+async fn poll(node: &Node, peer: ReplicaIndex) -> Option<Report> {
+    (node.config.may_rejoin)(peer).await.then_some(())?;
+    node.poll(peer).await.ok()
 }
 
 fn own(node: &Node) -> Own {

@@ -43,6 +43,8 @@ pub struct AttestedBlock {
 pub struct Tip {
     pub header: CheckedHeader,
     pub view: View,
+    /// Of its close. `None` at genesis.
+    pub position: Option<Position>,
 }
 
 impl ClosedBlock {
@@ -89,12 +91,16 @@ impl AttestedBlock {
             notes: applied.notes,
             links: applied.links,
         })?;
-        Ok(Tip::new(header, view))
+        Ok(Tip::new(header, view, Some(closed.position)))
     }
 }
 
 impl Tip {
-    pub fn new(header: CheckedHeader, view: View) -> Arc<Self> {
-        Arc::new(Self { header, view })
+    pub fn new(header: CheckedHeader, view: View, position: Option<Position>) -> Arc<Self> {
+        Arc::new(Self {
+            header,
+            view,
+            position,
+        })
     }
 }

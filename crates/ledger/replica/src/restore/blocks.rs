@@ -5,16 +5,19 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use tally_api::pb::{BlockId, HeldBlocks};
 use tally_archive::{Archive, StoredBlock};
-use tally_protocol::{Genesis, Header};
+use tally_protocol::{Genesis, Header, SignedHeader};
 
 use crate::storage::Storage;
 
 /// Every method may block on the disk.
+#[derive(Clone)]
 pub struct Blocks {
     /// The archive may lack this block, if the checkpoint came from a peer.
     pub checkpoint: Header,
     /// Weak, so that a stopped replica's files are closed.
     archive: Weak<Archive>,
+    /// By height.
+    logged: Vec<Header>,
 }
 
 impl Blocks {
@@ -22,7 +25,13 @@ impl Blocks {
         Self {
             checkpoint: Header::clone(&storage.restored.header),
             archive: Arc::downgrade(&storage.archive),
+            logged: Vec::new(),
         }
+    }
+
+    /// With blocks that may be only in the log.
+    pub fn with_logged(self, logged: Vec<Header>) -> Self {
+        Self { logged, ..self }
     }
 
     #[cfg(test)]
@@ -31,6 +40,7 @@ impl Blocks {
         Self {
             checkpoint,
             archive,
+            logged: Vec::new(),
         }
     }
 
@@ -39,11 +49,15 @@ impl Blocks {
         let end = (self.archive.upgrade()).and_then(|it| Some(it.gaps(u64::MAX).last()?.start));
         end.unwrap_or(0)
             .saturating_sub(1)
-            .max(self.checkpoint.height)
+            .max(self.logged.last().unwrap_or(&self.checkpoint).height)
     }
 
     pub fn newest_restored_ms(&self) -> u64 {
         self.newest().map_or(0, |it| it.restored_ms)
+    }
+
+    pub fn newest_proved(&self) -> Option<SignedHeader> {
+        self.read(self.height(), |it| it.signed().clone())
     }
 
     /// `None` if the newest block cannot be read.
@@ -59,6 +73,7 @@ impl Blocks {
             found: found.map(|it| id_of(&it)).collect(),
             newest: Some(id_of(&newest)),
             last_paid: Some(id_of(&self.last_paid(newest))),
+            ..HeldBlocks::default()
         })
     }
 
@@ -87,11 +102,13 @@ impl Blocks {
         found
     }
 
-    fn header(&self, height: u64) -> Option<Header> {
+    pub fn header(&self, height: u64) -> Option<Header> {
         if height == self.checkpoint.height {
             return Some(self.checkpoint.clone());
         }
-        self.read(height, |it| it.header().clone())
+        let logged = self.logged.binary_search_by_key(&height, |it| it.height);
+        (logged.ok().map(|at| self.logged[at].clone()))
+            .or_else(|| self.read(height, |it| it.header().clone()))
     }
 
     fn read<T>(&self, height: u64, read: impl Fn(&StoredBlock) -> T) -> Option<T> {

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use anyhow::{Result, ensure};
@@ -16,8 +16,8 @@ use tally_node::{
     disks::{Disks, Joining, Leave},
     status,
 };
-use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
-use tokio::{join, net::TcpListener, time::sleep};
+use tally_timing::RESTART;
+use tokio::{net::TcpListener, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -26,20 +26,17 @@ use super::{
 };
 use crate::{
     links::Links,
-    machine::stalled,
+    machine::{Tip, stalled},
     rules::{LOOK_EVERY, STALLED_AFTER},
     storage::{LogFault, Storage},
 };
 
 const NO_BLOCKS: &str = "no replica that answers has any block. If the network has never run, \
-    `tally status --wait 60` on the operator's machine begins it, or `tally backup resume` if an \
+    `tally status --wait 60` on the operator's machine begins it, with `--never-ran` if an \
     older release made its folders. If it has run, restore a backup, start every replica, and run \
     `tally backup resume` there";
 const DAMAGED: &str = "the ledger's checkpoint or the log was damaged: this replica rebuilds from \
     its peers as soon as a majority of the replicas answer with sound disks";
-
-/// A peer that is down may delay every start by this.
-const FIRST_LOOK: Duration = HICCUP.saturating_mul(5);
 
 impl Restore {
     /// Returns once this replica may join the others. Call it before its log is opened, and serve on
@@ -47,16 +44,16 @@ impl Restore {
     pub async fn wait_to_join(
         folder: &NodeFolder,
         storage: &Storage,
+        tip: &Arc<Tip>,
         log: LogFault,
     ) -> Result<(Arc<Self>, TcpListener)> {
         let listener = folder.bind()?.into_std()?;
         let is_damaged = log != LogFault::None;
-        let restore = Arc::new(Self::open(folder, storage, is_damaged)?);
+        let restore = Arc::new(Self::open(folder, storage, tip, is_damaged)?);
         adopt_charter(folder.genesis(), &restore.disk.borrow().1.charter)?;
         let mut word = StoresWord::ask(storage.store.clone(), restore.chain().0);
-        let (needs_store, is_in_doubt) =
-            join!(restore.hear_witnesses(&mut word), restore.is_in_doubt());
-        let (needs_store, is_barred) = (needs_store?, is_damaged || is_in_doubt);
+        let needs_store = restore.hear_witnesses(&mut word).await?;
+        let is_barred = is_damaged || restore.disk().is_doubted;
         let must_ask =
             || anyhow::Ok(restore.data.must_ask()? || restore.disk().is_leaving || is_barred);
         if needs_store || must_ask()? {
@@ -79,20 +76,13 @@ impl Restore {
         Ok((restore, TcpListener::from_std(listener)?))
     }
 
-    /// Whether this replica, or a peer that answers at once, was found to be rolled back.
-    async fn is_in_doubt(&self) -> bool {
-        let links = Links::to_any_chain(&self.folder);
-        let disks = self.ask_peers(&links, FIRST_LOOK).await;
-        disks.doubt(self.folder.config.index)
-    }
-
     /// If its files `may_heal`, it has the replica start over now and then to try them again.
     async fn ask_until_joined(&self, may_heal: bool) -> Result<()> {
         let (began, links) = (Instant::now(), Links::to_any_chain(&self.folder));
         let me = self.folder.config.index;
         loop {
             let leave = self.leave();
-            let disks = self.ask_peers(&links, SLOWEST_ANSWER).await;
+            let disks = self.ask_peers(&links).await;
             (disks.answers()).for_each(|(_, disk)| self.raise_high_water(high_water(disk)));
             if let Some(way) = disks.way_to_join(me, leave)
                 && self.join(way, &disks)?

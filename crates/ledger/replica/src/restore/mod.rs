@@ -6,29 +6,37 @@
 //! the loss and revoked every key again.
 //!
 //! Disks that were all rolled back look like any others. A replica whose log ends below a
-//! [`HighWater`] mark is held in the same way.
+//! [`HighWater`] mark, or whose chain lacks a block that another node shows, is held in the same way.
 
 mod blocks;
 mod data;
+mod holdings;
 mod joining;
 mod peers;
 mod service;
+mod shown;
 mod witness;
 
-use std::sync::{Arc, OnceLock, atomic::AtomicBool};
+use std::sync::{Arc, OnceLock, Weak, atomic::AtomicBool};
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use tally_api::pb::{Disk, Loss};
+use tally_consensus::{Bodies, ReplicaSet};
 use tally_history::HighWater;
 use tally_ledger::View;
-use tally_node::{Chain, NodeFolder, Role, disks::Joining};
-use tally_protocol::PublicKey;
+use tally_node::{Chain, LastBlock, NodeFolder, Role, disks::Joining};
+use tally_protocol::{CheckedHeader, PublicKey, SignedHeader};
 use tokio::{sync::watch, time::sleep};
 
 pub use self::data::finish_replacing;
 use self::{blocks::Blocks, data::Data};
-use crate::{driver::Driver, machine::Replica, rules::LOOK_EVERY, storage::Storage};
+use crate::{
+    driver::Driver,
+    machine::{Replica, Tip},
+    rules::LOOK_EVERY,
+    storage::Storage,
+};
 
 pub const CALLERS: &[Role] = &[Role::Replica, Role::Operator];
 const WHAT_TO_DO: &str = "too many replicas have restored, old or empty disks, so committed blocks \
@@ -45,11 +53,23 @@ pub struct Restore {
     folder: NodeFolder,
     data: Data,
     blocks: Blocks,
+    /// The log's.
+    bodies: Bodies,
+    /// The ledger at the start. Weak, since the driver's tip takes its place.
+    first_tip: Weak<Tip>,
     disk: watch::Sender<(Disk, Loss)>,
     /// The operator has told this process that the network is new.
     may_begin: AtomicBool,
     /// Names the peers that are on other chains.
     alarm: Mutex<Option<String>>,
+    /// The last that this disk served, which its archive lacks after a kill.
+    last_block: LastBlock,
+    /// The archive's newest at the start.
+    archived: Option<SignedHeader>,
+    /// Of the blocks that other nodes have shown.
+    highest_shown: Mutex<Option<CheckedHeader>>,
+    /// The peers that this process has found not to be rolled back.
+    cleared: Mutex<ReplicaSet>,
     /// Once the replica has joined.
     driver: OnceLock<Arc<Driver>>,
 }
@@ -68,16 +88,27 @@ fn is_recorded(loss: &Loss, view: &View) -> bool {
 }
 
 impl Restore {
-    fn open(folder: &NodeFolder, storage: &Storage, is_log_unusable: bool) -> Result<Self> {
+    fn open(
+        folder: &NodeFolder,
+        storage: &Storage,
+        tip: &Arc<Tip>,
+        is_log_unusable: bool,
+    ) -> Result<Self> {
         let (data, blocks) = (Data::new(folder.data_dir()), Blocks::new(storage));
         let disk = data.read(&blocks, is_log_unusable)?;
         Ok(Self {
             folder: folder.clone(),
+            last_block: LastBlock::open(&folder.data_dir(), folder.genesis())?,
+            archived: blocks.newest_proved(),
             data,
             blocks,
+            bodies: storage.bodies.clone(),
+            first_tip: Arc::downgrade(tip),
             disk: watch::Sender::new(disk),
             may_begin: false.into(),
             alarm: Mutex::default(),
+            highest_shown: Mutex::default(),
+            cleared: Mutex::default(),
             driver: OnceLock::new(),
         })
     }
@@ -107,6 +138,11 @@ impl Restore {
             if driver.ask(Replica::is_caught_up) && self.disk().is_lost {
                 self.data.set_caught_up()?;
                 self.disk.send_modify(|(disk, _)| show_caught_up(disk));
+            }
+            let tip = tips.borrow().header.clone();
+            self.compare_with_shown(&tip)?;
+            if let Ok(served) = driver.serving_tip() {
+                self.last_block.note(&served.header);
             }
             announced.mark_unchanged();
             self.check(&driver)?;
@@ -188,5 +224,6 @@ fn show_loss(disk: &mut Disk, loss: &Loss, is_held: bool) {
     let (is_announced, is_after_chain) = (loss.members != 0, loss.time_ms > disk.chain());
     (disk.loss_ms, disk.is_held) = (loss.time_ms, is_held);
     disk.is_leaving = is_after_chain && is_announced;
+    disk.is_undecided = disk.is_leaving && loss.is_undecided;
     disk.is_doubted = is_after_chain && is_held && (!is_announced || loss.was_doubted);
 }

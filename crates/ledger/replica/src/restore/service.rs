@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tally_api::{
     adopt_charter,
     pb::{
@@ -12,7 +12,7 @@ use tally_api::{
 };
 use tally_consensus::ReplicaSet;
 use tally_files::with_remote_reads;
-use tally_node::{Peer, Role};
+use tally_node::{Peer, Role, last_block};
 use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 
@@ -31,9 +31,24 @@ impl Restore {
     fn describe(&self) -> Result<Disk> {
         let mut disk = self.disk();
         disk.has_history |= self.data.has_entries()?;
-        let voters = self.driver.get().map(|it| it.ask(Replica::possible_voters));
-        disk.voters = voters.map_or(0, ReplicaSet::bits);
-        Ok(disk)
+        Ok(self.with_voters(disk))
+    }
+
+    pub(super) fn with_voters(&self, disk: Disk) -> Disk {
+        let ask = |set: fn(&Replica) -> ReplicaSet| {
+            self.driver.get().map(|it| it.ask(set)).unwrap_or_default()
+        };
+        let charter = self.folder.genesis().keys();
+        let is_removed = |voter| {
+            let mut known = charter.replicas.iter().chain(&charter.leaving);
+            known.all(|it| it.index != voter)
+                && charter.has_retired(&Peer::replica(voter).to_string(), 0)
+        };
+        Disk {
+            voters: ask(Replica::possible_voters).bits(),
+            names_the_removed: ask(Replica::needed_voters).iter().any(is_removed),
+            ..disk
+        }
     }
 
     fn take_announcement(&self, mut loss: Loss) -> Result<Disk> {
@@ -81,9 +96,17 @@ fn respond<T>(answer: Result<T>) -> Served<T> {
 #[tonic::async_trait]
 impl restore_server::Restore for Service {
     async fn get_disk(&self, request: Request<GetDiskRequest>) -> Served<Disk> {
+        let (restore, genesis) = (&self.0, self.0.folder.genesis());
         // A false one changes nothing.
-        _ = adopt_charter(self.0.folder.genesis(), &request.get_ref().charter);
-        respond(self.0.describe())
+        _ = adopt_charter(genesis, &request.get_ref().charter);
+        if request.get_ref().is_rejoining {
+            restore.clear(Peer::require(&request, &[Role::Replica])?.index);
+        }
+        let heard = match last_block::shown(&request, genesis) {
+            Some(seen) => restore.hear_of(seen).await,
+            None => Ok(()),
+        };
+        respond(heard.and_then(|()| restore.describe()))
     }
 
     async fn begin(&self, request: Request<BeginRequest>) -> Served<Disk> {
@@ -96,12 +119,7 @@ impl restore_server::Restore for Service {
 
     async fn get_blocks(&self, request: Request<GetBlocksRequest>) -> Served<HeldBlocks> {
         let read = |restore: &Restore, asked: GetBlocksRequest| {
-            let held = with_remote_reads(|| {
-                restore
-                    .blocks
-                    .held(restore.folder.genesis(), &asked.heights)
-            });
-            held.context("its newest block cannot be read")
+            with_remote_reads(|| restore.held_blocks(&asked.heights))
         };
         self.for_operator(request, read).await
     }

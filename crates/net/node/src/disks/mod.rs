@@ -75,7 +75,7 @@ impl Disks {
             let has_joined = |(_, disk): (_, &Disk)| disk.chain == Some(own.loss_ms);
             let all_have_heard =
                 all_answer && self.answers().all(has_heard) || self.answers().any(has_joined);
-            return all_have_heard.then_some(Joining::AfterLoss);
+            return (all_have_heard && !own.is_undecided).then_some(Joining::AfterLoss);
         }
         let may_begin = leave == Leave::Given || leave == Leave::Found && all_answer;
         if may_begin && !self.have_run() {
@@ -101,7 +101,17 @@ impl Disks {
     pub fn need_resume(&self) -> bool {
         let voters = self.voters();
         let kept = voters.kept_on(voters.newest_chain()) + voters.silent().count();
-        self.answers().any(|(_, disk)| disk.is_held) || !voters.is_majority(kept)
+        self.answers().any(|(_, disk)| disk.is_held)
+            || !voters.is_majority(kept)
+            || self.await_the_removed()
+    }
+
+    /// Whether every log is from before a removal that was finished. A majority had stored it, so
+    /// they were rolled back, and their gates wait for replicas that are shut out.
+    pub fn await_the_removed(&self) -> bool {
+        self.silent().next().is_none()
+            && self.kept().next().is_some()
+            && self.kept().all(|disk| disk.names_the_removed)
     }
 
     /// The replicas that are on another chain than `me`, each with that chain.
@@ -122,6 +132,12 @@ impl Disks {
     pub fn are_changing_chain(&self) -> bool {
         let is_begun = |chain| self.answers().any(|(_, disk)| disk.chain == Some(chain));
         (self.answers()).any(|(_, disk)| disk.is_leaving && is_begun(disk.loss_ms))
+    }
+
+    /// Whether every replica has closed its log at the announcement of that loss.
+    pub fn stand_still(&self, loss_ms: u64) -> bool {
+        let is_closed = |disk: &Disk| disk.loss_ms == loss_ms && disk.voters == 0;
+        self.0.values().all(|it| it.as_ref().is_some_and(is_closed))
     }
 
     /// The earliest time for a loss that is later than every one that a disk knows of.

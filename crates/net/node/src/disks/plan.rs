@@ -35,8 +35,13 @@ pub fn disks_to_replace(disks: &[Holdings]) -> Result<u32, Misfit> {
         Some(it.disk.chain) == newest_chain && !it.disk.is_damaged && !disks.iter().any(is_extended)
     };
     let mut sources: Vec<_> = disks.iter().filter(may_lead).collect();
-    // A log may reach further than its blocks show. A doubted one was replayed to its end.
-    sources.sort_by_key(|it| (it.disk.is_doubted, Reverse(it.height())));
+    // A doubted one's last blocks may never have been served.
+    sources.sort_by_key(|it| {
+        (
+            it.disk.is_doubted,
+            Reverse((it.height(), it.blocks.last_term)),
+        )
+    });
     let replaced_by = |source: &Holdings| {
         let mut others = disks.iter().filter(|it| !source.goes_on_from(it));
         others.try_fold(0, |replaced, it| {
@@ -61,7 +66,8 @@ impl Holdings {
         Some(own == block)
     }
 
-    /// Whether the two logs are of one history, in which this disk has come at least as far.
+    /// Whether the two logs are of one history, in which this disk has come at least as far, so that
+    /// no election would drop its blocks for the other's log.
     fn goes_on_from(&self, other: &Self) -> bool {
         let kind = |Disk {
                         chain,
@@ -71,6 +77,7 @@ impl Holdings {
                     }| (chain, is_doubted, is_damaged);
         kind(self.disk) == kind(other.disk)
             && self.height() >= other.height()
+            && self.blocks.last_term >= other.blocks.last_term
             && self.holds(&other.blocks.newest) != Some(false)
     }
 

@@ -4,16 +4,17 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::{join_all, try_join_all};
 use tally_api::{
     charter_bytes,
-    pb::{GetBlocksRequest, GetDiskRequest, HeldBlocks, restore_client::RestoreClient},
+    pb::{Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss, restore_client::RestoreClient},
 };
 use tally_node::{
     NodeFolder, Peer,
-    disks::{Disks, Holdings},
+    disks::{Disks, Holdings, named_by},
 };
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::timeout;
 use tonic::{Code, transport::Channel};
 
+use super::START_TIMEOUT;
 use crate::retry;
 
 /// Outlasts a search of blocks that have moved to a slow store.
@@ -32,7 +33,11 @@ pub async fn ask_members(folder: &NodeFolder) -> Disks {
             client(folder, replica).ok()?,
             charter_bytes(folder.genesis()),
         );
-        let disk = timeout(SLOWEST_ANSWER, client.get_disk(GetDiskRequest { charter })).await;
+        let request = GetDiskRequest {
+            charter,
+            is_rejoining: false,
+        };
+        let disk = timeout(SLOWEST_ANSWER, client.get_disk(request)).await;
         Some(disk.ok()?.ok()?.into_inner())
     };
     loop {
@@ -60,6 +65,31 @@ pub async fn ask_every_member(folder: &NodeFolder) -> Result<Disks> {
         Ok(disks)
     };
     retry(RESTART, HICCUP, ask).await
+}
+
+pub async fn announce(folder: &NodeFolder, loss: &Loss) -> Result<()> {
+    let announce = async |mut it: RestoreClient<_>| it.announce(loss.clone()).await;
+    let told = named_by(loss.members).map(|it| call(folder, it, &announce));
+    try_join_all(told).await.map(drop)
+}
+
+/// Has the members close their logs, until a later loss than `loss` is announced. Until then one may
+/// take a payment, or go on under a newer term, after it has been compared.
+pub async fn stop(folder: &NodeFolder, loss: Loss) -> Result<Disks> {
+    let loss = Loss {
+        is_undecided: true,
+        ..loss
+    };
+    announce(folder, &loss).await?;
+    let ask = async || {
+        let disks = ask_members(folder).await;
+        ensure!(
+            disks.stand_still(loss.time_ms),
+            "not every replica has stopped for the resume: start them all, and run this again"
+        );
+        Ok(disks)
+    };
+    retry(START_TIMEOUT, HICCUP, ask).await
 }
 
 /// Makes a call that is safe to repeat, until the replica answers or refuses it.
@@ -101,9 +131,12 @@ pub async fn holdings(folder: &NodeFolder, disks: &Disks, also: Vec<u64>) -> Res
         unproved: it.unproved,
         ..ends
     });
-    let holdings = |((replica, disk), blocks): ((_, &_), _)| Holdings {
+    let holdings = |((replica, disk), blocks): ((_, &Disk), HeldBlocks)| Holdings {
         replica,
-        disk: *disk,
+        disk: Disk {
+            is_damaged: disk.is_damaged || blocks.is_damaged,
+            ..*disk
+        },
         blocks,
     };
     Ok(used().zip(blocks).map(holdings).collect())

@@ -7,15 +7,14 @@ mod key_sets;
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tally_api::{
     charter_bytes,
-    pb::{Disk, Loss, restore_client::RestoreClient},
+    pb::{Disk, Loss},
 };
 use tally_node::{
     Peer,
-    disks::{disks_to_replace, named_by},
+    disks::{Disks, disks_to_replace, named_by},
 };
 use tally_protocol::{Directive, FIRST_VERSION, PublicKey};
 use tally_timing::RESTART;
@@ -32,6 +31,9 @@ const START_TIMEOUT: std::time::Duration = RESTART.saturating_mul(30);
 struct Record {
     revoked: BTreeSet<PublicKey>,
     restored_ms: u64,
+    /// A resume has let the replicas go on, and has steps left that need them to serve.
+    #[serde(default)]
+    is_resuming: bool,
 }
 
 pub struct Resumed {
@@ -59,40 +61,40 @@ impl Operator {
         if let Some((replica, _)) = disks.answers().find(|(_, disk)| disk.chain.is_none()) {
             bail!("replica-{replica} runs an older program: restart it with this one first");
         }
-        ensure!(
-            is_unnoticed || disks.need_resume(),
-            "no replica is waiting after a loss of blocks, so nothing was done. If blocks are \
-             lost all the same, give --unnoticed"
-        );
+        if !is_unnoticed && !disks.need_resume() {
+            ensure!(
+                self.has_unfinished_resume()?,
+                "no replica is waiting after a loss of blocks, so nothing was done. If blocks are \
+                 lost all the same, give --unnoticed"
+            );
+            for key in others {
+                self.revoke(*key).await?;
+            }
+            return self.finish_resume(0).await;
+        }
+        // Disks that do not fit together are refused before any replica is stopped.
+        disks_to_replace(&disks::holdings(folder, &disks, Vec::new()).await?)?;
+
+        self.spend_first_start()?;
+        // A log may have brought a newer list of members.
+        let disks = disks::ask_every_member(folder).await?;
+        let disks = disks::stop(folder, self.next_loss(&disks, others)?).await?;
         let mut heights = self.heights_past_old_keys();
         heights.extend(self.height_of_controls()?);
         let holdings = disks::holdings(folder, &disks, heights).await?;
-        let replaced = disks_to_replace(&holdings)?;
+        let replaced = disks_to_replace(&holdings).context("the replicas have stopped")?;
         let kept = holdings.iter().filter(|it| replaced & 1 << it.replica == 0);
         let controls = self.controls_after_loss(kept.flat_map(|it| &it.blocks.found))?;
 
         self.keep_blocks_proved(&holdings)?;
-        self.spend_first_start()?;
-        let Record {
-            revoked,
-            restored_ms: time_ms,
-        } = self.amend(|record| {
-            record.revoked.extend(others);
-            let earliest = disks.next_loss_ms().max(record.restored_ms + 1);
-            record.restored_ms = tally_timing::unix_ms().max(earliest);
-        })?;
-        let members = || disks.0.keys().copied();
         let loss = Loss {
-            time_ms,
-            revoked: revoked.iter().flat_map(|key| key.0).collect(),
-            members: members().map(|replica| 1 << replica).sum(),
             replaced,
-            charter: charter_bytes(self.genesis()),
-            was_doubted: false,
+            ..self.next_loss(&disks, others)?
         };
-        let announce = async |mut it: RestoreClient<_>| it.announce(loss.clone()).await;
-        try_join_all(members().map(|it| disks::call(folder, it, &announce))).await?;
+        self.amend(|record| record.is_resuming = true)?;
+        disks::announce(folder, &loss).await?;
 
+        let (time_ms, revoked) = (loss.time_ms, self.recorded_as_revoked()?);
         let needed = async || {
             let shown = self.read_chain().await;
             if shown
@@ -118,14 +120,40 @@ impl Operator {
             Ok(all.chain([Directive::Restored { time_ms }]).collect())
         };
         self.order("loss", START_TIMEOUT, needed).await?;
+        self.finish_resume(replaced).await
+    }
+
+    /// Until it is finished, keys that were replaced in lost blocks may prove new ones.
+    pub fn has_unfinished_resume(&self) -> Result<bool> {
+        Ok(self.read_file::<Record>(RECORD)?.is_resuming)
+    }
+
+    async fn finish_resume(&self, replaced: u32) -> Result<Resumed> {
         self.share_charter()?;
         self.write_client_file()?;
         // The record of the controls is then of a block that the new chain has.
         _ = self.read_rules(&[]).await;
         (self.end_old_keys_at_the_tip().await)
-            .context("the replicas serve, but replaced keys may prove blocks: run this again with --unnoticed")?;
+            .context("the replicas serve, but replaced keys may prove blocks: run this again")?;
+        let revoked = self.amend(|record| record.is_resuming = false)?.revoked;
         let replaced = named_by(replaced).map(Peer::replica).collect();
         Ok(Resumed { revoked, replaced })
+    }
+
+    /// Later than any that the disks or this folder know of.
+    fn next_loss(&self, disks: &Disks, others: &[PublicKey]) -> Result<Loss> {
+        let record = self.amend(|record| {
+            record.revoked.extend(others);
+            let earliest = disks.next_loss_ms().max(record.restored_ms + 1);
+            record.restored_ms = tally_timing::unix_ms().max(earliest);
+        })?;
+        Ok(Loss {
+            time_ms: record.restored_ms,
+            revoked: record.revoked.iter().flat_map(|key| key.0).collect(),
+            members: disks.0.keys().map(|replica| 1 << replica).sum(),
+            charter: charter_bytes(self.genesis()),
+            ..Loss::default()
+        })
     }
 
     pub(crate) fn recorded_as_revoked(&self) -> Result<BTreeSet<PublicKey>> {

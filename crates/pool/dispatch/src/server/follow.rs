@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use tally_api::pb::{FollowRequest, replica_client::ReplicaClient};
 use tally_api::{BlockPathAnswer, BlockSummary, Call, adopt_charter};
 use tally_client::Client;
-use tally_node::{Role, Tls};
+use tally_node::{LastBlock, Role, Tls};
 use tally_protocol::{BlockPath, CheckedHeader, Genesis, HeaderChecker};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -24,6 +24,7 @@ struct Follower<'a> {
     shared: &'a Shared,
     tls: &'a Tls,
     headers: HeaderChecker,
+    last_block: LastBlock,
     reads: Client,
 }
 
@@ -32,6 +33,7 @@ pub(super) async fn run(
     shared: &Shared,
     tls: &Tls,
     genesis: &Genesis,
+    last_block: LastBlock,
     replicas: &[String],
     wanted_paths: UnboundedReceiver<u64>,
 ) -> Result<()> {
@@ -39,6 +41,7 @@ pub(super) async fn run(
         shared,
         tls,
         headers: HeaderChecker::new(genesis.clone()),
+        last_block,
         reads: tls.replica_client(replicas)?,
     };
     let channels = tls.channels(Role::Replica, replicas)?;
@@ -70,7 +73,7 @@ impl Follower<'_> {
             ..Default::default()
         };
         let mut summaries = ReplicaClient::new(replica)
-            .follow(request)
+            .follow(self.last_block.shown_in(request))
             .await?
             .into_inner();
         while let Some(summary) = summaries.message().await? {
@@ -88,6 +91,7 @@ impl Follower<'_> {
                     .with(|machine, now| machine.handle_revoked(now, key));
             }
             let header = self.headers.check(header)?;
+            self.last_block.note(&header);
             if !self
                 .shared
                 .with(|machine, now| machine.handle_header(now, &header))

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tally_node::metrics::Stage;
-use tally_node::{InternalServer, NodeFolder, Role, Tls, threads};
+use tally_node::{InternalServer, LastBlock, NodeFolder, Role, Tls, threads};
 use tally_pool_link::wire;
 use tally_pool_link::wire::to_prover::Message;
 use tally_protocol::Genesis;
@@ -32,7 +32,10 @@ use crate::machine::{Config, Dispatcher, LinkId, Output, TICK, Time};
 
 /// Serves until `shutdown`, then finishes the proofs in progress and sends the rest elsewhere.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
-    let server = Server::new(&folder.tls, folder.genesis(), &folder.ticket_key()?[..]);
+    let server = Server {
+        last_block: LastBlock::open(folder.path(), folder.genesis())?,
+        ..Server::new(&folder.tls, folder.genesis(), &folder.ticket_key()?[..])
+    };
     monitor::publish_status(server.shared.clone());
     let (ticket_key, shared) = (
         folder.keep_reading(NodeFolder::ticket_key)?,
@@ -55,6 +58,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
 pub struct Server {
     tls: Tls,
     genesis: Genesis,
+    last_block: LastBlock,
     shared: Shared,
     wanted_paths: UnboundedReceiver<u64>,
 }
@@ -143,6 +147,7 @@ impl Server {
         Self {
             tls: tls.clone(),
             genesis: genesis.clone(),
+            last_block: LastBlock::default(),
             shared: Shared(Arc::new(Mutex::new(state))),
             wanted_paths,
         }
@@ -160,6 +165,7 @@ impl Server {
         let Self {
             tls,
             genesis,
+            last_block,
             shared,
             wanted_paths,
         } = self;
@@ -185,7 +191,7 @@ impl Server {
             served = server.serve(listener, handed_over.clone()) => served,
             () = links::serve(&shared, links) => Ok(()),
             failed = links::announce(&tls, dispatchers) => failed,
-            failed = follow::run(&shared, &tls, &genesis, replicas, wanted_paths) => failed,
+            failed = follow::run(&shared, &tls, &genesis, last_block, replicas, wanted_paths) => failed,
             () = keep_time(&shared) => Ok(()),
             () = stopping => Ok(()),
         }

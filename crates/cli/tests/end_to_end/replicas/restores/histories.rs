@@ -3,7 +3,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
-use tally_node::{NodeFolder, Peer};
+use tally_node::{LastBlock, NodeFolder, Peer};
 use tokio::time::sleep;
 
 use super::{ALL, Replicas, assert_waiting, backup, resume};
@@ -88,7 +88,7 @@ async fn replicas_on_other_machines_begin_at_the_operators_first_wait_and_never_
 }
 
 #[tokio::test]
-async fn folders_that_an_older_release_made_begin_as_their_alarm_says() {
+async fn empty_disks_with_no_leave_go_on_at_a_resume() {
     let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
     let spec = NetworkSpec {
         work_rounds: Some(1),
@@ -98,9 +98,8 @@ async fn folders_that_an_older_release_made_begin_as_their_alarm_says() {
     let cluster = LocalCluster::create(TALLY.as_ref(), &net, Shape::default(), spec).unwrap();
     fs::remove_dir_all(net.join(Operator::FOLDER).join("first-start")).unwrap();
     (cluster.nodes().into_iter()).for_each(|node| cluster.start(node).unwrap());
-    let advice = "`tally backup resume` if an older release made its folders";
     for replica in ALL {
-        alarm_with(&cluster, replica, advice).await;
+        alarm_with(&cluster, replica, "tally backup resume").await;
     }
     let dir = text(&net);
     run(["backup", "resume", "--dir", dir]).await.success();
@@ -257,6 +256,33 @@ async fn a_later_snapshot_on_one_replica_wins_over_the_empty_blocks_of_rolled_ba
 }
 
 #[tokio::test]
+async fn a_later_snapshot_wins_although_it_reaches_no_rolled_back_replica_as_it_starts() {
+    let put_back = async |replicas: &Replicas, later: &Path| {
+        replicas.kill(ALL[0]);
+        copy_folder(later, &replicas.data(ALL[0]));
+        ALL[1..].iter().for_each(|it| replicas.pause(*it).unwrap());
+        replicas.start(ALL[0]).unwrap();
+        let is_in_its_gate = async || replicas.status(ALL[0]).await.ok()?.height;
+        eventually("it has opened its log", is_in_its_gate).await;
+        ALL[1..].iter().for_each(|it| replicas.resume(*it).unwrap());
+        alarm_with(replicas, ALL[0], "tally backup resume").await;
+        // Several times as long as the others would take to overwrite its log.
+        pass_held_blocks(replicas, 40).await;
+    };
+    assert_later_blocks_win(put_back).await;
+}
+
+/// Empty ones, which nobody is served.
+async fn pass_held_blocks(replicas: &Replicas, blocks: u64) {
+    let height = async || replicas.status(ALL[2]).await.ok()?.height;
+    let goal = eventually("it answers", &height).await + blocks;
+    eventually("blocks go on", async || {
+        height().await.filter(|it| *it > goal)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_loss_that_no_replica_has_noticed_is_recorded_if_the_operator_says_so() {
     let mut replicas = Replicas::start().await;
     let paid = [replicas.pay(1).await];
@@ -317,8 +343,7 @@ async fn a_loss_is_recorded_although_the_date_is_before_the_last_one() {
     replicas.finish().await;
 }
 
-#[tokio::test]
-async fn one_damaged_checkpoint_does_not_keep_the_others_down_after_all_restart() {
+async fn assert_others_go_on_after_all_restart(spoil: impl Fn(&Path)) {
     let replicas = Replicas::start().await;
     let mut paid = Vec::new();
     // Far enough that the log no longer reaches back to genesis.
@@ -328,12 +353,49 @@ async fn one_damaged_checkpoint_does_not_keep_the_others_down_after_all_restart(
     sleep(Duration::from_secs(1)).await;
     replicas.kill_all();
     for file in fs::read_dir(replicas.data(ALL[1]).join("ledger")).unwrap() {
-        let path = file.unwrap().path();
-        let flipped: Vec<_> = fs::read(&path).unwrap().iter().map(|it| it ^ 1).collect();
-        fs::write(path, flipped).unwrap();
+        spoil(&file.unwrap().path());
     }
     start_all(&replicas);
     replicas.assert_keeps(ALL[1], &paid).await;
     assert!(replicas.data(ALL[1]).join("log.damaged").exists());
     replicas.finish().await;
+}
+
+#[tokio::test]
+async fn one_damaged_checkpoint_does_not_keep_the_others_down_after_all_restart() {
+    let flip = |path: &Path| {
+        let flipped: Vec<_> = fs::read(path).unwrap().iter().map(|it| it ^ 1).collect();
+        fs::write(path, flipped).unwrap();
+    };
+    assert_others_go_on_after_all_restart(flip).await;
+}
+
+#[tokio::test]
+async fn one_deleted_checkpoint_does_not_keep_the_others_down_after_all_restart() {
+    assert_others_go_on_after_all_restart(|path| fs::remove_file(path).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_resume_names_a_killed_disk_that_has_lost_its_ledger_and_alone_holds_a_payment() {
+    let replicas = Replicas::start().await;
+    let [first, second, damaged] = ALL;
+    // Far enough that the log no longer reaches back to genesis.
+    replicas.pass_blocks(80).await;
+    save(&replicas, first).await;
+    let (_, receipt) = replicas.pay(1).await;
+    let has_served = async || {
+        let noted = LastBlock::open(&replicas.data(damaged), replicas.genesis()).unwrap();
+        noted
+            .header()
+            .filter(|it| it.header.height >= receipt.height())
+    };
+    eventually("it has served the payment", has_served).await;
+    replicas.kill_all();
+    fs::remove_dir_all(replicas.data(damaged).join("ledger")).unwrap();
+    // A kill leaves it without the last blocks, which are synced only now and then.
+    fs::remove_dir_all(replicas.data(damaged).join("archive")).unwrap();
+    restore(&replicas, &[first, second]).await;
+    replicas.start(damaged).unwrap();
+    alarm_with(&replicas, damaged, "tally backup resume").await;
+    resume(&replicas).await.fails_with("its ledger is damaged");
 }

@@ -1,0 +1,175 @@
+//! Judges the last block that another node [shows](tally_node::last_block).
+//!
+//! A loss is declared only on the word of two attested headers that cannot be of one chain, so
+//! neither a slow replica nor a slow caller can cause one.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tally_api::{Cause, Refusal};
+use tally_protocol::{CheckedHeader, FIRST_VERSION, Header};
+use tally_timing::SLOWEST_ANSWER;
+use tokio::{task::spawn_blocking, time::timeout};
+
+use super::Restore;
+use crate::{driver::Driver, machine::Replica};
+
+impl Restore {
+    /// Holds the replica if its chain has lost that block. One that it has yet to reach is judged
+    /// as it goes on.
+    pub(super) async fn hear_of(self: &Arc<Self>, seen: CheckedHeader) -> Result<()> {
+        {
+            let place = |it: &CheckedHeader| (it.restored_ms == self.chain().0, it.height);
+            let seen_at = Some(place(&seen));
+            let mut highest = self.highest_shown.lock();
+            if highest.as_ref().map(place) < seen_at {
+                *highest = Some(seen.clone());
+            }
+        }
+        let Some(driver) = self.driver.get() else {
+            return Ok(());
+        };
+        let tip = driver.tip.borrow().header.clone();
+        self.compare_with_shown(&tip)?;
+        // Until then it may be the one that has the lost blocks, and a resume should prefer it.
+        if !driver.ask(Replica::is_caught_up) {
+            return Ok(());
+        }
+        let restore = self.clone();
+        let judge = move || match is_replaced(&seen, &tip, |it| restore.blocks.header(it)) {
+            true => restore.lose(&seen),
+            false => Ok(()),
+        };
+        spawn_blocking(judge).await?
+    }
+
+    /// For a gateway or a dispatcher, which forgets `seen` once it is sent a block.
+    pub async fn hear_follower(self: &Arc<Self>, seen: CheckedHeader) -> Result<(), Refusal> {
+        let failed = |error| Refusal::new(Cause::Unavailable, format!("{error:#}"));
+        self.hear_of(seen.clone()).await.map_err(failed)?;
+        let starting = || Refusal::new(Cause::Behind, "this replica is starting");
+        let driver = self.driver.get().ok_or_else(starting)?;
+        let tip = driver.serving_tip()?.header.clone();
+        if seen.restored_ms > tip.restored_ms {
+            let restore = self.clone();
+            let judge = move || match was_down_for(&seen, &tip, |it| restore.blocks.header(it)) {
+                true => restore.lose(&seen),
+                false => Ok(()),
+            };
+            let judged = spawn_blocking(judge).await.map_err(Into::into);
+            return judged.flatten().map_err(failed);
+        }
+        if seen.restored_ms == tip.restored_ms && seen.height > tip.height {
+            reach(driver, seen.height).await?;
+            self.hear_of(seen).await.map_err(failed)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn compare_with_shown(&self, tip: &Header) -> Result<()> {
+        let shown = self.highest_shown.lock().clone();
+        (shown.filter(|it| is_overtaken(it, tip))).map_or(Ok(()), |it| self.lose(&it))
+    }
+
+    fn lose(&self, seen: &Header) -> Result<()> {
+        self.take_verdict(seen.restored_ms.saturating_add(1))
+    }
+}
+
+async fn reach(driver: &Driver, height: u64) -> Result<(), Refusal> {
+    let reached = driver.wait_until(|it| it.height() >= height);
+    let behind = |_| Refusal::new(Cause::Behind, format!("this replica lacks block {height}"));
+    timeout(SLOWEST_ANSWER, reached).await.map_err(behind)
+}
+
+/// Whether `tip` is lower than `seen`, and yet no earlier. After a rollback the chain clock counts
+/// the time that has passed, so the first new block shows that.
+fn is_overtaken(seen: &Header, tip: &Header) -> bool {
+    seen.restored_ms == tip.restored_ms
+        && tip.version > FIRST_VERSION
+        && seen.height > tip.height
+        && seen.clock_ms <= tip.clock_ms
+}
+
+/// Whether the chain of `tip`, whose headers `own` gives, has another block in the place of `seen`.
+fn is_replaced(seen: &Header, tip: &Header, own: impl Fn(u64) -> Option<Header>) -> bool {
+    seen.restored_ms == tip.restored_ms
+        && seen.height <= tip.height
+        && own(seen.height).is_some_and(|it| it != *seen)
+}
+
+/// Whether the chain of `tip` stood still from the resume that began the chain of `seen` until that
+/// block. So it does if it was rolled back to before the resume, whereas it runs beside a drill.
+fn was_down_for(seen: &Header, tip: &Header, own: impl Fn(u64) -> Option<Header>) -> bool {
+    // The first block after the resume. Those that are missing here are the oldest.
+    let (mut low, mut high) = (1, tip.height);
+    while low < high {
+        let middle = low.midpoint(high);
+        match own(middle).is_some_and(|it| it.time_ms >= seen.restored_ms) {
+            true => high = middle,
+            false => low = middle + 1,
+        }
+    }
+    own(low - 1).is_some_and(|it| it.time_ms < seen.restored_ms)
+        && own(low).is_some_and(|it| it.time_ms > seen.time_ms.max(seen.restored_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::{VERSION, testing::TestNetwork};
+
+    use super::*;
+
+    fn block(height: u64, time_ms: u64, restored_ms: u64) -> Header {
+        Header {
+            version: VERSION,
+            height,
+            time_ms,
+            clock_ms: time_ms,
+            restored_ms,
+            ..TestNetwork::default().genesis.header()
+        }
+    }
+
+    /// A block every 10 ms, with an outage from 100 to 500.
+    fn own(height: u64) -> Option<Header> {
+        let outage_ms = if height > 10 { 390 } else { 0 };
+        Some(block(height, 10 * height + outage_ms, 0))
+    }
+
+    #[test]
+    fn only_a_block_that_the_chain_can_never_have_is_lost() {
+        let is_lost = |seen: &Header, height| {
+            let tip = own(height).unwrap();
+            is_overtaken(seen, &tip) || is_replaced(seen, &tip, own)
+        };
+        for (seen, tip) in (0..30).flat_map(|seen| (0..30).map(move |tip| (seen, tip))) {
+            assert!(!is_lost(&own(seen).unwrap(), tip));
+            assert!(!is_lost(&block(seen, 200, 7), tip), "it is another chain's");
+            assert_eq!(is_lost(&block(20, 200, 0), tip), tip > 10);
+        }
+        assert!(!is_replaced(&block(20, 200, 0), &own(29).unwrap(), |_| {
+            None
+        }));
+    }
+
+    #[test]
+    fn headers_without_a_clock_show_nothing_until_they_are_at_one_height() {
+        let first = |height| Header {
+            version: FIRST_VERSION,
+            ..block(height, 0, 0)
+        };
+        assert!(!is_overtaken(&first(20), &first(11)));
+    }
+
+    #[test]
+    fn a_later_chain_is_a_drills_if_this_one_ran_beside_it() {
+        let tip = own(29).unwrap();
+        let is_lost = |resumed_ms, ms| was_down_for(&block(5, ms, resumed_ms), &tip, own);
+        assert!(is_lost(200, 400));
+        assert!(!is_lost(50, 400) && !is_lost(200, 520) && !is_lost(550, 600));
+        assert!(!is_lost(900, 950) && !is_lost(900, 200));
+        let newest = |height| own(height).filter(|_| height > 15);
+        assert!(!was_down_for(&block(5, 400, 200), &tip, newest));
+    }
+}
