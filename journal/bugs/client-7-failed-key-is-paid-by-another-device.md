@@ -19,6 +19,9 @@ After the loss, only the phone's file knows of the failure.
 tablet must pay. What can be done is done: every device that has read the void makes it again, and the command that finds the loss waits for that. It names
 those keys, and the ones that another device has paid meanwhile. A device repeats the failure only once the void is back.
 
+The argument was checked again, and holds for the time until a device that knows is online. But being online was not always enough: a new account put its voids off, and a short
+command could end before them. That is [shop-2](shop-2-lost-cancel-is-not-voided-on-a-new-account.md), and is fixed.
+
 ## Tried and wrong guesses
 
 Refusing all keys after a restore until every device has been online cannot work, since nothing lists an account's devices.

@@ -1,18 +1,15 @@
 """Wallets, through `tally wallet`."""
 
-import asyncio
 import os
 import signal
 import socket
 import ssl
 import time
-from pathlib import Path
 
 from bech32m.codecs import CHARSET, convertbits
 from tally.v1 import public_pb2 as api
 
 from harness.api import GATEWAY_NAME, Caller, accounts, payment
-from harness.losses import restore, resume, save
 from harness.network import Network
 from harness.program import until
 from harness.relay import copy, relay
@@ -23,16 +20,6 @@ from protocol.encoding import decode
 from protocol.headers import Genesis
 from protocol.pages import proved_page
 from protocol.transactions import Address, Note
-
-
-def far_away(net: Network, seconds: float) -> Path:
-    """A `client.json` whose gateway is that far off, each way."""
-
-    def slowly(piece: bytes, _: bool) -> bytes:
-        time.sleep(seconds)
-        return piece
-
-    return client_file(net, [relay(net, "gateway-0", lambda near, far: copy(near, far, slowly))])
 
 
 def address_of(device: Device) -> Address:
@@ -107,34 +94,6 @@ async def test_a_committed_note_can_be_found_however_it_was_sealed(net: Network)
     expect(payee.worth() == due, f"{due} was paid, and the payee cannot find it")
 
 
-@known("record-11")
-async def test_a_payment_gets_its_turn_beside_a_device_that_claims(net: Network) -> None:
-    """The till claims five notes a second. The phone's round trip is about 200 ms."""
-    net.init(funded=150, gateways=1, slots=8).start().ready()
-    bank, till = issuer(net), Device(net, "till").new()
-    bank("pay", till.address, 1000)
-    till("claim")
-
-    phone = till.twin("phone", far_away(net, 0.1))
-    caller, address, payee = Caller(net), address_of(till), bank.address
-    tip, customers = await caller.tip(), accounts(net)
-    till.spawn("watch")
-
-    async def pay_the_till() -> None:
-        for customer in customers:
-            note = Note(address.account, 1, os.urandom(16))
-            caller.prove(payment(customer, tip, pays=[(note, address)]))
-            await asyncio.sleep(0.2)
-
-    paying = asyncio.create_task(pay_the_till())
-    await asyncio.sleep(3)
-    began = time.monotonic()
-    paid = await asyncio.to_thread(phone.attempt, "--give-up=20", "pay", payee, 5)
-    waited = time.monotonic() - began
-    paying.cancel()
-    expect(paid.returncode == 0 and waited < 5, f"after {waited:.0f} s: {paid.stdout}")
-
-
 @known("merchant-12")
 async def test_a_tills_key_is_not_taken_for_a_payrolls_row(net: Network) -> None:
     net.init().start().ready()
@@ -162,19 +121,3 @@ async def test_a_cancel_whose_server_stops_has_an_unknown_outcome(net: Network) 
         code = cancel.wait()
         server.wait()
         expect(code != 1, f"it exits with 1 and not 3: {till.log.read_text().splitlines()[-1]}")
-
-
-@known("last-4")
-async def test_a_reclaim_of_all_that_is_ready_outlasts_a_loss(net: Network) -> None:
-    net.init().start().ready()
-    bank, payee = issuer(net), Device(net, "payee").new()
-    bank("pay", payee.address, 250, "--reclaim-after=3s")
-    until(lambda: bank("balance")["reclaimable"])
-    time.sleep(10)
-    save(net).check_returncode()
-    net.start().ready().signal(signal.SIGSTOP, "prover-0")
-    reclaim = bank.spawn("--timeout=120", "reclaim")
-    time.sleep(1.5)
-    restore(net)
-    resume(net, net.folder)
-    expect(reclaim.wait() or not payee("claim")["amount"], bank.log.read_text())

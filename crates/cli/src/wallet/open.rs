@@ -74,10 +74,10 @@ impl WalletArgs {
         let open = self.open(options).await?;
         open.backdate(given_at.elapsed()).await?;
         let result = work(&open).await;
-        if let Some(loss) = report_loss(&open).await
-            && let Err(why) = open.make_good(loss).await
-        {
-            eprintln!("The wallet goes on with that when it is next online: {why}");
+        if let Err(why) = open.make_good(report_loss(&open).await).await {
+            eprintln!(
+                "The wallet goes on with what the ledger lacks when it is next online: {why}"
+            );
         }
         open.close().await;
         result

@@ -14,6 +14,8 @@ const SCHEME: &str = "tally";
 /// In a note's memo, this stands before the id of the request that the note pays.
 const ID_MARK: char = '\u{1f}';
 const MAX_ID_BYTES: usize = MAX_MEMO_BYTES - ID_MARK.len_utf8();
+const KEY_PREFIX: &str = "request-";
+const KEY_DIGITS: usize = 24;
 const GARBLED: &str = "a field is garbled";
 /// What a sentence puts after a link.
 const PUNCTUATION: [char; 12] = ['.', ',', ';', ':', '!', '?', ')', ']', '>', '\'', '"', '*'];
@@ -157,7 +159,13 @@ impl PaymentRequest {
     /// The idempotency key for paying it. A requester cannot choose one that the payer has used.
     pub fn key(&self) -> Option<Key> {
         let digest = Namespace::WalletKey.hash(&("request", self.to.account, self.id.as_ref()?));
-        Key::new(&format!("request-{digest:.24}")).ok()
+        Key::new(&format!("{KEY_PREFIX}{digest:.KEY_DIGITS$}")).ok()
+    }
+
+    /// Whether it has the form of some request's [`key`](Self::key).
+    pub fn is_own_key(key: &Key) -> bool {
+        let digits = key.as_str().strip_prefix(KEY_PREFIX).unwrap_or_default();
+        digits.len() == KEY_DIGITS && digits.bytes().all(|it| it.is_ascii_hexdigit())
     }
 
     fn check(&self) -> String {

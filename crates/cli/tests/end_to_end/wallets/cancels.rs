@@ -2,9 +2,14 @@
 
 use rustix::process::{Pid, Signal, kill_process};
 use tally_timing::SLOWEST_ANSWER;
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tally_wallet::{OpenWallet, Payment};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Child,
+};
 
 use super::{Person, Town, finality::again};
+use crate::harness::eventually;
 
 /// Two devices and a landlord. The key `rent` has failed, and the account can now pay it.
 async fn after_a_failure(town: &Town, issuer: &Person) -> [Person; 3] {
@@ -150,5 +155,45 @@ async fn with_no_network_only_an_answer_that_no_device_can_undo_is_repeated() {
     town.go_online();
     assert_eq!(phone.json(&rent).await["repeat"], true);
     assert_eq!(phone.refusal(&loan).await.1["status"], "reclaimed");
+    town.network.finish().await;
+}
+
+/// Starts a new try of `rent` while `holder` has the file. What follows is clearly later.
+async fn try_behind(town: &Town, holder: &OpenWallet, phone: &Person, rent: &[&str]) -> Child {
+    let trying = phone.spawn(&again(rent));
+    let is_waiting = async || holder.is_wanted().await.unwrap().then_some(());
+    eventually("it waits for the file", is_waiting).await;
+    let later_ms = town.network.tip().await.clock_ms + 2 * SLOWEST_ANSWER.as_millis() as u64;
+    let is_later = async || (town.network.tip().await.clock_ms > later_ms).then_some(());
+    eventually("the chain clock moves on", is_later).await;
+    trying
+}
+
+#[tokio::test]
+async fn a_new_try_that_waits_for_its_file_is_stopped_by_a_later_cancel() {
+    let (town, issuer) = Town::start().await;
+    let [phone, tablet, landlord] = after_a_failure(&town, &issuer).await;
+    let holder = phone.open().await;
+    let mut trying = try_behind(&town, &holder, &phone, &rent(&landlord)).await;
+    tablet.json(&["cancel", "rent"]).await;
+    holder.sync().await.unwrap();
+    holder.close().await;
+    assert_eq!(trying.wait().await.unwrap().code(), Some(4));
+    assert_eq!(landlord.money().await, [0, 0, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_new_try_that_waits_for_its_file_passes_the_failure_that_the_holder_voids() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.funded(&issuer, "phone", 10).await;
+    let holder = phone.open().await;
+    let mut trying = try_behind(&town, &holder, &phone, &rent(&issuer)).await;
+    let payment = Payment::new(issuer.address.parse().unwrap(), 500);
+    let failed = holder.pay("rent".parse().unwrap(), payment).await;
+    assert_eq!(failed.unwrap_err().code(), "overdraft");
+    issuer.pay(&phone, 1000, &[]).await;
+    holder.close().await;
+    assert!(trying.wait().await.unwrap().success());
     town.network.finish().await;
 }

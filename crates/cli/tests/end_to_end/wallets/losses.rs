@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use tally_node::Role;
-use tally_wallet::{Key, OpenWallet, Options};
+use tally_wallet::{Event, Key, OpenWallet, Options};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, BufReader},
     net::TcpListener,
@@ -252,6 +252,65 @@ async fn a_lost_claim_reclaim_or_void_is_named_and_what_pays_nobody_is_made_agai
     assert_eq!(ann.json(&["balance"]).await["lost_payments"], 1);
     ann.json(&["reclaim", "mistake"]).await;
     assert_eq!(ann.json(&["balance"]).await["lost_payments"], 0);
+}
+
+#[tokio::test]
+async fn a_lost_void_is_made_again_as_soon_as_a_new_account_can_be_opened() {
+    let (town, issuer) = Town::start().await;
+    let (phone, app) = (town.person("phone").await, town.person("app").await);
+    let rent = ["pay", &issuer.address, "500", "--key", "rent"];
+    issuer.pay(&phone, 100, &[]).await;
+    town.back_up().await;
+    issuer.pay(&app, 100, &[]).await;
+    for person in [&phone, &app] {
+        assert_eq!(person.refusal(&rent).await.0, 4);
+    }
+    town.lose_every_disk().await;
+    // One has a note to open with when it finds the loss, and the other gets one later.
+    phone.json(&["balance"]).await;
+    let open = app.open().await;
+    open.sync().await.unwrap();
+    issuer.pay(&app, 100, &[]).await;
+    open.sync().await.unwrap();
+    let is_open = async || (open.balance().await.unwrap().balance == 100).then_some(());
+    eventually("the void opens the account", is_open).await;
+    for (name, person) in [("tablet", &phone), ("laptop", &app)] {
+        let other = town.restore(name, person).await;
+        issuer.pay(person, 1000, &[]).await;
+        assert_eq!(other.refusal(&rent).await.1["code"], "voided");
+    }
+}
+
+#[tokio::test]
+async fn a_claim_or_a_reclaim_of_all_notes_outlasts_a_loss() {
+    let (town, issuer) = Town::start().await;
+    let (ann, shop) = (
+        town.funded(&issuer, "ann", 100).await,
+        town.person("shop").await,
+    );
+    ann.pay(&issuer, 30, &["--reclaim-after", "0"]).await;
+    issuer.pay(&shop, 50, &[]).await;
+    town.back_up().await;
+    issuer.pay(&issuer, 1, &[]).await;
+    town.stop_proving();
+    let patient = Options {
+        patience: 10 * PATIENCE,
+        ..Options::default()
+    };
+    let ann = OpenWallet::open(&ann.file, patient.clone()).await.unwrap();
+    let shop = OpenWallet::open(&shop.file, patient).await.unwrap();
+    let events = [ann.events(), shop.events()];
+    let loss = async {
+        for mut events in events {
+            while !matches!(events.recv().await.unwrap(), Event::Submitted { .. }) {}
+        }
+        town.lose_every_disk().await;
+    };
+    let (reclaimed, claimed, ()) = tokio::join!(ann.reclaim(None), shop.claim(), loss);
+    assert_eq!(
+        [reclaimed, claimed].map(|it| it.unwrap().amount()),
+        [30, 50]
+    );
 }
 
 /// A wallet with 1,000, restored after its rotation was lost. Then 50 is sent to that rotation's address.

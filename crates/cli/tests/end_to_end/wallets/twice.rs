@@ -1,6 +1,7 @@
 //! The same payment under another key, or from another device.
 
 use serde_json::Value;
+use tally_wallet::PaymentRequest;
 
 use super::{Person, Town};
 
@@ -118,5 +119,37 @@ async fn an_expired_request_that_another_device_paid_in_time_is_not_called_unpai
     assert_eq!(status_and_key(&refused), (5, "repeat", "mine"));
     let paid = laptop.json(&["pay", &expired, "--key", "mine"]).await;
     assert_eq!(paid["repeat"], true);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_request_whose_id_an_earlier_release_left_out_is_not_paid_under_another_key() {
+    let (town, issuer) = Town::start().await;
+    let (shop, phone) = (
+        town.person("shop").await,
+        town.funded(&issuer, "phone", 1000).await,
+    );
+    let (tablet, memo) = (town.restore("tablet", &phone).await, "m".repeat(135));
+    let link = |amount, id| format!("tally:{}?amount={amount}&memo={memo}&id={id}", shop.address);
+    // Release 447d41e paid such a link with its memo alone.
+    phone
+        .pay(&shop, 70, &["--key", "sofa", "--memo", &memo])
+        .await;
+    let pay = ["pay", &link(70, "order-17")];
+    for device in [&phone, &tablet] {
+        device.run(&pay).await.fails_with("under key \"sofa\"");
+    }
+    assert_eq!(shop.money().await, [0, 70, 0]);
+    phone.json(&["pay", &link(5, "order-18")]).await;
+    phone.json(&["pay", &link(70, "order-19"), "--again"]).await;
+
+    let scanned: PaymentRequest = link(9, "order-20").parse().unwrap();
+    let own_key = scanned.key().unwrap().to_string();
+    phone
+        .pay(&shop, 9, &["--key", &own_key, "--memo", &memo])
+        .await;
+    let other_key = ["pay", &link(9, "order-20"), "--key", "lamp"];
+    assert_eq!(tablet.refusal(&other_key).await.0, 5);
+    assert_eq!(shop.money().await, [0, 154, 0]);
     town.network.finish().await;
 }

@@ -24,23 +24,25 @@ const SHORTEST_CLAIM: Duration = Duration::from_secs(15);
 /// A reclaim may wait for days, and is over once the payee has claimed. It looks for that this often.
 const LOOK_UP_PERIOD: Duration = Duration::from_secs(60);
 const MAX_RIVALS: usize = 1 << 16;
-/// A device that claims without a break is always a nonce ahead of the account's other devices.
-/// So it stops after this long, which gives their payments four chances in the usual two minutes.
-const LONGEST_TURN: Duration = Duration::from_secs(30);
-/// The same, once it has seen another device's transaction.
-const SHARED_TURN: Duration = Duration::from_secs(4);
+/// A device that claims without a break is always a nonce ahead of the account's other devices, and
+/// nothing shows it that one is waiting. So after each of these times it leaves a gap for a phone with
+/// that round trip. One on a poor link gets two chances in the usual two minutes.
+const TURNS: [(Duration, Duration); 2] = [
+    (Duration::from_secs(3), PHONE_ROUND_TRIP),
+    (Duration::from_secs(45), Duration::from_secs(1)),
+];
+
 /// Time for a phone to hear that it lost, read the account and its records, and be proved, after
 /// one try that began too early.
-const GAP: Duration = PHONE_ROUND_TRIP
-    .saturating_mul(4)
-    .saturating_add(PROOF.saturating_mul(2));
+fn gap_for(round_trip: Duration) -> Duration {
+    4 * round_trip + 2 * PROOF
+}
 
-/// A run of claims with no gap in it.
+/// The runs of claims with no gap in them.
 #[derive(Clone, Default)]
 pub(super) struct Turn {
-    began_at: Time,
+    began_at: [Time; TURNS.len()],
     pub last_claim_at: Time,
-    pub is_shared: bool,
 }
 
 /// What the wallet has learnt from races for notes. One spent note voids a whole transaction.
@@ -143,17 +145,17 @@ impl Step<'_> {
             return false;
         }
         let is_claiming = self.work.chain.attempts.iter().any(|it| it.goal.is_claim());
-        let turn = &mut self.work.turn;
-        let gap_ends_at = turn.last_claim_at + GAP;
-        if !is_claiming && self.now >= gap_ends_at {
-            turn.began_at = self.now;
+        let (turn, mut paused_until) = (&mut self.work.turn, None);
+        for (began_at, (length, round_trip)) in turn.began_at.iter_mut().zip(TURNS) {
+            let gap_ends_at = turn.last_claim_at + gap_for(round_trip);
+            if !is_claiming && self.now >= gap_ends_at {
+                *began_at = self.now;
+            }
+            if self.now >= *began_at + length {
+                paused_until = Some(gap_ends_at);
+            }
         }
-        let length = if turn.is_shared {
-            SHARED_TURN
-        } else {
-            LONGEST_TURN
-        };
-        self.now >= turn.began_at + length && (is_claiming || !self.has_reached(gap_ends_at))
+        paused_until.is_some_and(|at| is_claiming || !self.has_reached(at))
     }
 
     fn plan_safe_claim(&mut self) -> Option<Plan> {

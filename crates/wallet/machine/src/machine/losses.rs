@@ -30,8 +30,8 @@ pub(super) struct Checks {
     for_orders: CallId,
     /// Gaps up to this lag have been checked for.
     lag_s: u32,
-    /// A subscription has failed since the notes' block was read.
-    was_interrupted: bool,
+    /// Since the notes' block was read, a subscription has failed, or there was none.
+    pub was_interrupted: bool,
     /// When the notes' block was last found in the chain.
     notes_found_at: Option<Time>,
     /// Earlier calls were about a chain that is gone.
@@ -99,7 +99,7 @@ impl Step<'_> {
 
     /// Even a restore that nobody announces shows as time in which the chain made no blocks. So
     /// the notes' block is checked after any such gap, and a calm chain costs no call. Late blocks
-    /// add up and could hide a short gap, so a subscription that has failed allows for none.
+    /// add up and could hide a short gap, so only a wallet that has listened throughout allows for them.
     pub fn check_after_a_gap(&mut self, question: &Question, tip: &CheckedHeader) {
         let read_at = question.sent_at.filter(|_| question.wait().is_zero());
         let found_at = self.work.checks.notes_found_at;

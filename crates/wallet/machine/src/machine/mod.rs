@@ -321,6 +321,7 @@ impl Wallet {
             // It is most likely there, and a plain read needs no lasting connection.
             if !work.mailbox.is_subscribed() {
                 work.mailbox.read_after = self.core.next_call;
+                work.checks.was_interrupted = true;
             }
             work.mailbox.expected.insert(commitment);
         }

@@ -122,7 +122,6 @@ impl Step<'_> {
         }
         let serial = self.advance_chain(opened.intent.id());
         let own = serial.is_some();
-        self.work.turn.is_shared |= !own;
         let mut orders = self.orders_of(&opened);
         let voided = take_voids(&mut orders, rotated);
         self.hold_reclaimable(&opened, &orders);

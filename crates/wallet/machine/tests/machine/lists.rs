@@ -186,3 +186,17 @@ fn a_long_list_is_paid_whole_or_not_at_all_by_its_give_up_time() {
     let paid = world.notes_made() as usize;
     assert!(paid == 0 || paid == MAX_NOTES + 2, "it is paid in part");
 }
+
+#[test]
+fn no_part_of_a_list_is_paid_if_a_note_that_it_counts_on_is_taken_back() {
+    let mut world = World::new();
+    let mut friend = world.device(1);
+    world.tap_reclaimable(&mut friend, "gift", world.keys(0).address(), 0);
+    world.finish(&mut [&mut friend]);
+    let (mut phone, gift) = (synced(&mut world), friend.note("gift"));
+    friend.reclaim(gift).unwrap();
+    world.finish(&mut [&mut friend]);
+    give_list(&world, &mut phone, &[OPENING_BALANCE, 5], GIVE_UP);
+    world.finish(&mut [&mut phone]);
+    assert_eq!(failures(&phone, Failure::Withdrawn), 2);
+}

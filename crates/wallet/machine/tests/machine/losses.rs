@@ -301,3 +301,20 @@ fn a_brief_restore_in_a_long_wait_makes_a_listener_skip_no_note() {
     let amounts: Vec<_> = shop.notes().map(|it| it.note.amount).collect();
     assert_eq!((losses(&shop), amounts), ([1, 1], vec![3, 4]));
 }
+
+#[test]
+fn a_claim_of_one_note_misses_no_other_after_a_short_unannounced_restore() {
+    let mut world = World::new();
+    let mut shop = world.device(1);
+    world.close(10);
+    world.pay(&mut world.device(0), "lost", shop.address(), 700);
+    shop.sync();
+    world.finish(&mut [&mut shop]);
+    world.lose_blocks(5, (false, 2000));
+    world.pay(&mut world.device(2), "in its place", shop.address(), 3);
+    let note = world.pay(&mut world.device(3), "past the cursor", shop.address(), 4);
+    shop.claim_note(note);
+    world.finish(&mut [&mut shop]);
+    let left = Vec::from_iter(shop.notes().map(|it| it.note.amount));
+    assert_eq!((losses(&shop), left), ([1, 1], vec![3]));
+}

@@ -7,7 +7,7 @@ use tally_wallet_machine::{Action, Event, Failure, MAX_KEY_BYTES, Payment};
 
 use crate::{
     chain::OPENING_BALANCE,
-    world::{BLOCK, Device, Fate, SECOND, World, is_attempt, key},
+    world::{BLOCK, Device, Fate, GIVE_UP, SECOND, World, is_attempt, key},
 };
 
 #[test]
@@ -130,11 +130,42 @@ fn a_payment_gets_past_a_device_that_claims_a_stream_of_notes() {
         world.run(1, &mut [&mut crowd, &mut till, &mut office]);
     }
     let seconds = |blocks: u32| (BLOCK * blocks).as_secs();
-    assert!(seconds(waits[0]) <= 32, "{waits:?}");
+    assert!(seconds(waits[0]) <= 5, "{waits:?}");
     assert!(waits.windows(2).all(|it| seconds(it[1] - it[0]) <= 6) && waits.len() > 10);
     world.finish(&mut [&mut crowd, &mut office, &mut till]);
     world.run(20, &mut [&mut till]);
     assert_eq!(till.notes().count(), 0);
+}
+
+/// Whether a phone with that round trip pays by its give-up time, while its till claims in every block.
+fn gets_a_turn(round_trip: Duration) -> bool {
+    let mut world = World::new();
+    let (mut till, mut phone, mut crowd) = (world.device(0), world.device(0), world.device(1));
+    till.set_watching(true);
+    phone.network = Box::new(move |_| Fate::Late(round_trip));
+    for block in 0..GIVE_UP.div_duration_f64(BLOCK) as u32 {
+        world.tap(&mut crowd, &block.to_string(), till.address(), 1);
+        if block == 8 {
+            world.tap(&mut phone, "k", world.keys(2).address(), 1);
+        }
+        world.run(1, &mut [&mut crowd, &mut till, &mut phone]);
+        if let Some(outcome) = phone.outcome("k") {
+            return outcome.is_ok();
+        }
+    }
+    false
+}
+
+#[test]
+fn a_phone_on_a_poor_link_gets_past_a_device_that_claims_a_stream_of_notes() {
+    assert!(gets_a_turn(SECOND));
+}
+
+/// A known issue: a gap that long would hold up every busy till.
+#[test]
+#[should_panic(expected = "it starves")]
+fn a_phone_on_the_slowest_link_gets_past_a_device_that_claims_a_stream_of_notes() {
+    assert!(gets_a_turn(3 * SECOND), "it starves");
 }
 
 #[test]

@@ -7,6 +7,15 @@
 use super::{OpenWallet, Placed, Prepared, Terms, driver::Driver, tries::NewTry};
 use crate::{Error, Failure, Fate, Key};
 
+/// The voids that the file has and the ledger lacks.
+#[derive(Default)]
+pub(super) struct OwedVoids {
+    /// Until the account can make a transaction.
+    pub are_put_off: bool,
+    /// The keys of those that back a final answer, and may be under way.
+    pub begun: Vec<Key>,
+}
+
 impl OpenWallet {
     /// Returns once no try under `key` that was begun before can commit, on any device, or gives
     /// [`Error::TooLate`]. After [`Error::Unknown`] the wallet goes on cancelling. With no network,
@@ -75,6 +84,7 @@ impl OpenWallet {
             ..self.date_try(terms, new_try).await?
         };
         let voids = self.with(move |driver| {
+            driver.resume_owed_voids()?;
             for key in &keys {
                 if let Some(why) = unreached.as_ref().filter(|_| !driver.wallet.is_alone())
                     && driver.may_have_changed(key, terms)? == Some(true)
@@ -141,24 +151,38 @@ impl Driver {
         Vec::from_iter(keys.into_iter().map(|key| self.wait_for(now, key)))
     }
 
-    fn can_void(&self) -> bool {
-        let progress = self.wallet.progress();
-        let is_open = progress.state.is_some_and(|it| !it.is_unopened());
-        is_open && !progress.rereading && !self.wallet.is_alone()
+    /// A void needs an open account, or a note to open it with.
+    pub(super) fn can_void(&self) -> bool {
+        let (progress, account) = (self.wallet.progress(), self.wallet.account());
+        let has_note = || self.wallet.notes().any(|it| it.note.recipient == account);
+        let is_able = (progress.state).is_some_and(|it| !it.is_unopened() || has_note());
+        is_able && !progress.rereading && !self.wallet.is_alone()
     }
 
     /// Those that the ledger lacks: an earlier release's, a lost block's, or a cancel's.
     pub(super) fn make_owed_voids(&mut self) -> Result<(), Error> {
-        if self.can_void() {
-            for owed in self.store.book().owed_voids()? {
-                if self.wallet.pending(&owed.key).is_none() {
-                    self.wallet.void(&owed.key, owed.failure);
-                    if owed.is_cancel {
-                        self.wallet.cancel(&owed.key);
-                    }
+        self.owed_voids.are_put_off = !self.can_void();
+        if self.owed_voids.are_put_off {
+            return Ok(());
+        }
+        for owed in self.store.book().owed_voids()? {
+            if self.wallet.pending(&owed.key).is_none() {
+                self.wallet.void(&owed.key, owed.failure);
+                if owed.is_cancel {
+                    self.wallet.cancel(&owed.key);
+                } else {
+                    self.guards.tries.owe(&owed.key);
+                    self.owed_voids.begun.push(owed.key);
                 }
             }
         }
         Ok(())
+    }
+
+    pub(super) fn resume_owed_voids(&mut self) -> Result<(), Error> {
+        match self.owed_voids.are_put_off {
+            true => self.make_owed_voids(),
+            false => Ok(()),
+        }
     }
 }

@@ -26,6 +26,7 @@ use tokio::{
 
 use super::{
     Cores, Options, SystemClocks,
+    answers::OwedVoids,
     exchange::{Exchange, Outputs},
     guards::Guards,
     listening::Expecting,
@@ -62,6 +63,7 @@ pub(super) struct Driver {
     pub handles: Handles,
     pub waiters: Waiters,
     pub guards: Guards,
+    pub owed_voids: OwedVoids,
     pub expecting: Expecting,
     /// With the time at which a watching wallet starts the next.
     pub last_cross_check: Option<(Time, AbortHandle)>,
@@ -105,6 +107,7 @@ impl Driver {
             patience: options.patience,
             prover: prover.map(Arc::new),
             guards,
+            owed_voids: OwedVoids::default(),
             outputs: Outputs::default(),
             inputs,
             queue: VecDeque::new(),
@@ -298,6 +301,9 @@ impl Driver {
             // As long as a payment's caller waits.
             let limit = self.give_up_after.saturating_add(self.patience);
             self.waiters.end_claims(now, &mut self.wallet, limit);
+        }
+        if self.owed_voids.are_put_off && self.can_void() {
+            self.soon(|it| _ = it.resume_owed_voids());
         }
         self.handles.client.expect_money(self.expecting.holds(now));
         let silence = self.handles.client.silence();

@@ -1,5 +1,7 @@
 //! What a loss of blocks has taken back, and the part of it that the wallet makes good by itself.
 
+use std::mem;
+
 use tally_protocol::Hash;
 
 use super::{OpenWallet, answers::wait_for_all, claims::Wanted, driver::Driver};
@@ -35,12 +37,23 @@ impl OpenWallet {
         .await
     }
 
-    /// Returns once the lost voids, and the lost claims of revocable notes, are made again. An open
-    /// wallet makes them unasked, so this is for one that is about to close.
-    pub async fn make_good(&self, loss: Loss) -> Result<(), Error> {
-        let voids = self.with(|it| Ok(it.wait_for_stopped(loss.unvoided)));
-        wait_for_all(voids.await?).await?;
-        if !self.with(|it| it.lost_claims()).await?.is_empty() {
+    /// Returns once the ledger has the voids that it lacked, and the `loss`'s claims of revocable notes
+    /// are made again. An open wallet makes them unasked, so this is for one that is about to close.
+    pub async fn make_good(&self, loss: Option<Loss>) -> Result<(), Error> {
+        let has_lost = loss.is_some();
+        let voids = self.with(|driver| {
+            driver.resume_owed_voids()?;
+            let mut keys = mem::take(&mut driver.owed_voids.begun);
+            keys.extend(loss.into_iter().flat_map(|it| it.unvoided));
+            let is_online = driver.wallet.tip().is_some();
+            Ok(is_online.then(|| driver.wait_for_stopped(keys)))
+        });
+        match voids.await {
+            Ok(voids) => wait_for_all(voids.unwrap_or_default()).await?,
+            Err(stopped) if has_lost => return Err(stopped),
+            Err(_) => {}
+        }
+        if has_lost && !self.with(|it| it.lost_claims()).await?.is_empty() {
             let claim = |it: &mut Driver| it.claim_again().map(|()| Wanted::Received);
             self.consume(claim).await?;
         }
@@ -51,6 +64,9 @@ impl OpenWallet {
 impl Driver {
     /// Neither a void nor a claim pays anybody.
     pub(super) fn make_good(&mut self) -> Result<(), Error> {
+        if !self.wallet.progress().rereading {
+            (self.waiters).renew_claims(&mut self.wallet, self.store.book())?;
+        }
         self.make_owed_voids()?;
         self.claim_again()
     }

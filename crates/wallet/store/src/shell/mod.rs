@@ -74,6 +74,8 @@ pub struct OpenWallet {
     client: Mutex<Client>,
     /// Until it has tried to, the file may hold payments whose blocks the network has lost.
     has_caught_up: AtomicBool,
+    /// The chain clock that the file had seen before any wait for it.
+    first_seen_ms: u64,
 }
 
 impl OpenWallet {
@@ -119,6 +121,7 @@ impl OpenWallet {
     pub async fn open(path: &Path, options: Options) -> Result<Self, Error> {
         let book = Book::open(path)?;
         let (network, learned) = (book.network()?, book.learned()?);
+        let first_seen_ms = book.progress()?.seen_clock_ms;
         drop(book);
         let client = connect(&network, learned)?;
         let (inputs, receiver) = mpsc::channel();
@@ -128,6 +131,7 @@ impl OpenWallet {
             headers: Arc::new(HeaderChecker::new(network.genesis)),
             client: Mutex::new(client),
             has_caught_up: AtomicBool::new(false),
+            first_seen_ms,
         };
         let (path, handles) = (path.to_owned(), wallet.handles());
         let (answer, opened) = oneshot::channel();
@@ -185,11 +189,13 @@ impl OpenWallet {
         Ok(())
     }
 
-    /// Counts the orders that follow as given that much earlier, as by a command that had to wait
+    /// Counts the orders and new tries that follow as given that much earlier, as by a command that had to wait
     /// for the file.
     pub async fn backdate(&self, by: Duration) -> Result<(), Error> {
+        let seen_ms = self.first_seen_ms;
         self.with(move |driver| {
             driver.give_up_after = driver.give_up_after.saturating_sub(by);
+            driver.guards.tries.given = Some((driver.now().saturating_sub(by), seen_ms));
             Ok(())
         })
         .await

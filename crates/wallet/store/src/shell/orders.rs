@@ -249,7 +249,10 @@ impl Driver {
                 fate.as_ref().is_none_or(Fate::has_failed) && self.wallet.pending(key).is_none()
             };
             let new: Vec<_> = orders.iter().zip(&fates).filter(is_new).collect();
-            self.check_requests(new.into_iter().map(|(order, _)| order))?;
+            self.check_requests(new.iter().map(|(order, _)| *order))?;
+            if !terms.retry_failed {
+                self.check_unnamed_requests(new.iter().map(|(order, _)| *order))?;
+            }
         }
         if terms.time_left().is_zero() && fates.contains(&None) {
             return Err(Error::Expired);

@@ -3,17 +3,19 @@
 //! A payment names its request in its memo, so every device finds it in the account's history. As
 //! with [payouts](super::payouts), a device that loses a race reads the winner before it builds again.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use tally_kernel::MAX_MEMO_BYTES;
 
 use super::{OpenWallet, Terms, driver::Driver};
-use crate::{Action, Error, Fate, Key, PaymentRequest, Requested, Settled, Wallet};
+use crate::{Action, Error, Fate, Key, Order, PaymentRequest, Requested, Settled, Wallet};
 
 #[derive(Default)]
 pub(super) struct RequestGuard {
     /// For each request, the key of the unfinished order that pays it.
     under_way: HashMap<Key, Key>,
+    /// The keys of those whose memo may have been cut for the id.
+    cut: HashSet<Key>,
 }
 
 /// The key of the one-time request that `action` pays.
@@ -28,11 +30,23 @@ impl RequestGuard {
     pub fn note(&mut self, key: &Key, action: &Action) {
         let entry = request_of(action).map(|request| (request, key.clone()));
         self.under_way.extend(entry);
+        self.cut.extend(may_be_cut(action).then(|| key.clone()));
     }
 
     pub fn inspect(&mut self, settled: &Settled, wallet: &mut Wallet) {
+        self.cut.retain(|key| wallet.pending(key).is_some());
+        for key in self.cut.iter().filter(|_| !settled.own) {
+            let is_rival = |own: &Order| {
+                (settled.orders.iter()).any(|it| may_have_paid(&it.key, &it.action, &own.action))
+            };
+            if wallet.pending(key).is_some_and(is_rival) {
+                wallet.withdraw(key);
+            }
+        }
         for done in &settled.orders {
-            let own = request_of(&done.action).and_then(|it| self.under_way.remove(&it));
+            // An earlier release's payment may name its request only by its key.
+            let request = request_of(&done.action);
+            let own = self.under_way.remove(request.as_ref().unwrap_or(&done.key));
             if let Some(own) = own.filter(|own| *own != done.key && !settled.own) {
                 wallet.withdraw(&own);
             }
@@ -46,6 +60,24 @@ fn is_cut_from(whole: &str, paid: &str) -> bool {
     let room = MAX_MEMO_BYTES.saturating_sub(paid.len() - memo.len());
     PaymentRequest::split_memo(whole).1.is_none()
         && whole[..whole.floor_char_boundary(room)] == *memo
+}
+
+/// Whether it pays a request, and has no room for another character of the memo.
+fn may_be_cut(action: &Action) -> bool {
+    matches!(action, Action::Pay(it) if it.memo.len() + char::MAX.len_utf8() > MAX_MEMO_BYTES
+        && PaymentRequest::split_memo(&it.memo).1.is_some())
+}
+
+/// Whether the `earlier` order is what release 447d41e made of the request that `action` pays. It
+/// left out an id that had no room. Under a request's own key, it is known which one it paid.
+fn may_have_paid(key: &Key, earlier: &Action, action: &Action) -> bool {
+    let (Action::Pay(earlier), Action::Pay(payment)) = (earlier, action) else {
+        return false;
+    };
+    (earlier.to.account, earlier.amount) == (payment.to.account, payment.amount)
+        && earlier.memo.len() > PaymentRequest::split_memo(&payment.memo).0.len()
+        && is_cut_from(&earlier.memo, &payment.memo)
+        && !PaymentRequest::is_own_key(key)
 }
 
 impl OpenWallet {
@@ -121,6 +153,35 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    /// Refuses new orders if one may pay a request again whose first payment does not name it. Only
+    /// the user can tell, so that is not called a repeat.
+    pub(super) fn check_unnamed_requests<'a>(
+        &self,
+        orders: impl Iterator<Item = &'a (Key, Action)>,
+    ) -> Result<(), Error> {
+        let cut = Vec::from_iter(orders.map(|(_, it)| it).filter(|it| may_be_cut(it)));
+        if cut.is_empty() {
+            return Ok(());
+        }
+        let book = self.store.book();
+        let earlier = book.find_newest_order(|it| {
+            let is_alike = cut
+                .iter()
+                .any(|new| may_have_paid(&it.key, &it.action, new));
+            let stands = || match &it.fate {
+                Fate::Committed(commit) => !matches!(
+                    book.repeat(&it.key, (**commit).clone()),
+                    Err(Error::TakenBack(_))
+                ),
+                fate => !fate.has_failed(),
+            };
+            (is_alike && stands()).then(|| it.key.clone())
+        })?;
+        earlier.map_or(Ok(()), |key| Err(Error::Setup(format!(
+            "nothing was paid now: the payment under key {key:?} has this request's payee, amount and memo, and names no request, so it may have paid this one. If it did not, add --again"
+        ))))
     }
 
     /// Release 0.1.0 paid a request without naming it in the memo, as does an app that builds the

@@ -21,7 +21,6 @@ pub(crate) struct NewTry {
 }
 
 /// What has been read of a try's keys since it began.
-#[derive(Default)]
 struct Voids {
     keys: HashSet<Key>,
     /// Those that this device was voiding already.
@@ -51,7 +50,12 @@ impl NewTry {
 
 /// The new tries whose callers still wait.
 #[derive(Default)]
-pub(super) struct Tries(Vec<Weak<Mutex<Voids>>>);
+pub(super) struct Tries {
+    waiting: Vec<Weak<Mutex<Voids>>>,
+    /// For a command that had to wait for the file: when it was given, and the chain clock that the
+    /// file had seen by then. The process that held the file may have read voids since.
+    pub given: Option<(Time, u64)>,
+}
 
 impl Tries {
     pub fn inspect(&mut self, genesis: &Genesis, settled: &Settled) {
@@ -72,9 +76,14 @@ impl Tries {
         self.each(|voids| _ = voids.owed.remove(key));
     }
 
+    /// This device begins a void that was owed before any try.
+    pub fn owe(&mut self, key: &Key) {
+        self.each(|voids| voids.owed.extend(voids.keys.get(key).cloned()));
+    }
+
     fn each(&mut self, mut change: impl FnMut(&mut Voids)) {
-        self.0.retain(|it| it.strong_count() > 0);
-        for voids in self.0.iter().filter_map(Weak::upgrade) {
+        self.waiting.retain(|it| it.strong_count() > 0);
+        for voids in self.waiting.iter().filter_map(Weak::upgrade) {
             change(&mut lock(&voids));
         }
     }
@@ -95,13 +104,20 @@ impl OpenWallet {
         let begin = move |driver: &mut Driver| {
             let is_owed = |key: &&Key| driver.wallet.stopped_by(key).is_some();
             let owed = Vec::from_iter(keys.iter().filter(is_owed).cloned());
+            let given = driver.guards.tries.given;
+            let now = (driver.now(), driver.wallet.progress().seen_clock_ms);
+            let (at, seen_ms) = given.unwrap_or(now);
+            let (owed_ms, other_ms) = match seen_ms < now.1 {
+                true => driver.store.book().voids_since(seen_ms, &keys)?,
+                false => (0, 0),
+            };
             let voids = Arc::new(Mutex::new(Voids {
                 keys,
                 owed: owed.iter().cloned().collect(),
-                ..Voids::default()
+                owed_ms,
+                other_ms,
             }));
-            driver.guards.tries.0.push(Arc::downgrade(&voids));
-            let (at, seen_ms) = (driver.now(), driver.wallet.progress().seen_clock_ms);
+            driver.guards.tries.waiting.push(Arc::downgrade(&voids));
             Ok((NewTry { at, seen_ms, voids }, driver.wait_for_stopped(owed)))
         };
         let (new_try, owed) = self.with(begin).await?;

@@ -225,6 +225,13 @@ impl Book {
         self.exists("SELECT 1 FROM consumed WHERE position = ?", [position])
     }
 
+    /// Unlike its position, this holds for a note from before a loss of blocks.
+    pub(crate) fn has_consumed_note(&self, held: &HeldNote) -> Result<bool, Error> {
+        let sql = "SELECT body FROM notes JOIN consumed USING (position) WHERE position = ?";
+        let found = self.body::<HeldNote>(sql, [held.position])?;
+        Ok(found.is_some_and(|it| it.commitment == held.commitment))
+    }
+
     /// The positions of the notes in the file.
     pub(crate) fn notes_in(&self, range: &Range<u64>) -> Result<Vec<u64>, Error> {
         self.positions_in("notes", range)
@@ -362,7 +369,7 @@ impl Book {
         picked.transpose()
     }
 
-    pub(super) fn progress(&self) -> Result<Progress, Error> {
+    pub(crate) fn progress(&self) -> Result<Progress, Error> {
         Ok(self.setting::<Mark>("mark")?.progress)
     }
 

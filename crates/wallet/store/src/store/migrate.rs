@@ -45,6 +45,7 @@ pub(super) const ADDED_IN_5: &str = "
 pub(super) const ADDED_IN_6: &str = "
     ALTER TABLE voided ADD COLUMN clock_ms INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE voided ADD COLUMN owed INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE voided ADD COLUMN cancel_ms INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE orders ADD COLUMN open_place INTEGER;
     ALTER TABLE orders ADD COLUMN list BLOB;
     CREATE TABLE numbering (id INTEGER NOT NULL) STRICT;

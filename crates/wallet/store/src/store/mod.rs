@@ -238,7 +238,9 @@ impl Store {
                     put_list(&db, &order.key, None)?;
                 }
                 Change::Settled(settled) => {
+                    let cancels = self.book.possible_cancels(settled)?;
                     mark.committed_keys += put_settled(&db, &self.genesis, settled)?;
+                    voids::date_cancels(&db, &cancels)?;
                     lost::consumed_again(&self.book, &settled.consumed)?;
                 }
                 Change::StartOver => {

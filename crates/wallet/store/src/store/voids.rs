@@ -1,9 +1,11 @@
 //! The keys that were cancelled or have failed, and which of them the ledger has yet to void.
 
+use std::collections::HashSet;
+
 use rusqlite::{Connection, params};
 
 use super::{Book, Fate, Store, StoredOrder, write::run};
-use crate::{Action, Error, Failure, Key, payout::payout_of};
+use crate::{Action, Error, Failure, Key, Limit, Settled, payout::payout_of};
 
 // A row's `owed`, which is 0 while the ledger has the void that the file needs.
 /// Its void was in a block that may be lost.
@@ -21,10 +23,16 @@ pub(crate) struct OwedVoid {
 /// A void that only replaces a lost one keeps that one's time, so that it ends no new try. An older
 /// one that has survived does not replace it.
 pub(super) fn put_void(db: &Connection, key: &Key, clock_ms: u64, own: bool) -> Result<(), Error> {
-    let sql = "INSERT INTO voided VALUES (?1, ?2, 0) ON CONFLICT DO UPDATE
+    let sql = "INSERT INTO voided (key, clock_ms) VALUES (?1, ?2) ON CONFLICT DO UPDATE
         SET clock_ms = iif(owed = ?4 AND (?3 OR ?2 < clock_ms), clock_ms, ?2),
             owed = iif(?3 OR (owed = ?4 AND ?2 >= clock_ms), 0, owed)";
     run(db, sql, params![key.as_str(), clock_ms, own, LOST])
+}
+
+/// The last void of each key may have been a cancel.
+pub(super) fn date_cancels(db: &Connection, keys: &[&Key]) -> Result<(), Error> {
+    let sql = "UPDATE voided SET cancel_ms = clock_ms WHERE key = ?";
+    keys.iter().try_for_each(|key| run(db, sql, [key.as_str()]))
 }
 
 /// Until they are read again. A key that a new try has paid is not voided anew if both are lost.
@@ -37,7 +45,8 @@ pub(super) fn doubt_voids(db: &Connection) -> Result<(), Error> {
 impl Store {
     /// Saves the cancel of a key that has no unfinished order to be saved with.
     pub(crate) fn put_cancel(&mut self, key: &Key) -> Result<(), Error> {
-        let sql = "INSERT INTO voided VALUES (?1, 0, ?2) ON CONFLICT DO UPDATE SET owed = ?2";
+        let sql =
+            "INSERT INTO voided (key, owed) VALUES (?1, ?2) ON CONFLICT DO UPDATE SET owed = ?2";
         run(&self.book.connection, sql, params![key.as_str(), CANCEL])
     }
 }
@@ -52,6 +61,43 @@ impl Book {
     pub(crate) fn voided_at(&self, key: &Key) -> Result<Option<u64>, Error> {
         let sql = "SELECT (SELECT clock_ms FROM voided WHERE key = ?)";
         self.value(sql, [key.as_str()])
+    }
+
+    /// The keys that `settled` voids, but for this device's own failures. Call it before that is saved.
+    pub(super) fn possible_cancels<'a>(&self, settled: &'a Settled) -> Result<Vec<&'a Key>, Error> {
+        let (sql, mut keys) = (
+            "SELECT 1 FROM voided WHERE key = ? AND owed = ?",
+            Vec::new(),
+        );
+        for key in &settled.voided {
+            let is_cancelled =
+                |it| matches!(it, Fate::Pending { limit, .. } if limit == Limit::Cancelled);
+            if !settled.own
+                || self.exists(sql, params![key.as_str(), CANCEL])?
+                || self.order(key)?.is_some_and(|it| is_cancelled(it.fate))
+            {
+                keys.push(key);
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Among the `keys` that were voided after `clock_ms`: the chain clock at the last void, and at the
+    /// last that may have been a cancel.
+    pub(crate) fn voids_since(
+        &self,
+        clock_ms: u64,
+        keys: &HashSet<Key>,
+    ) -> Result<(u64, u64), Error> {
+        let sql = "SELECT key, clock_ms, cancel_ms FROM voided WHERE clock_ms > ?";
+        let (mut query, mut last) = (self.connection.prepare(sql)?, (0, 0));
+        for row in query.query_map([clock_ms], |row| <(String, u64, u64)>::try_from(row))? {
+            let (key, void_ms, cancel_ms) = row?;
+            if Key::new(&key).is_ok_and(|it| keys.contains(&it)) {
+                last = (last.0.max(void_ms), last.1.max(cancel_ms));
+            }
+        }
+        Ok(last)
     }
 
     /// The failure under `key`, if no transaction has ever voided it. Nobody else knows a

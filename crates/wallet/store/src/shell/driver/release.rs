@@ -78,7 +78,7 @@ impl Driver {
     }
 
     /// As a job, so that the wallet is polled after it.
-    fn soon(&self, job: fn(&mut Self)) {
+    pub(super) fn soon(&self, job: fn(&mut Self)) {
         _ = self.handles.inputs.send(Input::Run(Box::new(job)));
     }
 

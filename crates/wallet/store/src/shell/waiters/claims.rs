@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tally_protocol::AccountId;
 
 use super::{Answer, Waiters};
-use crate::{CallId, Claimed, Error, HeldNote, Time, Wallet, shell::claims::Wanted};
+use crate::{Book, CallId, Claimed, Error, HeldNote, Time, Wallet, shell::claims::Wanted};
 
 pub(super) struct Claim {
     wanted: Wanted,
@@ -13,7 +13,7 @@ pub(super) struct Claim {
     /// The positions of its notes that may be unconsumed. `None` until they are found.
     left: Option<Vec<u64>>,
     so_far: Claimed,
-    /// The wallet has started over, so its one note is no longer due even if nobody consumed it.
+    /// The wallet has started over, so its notes are no longer due even if nobody consumed them.
     is_forgotten: bool,
     /// Since when the network has had its notes to consume, and has consumed none.
     stalled_at: Option<Time>,
@@ -46,14 +46,15 @@ impl Claim {
         wallet: &Wallet,
         limit: Duration,
     ) -> Option<Result<Claimed, Error>> {
-        if !wallet.has_found_notes(self.since) {
+        let is_for_one = matches!(self.wanted, Wanted::One(_));
+        if !wallet.has_found_notes(self.since) || (self.is_forgotten && !is_for_one) {
             return None;
         }
         if self.left.is_none() {
-            let (account, waits) = (wallet.account(), matches!(self.wanted, Wanted::One(_)));
+            let account = wallet.account();
             let due = wallet.due_notes();
-            let own =
-                due.filter(|(held, is_ripe)| self.wants(&account, held) && (*is_ripe || waits));
+            let own = due
+                .filter(|(held, is_ripe)| self.wants(&account, held) && (*is_ripe || is_for_one));
             self.left = Some(own.map(|(held, _)| held.position).collect());
         }
         let left = self.left.as_mut()?;
@@ -93,8 +94,33 @@ impl Waiters {
 
     pub fn blocks_lost(&mut self) {
         for claim in &mut self.claims {
-            claim.is_forgotten = matches!(claim.wanted, Wanted::One(_));
+            claim.is_forgotten = true;
         }
+    }
+
+    /// Begins each call for all notes anew, on the chain that is left. It keeps what that still holds.
+    pub fn renew_claims(&mut self, wallet: &mut Wallet, book: &Book) -> Result<(), Error> {
+        for claim in self.claims.iter_mut().filter(|it| it.is_forgotten) {
+            match claim.wanted {
+                Wanted::Received => wallet.claim(),
+                Wanted::Sent => wallet.reclaim_all(),
+                Wanted::One(_) => continue,
+            }
+            let Claimed {
+                consumed,
+                elsewhere,
+                lost,
+            } = &mut claim.so_far;
+            for notes in [consumed, elsewhere] {
+                for held in std::mem::take(notes) {
+                    notes.extend(book.has_consumed_note(&held)?.then_some(held));
+                }
+            }
+            lost.retain(|it| wallet.notes().all(|open| open.commitment != it.commitment));
+            (claim.since, claim.left, claim.stalled_at) = (wallet.next_call(), None, None);
+            claim.is_forgotten = false;
+        }
+        Ok(())
     }
 
     pub fn count_note(&mut self, account: &AccountId, held: &Arc<HeldNote>, mut by: Consumer) {
