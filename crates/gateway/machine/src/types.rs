@@ -160,7 +160,7 @@ pub struct Figures {
     pub shared_delay: Duration,
     /// Other gateways' jobs, kept in case they fail.
     pub dormant_jobs: usize,
-    /// Nobody is told "accepted", since no other gateway takes copies.
+    /// Nobody is told "accepted", since no other gateway takes copies, or one that runs is out of reach.
     pub lacks_standby: bool,
     /// Accepted jobs would be lost if it stopped now.
     pub holds_last_copies: bool,

@@ -103,7 +103,7 @@ pub(crate) fn show_figures(it: &Figures) {
     );
     show(
         "gateway_lacks_standby",
-        "1 while no other gateway takes copies of accepted jobs",
+        "1 while no other gateway takes copies of accepted jobs, or one that runs is out of reach",
         it.lacks_standby,
     );
     show(

@@ -331,7 +331,7 @@ impl<C: Caller> Gateway<C> {
             delay: self.replicas.own_delay(),
             pool_slots: self.fitness.pool_slots(),
             shared_delay: self.shared_delay(),
-            ..self.jobs.figures()
+            ..self.jobs.figures(now)
         }
     }
 

@@ -142,13 +142,14 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    pub fn figures(&self) -> Figures {
+    pub fn figures(&self, now: Instant) -> Figures {
         Figures {
             jobs: self.table.len(),
             job_bytes: self.table.bytes(),
             overload: self.overload(),
             dormant_jobs: self.peers.dormant_jobs(),
-            lacks_standby: !self.peers.is_alone() && !self.peers.any_takes_copies(),
+            lacks_standby: self.peers.any_is_cut_off(now)
+                || (!self.peers.is_alone() && !self.peers.any_takes_copies()),
             holds_last_copies: !self.owed_copies.is_empty() || self.peers.hold_last_copies(),
             peers: self.peers.count(),
             ..self.totals

@@ -65,11 +65,9 @@ impl<C: Caller> Jobs<C> {
         }
         let job = &mut self.table[id];
         let (is_safe, will_be) = match job.promise {
-            _ if !is_sure => (false, false),
+            _ if !is_sure || self.peers.any_is_cut_off(now) => (false, false),
             Promise::Copied(copy) if self.peers.will_do(copy) => {
-                let is_heeded = job
-                    .hold
-                    .is_none_or(|(number, _)| number <= self.peers.heeded(now));
+                let is_heeded = job.hold.is_none_or(|it| it.0 <= self.peers.heeded(now));
                 (is_heeded && self.peers.is_confirmed(copy), true)
             }
             _ => (self.peers.is_alone(), self.peers.any_takes_copies()),
@@ -94,16 +92,14 @@ impl<C: Caller> Jobs<C> {
     /// Whether its own proof and its parent's should come well within its time.
     pub(super) fn is_in_time(&self, chain: &Chain, now: Instant, id: JobId) -> bool {
         let job = &self.table[id];
-        let parent = (job.account != Account::Extended).then(|| self.best_parent(id));
-        let parents_wait = parent
-            .flatten()
-            .map(|it| self.table[it].wait_for_proof(now));
-        let time_left = job
-            .time_left(chain, now)
-            .saturating_sub(self.margin.extra());
-        job.wait_for_proof(now)
-            .max(parents_wait.unwrap_or_default())
-            <= longest_promise(time_left)
+        let mut wait = job.wait_for_proof(now);
+        if job.account != Account::Extended
+            && let Some(parent) = self.best_parent(id)
+        {
+            wait = wait.max(self.table[parent].wait_for_proof(now));
+        }
+        let time_left = job.time_left(chain, now);
+        wait <= longest_promise(time_left.saturating_sub(self.margin.extra()))
     }
 
     /// It cannot commit without its ancestors, so they are promised with it.

@@ -408,9 +408,13 @@ impl Peers {
         self.all.values().any(|it| it.word.is_none())
     }
 
+    pub fn any_is_cut_off(&self, now: Instant) -> bool {
+        self.all.values().any(|it| it.is_cut_off(now, self.run))
+    }
+
     /// Every peer that is running has heeded the holds up to this number.
     pub fn heeded(&self, now: Instant) -> u64 {
-        if self.all.values().any(|it| it.is_cut_off(now, self.run)) {
+        if self.any_is_cut_off(now) {
             return 0;
         }
         let heeded = |it: &Bulletin| match it.promises_lost > self.renewed.0 {

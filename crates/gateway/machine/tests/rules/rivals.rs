@@ -277,8 +277,9 @@ fn no_payment_is_accepted_while_a_gateway_that_reaches_the_ledger_cannot_be_told
     network.run(3000);
     let payment = network.payments(1);
     let phone = network.worlds[0].prove(&payment[0]);
+    let onlooker = network.worlds[0].await_outcome(&payment[0], 1000);
     network.run(3000);
-    assert!(phone.waits());
+    assert!(phone.waits() && onlooker.is_pending() && network.worlds[0].figures().lacks_standby);
     network.stopped = vec![2];
     network.run(2000);
     assert!(phone.is_accepted());
