@@ -8,8 +8,14 @@
 
 **Fix.** It is read with `unless_damaged`, so an unreadable label is made again from the blocks.
 
-**What remains.** The older `data/store-mark` still keeps a replica from starting if it is unreadable, and `backup save` refuses an unreadable label until the replica has run once.
+The older `data/store-mark` had the same fault, and no checksum. It now has a copy with one, `store-mark-copy`, and the replica mends either from the other.
+With both lost it starts, and raises an alarm. `backup save` no longer refuses a hole in any of these files.
+
+**Tried and wrong guesses.** Knowing the store by the segments that it holds needs no copy. But one segment written to a bare mount point would make that pass for the store.
+
+**What remains.** A mark in which one digit turned into another before the upgrade is copied only once the store has confirmed it, so it is not mended. Empty that replica.
 
 **Test.** `a_replica_whose_chains_label_is_unreadable_serves`. The find's script showed the bug before the fix; the test was not run without it.
+`a_damaged_mark_or_list_of_segments_stops_no_start_and_no_backup` covers the mark, and fails on the program before that fix.
 
 **Cost.** None.

@@ -16,7 +16,9 @@ use tally_node::{
 };
 use tally_timing::READING_LIFE;
 
-use crate::{Settings, Store, marks, pieces::pieces, save::Saver, scrub::Scrub};
+use crate::{
+    Settings, Store, pieces::pieces, save::Saver, scrub::Scrub, segment_list::list_segment,
+};
 
 const LOOK_EVERY: Duration = READING_LIFE;
 /// Of the newest segments: more than a minute's at the peak. A start doubts all that is on the disk.
@@ -45,8 +47,6 @@ pub struct Keeper<H> {
     copied: HashMap<u64, u64>,
     /// From where on each one's copy is newer than the last backup.
     fresh: HashMap<u64, u64>,
-    /// The data folder's list of the segments in the store, once it has been read.
-    listed: Option<Option<HashSet<u64>>>,
     /// Those that could not be matched with the store's copy since the last backup, and so stay.
     disputed: HashSet<u64>,
     /// When the last look was, and the segments that were then closed and out of the log.
@@ -74,7 +74,6 @@ impl<H: Host> Keeper<H> {
             saver: Saver::new(folder),
             scrub: Scrub::new(host.height()),
             data: folder.data_dir(),
-            listed: None,
             shares_disk: metrics::gauge(
                 "store_shares_disk",
                 "1 if the store is on the data's disk",
@@ -225,14 +224,8 @@ impl<H: Host> Keeper<H> {
         if self.store.copy_segment(segment)?.is_disputed {
             self.disputed.insert(segment.id);
         }
-        if self.listed.is_none() {
-            self.listed = Some(marks::stored_segments(&self.data)?);
-        }
-        if let Some(Some(listed)) = &mut self.listed
-            && !listed.contains(&segment.id)
-        {
-            marks::list_segment(&self.data, segment.id)?;
-            listed.insert(segment.id);
+        if before.is_none() {
+            list_segment(&self.data, segment.id)?;
         }
         self.copied.insert(segment.id, segment.bytes);
         Ok(())

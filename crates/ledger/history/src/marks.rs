@@ -1,59 +1,43 @@
-//! What a data folder remembers of its store: which one it is, and which segments it holds.
+//! How a data folder knows its store again.
 
-use std::{
-    collections::HashSet,
-    fs::File,
-    io::{self, Write},
-    path::Path,
-};
+use std::{fs, io, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use tally_files::{damaged, unless_damaged};
 use tally_node::files;
 
-use crate::Store;
+use crate::{SEGMENT_LIST, Store};
 
 /// In a data folder that has used a store. It names an object, by which it knows that store again.
 pub const MARK: &str = "store-mark";
-/// The ids of the folder's segments that its store holds, one a line.
-pub const SEGMENT_LIST: &str = "store-segments";
+/// The same, with the checksum that the mark lacks.
+pub const MARK_COPY: &str = "store-mark-copy";
+/// Stands in for a mark that is lost. No store has it.
+const LOST: &str = "lost";
 const CONTENTS: &[u8] = b"tally store v1\n";
 
-/// `None` if the folder began to use its store before such a list was kept.
-pub fn stored_segments(data: &Path) -> Result<Option<HashSet<u64>>> {
-    let path = data.join(SEGMENT_LIST);
-    if !path.try_exists()? {
-        return Ok(read_mark(data)?.is_none().then(HashSet::new));
-    }
-    // A line that a crash tore is written again.
-    let text = String::from_utf8_lossy(&std::fs::read(path)?).into_owned();
-    let whole = text.lines().filter(|line| line.len() == 16);
-    Ok(Some(
-        whole.flat_map(|id| u64::from_str_radix(id, 16)).collect(),
-    ))
-}
-
-pub fn list_segment(data: &Path, id: u64) -> io::Result<()> {
-    let mut file = File::options().append(true).open(data.join(SEGMENT_LIST))?;
-    file.write_all(format!("\n{id:016x}").as_bytes())?;
-    file.sync_data()
-}
-
 impl Store {
-    /// Makes sure that this is the store that the data folder has used. The first call marks both.
+    /// Makes sure that this is the store that the data folder has used. The first call marks both,
+    /// and a later one mends the folder's mark.
     pub(crate) fn recognize(&self, data: &Path) -> Result<()> {
-        if self.mark.get().is_none() {
+        let Some(mark) = self.mark.get() else {
             files::write_public(&data.join(SEGMENT_LIST), [])?;
             _ = self.mark.set(self.mark_anew(data)?);
+            return self.check_mark();
+        };
+        self.check_mark()?;
+        if read_both(data)?.iter().any(|it| it.as_ref() != Some(mark)) {
+            write_mark(data, mark)?;
         }
-        self.check_mark()
+        Ok(())
     }
 
     /// Makes this the store of a data folder, all of whose missing segments it must hold.
     pub fn mark_anew(&self, data: &Path) -> Result<String> {
         let mark = format!("{:032x}", rand::random::<u128>());
         self.put(&name_of(&mark), Bytes::from_static(CONTENTS))?;
-        files::write_public(&data.join(MARK), &mark)?;
+        write_mark(data, &mark)?;
         Ok(mark)
     }
 
@@ -63,6 +47,11 @@ impl Store {
         let Some(mark) = self.mark.get() else {
             return Ok(());
         };
+        ensure!(
+            mark != LOST,
+            "this replica's {MARK} is damaged and has no sound copy: start it again if the fault \
+             has passed, or else empty its data folder, and it will rebuild from its peers"
+        );
         let name = name_of(mark);
         if (self.get_sound(&name, |it| (it == CONTENTS).then_some(()))?).is_some() {
             return Ok(());
@@ -81,11 +70,39 @@ impl Store {
     }
 }
 
+/// `None` if the folder has never used a store.
 pub fn read_mark(data: &Path) -> Result<Option<String>> {
-    let path = data.join(MARK);
-    let is_marked = path.try_exists().context("cannot read the data folder")?;
-    let read = || Ok(files::read_text(&path)?.trim().to_owned());
-    is_marked.then(read).transpose()
+    let read = || {
+        let [copy, mark] = read_both(data)?;
+        let is_marked = data.join(MARK).try_exists()?;
+        io::Result::Ok((copy.or(mark)).or_else(|| is_marked.then(|| LOST.to_owned())))
+    };
+    read().with_context(|| format!("cannot read {}", data.join(MARK).display()))
+}
+
+/// The copy comes first, since it is the one that counts.
+pub fn write_mark(data: &Path, mark: &str) -> Result<()> {
+    files::write_public(&data.join(MARK_COPY), files::with_checksum(mark.into()))?;
+    files::write_public(&data.join(MARK), mark)
+}
+
+pub fn forget_mark(data: &Path) -> io::Result<()> {
+    [MARK_COPY, MARK]
+        .iter()
+        .try_for_each(|it| fs::remove_file(data.join(it)))
+}
+
+/// The copy and the mark, each unless it is missing or damaged.
+fn read_both(data: &Path) -> io::Result<[Option<String>; 2]> {
+    let read = |name, check: fn(&[u8]) -> Option<&[u8]>| {
+        unless_damaged(|| {
+            let bytes = fs::read(data.join(name))?;
+            let mark = check(&bytes).and_then(|it| str::from_utf8(it.trim_ascii()).ok());
+            let mark = mark.filter(|it| u128::from_str_radix(it, 16).is_ok());
+            mark.map(str::to_owned).ok_or_else(|| damaged(name))
+        })
+    };
+    Ok([read(MARK_COPY, files::checked)?, read(MARK, |it| Some(it))?])
 }
 
 fn name_of(mark: &str) -> String {

@@ -12,8 +12,10 @@ use quick_cache::sync::Cache;
 use tally_files::{Remote, Segment, is_damage};
 use tally_node::metrics::{self, Counter};
 
-use crate::{Manifest, PIECE_BYTES, SEGMENT_LIST, Store, segments::name_of};
+use crate::{Manifest, PIECE_BYTES, Store, segments::name_of};
 
+/// Why a segment is not read from the store.
+pub const UNLISTED: &str = "store-segments does not name it";
 /// The least that is fetched, and the unit of the cache.
 const WINDOW_BYTES: u64 = 16 << 10;
 const CACHE_BYTES: u64 = 128 << 20;
@@ -79,9 +81,7 @@ impl Remote for Reader {
     fn read_exact_at(&self, id: u64, to: &mut [u8], at: u64, near: &Range<u64>) -> io::Result<()> {
         let Some(names) = self.own.get(&id) else {
             if self.listed.as_ref().is_some_and(|it| !it.contains(&id)) {
-                return Err(tally_files::damaged(format!(
-                    "{SEGMENT_LIST} does not name it"
-                )));
+                return Err(tally_files::damaged(UNLISTED));
             }
             return self.store.read_exact_at(id, to, at, near);
         };

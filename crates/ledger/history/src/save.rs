@@ -17,8 +17,8 @@ use tally_node::{
 use tally_protocol::FIRST_VERSION;
 
 use crate::{
-    Backup, Listed, Manifest, PIECE_BYTES, SavedFile, Store, Upload, Writer, marks::SEGMENT_LIST,
-    scrub::find_lost,
+    Backup, Listed, Manifest, PIECE_BYTES, SEGMENT_LIST, SavedFile, Store, Upload, Writer,
+    scrub::find_lost, stored_segments,
 };
 
 /// Links to the files being saved, which the replica may delete meanwhile.
@@ -134,12 +134,8 @@ impl Saver {
             let uploaded = upload.whole_file(&self.data.join(&name), earlier, inspect)?;
             files.insert(name, uploaded.file);
         }
-        if self.data.join(SEGMENT_LIST).try_exists()? {
+        if stored_segments(&self.data)?.is_some() {
             let list = upload.whole_file(&self.data.join(SEGMENT_LIST), None, |_, _| {})?;
-            ensure!(
-                list.holes.is_empty(),
-                "{SEGMENT_LIST} has an unreadable sector"
-            );
             files.insert(SEGMENT_LIST.to_owned(), list.file);
         }
         for (name, link) in &start.linked {

@@ -15,7 +15,7 @@ use tally_proof::Verifier;
 use tally_protocol::{
     Block, CheckedHeader, Genesis, Hash, Header, JudgedEntry, MAX_BATCH_BYTES, SignedHeader, decode,
 };
-use tally_timing::{HICCUP, SLOWEST_BYTES_PER_SECOND};
+use tally_timing::{HICCUP, READING_LIFE, SLOWEST_BYTES_PER_SECOND};
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -37,6 +37,8 @@ const PART_TIMEOUT: Duration =
     Duration::from_secs(MAX_BATCH_BYTES as u64 / SLOWEST_BYTES_PER_SECOND);
 /// On a slow link, whole blocks are stored as soon as they come to this much.
 const STORED_BYTES: usize = 1 << 20;
+/// Or once they have waited this long, so that slow progress is not taken for none.
+const STORED_AFTER: Duration = READING_LIFE;
 /// A stop waits for this many blocks to be read again.
 const TAKEN_BACK_BLOCKS: u64 = 256;
 
@@ -144,6 +146,7 @@ impl Backfill {
         let opened = timeout(PART_TIMEOUT, client.fetch(request)).await??;
         let mut parts = opened.into_inner();
         let (mut whole, mut bytes, mut heard) = (Vec::new(), 0, false);
+        let mut stored_at = Instant::now();
         let ended = loop {
             let part = match next_part(&mut parts).await {
                 Ok(Some(part)) => part,
@@ -166,9 +169,9 @@ impl Backfill {
                 Part::End(end) => {
                     whole.push((mem::take(&mut unfinished.entries), end));
                     unfinished.height = unfinished.height.saturating_sub(1);
-                    if bytes >= STORED_BYTES {
-                        bytes = 0;
+                    if bytes >= STORED_BYTES || stored_at.elapsed() >= STORED_AFTER {
                         self.store(&mut gap, mem::take(&mut whole)).await?;
+                        (bytes, stored_at) = (0, Instant::now());
                     }
                 }
             }

@@ -3,11 +3,11 @@
 //! A name says only which block the archive had synced. It can say no more: replicas take it for a
 //! witness, and the blocks after that, in a killed replica's log, may never have been committed.
 
-use std::{path::Path, sync::Arc};
+use std::{mem, path::Path, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tally_consensus::Position;
-use tally_files::LEDGER;
+use tally_files::{ANNOUNCED_LOSS, LEDGER};
 use tally_history::{Backup, Store};
 use tally_replica::LoggedBlocks;
 
@@ -41,26 +41,58 @@ impl OpenBackup {
         }
     }
 
-    /// This one, unless one of `others`, whose names are lower, holds later blocks.
-    pub fn or_later(self, others: &[Backup], spare: &Path) -> Result<Self> {
-        let mut saved = Vec::new();
-        for backup in others {
-            saved.extend(open(&self.store, *backup)?.filter(|it| it.manifest.has_log));
+    /// Its replica knew of lost blocks, and was making empty ones in their place, which it served to
+    /// nobody. So its height says nothing of the payments that it holds.
+    pub fn was_held(&self) -> bool {
+        self.manifest.files.contains_key(ANNOUNCED_LOSS)
+    }
+
+    /// This one, unless one of `others`, whose names are lower, holds later blocks. It fails where
+    /// that cannot be told, unless the operator has chosen their number.
+    pub fn or_later(self, others: &[Backup], spare: &Path, is_chosen: bool) -> Result<Self> {
+        let mut rivals = Vec::new();
+        for backup in others.iter().rev() {
+            let rival = open(&self.store, *backup)?;
+            // Of those that running replicas made, the highest will do.
+            let is_first_of_kind = |it: &Self| {
+                let mut higher = rivals.iter().chain([&self]);
+                it.manifest.has_log || higher.all(|it: &Self| it.manifest.has_log)
+            };
+            let rival = rival.filter(is_first_of_kind);
+            rivals.extend(rival);
         }
-        if saved.is_empty() {
+        if rivals.is_empty() {
             return Ok(self);
         }
         let Some(end) = self.end(spare)? else {
             return Ok(self);
         };
-        let mut latest = (Some(end), self);
-        for other in saved.into_iter().rev() {
-            let end = other.end(spare)?;
-            if end > latest.0 {
-                latest = (end, other);
+        let (mut latest, mut earlier) = ((end, self), Vec::new());
+        for rival in rivals {
+            match rival.end(spare)? {
+                Some(end) if end > latest.0 => {
+                    earlier.push(mem::replace(&mut latest, (end, rival)))
+                }
+                end => earlier.extend(end.map(|end| (end, rival))),
             }
         }
-        Ok(latest.1)
+        let (end, latest) = latest;
+        for (other_end, other) in earlier {
+            // A longer log of an earlier term is a deposed leader's, or the one that a rollback lost.
+            let may_hold_more = latest.was_held() || other_end.index > end.index;
+            ensure!(
+                is_chosen || !may_hold_more,
+                "backup {latest} is the newest, but {}, so backup {other} may hold payments that it \
+                 lacks. Choose with --backup, or restore each to another replica: `tally backup \
+                 resume` compares them",
+                if latest.was_held() {
+                    "was saved after a loss of blocks"
+                } else {
+                    "has a shorter log"
+                }
+            );
+        }
+        Ok(latest)
     }
 }
 
@@ -84,7 +116,15 @@ impl Newest<'_> {
         })
     }
 
-    pub fn end_of(&self, other: Backup) -> Result<Option<Position>> {
+    /// Whether it may take the place of what has its `name`.
+    pub fn may_replace(&self, name: Backup, was_held: bool) -> Result<bool> {
+        let Some(other) = open(self.store, name)? else {
+            return Ok(true);
+        };
+        Ok((!was_held || other.was_held()) && other.end(self.spare)? <= self.end)
+    }
+
+    fn end_of(&self, other: Backup) -> Result<Option<Position>> {
         open(self.store, other)?.map_or(Ok(None), |it| it.end(self.spare))
     }
 }

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tally_files::{ANNOUNCED_LOSS, ARCHIVE, LEDGER, RESTORED_MARK};
-use tally_history::{Listed, MARK, Reader, Settings, Store};
+use tally_history::{Listed, MARK, Reader, Settings, Store, forget_mark, write_mark};
 use tally_ledger::Checkpoints;
 use tally_node::{NodeFolder, files};
 use tally_replica::LOG;
@@ -73,7 +73,7 @@ fn fill(
         files::create_private_dir(&data.join(name))?;
     }
     if let Some(mark) = &manifest.mark {
-        files::write_public(&data.join(MARK), mark)?;
+        write_mark(&data, mark)?;
     }
     // The blocks are read from where the replica will read them.
     let store = match manifest.mark {
@@ -114,7 +114,7 @@ fn fill(
 fn move_to_own_store(found: &OpenBackup, folder: &NodeFolder) -> Result<Option<Arc<Store>>> {
     let (data, settings) = (folder.data_dir(), Settings::of(folder)?);
     let segments = StoredSegments::of(&data, &found.manifest)?;
-    fs::remove_file(data.join(MARK))?;
+    forget_mark(&data)?;
     let Some(segments) = segments else {
         return Ok(None);
     };

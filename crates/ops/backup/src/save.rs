@@ -12,9 +12,10 @@ use rayon::prelude::*;
 use tally_archive::Blocks;
 use tally_files::{ARCHIVE, BODIES, Bodies, unless_damaged, with_remote_reads};
 use tally_history::{
-    Backup, Listed, MARK, Manifest, OUTGOING, SavedFile, Settings, Store, Upload, Uploaded, Writer,
+    Backup, Listed, MARK, MARK_COPY, Manifest, OUTGOING, SEGMENT_LIST, SavedFile, Settings, Store,
+    UNLISTED, Upload, Uploaded, Writer, read_mark,
 };
-use tally_node::{NodeFolder, files};
+use tally_node::NodeFolder;
 use tally_replica::LOG;
 use tally_timing::unix_time;
 use walkdir::WalkDir;
@@ -33,6 +34,8 @@ const WARM_UP: &str = "warm-up";
 const REPLACED: &str = "replaced";
 /// The extension of a file that a stop cut off, and that the next start deletes.
 const UNFINISHED: &str = "unfinished";
+/// A replica does without these, or makes them again, if they are damaged.
+const DISPENSABLE: [&str; 4] = [MARK, MARK_COPY, SEGMENT_LIST, "chain"];
 /// File times are coarse, so a file that changed this close to a copy may change again without a
 /// new stamp.
 const STAMP_MARGIN_SECONDS: i64 = 2;
@@ -58,8 +61,11 @@ pub fn save(
     allows_damage: bool,
 ) -> Result<(u64, Saved)> {
     let store = source.store.as_ref().context("the folder is gone")?;
-    let copy_stopped = |listed, advice: &'static str| {
+    let copy_stopped = |listed, drops_list, advice: &'static str| {
         let folder = NodeFolder::open(dir).context(advice)?;
+        if drops_list {
+            fs::remove_file(folder.data_dir().join(SEGMENT_LIST))?;
+        }
         let backup = last_block(&folder, allows_damage)?;
         let (manifest, saved) = copy(&folder, store, false, listed, allows_damage)?;
         anyhow::Ok((
@@ -69,17 +75,25 @@ pub fn save(
         ))
     };
     let advice = "stop the replica first; `--warm-up` beforehand keeps that stop short";
-    let (mut backup, mut copied, mut saved) = copy_stopped(Listed::Trust, advice)?;
+    let (mut backup, mut copied, mut saved) = copy_stopped(Listed::Trust, false, advice)?;
     eprintln!("Copied. The replica may start while the backup is read back.");
     let mut checked = check(&mut copied, &mut backup);
-    if checked.as_ref().is_err_and(shows_damage) {
+    if let Some(damage) = checked.as_ref().err().filter(|it| shows_damage(it)) {
+        // Without its list, which has lost lines, all of the store's segments are copied.
+        let drops_list = format!("{damage:#}").contains(UNLISTED);
         // It may be in what the folder held already, and the replica's own copy sound.
         let advice =
             "the copy is damaged: stop the replica, save again, and leave it stopped meanwhile";
-        (backup, copied, saved) = copy_stopped(Listed::Compare, advice)?;
+        (backup, copied, saved) = copy_stopped(Listed::Compare, drops_list, advice)?;
         checked = check(&mut copied, &mut backup);
     }
     let keep = match checked {
+        Ok(_) if copied.was_held() => {
+            eprintln!(
+                "The replica waits for `tally backup resume`, so no older backup is deleted."
+            );
+            usize::MAX
+        }
         Ok(_) => keep,
         Err(error) if !shows_damage(&error) => return Err(error.context("nothing was saved")),
         Err(damage) if allows_damage && backup.read(store)?.is_none() => {
@@ -105,8 +119,8 @@ pub fn save(
         spare: dir,
     };
     ensure!(
-        newest.end_of(backup)? <= newest.end,
-        "nothing was saved: it would replace backup {copied}, whose log has later blocks"
+        newest.may_replace(backup, copied.was_held())?,
+        "nothing was saved: it would replace backup {copied}, which may have later blocks"
     );
     copied.manifest.write(store, &backup.name())?;
     store.delete(WARM_UP)?;
@@ -213,10 +227,9 @@ fn copy(
         }
     };
     let files = names.into_par_iter().filter_map(copy);
-    let mark = data.join(MARK);
     let manifest = Manifest {
         has_log: true,
-        mark: (mark.exists().then(|| files::read_text(&mark))).transpose()?,
+        mark: read_mark(&data)?,
         folders,
         ..upload.manifest(files.collect::<Result<_>>()?)
     };
@@ -249,7 +262,7 @@ fn copy_file(
     let Uploaded { file, holes } = upload.file(&path, found.len(), earlier, |_, _| {})?;
     // The files in its folders have checksums, by which the verifier judges what is lost.
     ensure!(
-        holes.is_empty() || name.contains('/'),
+        holes.is_empty() || name.contains('/') || DISPENSABLE.contains(&name),
         "it has an unreadable sector"
     );
     let is_settled = holes.is_empty() && found.ctime() + STAMP_MARGIN_SECONDS < now;

@@ -159,7 +159,9 @@ impl BackupSource {
         match (fitting.split_last(), first) {
             (Some((backup, lower)), _) => Ok(OpenBackup {
                 is_pinned: number.is_some(),
-                ..self.read(*backup)?.or_later(lower, spare)?
+                ..self
+                    .read(*backup)?
+                    .or_later(lower, spare, number.is_some())?
             }),
             (None, Some(first)) if all.is_empty() || number.is_some() => self.read_first(*first),
             _ if all.is_empty() && numbers.is_empty() => {

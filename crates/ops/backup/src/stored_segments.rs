@@ -5,10 +5,10 @@ use std::{collections::HashSet, path::Path};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tally_files::Segment;
-use tally_history::{Listed, Manifest, Store};
+use tally_history::{Listed, Manifest, Store, stored_segments};
 
 pub struct StoredSegments {
-    /// `None` if the folder began to use its store before such a list was kept.
+    /// `None` if the folder has no sound list.
     listed: Option<HashSet<u64>>,
     on_disk: HashSet<u64>,
 }
@@ -18,7 +18,7 @@ impl StoredSegments {
     pub fn of(data: &Path, manifest: &Manifest) -> Result<Option<Self>> {
         let names = manifest.files.keys();
         let on_disk = names.filter_map(|it| Segment::id_of(it.as_ref())).collect();
-        let listed = tally_history::stored_segments(data)?;
+        let listed = stored_segments(data)?;
         let has_all = listed.as_ref().is_some_and(|it| it.is_subset(&on_disk));
         Ok((!has_all).then_some(Self { listed, on_disk }))
     }
@@ -29,7 +29,10 @@ impl StoredSegments {
         let copy = || {
             from.check_mark()?;
             let all = || from.segments().map(HashSet::from_iter);
-            let ids = &self.listed.map_or_else(all, Ok)? - &self.on_disk;
+            let ids = &self
+                .listed
+                .map_or_else(all, |it| from.segments_meant_by(it))?
+                - &self.on_disk;
             let copied = ids
                 .into_par_iter()
                 .map(|id| to.copy_segment_from(from, id, listed));

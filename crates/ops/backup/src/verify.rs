@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow};
 use rayon::prelude::*;
 use tally_archive::Blocks;
 use tally_files::{ARCHIVE, BODIES, Bodies, LEDGER, Remote, damaged, is_damage, with_remote_reads};
-use tally_history::{MARK, Reader, SEGMENT_LIST, stored_segments};
+use tally_history::{MARK, MARK_COPY, Reader, SEGMENT_LIST, stored_segments};
 use tally_ledger::{Checkpoint, Checkpoints, StorageError};
 use tally_protocol::Header;
 use tally_replica::LoggedBlocks;
@@ -61,12 +61,15 @@ impl OpenBackup {
         let scratch = scratch_folder()?;
         self.fetch(scratch.path(), |name| {
             (Blocks::FILES.iter()).any(|file| name == Path::new(ARCHIVE).join(file))
-                || [LEDGER, LOG_INDEX, MARK, SEGMENT_LIST]
+                || [LEDGER, LOG_INDEX, MARK, MARK_COPY, SEGMENT_LIST]
                     .iter()
                     .any(|it| name.starts_with(it))
         })?;
         // A restore takes no other segments from a folder of saved backups.
         let listed = stored_segments(scratch.path())?.filter(|_| self.manifest.has_log);
+        let listed = listed
+            .map(|it| self.store.segments_meant_by(it))
+            .transpose()?;
         let segments = Arc::new(Reader::new(self.store.clone(), &self.manifest, listed));
         self.verify(scratch.path(), segments, limit)
     }

@@ -11,7 +11,10 @@ use raft_log::chunked_wal::{ChunkId, ChunkedWal, Config, WalLock};
 use raft_log::codeq::Span;
 use tally_timing::unix_time;
 
-use super::index::{Index, Records};
+use super::{
+    GROUP_BYTES,
+    index::{ENTRY_BYTES, Index, Records},
+};
 use crate::{Bodies, Location, Position, files};
 
 type Wal = ChunkedWal<RaftWalTypes<Records>>;
@@ -42,7 +45,7 @@ pub fn cut_torn_tail(
         _ => scan(config, &lock)?,
     };
 
-    let cut = |(chunk, (good_bytes, error))| {
+    let cut = |(chunk, (good_bytes, error)): (_, (_, io::Error))| {
         let path = config.chunk_path(chunk);
         ensure!(
             Some(chunk) >= last_written,
@@ -61,12 +64,25 @@ pub fn cut_torn_tail(
         file.set_len(good_bytes)?;
         file.sync_all()?;
         let copy = copy.display();
-        alarms.push(format!(
-            "cut {path} at a damaged record at byte {good_bytes}; its copy is {copy}"
-        ));
-        Ok(all_bytes.saturating_sub(good_bytes))
+        let cut_bytes = all_bytes.saturating_sub(good_bytes);
+        let what =
+            format!("cut {path} at a damaged record at byte {good_bytes}; its copy is {copy}");
+        report(
+            what,
+            error.kind() == ErrorKind::UnexpectedEof && cut_bytes < ENTRY_BYTES,
+            alarms,
+        );
+        Ok(cut_bytes)
     };
     damage.into_iter().map(cut).sum()
+}
+
+/// A file that only lacks the end of its last write is what a power cut leaves of a sound disk.
+fn report(repair: String, is_torn_write: bool, alarms: &mut Vec<String>) {
+    match is_torn_write {
+        true => tracing::warn!(repair, "the log's last write was cut short"),
+        false => alarms.push(repair),
+    }
 }
 
 struct Scan {
@@ -134,7 +150,16 @@ pub fn drop_damaged_bodies(
         ];
         ensure!(torn.contains(&error.kind()), LogUnreadable(error));
         index.truncate(position.index)?;
-        alarms.push(format!("dropped the log from {position} on: {error}"));
+        let dropped = after.iter().filter(|(at, _)| *at >= position);
+        let bytes: usize = dropped
+            .filter_map(|(_, at)| Some(at.as_ref()?.length()))
+            .sum();
+        let is_torn_write = error.kind() == ErrorKind::UnexpectedEof && bytes as u64 <= GROUP_BYTES;
+        report(
+            format!("dropped the log from {position} on: {error}"),
+            is_torn_write,
+            alarms,
+        );
     }
     Ok(())
 }
@@ -195,7 +220,7 @@ mod tests {
         let end = whole.len();
         let short = whole[..end - 7].to_vec();
         let holed = [&whole[..end - 300], &[0; 100], &whole[end - 200..]].concat();
-        for tail in [short, holed, whole.clone()] {
+        for tail in [short, holed.clone(), whole] {
             for unwritten in [&[][..], &[0; 4096], &[0x5a; 40]] {
                 fs::write(&full, &tail).unwrap();
                 fs::write(&successor, unwritten).unwrap();
@@ -204,7 +229,7 @@ mod tests {
                 let mut index = Index::open(folder.path(), &mut alarms).unwrap();
                 let kept = index.recover().unwrap().entries.len() as u64;
                 assert!(kept > count - 1020, "{kept} of {count}");
-                assert_eq!(alarms.is_empty(), tail == whole && unwritten.is_empty());
+                assert_eq!(alarms.is_empty(), tail != holed && unwritten.is_empty());
             }
         }
     }
@@ -245,7 +270,7 @@ mod tests {
             (index.log.entries.len(), index.is_damaged)
         };
         assert_eq!(read(&whole), (3, false));
-        for at in whole.len() - super::super::index::ENTRY_BYTES as usize..whole.len() {
+        for at in whole.len() - ENTRY_BYTES as usize..whole.len() {
             assert_eq!(read(&whole[..at]), (2, false), "{at}");
             let mut flipped = whole.clone();
             flipped[at] ^= 1;
@@ -275,7 +300,7 @@ mod tests {
             segment.set_len(length.into()).unwrap();
             let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
             let (disk, recovered) = FileDisk::open(folder.path(), bodies, None).unwrap();
-            assert_eq!(recovered.entries.len(), kept);
+            assert_eq!((recovered.entries.len(), recovered.alarms), (kept, vec![]));
             let (queue, thread) = disk.writer.lock().take().unwrap();
             drop(queue);
             thread.join().unwrap();

@@ -1,11 +1,12 @@
 //! Fetches a checkpoint's files into the staging folder.
 //!
-//! Nothing in that folder is trusted or needed: a crash at any step leaves only litter. Files that
-//! a broken transfer completed, or that this replica's own checkpoint has, are not sent again.
+//! Nothing in that folder is trusted or needed: a crash at any step leaves only litter. What a
+//! broken transfer brought, or this replica's own checkpoint has, is not sent again.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -85,6 +86,7 @@ impl Staging {
         {
             match &part.kind {
                 Some(Kind::Data(data)) => fetched += data.len() as u64,
+                Some(Kind::Resume(_)) => fetched = most.load(Relaxed),
                 _ => whole.store(fetched, Relaxed),
             }
             most.fetch_max(fetched, Relaxed);
@@ -133,7 +135,13 @@ fn prepare(folder: &Path, own: &[PathBuf]) -> anyhow::Result<Vec<HeldFile>> {
     // So is one that cannot be read.
     let identify = |entry: io::Result<fs::DirEntry>| {
         let (name, file) = send::open(&entry.ok()?.path()).ok()?;
-        send::identify(&name, &file).ok()
+        // A link to a file of the live checkpoint must not be written through.
+        let resumable = file.metadata().ok().filter(|it| it.nlink() == 1);
+        Some(HeldFile {
+            hash: send::hash(&name, &file).ok()?,
+            resumable_bytes: resumable.map_or(0, |it| it.len()),
+            name,
+        })
     };
     Ok(fs::read_dir(folder)?.filter_map(identify).collect())
 }
@@ -144,7 +152,8 @@ fn receive(folder: &Path, mut parts: impl Iterator<Item = Kind>) -> anyhow::Resu
     let position = loop {
         let path = match parts.next().context("the transfer broke off")? {
             Kind::Keep(name) => path_in(folder, &name)?,
-            Kind::Begin(name) => receive_file(folder, name, &mut parts)?,
+            Kind::Begin(name) => receive_file(folder, name, false, &mut parts)?,
+            Kind::Resume(name) => receive_file(folder, name, true, &mut parts)?,
             Kind::Complete(position) => break position,
             Kind::Data(_) | Kind::End(_) => bail!("a part belongs to no file"),
         };
@@ -166,26 +175,36 @@ fn receive(folder: &Path, mut parts: impl Iterator<Item = Kind>) -> anyhow::Resu
 fn receive_file(
     folder: &Path,
     name: String,
+    resumes: bool,
     parts: &mut impl Iterator<Item = Kind>,
 ) -> anyhow::Result<PathBuf> {
     let path = path_in(folder, &name)?;
-    // It may be a link to a file of the live checkpoint, which must not be written through.
-    _ = fs::remove_file(&path);
+    if !resumes {
+        // It may be a link to a file of the live checkpoint, which must not be written through.
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                bail!(files::naming(&path, error))
+            }
+            _ => {}
+        }
+    }
     let written = write_file(&path, name, parts);
     if written.is_err() {
         // After a failed sync, what can be read back says nothing about the disk.
         _ = fs::remove_file(&path);
     }
-    written.with_context(|| format!("cannot receive {}", path.display()))?;
+    let is_whole = written.with_context(|| format!("cannot receive {}", path.display()))?;
+    ensure!(is_whole, "the transfer broke off in {}", path.display());
     Ok(path)
 }
 
+/// Adds to the file, and says whether its end came.
 fn write_file(
     path: &Path,
     name: String,
     parts: &mut impl Iterator<Item = Kind>,
-) -> anyhow::Result<()> {
-    let mut file = File::create_new(path)?;
+) -> anyhow::Result<bool> {
+    let mut file = File::options().append(true).create(true).open(path)?;
     let (mut length, mut synced, mut checksum) = (0, 0, crc32fast::Hasher::new());
     loop {
         match parts.next() {
@@ -205,9 +224,10 @@ fn write_file(
                     crc32: checksum.finalize(),
                 };
                 ensure!(received == sent, "it fails its checksum");
-                return Ok(file.sync_all()?);
+                return Ok(file.sync_all().map(|()| true)?);
             }
-            _ => bail!("the transfer broke off"),
+            None => return Ok(file.sync_all().map(|()| false)?),
+            Some(_) => bail!("a file has no end"),
         }
     }
 }
@@ -308,6 +328,30 @@ mod tests {
             .unwrap();
             assert_eq!(contents(staging.path()), contents(theirs.path()));
         }
+    }
+
+    #[test]
+    fn a_file_arrives_though_every_transfer_breaks_after_one_part_of_it() {
+        let large: Vec<u8> = (0..5 << 19).map(|it| (it % 251) as u8).collect();
+        let (theirs, files) = write_files(&[("large", &large)]);
+        let staging = tempfile::tempdir().unwrap();
+        let arrives = |_: &u32| {
+            let parts = parts(&files, staging.path(), &[]);
+            receive(staging.path(), parts.into_iter().take(2)).is_ok()
+        };
+        assert_eq!((0..20).find(arrives), Some(10));
+        assert_eq!(contents(staging.path()), contents(theirs.path()));
+    }
+
+    #[test]
+    fn neither_another_files_start_nor_the_live_checkpoint_is_added_to() {
+        let (theirs, files) = write_files(&[("other", b"right"), ("live", b"longer")]);
+        let (ours, own) = write_files(&[("live", b"long")]);
+        let ((staging, _), before) = (write_files(&[("other", b"wr")]), contents(ours.path()));
+        let parts = parts(&files, staging.path(), &own);
+        receive(staging.path(), parts.into_iter()).unwrap();
+        assert_eq!(contents(staging.path()), contents(theirs.path()));
+        assert_eq!(contents(ours.path()), before);
     }
 
     #[test]

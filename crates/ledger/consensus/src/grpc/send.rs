@@ -60,14 +60,16 @@ pub(super) fn send(
     // Opened together, because the machine deletes them once it has a newer checkpoint.
     let opened = checkpoint.files.iter().map(|path| open(path));
     for (name, mut file) in opened.collect::<anyhow::Result<Vec<_>>>()? {
-        if let Some(theirs) = held.iter().find(|held| held.name == name) {
-            if identify(&name, &file)? == *theirs {
-                emit(Kind::Keep(name))?;
-                continue;
-            }
-            file.rewind()?;
+        let theirs = held.iter().find(|held| held.name == name);
+        let first = match theirs {
+            Some(theirs) => compare(theirs, &mut file)?,
+            None => Kind::Begin(name.clone()),
+        };
+        let is_kept = matches!(first, Kind::Keep(_));
+        emit(first)?;
+        if is_kept {
+            continue;
         }
-        emit(Kind::Begin(name.clone()))?;
         let (mut length, mut checksum) = (0, crc32fast::Hasher::new());
         while let Some(part) = read_part(&file).with_context(|| format!("cannot read {name}"))? {
             length += part.len() as u64;
@@ -92,14 +94,27 @@ pub fn open(path: &Path) -> anyhow::Result<(String, File)> {
     ))
 }
 
-/// By a real hash: files whose parts each end in their own CRC-32 share the CRC-32 of the whole.
-pub fn identify(name: &str, file: &File) -> anyhow::Result<HeldFile> {
+/// How the sending of `file` begins. Leaves it at the first byte to send.
+fn compare(theirs: &HeldFile, file: &mut File) -> anyhow::Result<Kind> {
+    let name = theirs.name.clone();
+    let is_start = (1..file.metadata()?.len()).contains(&theirs.resumable_bytes);
+    let compared = if is_start {
+        theirs.resumable_bytes
+    } else {
+        u64::MAX
+    };
+    Ok(match hash(&name, (&*file).take(compared))? == theirs.hash {
+        true if is_start => Kind::Resume(name),
+        true => Kind::Keep(name),
+        false => file.rewind().map(|()| Kind::Begin(name))?,
+    })
+}
+
+/// A real one: files whose parts each end in their own CRC-32 share the CRC-32 of the whole.
+pub fn hash(name: &str, file: impl Read) -> anyhow::Result<Bytes> {
     let mut hasher = blake3::Hasher::new();
     (hasher.update_reader(file)).with_context(|| format!("cannot read {name}"))?;
-    Ok(HeldFile {
-        name: name.to_owned(),
-        hash: Bytes::copy_from_slice(hasher.finalize().as_bytes()),
-    })
+    Ok(Bytes::copy_from_slice(hasher.finalize().as_bytes()))
 }
 
 fn read_part(file: &File) -> io::Result<Option<Bytes>> {

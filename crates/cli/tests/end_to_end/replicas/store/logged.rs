@@ -10,9 +10,10 @@ use tally_replica::LoggedBlocks;
 
 use super::{
     ALL, Replicas, files_under, flip_a_bit, objects,
+    saved::number,
     verified::{check, newest_index},
 };
-use crate::harness::{copy_folder, text};
+use crate::harness::{copy_folder, eventually, text};
 
 impl Replicas {
     async fn start_with_no_checkpoints() -> Self {
@@ -108,10 +109,52 @@ async fn a_backup_whose_log_has_later_blocks_is_kept_and_restored_whatever_its_n
     // This one would have the same name.
     copy_folder(&old, &replicas.data(ALL[1]));
     replicas.unsync_archive(ALL[1]);
-    save(ALL[1]).await.fails_with("has later blocks");
+    save(ALL[1]).await.fails_with("may have later blocks");
 
     let saved = replicas.saved();
     replicas.restore_all(&["--store", text(&saved)]).await;
+    replicas.assert_all_keep(&paid).await;
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn the_empty_blocks_of_a_held_replica_outrank_no_backup() {
+    let mut replicas = Replicas::start_with_no_checkpoints().await;
+    let snapshot = |replica: Peer| replicas.dir().join(format!("snapshot-{replica}"));
+    replicas.pass_blocks(2).await;
+    replicas.kill_all();
+    for replica in ALL {
+        copy_folder(&replicas.data(replica), &snapshot(replica));
+        replicas.start_node(replica);
+    }
+    replicas.wait_ready(&ALL).await.unwrap();
+    replicas.pass_blocks(10).await;
+    let paid = [replicas.pay(1).await];
+    replicas.assert_all_keep(&paid).await;
+    replicas.stop(ALL[0]).await.unwrap();
+    let save = async || replicas.on_saved("save", ALL[0], &["--keep", "1"]).await;
+    let good = number(&save().await.success());
+    replicas.kill_all();
+
+    for replica in ALL {
+        copy_folder(&snapshot(replica), &replicas.data(replica));
+    }
+    ALL.iter().for_each(|it| replicas.start_node(*it));
+    replicas.alarm_with(ALL[0], "tally backup resume").await;
+    let has_passed_it = async || {
+        let height = replicas.status(ALL[0]).await.ok()?.height?;
+        (height > good.parse::<u64>().unwrap() + 10).then_some(())
+    };
+    eventually("its empty blocks pass the backup", has_passed_it).await;
+    replicas.stop(ALL[0]).await.unwrap();
+    save().await.success();
+    replicas.kill_all();
+
+    replicas.wipe(ALL[0]).unwrap();
+    let unchosen = replicas.on_saved("restore", ALL[0], &[]).await;
+    let saved = replicas.saved();
+    unchosen.fails_with("Choose with --backup");
+    (replicas.restore_all(&["--store", text(&saved), "--backup", &good])).await;
     replicas.assert_all_keep(&paid).await;
     replicas.finish().await;
 }

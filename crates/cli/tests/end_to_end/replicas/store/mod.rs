@@ -5,6 +5,7 @@ mod chains;
 mod damage;
 mod disk;
 mod logged;
+mod marks;
 mod outages;
 mod s3;
 mod saved;
