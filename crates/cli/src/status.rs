@@ -28,17 +28,17 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let operator = Operator::open(&args.dir)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
-    let mut survey = operator.survey().await;
+    let mut survey = survey_and_tell_date(&operator).await;
     while check(&survey).is_err() && Instant::now() < deadline {
         if operator.begin_if_new().await? {
             eprintln!("The network is new, and its replicas have begun the chain.");
         }
         tokio::time::sleep(POLL).await;
-        survey = operator.survey().await;
+        survey = survey_and_tell_date(&operator).await;
     }
     let loss = operator.check_for_loss().await;
     if loss.is_err() {
-        survey = operator.survey().await;
+        survey = survey_and_tell_date(&operator).await;
     }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&survey.reports)?);
@@ -47,6 +47,13 @@ pub async fn run(args: Args) -> Result<()> {
         print_table(&survey.reports);
     }
     loss.and_then(|()| check(&survey))
+}
+
+async fn survey_and_tell_date(operator: &Operator) -> Survey {
+    let survey = operator.survey().await;
+    let answered = survey.reports.iter().filter(|it| it.has_answered());
+    operator.tell_date(answered.map(|it| it.node)).await;
+    survey
 }
 
 fn check(survey: &Survey) -> Result<()> {

@@ -1,10 +1,11 @@
-//! The `Authority` service, by which the operator sees what its directives have come to.
+//! The `Authority` service, by which the operator sees what its directives have come to, and gives
+//! its date.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tally_api::pb::{
-    GetRulesRequest, Rules,
+    GetRulesRequest, Rules, TellDateRequest, TellDateResponse,
     authority_server::{Authority, AuthorityServer},
 };
 use tally_node::Role;
@@ -42,6 +43,15 @@ impl Authority for Service {
             frozen: pack(controls.frozen.iter().copied()),
             without_permit: pack(asked.filter(lacks_permit)),
         }))
+    }
+
+    async fn tell_date(
+        &self,
+        request: Request<TellDateRequest>,
+    ) -> Result<Response<TellDateResponse>, Status> {
+        let date_ms = request.into_inner().date_ms;
+        (self.0).tell(|machine, now| machine.handle_operators_date(now, date_ms));
+        Ok(Response::new(TellDateResponse {}))
     }
 }
 

@@ -4,6 +4,7 @@
 mod charters;
 mod controls;
 mod credentials;
+mod date;
 mod directives;
 mod funding;
 mod init;

@@ -11,6 +11,8 @@ use tally_timing::{HICCUP, SLOWEST_ANSWER};
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
+use crate::date::tell_date;
+
 pub struct Orderer(Vec<Channel>);
 
 impl Orderer {
@@ -36,7 +38,8 @@ impl Orderer {
                     _ => {}
                 }
             }
-            sleep(HICCUP).await;
+            // The leader may be waiting for it.
+            tokio::join!(tell_date(self.0.clone()), sleep(HICCUP));
         }
     }
 }

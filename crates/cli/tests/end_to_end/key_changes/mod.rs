@@ -13,7 +13,7 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use tally_api::pb::{
-    GetRulesRequest, Rules,
+    GetRulesRequest, Rules, TellDateRequest, TellDateResponse,
     authority_server::{Authority, AuthorityServer},
 };
 use tally_cluster::{Operator, accounts_in};
@@ -275,6 +275,13 @@ impl Authority for Stale {
     async fn get_rules(&self, _: Request<GetRulesRequest>) -> tonic::Result<Response<Rules>> {
         self.1.notify_one();
         Ok(Response::new(self.0.clone()))
+    }
+
+    async fn tell_date(
+        &self,
+        _: Request<TellDateRequest>,
+    ) -> tonic::Result<Response<TellDateResponse>> {
+        Ok(Response::new(TellDateResponse {}))
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::{ALL, Replicas};
-use crate::harness::{PATIENCE, Ran, TALLY, eventually};
+use crate::harness::{PATIENCE, Ran, TALLY, eventually, run, text};
 
 /// Starts replicas with `faults.c` preloaded.
 pub struct Faults(TempDir);
@@ -194,6 +194,38 @@ async fn a_restart_while_most_dates_are_wrong_moves_the_chain_clock_by_the_outag
             replica.kill().await.unwrap();
         }
     }
+}
+
+#[tokio::test]
+async fn dates_that_are_all_ahead_on_new_machines_wait_for_the_operators_and_are_not_counted() {
+    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
+    replicas.pass_blocks(2).await;
+    let first = replicas.tip().await;
+    for replica in ALL {
+        replicas
+            .assert_keeps(replica, &[replicas.pay(1).await])
+            .await;
+    }
+    replicas.kill_all();
+    for replica in ALL {
+        _ = fs::remove_file(replicas.folder_path(replica).join("chain-clock"));
+    }
+    let _running = ALL.map(|it| faults.with_date(&replicas, it, 3 * 86_400));
+    let waits = async || {
+        let reports = replicas.operator().reports().await;
+        let mut alarms = reports.into_iter().filter_map(|it| it.status.alarm);
+        alarms.find(|it| it.contains("until another date bears that out"))
+    };
+    eventually("the leader waits for the operator's date", waits).await;
+    // The leader may change meanwhile.
+    let goes_on = async || {
+        run(["status", "--dir", text(replicas.dir())]).await;
+        let tip = replicas.reader.tip().await.ok()?;
+        (tip.time_ms > first.time_ms + 86_400_000).then_some(tip.clock_ms)
+    };
+    let clock_ms = eventually("blocks go on", goes_on).await;
+    let passed_ms = tally_timing::unix_ms() - first.time_ms;
+    assert!(clock_ms - first.clock_ms <= passed_ms + tally_protocol::CLOCK_TOLERANCE_MS);
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! Keeps a [`ClockNote`] beside the data folder, by which the next start reckons the outage.
 
-use std::{fs, io, os::unix::fs::FileExt, sync::Arc};
+use std::{fs, io, os::unix::fs::FileExt, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use borsh::BorshDeserialize;
@@ -11,6 +11,7 @@ use tally_timing::READING_LIFE;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
+    Settings,
     driver::Driver,
     rules::{ClockNote, SystemClocks},
 };
@@ -24,6 +25,14 @@ const UPTIME: ClockId = ClockId::Monotonic;
 
 /// Call it before the log is opened. A note that is missing or damaged counts as none.
 pub fn recall_clock(folder: &NodeFolder, driver: &Driver) {
+    if let Ok(Settings {
+        trusted_outage_seconds,
+        ..
+    }) = folder.settings()
+    {
+        let trusted = Duration::from_secs(trusted_outage_seconds);
+        driver.tell(|machine, _| machine.trust_outages_up_to(trusted));
+    }
     if let Some(note) = read(folder) {
         let reckoning = note.reckon(system_clocks());
         driver.tell(|machine, now| machine.handle_reckoning(now, reckoning));
@@ -68,7 +77,7 @@ fn read(folder: &NodeFolder) -> Option<ClockNote> {
 
 fn system_clocks() -> SystemClocks {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    let uptime = std::time::Duration::try_from(clock_gettime(UPTIME));
+    let uptime = Duration::try_from(clock_gettime(UPTIME));
     SystemClocks {
         date_ms: tally_timing::unix_ms(),
         boot: u128::from_str_radix(&boot.trim().replace('-', ""), 16).unwrap_or(0),

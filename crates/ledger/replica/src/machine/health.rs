@@ -126,6 +126,14 @@ impl Replica {
         self.health.clocks.handle_reckoning(now, reckoning);
     }
 
+    pub fn trust_outages_up_to(&mut self, length: Duration) {
+        self.health.clocks.trusted_outage = length;
+    }
+
+    pub fn handle_operators_date(&mut self, now: Duration, date_ms: u64) {
+        self.health.clocks.handle_operators_date(now, date_ms);
+    }
+
     /// What to note for the next start, once this process has followed the chain clock.
     pub fn chain_clock(&self, now: Duration) -> Option<Reckoning> {
         self.timeline.reckoning(now)
@@ -194,8 +202,10 @@ impl Replica {
 
     /// What `tally status` shows. The archive lacks `missing` blocks, and the stores have `alarms`.
     pub fn status(&mut self, now: Duration, missing: u64, alarms: Vec<String>) -> NodeStatus {
-        let ready = self.serves(now) && self.log.leader.is_some();
+        let doubt = self.lead.doubted_outage_ms.map(doubted_outage);
+        let ready = self.serves(now) && self.log.leader.is_some() && doubt.is_none();
         let stall = self.stall(now, ready, missing);
+        let stall = doubt.or(stall);
         let (log, health) = (&self.log, &self.health);
         let state = match log.phase {
             _ if health.permit.has_diverged => "diverged".to_owned(),
@@ -290,6 +300,15 @@ impl Replica {
         };
         Some(stalled(&what))
     }
+}
+
+fn doubted_outage(length_ms: u64) -> String {
+    format!(
+        "every replica's machine has restarted, and their dates say that the last block is {} s old. \
+         No block is made until another date bears that out: check the date of the operator's \
+         machine, and run `tally status --wait 60` there",
+        length_ms / 1000
+    )
 }
 
 /// The alarm of a replica that `what`, and gets nowhere.

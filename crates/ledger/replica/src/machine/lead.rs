@@ -4,10 +4,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use tally_consensus::Position;
-use tally_protocol::{Entry, Header};
+use tally_protocol::{Entry, FIRST_VERSION, Header};
 
 use super::{Output, Replica};
-use crate::rules::{Closer, LOOK_EVERY, NoCredit, Sequencer, StreamId};
+use crate::rules::{Age, Closer, LOOK_EVERY, NoCredit, Sequencer, StreamId};
 
 /// The last term that this replica was elected in. It may lose the lead and regain it in that term.
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub struct Lead {
     stored: Option<Position>,
     /// Keeps a log that says it leads and takes nothing from being asked in a tight loop.
     resume_at: Duration,
+    /// The outage that the dates show, while it waits for the operator's.
+    pub doubted_outage_ms: Option<u64>,
 }
 
 impl Lead {
@@ -75,6 +77,7 @@ impl Replica {
     }
 
     pub(super) fn start_leading(&mut self, now: Duration, date_ms: u64) {
+        self.lead.doubted_outage_ms = None;
         if !self.log.leading || self.lead.sequencer.is_some() {
             return;
         }
@@ -98,9 +101,17 @@ impl Replica {
             return;
         }
         let last = self.timeline.last_block();
-        let age_ms = (self.health.clocks).age_ms(now, date_ms, last, lead.elected_at);
+        let (clocks, header) = (&self.health.clocks, self.timeline.last());
+        let age = clocks.age(now, date_ms, last, lead.elected_at);
+        // No note is older than the first block, and version 1 counts windows in blocks.
+        let has_windows = header.height > 0 && header.version != FIRST_VERSION;
+        let age_ms = age.and_then(|age| match has_windows {
+            true => clocks.counted_ms(now, last, age),
+            false => Some(age.ms()),
+        });
         self.lead.sequencer = Closer::new(now, &self.timeline, age_ms)
             .map(|closer| Sequencer::new(self.index, &self.timeline, closer));
+        self.lead.doubted_outage_ms = age.filter(|_| self.lead.sequencer.is_none()).map(Age::ms);
     }
 
     pub(super) fn stop_leading(&mut self, now: Duration) {

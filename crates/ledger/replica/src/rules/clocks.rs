@@ -3,17 +3,18 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use smart_default::SmartDefault;
 use tally_consensus::ReplicaSet;
 use tally_protocol::CLOCK_TOLERANCE_MS;
 use tally_timing::READING_LIFE;
 
-use super::{LastBlock, Reading};
+use super::{Age, LastBlock, Reading, TRUSTED_OUTAGE};
 use crate::wire::Reckoning;
 
 /// An older reading may be of a clock that has been put right since.
 const READING_LASTS: Duration = READING_LIFE.saturating_mul(2);
 
-#[derive(Debug, Default)]
+#[derive(Debug, SmartDefault)]
 pub struct Clocks {
     members: usize,
     majority: usize,
@@ -21,6 +22,10 @@ pub struct Clocks {
     readings: BTreeMap<u32, (Reading, [Duration; 2])>,
     /// From this replica's note, as of some time after its start.
     recalled: Option<(Reckoning, Duration)>,
+    #[default(TRUSTED_OUTAGE)]
+    pub trusted_outage: Duration,
+    /// The date that the operator last gave, and when.
+    operators: Option<(u64, Duration)>,
 }
 
 impl Clocks {
@@ -38,6 +43,18 @@ impl Clocks {
         self.readings.insert(peer, (said, [asked_at, now]));
     }
 
+    pub fn handle_operators_date(&mut self, now: Duration, date_ms: u64) {
+        self.operators = Some((date_ms, now));
+    }
+
+    /// What the chain clock is to count of `age`, or `None` until the operator's date is known.
+    pub fn counted_ms(&self, now: Duration, last: LastBlock, age: Age) -> Option<u64> {
+        let by_now = |(date_ms, at): (u64, _)| {
+            date_ms.saturating_add(now.saturating_sub(at).as_millis() as u64)
+        };
+        last.counted_ms(age, self.trusted_outage, self.operators.map(by_now))
+    }
+
     /// By the note from before the start.
     pub fn recalled(&self, now: Duration) -> Option<Reckoning> {
         (self.recalled).map(|(reckoning, at)| reckoning.after(now - at))
@@ -51,13 +68,13 @@ impl Clocks {
 
     /// The time since `last` was closed, or `None` while too few clocks are heard. Any one right
     /// date can overrule the others, so all get some time from `elected_at` to answer.
-    pub fn age_ms(
+    pub fn age(
         &self,
         now: Duration,
         own_ms: u64,
         last: LastBlock,
         elected_at: Duration,
-    ) -> Option<u64> {
+    ) -> Option<Age> {
         let own = Reading {
             date_ms: own_ms,
             reckoning: self.recalled(now),
@@ -67,7 +84,7 @@ impl Clocks {
             true => self.members,
             false => self.majority,
         };
-        last.age_ms(&Vec::from_iter(peers.chain([own])), self.majority, quorum)
+        last.age(&Vec::from_iter(peers.chain([own])), self.majority, quorum)
     }
 
     fn recent(&self, now: Duration) -> impl Iterator<Item = (Reading, Duration)> {

@@ -3,6 +3,10 @@
 //! A header's date will not do as the starting point: it may be off by one leader's error. So each
 //! replica notes what its own clocks read at some value of the chain clock, and goes by how far those
 //! have moved since. An error that a date had both then and now cancels out.
+//!
+//! Dates that all jump ahead while every machine restarts look just like a long outage. To count that
+//! ends reclaim windows early, and to leave a real one out lets payments commit late. So the leader
+//! waits for the operator's date.
 
 use std::time::Duration;
 
@@ -14,6 +18,9 @@ use crate::wire::Reckoning;
 /// A note that is older than the last block by more than this may have drifted, or missed a jump.
 /// It outlasts the time for which the system may keep a note from the disk.
 const NOTE_LASTS_MS: u64 = Duration::from_secs(300).as_millis() as u64;
+
+/// Servers restart within this, so that a site comes back by itself after a short power cut.
+pub const TRUSTED_OUTAGE: Duration = Duration::from_secs(300);
 
 /// A machine's clocks at one moment.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -80,10 +87,37 @@ pub struct LastBlock {
     pub chain_ms: u64,
 }
 
+/// The time since the last block, in ms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Age {
+    /// By a clock that nobody can set.
+    Measured(u64),
+    ByDates(u64),
+}
+
+impl Age {
+    pub fn ms(self) -> u64 {
+        let (Self::Measured(ms) | Self::ByDates(ms)) = self;
+        ms
+    }
+}
+
 impl LastBlock {
+    /// What the chain clock is to count of `age`, or `None` until the operator's date is known.
+    pub fn counted_ms(self, age: Age, trusted: Duration, operators_ms: Option<u64>) -> Option<u64> {
+        match age {
+            Age::ByDates(age_ms) if Duration::from_millis(age_ms) > trusted => {
+                let witnessed_ms = operators_ms?.saturating_sub(self.date_ms);
+                let agrees = age_ms.saturating_sub(witnessed_ms) <= CLOCK_TOLERANCE_MS;
+                Some(if agrees { age_ms } else { witnessed_ms })
+            }
+            _ => Some(age.ms()),
+        }
+    }
+
     /// The time since, by the `readings` of at least `quorum` replicas, or of one that needs no
     /// date. Where dates leave it in doubt, it errs short: that ends no reclaim window early.
-    pub fn age_ms(self, readings: &[Reading], majority: usize, quorum: usize) -> Option<u64> {
+    pub fn age(self, readings: &[Reading], majority: usize, quorum: usize) -> Option<Age> {
         let reckoning = |reading: &Reading| {
             let is_recent =
                 |it: &Reckoning| self.chain_ms.saturating_sub(it.since_ms) <= NOTE_LASTS_MS;
@@ -92,7 +126,7 @@ impl LastBlock {
         let reckonings = || readings.iter().filter_map(reckoning);
         let monotonic = reckonings().filter(|it| !it.is_by_date);
         if let Some(now_ms) = monotonic.map(|it| it.now_ms).max() {
-            return Some(now_ms.saturating_sub(self.chain_ms));
+            return Some(Age::Measured(now_ms.saturating_sub(self.chain_ms)));
         }
         if readings.len() < quorum {
             return None;
@@ -110,6 +144,7 @@ impl LastBlock {
         ages.sort_unstable();
         let shortest = ages.first().copied().unwrap_or(0);
         let reached = ages.into_iter().nth_back(majority - 1);
-        Some((reached.filter(|age| age - shortest <= CLOCK_TOLERANCE_MS)).unwrap_or(shortest))
+        let reached = reached.filter(|age| age - shortest <= CLOCK_TOLERANCE_MS);
+        Some(Age::ByDates(reached.unwrap_or(shortest)))
     }
 }

@@ -1,6 +1,6 @@
 //! How long an outage is taken to have lasted, under every kind of wrong date.
 
-use tally_replica::rules::{ClockNote, LastBlock, Reading, SystemClocks};
+use tally_replica::rules::{ClockNote, LastBlock, Reading, SystemClocks, TRUSTED_OUTAGE};
 
 const DATE_MS: i64 = 1_800_000_000_000;
 const CHAIN_MS: u64 = 9_000_000;
@@ -36,11 +36,17 @@ fn reading(before: i64, after: i64, has_rebooted: bool) -> Reading {
 
 /// Among three replicas, after a block whose date is off by `misdated_ms`.
 fn age_ms(misdated_ms: i64, readings: &[Reading]) -> Option<u64> {
+    counted_ms(misdated_ms, readings, None)
+}
+
+/// The operator's date, if it is known, is `operators_ms` after the last block's true one.
+fn counted_ms(misdated_ms: i64, readings: &[Reading], operators_ms: Option<i64>) -> Option<u64> {
     let last = LastBlock {
         date_ms: (DATE_MS + misdated_ms) as u64,
         chain_ms: CHAIN_MS,
     };
-    last.age_ms(readings, 2, 3)
+    let operators_ms = operators_ms.map(|it| (DATE_MS + it) as u64);
+    last.counted_ms(last.age(readings, 2, 3)?, TRUSTED_OUTAGE, operators_ms)
 }
 
 fn pairs() -> impl Iterator<Item = (i64, i64)> {
@@ -108,10 +114,38 @@ fn replicas_with_no_note_go_by_the_last_blocks_date() {
     }
 }
 
+#[test]
+fn dates_that_all_jump_ahead_while_every_machine_restarts_are_not_counted() {
+    let noted = reading(0, DAY_MS, true);
+    for reckoning in [noted.reckoning, None] {
+        let readings = [Reading { reckoning, ..noted }; 3];
+        assert_eq!(age_ms(0, &readings), None);
+        let counted = counted_ms(0, &readings, Some(OUTAGE_MS as i64));
+        assert_eq!(counted, Some(OUTAGE_MS));
+    }
+}
+
+#[test]
+fn a_long_outage_counts_in_full_once_the_operators_date_bears_it_out_and_never_for_more() {
+    let (readings, length_ms) = ([reading(0, DAY_MS, true); 3], DAY_MS + OUTAGE_MS as i64);
+    for error in [-30_000, 0, 3 * DAY_MS] {
+        let counted = counted_ms(0, &readings, Some(length_ms + error));
+        assert_eq!(counted, Some(length_ms as u64));
+    }
+    assert_eq!(counted_ms(0, &readings, Some(-DAY_MS)), Some(0));
+}
+
+#[test]
+fn a_long_outage_waits_for_nobody_while_one_machine_has_stayed_up() {
+    let mut stayed_up = reading(0, 0, false);
+    stayed_up.reckoning.as_mut().unwrap().now_ms = CHAIN_MS + DAY_MS as u64;
+    assert_eq!(age_ms(0, &[stayed_up]), Some(DAY_MS as u64));
+}
+
 /// A known issue: the replicas see just what an outage of that length would show them.
 #[test]
 #[should_panic(expected = "the jump is counted")]
-fn dates_that_all_jump_ahead_while_every_machine_restarts_are_not_counted() {
-    let readings = [reading(0, DAY_MS, true); 3];
+fn dates_that_all_jump_by_less_than_the_trusted_outage_are_not_counted() {
+    let readings = [reading(0, 200_000, true); 3];
     assert_eq!(age_ms(0, &readings), Some(OUTAGE_MS), "the jump is counted");
 }
