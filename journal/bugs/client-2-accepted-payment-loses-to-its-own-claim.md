@@ -24,15 +24,23 @@ A promise was told to each peer once, with no answer, and the peer kept nothing 
 - Only older claims used to yield. A paused gateway reads a claim late and takes it for new, so age is no longer compared.
 - Letting an older *payment* yield too would let the newer be accepted at once, and would take back another phone's `accepted` to do it. The newer caller stays instead.
 
-Still open: a gateway that is cut off from the promising one, but not from the ledger, is not waited for and may send a claim. It cannot be told from a dead one, and waiting for that would end `accepted` at any gateway's failure. The wallet's own wait of three blocks remains.
+## The gateway that is cut off
+
+That left a gateway which is cut off from the promising one, but not from the ledger. It was not waited for, since it could not be told from a dead one, and might send a claim. This was found by reasoning.
+
+The replicas can tell the two apart, as every gateway calls their roster. They now say how long ago each did, and nobody hears `accepted` while a gateway that has called within 1.5 s does not answer.
+One that was cut off from the ledger too sends no claim until a second after its blocks resume. Having the cut-off gateway hold its claims back for as long as the cut lasts would have stopped claims wherever gateways cannot reach each other, so it is the word that is withheld.
+
+A claim that had left for the log as the cut began can still land when it heals. The wallet's own wait of three blocks remains.
 
 ## Test
 
-The first five tests in [rivals.rs](../../crates/gateway/machine/tests/rules/rivals.rs). They failed before the fix.
+The first five tests in [rivals.rs](../../crates/gateway/machine/tests/rules/rivals.rs). They failed before the fix. The last two there are of the cut-off gateway, and fail with that fix taken out. Neither ran on real processes.
 
 ## Cost
 
 - `accepted` waits for the slowest gateway that is heard, and for up to a second when one falls silent. No calm payment waits.
 - Each gateway keeps about 100 bytes for every accepted payment in the network, and each step of a job looks its nonce up there.
 - A cancel, or any other rival of a queued payment, no longer hears `accepted`. The cancel of an account's opening payment has the shape of a claim, and now yields to it.
+- Gateways call the roster twice a second, and not every 2 s. After one fails, `accepted` waits up to 1.5 s.
 - Bulletins have new fields. A gateway of the last release is not waited for.

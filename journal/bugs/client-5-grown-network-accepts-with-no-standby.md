@@ -20,12 +20,12 @@ A gateway is not alone while the newest charter lists an added gateway other tha
 
 A charter gives no index or zone, so it cannot replace the roster: it only shows that somebody is missing. A gateway finds itself there by its datagram key, as the address may be a public one.
 
-Still open: a folder of 447d41e lists no gateways, and a charter does not list those that came with genesis. Such a gateway is still alone until the roster names another. Listing them in its `node.toml` closes that.
+That left the folders of 447d41e, which list no gateways, while a charter does not list those that came with genesis. Such a gateway cannot know that it is the only one, so it no longer assumes it. Remembering its peers on disk would not cover its first start.
 
 ## Test
 
-`a_gateway_is_not_alone_while_the_charter_lists_another_that_it_has_not_met` in [standby.rs](../../crates/gateway/machine/tests/rules/standby.rs). It failed before the fix.
+`a_gateway_is_not_alone_while_the_charter_lists_another_that_it_has_not_met` in [standby.rs](../../crates/gateway/machine/tests/rules/standby.rs). It failed before the fix. So did `a_gateway_whose_folder_lists_no_gateways_does_not_take_itself_for_the_only_one`.
 
 ## Cost
 
-To shrink to one gateway, those that were issued later must now be revoked.
+To shrink to one gateway, those that were issued later must now be revoked. The only gateway of a network from 447d41e must list itself in its `node.toml`, or its callers stay until they commit.

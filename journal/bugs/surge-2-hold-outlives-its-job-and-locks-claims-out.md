@@ -10,7 +10,7 @@
 
 **Tried and wrong guesses.** The report suggested letting any gateway end any note of the intent. But two well gateways may hold copies with different patience, and the first to give up would then free a claim to beat the other's accepted payment.
 
-**What remains** (last-5, found by a model that tested this fix). If the standby is killed too, no gateway has the job, so none ends the hold. Letting an orphaned hold lapse unless somebody announces it again is untried.
+**Later.** If the standby was killed too, no gateway ended the hold. [The fix of last-5](last-5-holds-outlive-or-erase-each-other.md) replaced this one.
 
 **Test.** `a_hold_ends_with_its_job_at_the_gateway_that_took_it_up`.
 

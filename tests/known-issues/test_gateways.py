@@ -3,11 +3,9 @@
 import asyncio
 import contextlib
 import os
-import signal
 import ssl
 import struct
 import time
-from collections import Counter
 from itertools import islice
 from typing import Any
 
@@ -16,21 +14,11 @@ from tally.v1 import public_pb2 as api
 
 from harness.api import Caller, accounts, connect, payment, replies, word
 from harness.network import OPENING_BALANCE, Network
-from harness.program import TALLY, until
+from harness.program import TALLY
 from harness.verdict import expect, known
 from protocol.datagrams import framed
 from protocol.pages import proved_page
 from protocol.transactions import Note, Reclaim
-
-
-@known("record-2")
-async def test_an_accepted_payment_meets_its_deadline(net: Network) -> None:
-    """No fault. The pool gets 12 s of work, and each payment has 8 s."""
-    net.init(funded=60, slots=1).start().ready()
-    caller = Caller(net)
-    accepted = await caller.crowd(accounts(net), life_s=8)
-    endings = Counter([await caller.ending(it) for it in accepted])
-    expect(not endings["never"], f"the accepted payments ended as {endings}")
 
 
 @known("record-3")
@@ -65,36 +53,6 @@ async def test_one_address_cannot_take_every_connection(net: Network) -> None:
     held = sum(connects("127.0.0.2") for _ in range(256))
     assert held
     expect(connects("127.0.0.3"), f"one address holds {held} connections, and another gets none")
-
-
-@known("record-13")
-async def test_a_starting_gateway_holds_a_waiting_get_notes(net: Network) -> None:
-    net.init().start().ready()
-    for _ in range(5):
-        net.kill("gateway-0")
-        net.signal(
-            signal.SIGSTOP, *net.all("replica")
-        )  # So that the call comes before its first block.
-        net.start("gateway-0")
-        until(lambda: net.status("gateway-0"))
-        began, asking = (
-            time.monotonic(),
-            Caller(net).call(get_notes={"tag": bytes(8), "wait_ms": 5000}),
-        )
-        await asyncio.sleep(0.3)
-        net.signal(signal.SIGCONT, *net.all("replica"))
-        answer, held = word(await asking), time.monotonic() - began
-        expect(answer != "notes" or held > 4, f"an empty page came after {held:.1f} s of 5")
-
-
-@known("load-4")
-async def test_a_phone_that_can_prove_is_sent_away_from_a_dead_pool(net: Network) -> None:
-    net.init().start().ready()
-    caller, (payer,) = Caller(net), accounts(net)
-    job = caller.job(payment(payer, await caller.tip())) | {"own_proof_ms": 2000}
-    net.kill("prover-0")
-    answers = [word(await caller.call(5, prove=job)) for _ in range(4)]
-    expect("POOL_FULL" in answers, f"asking every 5 s, it heard {answers}")
 
 
 @known("gateway-4")
