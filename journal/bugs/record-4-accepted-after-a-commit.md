@@ -6,7 +6,7 @@
 
 **Cause.** The gateway answered while it was reading the account again after a gap in its feed, and the wallet dropped the header of a shed payment's answer.
 
-**Fix.** 0368199 and 72a9c8f changed those two places. A later review found both right, and no other answer whose header the wallet drops.
+**Fix.** 0368199 and 72a9c8f changed those two places. A later review found both right: the wallet now keeps the header of every answer about an attempt.
 
 **Tried.** On f04f5bd a gateway was paused 15 times for 3 to 16 s, with 50 jobs just sent to it, while those and 50 more committed through the other gateway. As it woke it was sent each job again, asked for each outcome, and asked for a header and an account.
 Of 3,750 answers about jobs, none said `accepted` or `pending` at a height by which all had committed, and no read was below its `min_height`. The run did not check that the feed had a gap, and had no overload, so no payment was shed.
