@@ -11,5 +11,6 @@
 **What remains.** A replica whose store is really gone still holds up a full restart, with the alarm that names the step. Its store may be the only witness of a rollback, and a deleted one looks like one that is not mounted yet.
 
 **Test.** `a_damaged_mark_or_list_of_segments_stops_no_start_and_no_backup`. The find's script now serves after 1.2 s.
+A deleted checkpoint held up a restart in the same way, and now counts as damage: `one_deleted_checkpoint_does_not_keep_the_others_down_after_all_restart`.
 
 **Cost.** None.
