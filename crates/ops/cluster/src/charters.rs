@@ -113,6 +113,9 @@ impl Operator {
         let refusal = Mutex::new(None);
         let needed = async || {
             let rules = self.read_rules(&[]).await?;
+            if proposed.lock().is_none() {
+                self.learn_from_gateways().await?;
+            }
             let in_force = match rules.charter.is_empty() {
                 true => self.genesis().first_charter().into(),
                 false => decode::<SignedCharter>("charter", &rules.charter)?.charter,
@@ -120,7 +123,7 @@ impl Operator {
             let newest = self.genesis().charter_serial();
             ensure!(
                 in_force.serial == newest,
-                "the ledger lacks charter {newest}"
+                "the ledger lacks charter {newest}: if its block was lost, run `tally backup resume --unnoticed`"
             );
             let mut proposed = proposed.lock();
             match &*proposed {

@@ -12,7 +12,7 @@ use tally_protocol::{Hash, Header};
 use tokio::time::sleep;
 
 use super::{run_with_ports, settles_on};
-use crate::harness::{Network, PATIENCE, copy_folder, eventually, run, text};
+use crate::harness::{Network, PATIENCE, copy_folder, copy_of_operator, eventually, run, text};
 
 fn each(replicas: &[u32]) -> impl Iterator<Item = Peer> {
     replicas.iter().copied().map(Peer::replica)
@@ -488,6 +488,63 @@ async fn assert_replaced_keys_end_at_the_tip(resume: impl AsyncFnOnce(&Network, 
 async fn keys_that_were_replaced_in_lost_blocks_prove_nothing_above_the_resumed_tip() {
     let resume = async |it: &Network, store: &Path| restore_and_resume(it, &[0, 1, 2], store).await;
     assert_replaced_keys_end_at_the_tip(resume).await;
+}
+
+#[tokio::test]
+async fn a_second_resume_from_a_newer_backup_keeps_the_proofs_of_its_blocks() {
+    let network = Network::start().await;
+    let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    save(&network, old.path()).await;
+    (network.wait_for_height(network.tip().await.height + 100)).await;
+    let paid = network
+        .pay(&mut network.account(), &network.account(), 1)
+        .await;
+    save(&network, new.path()).await;
+    (network.tally(&["credential", "replace", "replica-2"]).await).success();
+    settles_on(&network, &[0, 1, 2]).await;
+    for store in [old.path(), new.path()] {
+        restore_and_resume(&network, &[0, 1, 2], store).await;
+    }
+    assert!(last_height_of_the_first_keys(&network) >= paid.receipt.block.header.height);
+    assert_audits(&network).await;
+}
+
+/// Has another copy of the folder replace `name`, and then loses all that knows of it but gateways.
+async fn lose_a_change_of(name: &str, network: &Network) {
+    let (store, other) = (
+        tempfile::tempdir().unwrap(),
+        copy_of_operator(network.dir()),
+    );
+    let copy = other.path();
+    save(network, store.path()).await;
+    (run(["credential", "replace", name, "--dir", text(copy)]).await).success();
+    let serial = Operator::open(copy).unwrap().genesis().charter_serial();
+    for gateway in network.nodes_of(Role::Gateway) {
+        let has_it = async || {
+            let folder = network.folder(gateway).ok()?;
+            (folder.genesis().charter_serial() == serial).then_some(())
+        };
+        eventually("the gateway has it", has_it).await;
+    }
+    lose_machines(network, &[0, 1, 2]);
+    restore(network, &[0, 1, 2], store.path()).await;
+}
+
+#[tokio::test]
+async fn a_resume_orders_again_a_charter_that_only_the_gateways_hold() {
+    let network = Network::start().await;
+    lose_a_change_of("monitor", &network).await;
+    network.tally(&["backup", "resume"]).await.success();
+    let operator = Operator::open(network.dir()).unwrap();
+    assert!(operator.genesis().keys().has_retired("monitor-0", 0));
+    assert!(!operator.rules(&[]).await.unwrap().charter.is_empty());
+}
+
+#[tokio::test]
+async fn a_resume_refuses_replicas_that_the_gateways_know_to_be_replaced() {
+    let network = Network::start().await;
+    lose_a_change_of("replica-1", &network).await;
+    (network.tally(&["backup", "resume"]).await).fails_with("which changed the replicas");
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use tally_api::pb::{BlockId, HeldBlocks};
 use tally_archive::{Archive, StoredBlock};
-use tally_protocol::{Genesis, Header, SignedHeader};
+use tally_protocol::{Header, SignedHeader};
 
 use crate::storage::Storage;
 
@@ -14,6 +14,8 @@ use crate::storage::Storage;
 pub struct Blocks {
     /// The archive may lack this block, if the checkpoint came from a peer.
     pub checkpoint: Header,
+    /// By the charter in the checkpoint.
+    key_set_ends: Vec<u64>,
     /// Weak, so that a stopped replica's files are closed.
     archive: Weak<Archive>,
     /// By height.
@@ -22,8 +24,11 @@ pub struct Blocks {
 
 impl Blocks {
     pub fn new(storage: &Storage) -> Self {
+        let charter = storage.restored.ledger.view().charter();
+        let sets = charter.iter().flat_map(|it| &it.key_sets);
         Self {
             checkpoint: Header::clone(&storage.restored.header),
+            key_set_ends: sets.map(|it| it.last_height.unwrap_or(u64::MAX)).collect(),
             archive: Arc::downgrade(&storage.archive),
             logged: Vec::new(),
         }
@@ -39,6 +44,7 @@ impl Blocks {
         let archive = Weak::new();
         Self {
             checkpoint,
+            key_set_ends: Vec::new(),
             archive,
             logged: Vec::new(),
         }
@@ -61,15 +67,11 @@ impl Blocks {
     }
 
     /// `None` if the newest block cannot be read.
-    pub fn held(&self, genesis: &Genesis, heights: &[u64]) -> Option<HeldBlocks> {
+    pub fn held(&self, heights: &[u64]) -> Option<HeldBlocks> {
         let newest = self.newest()?;
         let found = heights.iter().filter_map(|height| self.header(*height));
-        let is_unproved = |height: &u64| {
-            let signed = self.read(*height, |it| it.signed().clone());
-            signed.is_some_and(|it| it.check(genesis).is_err())
-        };
         Some(HeldBlocks {
-            unproved: heights.iter().copied().filter(is_unproved).collect(),
+            key_set_ends: self.key_set_ends.clone(),
             found: found.map(|it| id_of(&it)).collect(),
             newest: Some(id_of(&newest)),
             last_paid: Some(id_of(&self.last_paid(newest))),

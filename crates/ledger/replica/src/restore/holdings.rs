@@ -36,7 +36,7 @@ impl Restore {
             logged.extend(served.filter(|it| it.restored_ms == self.chain().0 && it.height > end));
         }
         let blocks = self.blocks.clone().with_logged(logged);
-        let held = blocks.held(self.folder.genesis(), heights);
+        let held = blocks.held(heights);
         Ok(HeldBlocks {
             last_term: last.max(tip.position).map_or(0, |it| it.term),
             is_damaged,

@@ -10,23 +10,22 @@ use tally_protocol::{Charter, Directive, LIFETIME_BLOCKS};
 use crate::Operator;
 
 impl Operator {
-    /// The first block that each ended set of keys no longer proves.
-    pub(super) fn heights_past_old_keys(&self) -> Vec<u64> {
-        let charter = self.genesis().keys();
-        let ends = charter.key_sets.iter().filter_map(|set| set.last_height);
-        ends.map(|last| last + 1).collect()
-    }
-
-    /// Rolled-back replicas make blocks with the keys that they had then, until they hear of the
-    /// newest charter. If that voids any, this signs another, which the resume then orders.
-    pub(super) fn keep_blocks_proved(&self, disks: &[Holdings]) -> Result<()> {
+    /// The disks may hold blocks that were made with keys which the newest charter ends earlier. If
+    /// so, this signs another, which the resume then orders.
+    pub(super) fn keep_blocks_proved<'a>(
+        &self,
+        disks: impl Iterator<Item = &'a Holdings> + Clone,
+    ) -> Result<()> {
+        // A few more may have been on their way to the disks.
+        let newest = disks.clone().map(Holdings::height).max().unwrap_or(0) + LIFETIME_BLOCKS;
         let in_force = self.genesis().keys();
-        let newest = disks.iter().map(Holdings::height).max().unwrap_or(0);
-        let is_void = |height| disks.iter().any(|it| it.blocks.unproved.contains(&height));
         let mut next = Charter::clone(&in_force);
-        for last in last_heights(&mut next).filter(|last| is_void(**last + 1)) {
-            // A few more may have been on their way to the disks.
-            *last = newest + LIFETIME_BLOCKS;
+        for (place, set) in next.key_sets.iter_mut().enumerate() {
+            let ends = disks
+                .clone()
+                .filter_map(|it| it.blocks.key_set_ends.get(place));
+            let used_until = ends.copied().fold(newest, u64::min);
+            set.last_height = set.last_height.map(|last| last.max(used_until));
         }
         if next == *in_force {
             return Ok(());
@@ -40,17 +39,18 @@ impl Operator {
 
     /// Call it once the new chain holds the newest charter.
     pub(super) async fn end_old_keys_at_the_tip(&self) -> Result<()> {
-        if self.heights_past_old_keys().is_empty() {
+        let charter = self.genesis().keys();
+        let Some(last) = charter
+            .key_sets
+            .iter()
+            .filter_map(|it| it.last_height)
+            .max()
+        else {
             return Ok(());
-        }
-        let tip = self.rules(&[]).await?.height;
-        if self.heights_past_old_keys().iter().any(|it| *it > tip + 1) {
+        };
+        if last > self.rules(&[]).await?.height {
             self.amend_charter(|_| Ok(())).await?;
         }
         Ok(())
     }
-}
-
-fn last_heights(charter: &mut Charter) -> impl Iterator<Item = &mut u64> {
-    (charter.key_sets.iter_mut()).filter_map(|set| set.last_height.as_mut())
 }

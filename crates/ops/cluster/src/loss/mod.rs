@@ -3,6 +3,7 @@
 mod beginning;
 mod disks;
 mod key_sets;
+mod lost_charters;
 
 use std::collections::BTreeSet;
 
@@ -74,19 +75,19 @@ impl Operator {
         }
         // Disks that do not fit together are refused before any replica is stopped.
         disks_to_replace(&disks::holdings(folder, &disks, Vec::new()).await?)?;
+        self.learn_from_gateways().await?;
 
         self.spend_first_start()?;
         // A log may have brought a newer list of members.
         let disks = disks::ask_every_member(folder).await?;
         let disks = disks::stop(folder, self.next_loss(&disks, others)?).await?;
-        let mut heights = self.heights_past_old_keys();
-        heights.extend(self.height_of_controls()?);
+        let heights = Vec::from_iter(self.height_of_controls()?);
         let holdings = disks::holdings(folder, &disks, heights).await?;
         let replaced = disks_to_replace(&holdings).context("the replicas have stopped")?;
-        let kept = holdings.iter().filter(|it| replaced & 1 << it.replica == 0);
-        let controls = self.controls_after_loss(kept.flat_map(|it| &it.blocks.found))?;
+        let kept = || holdings.iter().filter(|it| replaced & 1 << it.replica == 0);
+        let controls = self.controls_after_loss(kept().flat_map(|it| &it.blocks.found))?;
 
-        self.keep_blocks_proved(&holdings)?;
+        self.keep_blocks_proved(kept())?;
         let loss = Loss {
             replaced,
             ..self.next_loss(&disks, others)?

@@ -1,0 +1,57 @@
+//! Charters of lost blocks that only the gateways still hold. They take no other under the same
+//! serial, so the operator must go on from theirs.
+
+use anyhow::{Result, ensure};
+use tally_client::{Client, Link};
+use tally_node::{ClientFile, Peer};
+use tally_protocol::{Charter, Member};
+use tally_timing::{HICCUP, SLOWEST_ANSWER};
+
+use crate::{Operator, retry};
+
+impl Operator {
+    /// Takes up the newest charter that a gateway's handshake shows. Call it once the replicas have
+    /// shown theirs.
+    pub(crate) async fn learn_from_gateways(&self) -> Result<()> {
+        let (known, genesis) = (self.genesis().keys(), self.genesis().afresh());
+        if let Some(charter) = self.genesis().charter() {
+            genesis.adopt(&charter)?;
+        }
+        let file = ClientFile {
+            genesis,
+            ..self.client_file()
+        };
+        let Ok(client) = Client::to_network(&file) else {
+            return Ok(());
+        };
+        let has_tried = |link: &Link| link.is_up() || link.failure().is_some();
+        let tried = async || {
+            ensure!(client.links().iter().all(has_tried));
+            Ok(())
+        };
+        _ = retry(SLOWEST_ANSWER, HICCUP / 10, tried).await;
+
+        let Some(shown) = file.genesis.charter().filter(|it| it.serial > known.serial) else {
+            return Ok(());
+        };
+        ensure!(
+            has_same_replicas(&known, &shown),
+            "a gateway holds charter {}, which changed the replicas, and neither they nor this \
+             folder know it: use the operator's folder that made it, and the replicas' folders \
+             beside that. If those are lost, rebuild the other nodes from this one first",
+            shown.serial
+        );
+        self.genesis().adopt(&shown)?;
+        self.folder().save_charter()
+    }
+}
+
+/// Otherwise the replicas would stop on hearing of `later`, for want of their keys.
+fn has_same_replicas(known: &Charter, later: &Charter) -> bool {
+    let is_shut_out = |it: &Member| {
+        later.retired.iter().any(|retired| {
+            retired.node == Peer::replica(it.index).to_string() && !known.retired.contains(retired)
+        })
+    };
+    known.replicas == later.replicas && !known.replicas.iter().any(is_shut_out)
+}
