@@ -16,7 +16,9 @@ A device saves the next generation's keys before its rotation leaves. They depen
 
 The new owner key comes from the seed and the rotation's random idempotency key, which its record already holds ([the derivation](../../docs/wallet-rules.md#keys-and-records)). A device keeps the owner key of each rotation that it has prepared or followed. A reader accepts that key or the generation's, whichever fits the state's commitment, so accounts that earlier releases rotated restore as before.
 
-**What remains:** sealing and record keys still come from the generation. Such a copy cannot spend, but a changed program could read with it until the account has rotated past the generations that it holds.
+A rotation also goes past the generation of a lost one: of any that its device knows, and on a restored chain [of one more](wallet-10-lost-rotation-hides-notes.md).
+
+**What remains**, mainly after a rotation that was cut off: sealing and record keys still come from the generation. Such a copy cannot spend, but a changed program could read with it until the account has rotated past the generations that it holds.
 
 ## Tried and wrong guesses
 
@@ -25,6 +27,7 @@ The new owner key comes from the seed and the rotation's random idempotency key,
 | Save the new keys only after the commit | A device that crashes in between is shut out, and copies that exist already stay in |
 | Rotate twice in a row | It keeps the format. But a copy from lost blocks can be any number of generations ahead, and 255 rotations become 127 |
 | Skip a generation | A cut-off rotation then saves the one that the next will skip to |
+| Save the new generation locked under the record's nonce, which only a commit publishes | Weighed and not built. A file that cannot read that generation cannot seal a record to it either, so a rotation would no longer resume after a restart. The thief would stay in, able to spend |
 | Make the sealing key random too | Money sent to [a lost rotation's address](wallet-10-lost-rotation-hides-notes.md) could never be found from the phrase |
 
 The first version added 32 bytes to every wallet in memory, and failed the test that bounds an idle one. All that rotations bring in now stands behind one pointer.

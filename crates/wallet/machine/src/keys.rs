@@ -11,7 +11,7 @@ use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use self::later::Later;
 
-/// How many times an account's key has been rotated.
+/// It rises with each rotation of an account's key.
 pub type Generation = u8;
 
 type Secret = [u8; 32];
@@ -126,7 +126,7 @@ impl Keys {
     }
 
     pub fn address_of(&self, generation: Generation) -> Address {
-        let secret = Zeroizing::new(derive(self.secret(generation), "sealing", &[]));
+        let secret = self.sealing_secret(generation);
         Address {
             network: self.network,
             account: self.account,
@@ -146,7 +146,11 @@ impl Keys {
     }
 
     pub(crate) fn sealing(&self, generation: Generation) -> SealingSecret {
-        SealingSecret::new(&derive(self.secret(generation), "sealing", &[]))
+        SealingSecret::new(&self.sealing_secret(generation))
+    }
+
+    fn sealing_secret(&self, generation: Generation) -> Zeroizing<Secret> {
+        Zeroizing::new(derive(self.secret(generation), "sealing", &[]))
     }
 
     /// Bound to the account, so that no two networks share one.

@@ -1,9 +1,11 @@
 //! A wallet's file on a disk that changes bits.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use rusqlite::Connection;
-use tally_wallet::{Book, Error, Key, Store};
+use tally_wallet::{
+    Action, Book, Change, Error, Failure, HeldNote, Key, Limit, OpenOrder, Order, Store,
+};
 
 const PAGE: usize = 4096;
 
@@ -125,4 +127,71 @@ fn a_program_that_keeps_no_checksums_can_read_the_file_and_cannot_change_it() {
     assert!(count.unwrap() > 0);
     assert!(other.execute("DELETE FROM settings", []).is_err());
     assert_eq!(answers(&path, None).unwrap(), expected);
+}
+
+#[test]
+fn a_page_whose_write_the_disk_lost_is_refused_or_hides_no_note() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    copy_released("release-2/wallet-4", &path);
+    let mut store = Store::open(&path, Some("sesame")).unwrap();
+    store.set_passphrase(None).unwrap();
+    let (before, mut notes) = (fs::read(&path).unwrap(), store.load().unwrap().notes);
+    let new = HeldNote {
+        position: 1000,
+        ..(*notes[0]).clone()
+    };
+    notes.push(new.into());
+    let found = Change::Note(notes.last().unwrap().clone());
+    store.apply(&[found]).unwrap();
+    drop(store);
+    let (after, mut refused) = (fs::read(&path).unwrap(), 0);
+    for (index, old) in before.chunks(PAGE).enumerate() {
+        let mut bytes = after.clone();
+        bytes[index * PAGE..][..PAGE].copy_from_slice(old);
+        fs::write(&path, bytes).unwrap();
+        match Store::open(&path, None).and_then(|it| it.load()) {
+            Ok(saved) => assert!(saved.notes == notes, "page {index} hides a note"),
+            Err(error) => refused += usize::from(matches!(error, Error::Damaged)),
+        }
+    }
+    assert!(refused >= 2, "{refused}");
+}
+
+/// SQLite keeps no copy of a free page that it reuses, so a power cut can leave one torn.
+#[test]
+fn a_torn_free_page_is_no_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    copy_released("voids/wallet-5", &path);
+    let mut store = Store::open(&path, None).unwrap();
+    let order = |number| Order {
+        key: Key::from(number),
+        action: Action::Redeem(1),
+        give_up_at: Duration::ZERO,
+    };
+    let given = (0..3000).map(|it| OpenOrder {
+        order: order(it),
+        limit: Limit::Unmeasured,
+        list: None,
+    });
+    let dropped = (0..1000).map(|it| Change::Failed(order(it), Failure::Withdrawn));
+    store
+        .apply(&Vec::from_iter(given.map(Change::Ordered)))
+        .unwrap();
+    store.apply(&Vec::from_iter(dropped)).unwrap();
+    drop(store);
+    let (expected, mut bytes) = (answers(&path, None).unwrap(), fs::read(&path).unwrap());
+    let start_of = |at: usize| {
+        let number = u32::from_be_bytes(*bytes[at..].first_chunk().unwrap());
+        (number as usize - 1) * PAGE
+    };
+    // The header names the page that lists the free ones.
+    let free = start_of(start_of(32) + 8);
+    bytes[free..][..PAGE / 2].fill(7);
+    fs::write(&path, bytes).unwrap();
+    let mut store = Store::open(&path, None).unwrap();
+    store.set_passphrase(Some("sesame")).unwrap();
+    drop(store);
+    assert_eq!(answers(&path, Some("sesame")).unwrap(), expected);
 }

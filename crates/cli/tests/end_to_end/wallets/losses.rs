@@ -336,9 +336,7 @@ async fn money_sent_to_a_lost_rotations_address_is_found_by_the_next_rotation() 
     eventually("the note is found", is_found).await;
 }
 
-/// A known issue: a device holds no key of a generation that is still to come.
 #[tokio::test]
-#[should_panic(expected = "the note is not seen")]
 async fn money_sent_to_a_lost_rotations_address_shows_at_once_on_a_restored_wallet() {
     let (town, issuer) = Town::start().await;
     let new = restored_after_a_lost_rotation(&town, &issuer).await;

@@ -6,6 +6,7 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_kernel::SealingSecret;
 use tally_protocol::{PublicKey, SigningKey};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
@@ -17,6 +18,8 @@ pub(super) struct Later {
     /// From generation 1 on.
     pub generations: Vec<Secret>,
     owners: Vec<Owner>,
+    /// The sealing key of a generation that the next rotation skips, since a lost one may have had it.
+    spare: Option<Secret>,
     /// What every rotation's owner key comes from, while the seed is lent. It is never stored.
     lent: Option<Secret>,
 }
@@ -24,6 +27,7 @@ pub(super) struct Later {
 static NONE: Later = Later {
     generations: Vec::new(),
     owners: Vec::new(),
+    spare: None,
     lent: None,
 };
 
@@ -42,19 +46,21 @@ impl Later {
         (self != NONE).then(|| Box::new(self))
     }
 
-    /// The owners come last and have no count, so that keys from before them read as they are.
+    /// Only the generations are always there, so that an earlier release's keys read as they are.
     pub fn write(later: &Option<Box<Self>>, out: &mut impl Write) -> io::Result<()> {
         let later = later.as_deref().unwrap_or(&NONE);
         later.generations.serialize(out)?;
-        later.owners.iter().try_for_each(|it| it.serialize(out))
+        match later.owners.is_empty() && later.spare.is_none() {
+            true => Ok(()),
+            false => (&later.owners, &later.spare).serialize(out),
+        }
     }
 
     pub fn read(input: &mut impl Read) -> io::Result<Option<Box<Self>>> {
         let (mut later, mut first) = (NONE.clone(), [0]);
         later.generations = Vec::deserialize_reader(input)?;
-        while input.read(&mut first)? > 0 {
-            let owner = Owner::deserialize_reader(&mut first.chain(&mut *input))?;
-            later.owners.push(owner);
+        if input.read(&mut first)? > 0 {
+            (later.owners, later.spare) = <_>::deserialize_reader(&mut first.chain(input))?;
         }
         Ok(later.boxed())
     }
@@ -70,6 +76,7 @@ impl Keys {
         let later = Later {
             generations,
             owners,
+            spare: self.later().spare,
             lent,
         };
         keys.later = later.boxed();
@@ -97,9 +104,9 @@ impl Keys {
         self.later().lent.is_some()
     }
 
-    /// Whether these keys are enough for the order under `rotation` to leave generation `from`.
-    pub(crate) fn can_rotate(&self, from: Generation, rotation: &Key) -> bool {
-        self.newest() > from && (self.are_lent() || self.owner_after(rotation).is_some())
+    /// Whether these keys are enough for the order under `rotation` to reach generation `to`.
+    pub(crate) fn can_rotate(&self, to: Generation, rotation: &Key) -> bool {
+        self.newest() >= to && (self.are_lent() || self.owner_after(rotation).is_some())
     }
 
     /// The owner key that the order under `rotation` brings in, if it has been learned.
@@ -121,6 +128,18 @@ impl Keys {
                 secret,
             });
         }
+    }
+
+    /// Keeps for good what opens the notes to that generation's address, if the seed is lent.
+    pub(crate) fn keep_spare(&mut self, generation: Generation) {
+        let secret = self.are_lent().then(|| self.sealing_secret(generation));
+        if let Some((later, secret)) = self.later.as_mut().zip(secret) {
+            later.spare = Some(*secret);
+        }
+    }
+
+    pub(crate) fn spare(&self) -> Option<SealingSecret> {
+        self.later().spare.as_ref().map(SealingSecret::new)
     }
 
     /// Signs for a state of that generation and owner.

@@ -61,10 +61,7 @@ impl Step<'_> {
         if let Some(order) = plan.orders.first().filter(|it| it.action == Action::Rotate) {
             self.core.keys.learn(&order.key);
             plan.goal = Goal::Rotation;
-            let generation = self
-                .core
-                .kept_generation()
-                .max(self.core.progress.generation + 1);
+            let generation = self.core.next_generation().expect("it can rotate");
             self.save(Change::Keys(self.core.keys.through(generation)));
         }
         if matches!(plan.goal, Goal::Orders | Goal::Funds | Goal::Race) {
@@ -136,8 +133,11 @@ impl Step<'_> {
     ) -> Result<SignedIntent, KernelError> {
         let (genesis, keys) = (self.genesis(), &self.core.keys);
         let generation = self.core.progress.generation;
-        let next_generation = generation + u8::from(plan.goal == Goal::Rotation);
-        let envelope = Envelope::new(keys, next_generation, rng.random());
+        let rotated = self
+            .core
+            .next_generation()
+            .filter(|_| plan.goal == Goal::Rotation);
+        let envelope = Envelope::new(keys, rotated.unwrap_or(generation), rng.random());
         let mut draft = Draft::new(keys.account(), old, envelope.salt(), plan.deadline_ms);
         let mut record = Record::default();
         if let Some(Inputs { paths, positions }) = &plan.inputs {

@@ -238,7 +238,7 @@ impl Step<'_> {
         let kept = self.core.kept_generation();
         let later = kept..keys.newest().min(kept.saturating_add(LOST_ROTATIONS));
         let generations = (0..=kept).rev().chain(later.map(|it| it + 1));
-        let secrets: Vec<_> = generations.map(|it| keys.sealing(it)).collect();
+        let secrets = Vec::from_iter(generations.map(|it| keys.sealing(it)).chain(keys.spare()));
         let account = keys.account();
         map_on_cores(notes, NOTES_A_THREAD, move |listed| {
             let open = |secret| Note::open(secret, &account, &listed.commitment, &listed.sealed);

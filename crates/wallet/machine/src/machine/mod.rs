@@ -500,4 +500,18 @@ impl Core {
     fn kept_generation(&self) -> Generation {
         self.progress.generation.max(self.progress.lost_generation)
     }
+
+    /// A restored chain may have lost a rotation to this one, so rotations there skip it.
+    fn spare_generation(&self) -> Option<Generation> {
+        let next = self.progress.generation.checked_add(1)?;
+        (self.progress.restored_ms > 0 && next < Generation::MAX).then_some(next)
+    }
+
+    /// Where a rotation leads: past all that other devices are known to hold, while there is room.
+    fn next_generation(&self) -> Option<Generation> {
+        let held = self
+            .kept_generation()
+            .max(self.spare_generation().unwrap_or(0));
+        Some(held.saturating_add(1)).filter(|it| *it > self.progress.generation)
+    }
 }

@@ -174,15 +174,12 @@ impl Step<'_> {
         let is_next = || work.chain.attempts.iter().all(|it| it.keys.is_empty());
         let supply = core.tip.as_ref().filter(|_| self.has_recent_tip());
         let action = &first.order.action;
+        let has_keys = |to| core.keys.can_rotate(to, &first.order.key);
         let lacks =
             self.shortfall(state, first) > core.notes.free_worth() && has_looked && is_next();
         match action {
             _ if first.latest_ms <= core.progress.seen_clock_ms => Some(Failure::GaveUp),
-            Action::Rotate
-                if !core
-                    .keys
-                    .can_rotate(core.progress.generation, &first.order.key) =>
-            {
+            Action::Rotate if !core.next_generation().is_some_and(has_keys) => {
                 Some(Failure::NoNextKey)
             }
             Action::Mint(amount) if work.chain.attempts.is_empty() => {

@@ -278,6 +278,9 @@ impl<'a> Step<'a> {
             && !(self.is_syncing() || self.work.account.is_behind())
             && !self.work.orders.any(|order| order.action == Action::Rotate)
         {
+            if let Some(spare) = self.core.spare_generation() {
+                self.core.keys.keep_spare(spare);
+            }
             self.core.keys = self.core.keys.through(generation);
             self.save(Change::Keys(self.core.keys.clone()));
         }

@@ -167,6 +167,31 @@ fn a_rotation_shuts_out_a_copy_whose_own_was_cut_off_or_lost() {
     }
 }
 
+#[test]
+fn a_rotation_after_a_loss_moves_to_an_address_that_no_earlier_device_can_read() {
+    let mut world = World::new();
+    let (mut stolen, mut friend) = (world.device(0), world.device(1));
+    world.close(10);
+    stolen.lend_seed(&seed(0)).unwrap();
+    world.order(&mut stolen, "lost", Action::Rotate);
+    world.finish(&mut [&mut stolen]);
+    world.lose_blocks(5, (true, 50));
+    let mut owner = world.restore(0).restarted();
+    world.pay(&mut friend, "to the lost address", stolen.address(), 5);
+    owner.sync();
+    world.finish(&mut [&mut owner]);
+    assert_eq!(owner.notes().count(), 1);
+
+    owner.lend_seed(&seed(0)).unwrap();
+    world.order(&mut owner, "rotate", Action::Rotate);
+    world.exchange(&mut owner);
+    let mut owner = owner.restarted();
+    world.finish(&mut [&mut owner]);
+    world.pay(&mut friend, "to the new address", owner.address(), 7);
+    assert_ne!(owner.address(), stolen.address());
+    assert_eq!(world.restore(0).notes().count(), 2);
+}
+
 /// A known issue: an address comes from the seed and its generation alone.
 #[test]
 #[should_panic(expected = "it can read")]

@@ -193,9 +193,7 @@ fn the_address_of_a_lost_rotation_still_delivers() {
     assert_eq!(owner.balance(), OPENING_BALANCE + 5);
 }
 
-#[test]
-fn a_restore_finds_what_was_sent_to_the_second_of_two_lost_rotations() {
-    let mut world = World::new();
+fn after_two_lost_rotations(world: &mut World) -> Device {
     let mut owner = world.device(0);
     world.close(10);
     for name in ["first", "second"] {
@@ -204,8 +202,28 @@ fn a_restore_finds_what_was_sent_to_the_second_of_two_lost_rotations() {
         world.finish(&mut [&mut owner]);
     }
     world.lose_blocks(5, (true, 50));
+    owner
+}
+
+#[test]
+fn a_restore_finds_what_was_sent_to_the_second_of_two_lost_rotations() {
+    let mut world = World::new();
+    let owner = after_two_lost_rotations(&mut world);
     world.pay(&mut world.device(1), "k", owner.address(), 5);
     assert_eq!(world.restore(0).notes().count(), 1);
+}
+
+/// A known issue: each key that a restored wallet kept would take one from the account's rotations.
+#[test]
+#[should_panic(expected = "the note is not seen")]
+fn a_restored_wallet_sees_a_new_payment_to_the_second_of_two_lost_rotations() {
+    let mut world = World::new();
+    let owner = after_two_lost_rotations(&mut world);
+    let mut restored = world.restore(0);
+    world.pay(&mut world.device(1), "k", owner.address(), 5);
+    restored.sync();
+    world.finish(&mut [&mut restored]);
+    assert_eq!(restored.notes().count(), 1, "the note is not seen");
 }
 
 #[test]

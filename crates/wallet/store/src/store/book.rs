@@ -22,6 +22,7 @@ use super::{
     outbox,
     rows::{Mark, Memory, StoredTransaction, column, unpack},
     vault::Vault,
+    write::SAFE_WRITES,
 };
 use crate::{
     Action, Error, Failure, HeldNote, Key, OpenOrder, Order, PaymentProof, Progress, Time,
@@ -82,6 +83,22 @@ impl Book {
     pub(super) fn version(&self) -> Result<u32, Error> {
         let db = &self.connection;
         Ok(db.pragma_query_value(None, "user_version", |row| row.get(0))?)
+    }
+
+    /// Holds every index against its table, and so reads every page that is in use.
+    pub(super) fn check_indexes(&self) -> Result<(), Error> {
+        match self.value::<String>("PRAGMA integrity_check(1)", [])? == "ok" {
+            true => Ok(()),
+            false => Err(Error::Damaged),
+        }
+    }
+
+    /// Rewrites the file with no free pages. A power cut can leave one of those torn, which is no damage.
+    pub(super) fn drop_free_pages(path: &Path) -> Result<(), Error> {
+        // Through a new connection, since a page in the cache would not be checked.
+        Self::connect(path, Some(pages::checking()))?.check_indexes()?;
+        let unchecked = Self::connect(path, Some(pages::summing()))?.connection;
+        Ok(unchecked.execute_batch(&format!("{SAFE_WRITES} VACUUM"))?)
     }
 
     /// A crash in a write leaves a journal, which SQLite plays back into whatever file has the

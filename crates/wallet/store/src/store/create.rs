@@ -20,6 +20,7 @@ use zeroize::Zeroizing;
 use super::{
     APPLICATION_ID, Book, SCHEMA, VERSION,
     book::pages,
+    counts,
     lock::Lock,
     migrate::{ADDED_IN_4, ADDED_IN_5, ADDED_IN_6},
     rows::{Mark, Memory},
@@ -109,6 +110,7 @@ impl Unpublished {
         changes.execute_batch(&ADDED_IN_4.concat())?;
         changes.execute_batch(ADDED_IN_5)?;
         changes.execute_batch(ADDED_IN_6)?;
+        counts::begin(&changes)?;
         put_network(&changes, network)?;
         put(&changes, "address", &keys.address())?;
         put(&changes, "mark", &Mark::default())?;

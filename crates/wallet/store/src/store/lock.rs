@@ -84,6 +84,10 @@ impl Lock {
         })
     }
 
+    pub fn wallet(&self) -> &Path {
+        &self.wallet
+    }
+
     pub fn file(&self) -> &File {
         &self.held
     }

@@ -13,6 +13,7 @@ use tally_protocol::{Genesis, Hash, IntentId};
 use super::{
     Book, Commit, Fate, VERSION,
     book::pages,
+    counts,
     lock::Lock,
     lost,
     mend::UNCHECKED,
@@ -73,7 +74,7 @@ pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(
     if version == VERSION {
         return Ok(());
     }
-    look_ups::check_indexes(plain)?;
+    plain.check_indexes()?;
     plain.connection.execute_batch(SAFE_WRITES)?;
     if version > 3 {
         outbox::recover(plain, &lock)?;
@@ -90,6 +91,7 @@ pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(
     }
     db.execute_batch(ADDED_IN_6)?;
     look_ups::index_notes(book)?;
+    counts::begin(db)?;
     put(db, UNCHECKED, &())?;
     db.pragma_update(None, "user_version", VERSION)?;
     changes.commit()?;

@@ -2,6 +2,7 @@
 
 mod balance;
 mod book;
+mod counts;
 mod create;
 mod history;
 mod incoming;
@@ -110,6 +111,7 @@ impl Store {
         if mark.committed_keys != book.count_committed_keys()? {
             return Err(Error::Damaged);
         }
+        book.check_counts()?;
         lock.set_writes(mark.writes)?;
         let mut memory: Memory = book.setting("memory")?;
         let (saved_cut_off, told) = (memory.cut_off.clone(), told::read(&lock)?);
@@ -147,7 +149,7 @@ impl Store {
     pub fn set_passphrase(&mut self, passphrase: Option<&str>) -> Result<(), Error> {
         let (connection, cipher) = (&self.book.connection, passphrase.map(Cipher::new));
         // First, so that the one write that hides the keys also wipes their last plain copy.
-        connection.execute_batch("VACUUM")?;
+        Book::drop_free_pages(self.lock.wallet())?;
         put_keys(connection, &self.keys, cipher.as_ref())?;
         self.cipher = cipher;
         Ok(())

@@ -42,7 +42,7 @@ pub fn checking() -> &'static CStr {
     &NAME
 }
 
-/// The layer that only writes them, for a file that has room for them and does not have them yet.
+/// The layer that only writes them, for a file that has room for them and has been checked otherwise.
 pub fn summing() -> &'static CStr {
     static NAME: LazyLock<&CStr> = LazyLock::new(|| register::<false>(c"tally-summing"));
     &NAME

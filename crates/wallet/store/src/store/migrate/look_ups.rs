@@ -9,14 +9,6 @@ use crate::{
     },
 };
 
-/// Holds every index against its table.
-pub fn check_indexes(book: &Book) -> Result<(), Error> {
-    match book.value::<String>("PRAGMA integrity_check(1)", [])? == "ok" {
-        true => Ok(()),
-        false => Err(Error::Damaged),
-    }
-}
-
 /// Makes the tables that find notes anew, from the notes themselves.
 pub fn index_notes(book: &Book) -> Result<(), Error> {
     let (db, account) = (&book.connection, book.address()?.account);
