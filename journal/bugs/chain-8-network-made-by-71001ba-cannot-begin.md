@@ -6,10 +6,11 @@
 
 **Cause.** A network now begins only with the leave that `tally init` puts in `operator/first-start/`, and an older `init` put none.
 
-**Fix.** The alarm names the step that works for such folders, `tally backup resume`.
+**Fix.** `tally status --wait 60 --never-ran` gives such a folder the leave, once, and the alarm names that step. A folder that has seen a block refuses.
 
 **Tried and wrong guesses.** Taking a missing `first-start/` for a leave was considered, and is unsafe. Every network that an older release started lacks it too, and would begin a second chain after losing all its disks.
+71001ba leaves no trace of a run in the operator's folder, so only the operator can say. Our first fix named `tally backup resume`, which recorded a loss that never happened.
 
-**Test.** `folders_that_an_older_release_made_begin_as_their_alarm_says`, which failed before the fix.
+**Test.** `a_network_that_the_third_release_made_and_never_ran_begins_with_no_loss`, on [folders that 71001ba made](../../tests/release-3/make-unstarted). It fails on the earlier program.
 
-**Cost.** Such a network still does not begin at `status --wait`, and its chain starts with a recorded loss of no blocks.
+**Cost.** One more option at such a network's first start.

@@ -19,6 +19,10 @@ pub struct Args {
     /// operator's folder, this also begins a network that has never run.
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
+    /// The folders are from an older `tally init`, and their network has never run. Nothing in them
+    /// shows that, so give this only if you know it.
+    #[arg(long, requires = "wait")]
+    never_ran: bool,
     /// Print a JSON list.
     #[arg(long)]
     json: bool,
@@ -27,9 +31,12 @@ pub struct Args {
 /// Fails unless payments work, every node is ready, none has an alarm, and any one may be stopped.
 pub async fn run(args: Args) -> Result<()> {
     let operator = Operator::open(&args.dir)?;
+    if args.never_ran {
+        operator.grant_first_start_late()?;
+    }
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
     let mut survey = survey_and_tell_date(&operator).await;
-    while check(&survey).is_err() && Instant::now() < deadline {
+    while check(&operator, &survey).is_err() && Instant::now() < deadline {
         if operator.begin_if_new().await? {
             eprintln!("The network is new, and its replicas have begun the chain.");
         }
@@ -46,7 +53,7 @@ pub async fn run(args: Args) -> Result<()> {
         println!("{}.\n", survey.verdict());
         print_table(&survey.reports);
     }
-    loss.and_then(|()| check(&survey))
+    loss.and_then(|()| check(&operator, &survey))
 }
 
 async fn survey_and_tell_date(operator: &Operator) -> Survey {
@@ -56,7 +63,7 @@ async fn survey_and_tell_date(operator: &Operator) -> Survey {
     survey
 }
 
-fn check(survey: &Survey) -> Result<()> {
+fn check(operator: &Operator, survey: &Survey) -> Result<()> {
     let (verdict, nodes) = (survey.verdict(), survey.reports.len());
     let unwell = survey.reports.iter().filter(|it| !it.is_well()).count();
     ensure!(
@@ -65,6 +72,10 @@ fn check(survey: &Survey) -> Result<()> {
     );
     let is_settled = survey.unsettled_gateway().is_none();
     ensure!(verdict.payments_work && is_settled, "{verdict}");
+    ensure!(
+        !operator.has_unfinished_resume()?,
+        "a resume has not finished, so replaced keys may prove blocks: run `tally backup resume` again"
+    );
     Ok(())
 }
 

@@ -23,9 +23,18 @@ struct Release {
 
 impl Release {
     async fn unpack(number: u32) -> Self {
+        let release = Self::unpack_folders(number, "network");
+        for name in ["issuer", "ann", "bo"] {
+            let network = release.path("net/client.json");
+            release.wallet(name, &["network", &network]).await;
+        }
+        release
+    }
+
+    fn unpack_folders(number: u32, name: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let root = env!("CARGO_MANIFEST_DIR");
-        let data = format!("{root}/../../tests/release-{number}/network.tar.gz");
+        let data = format!("{root}/../../tests/release-{number}/{name}.tar.gz");
         let mut tar = std::process::Command::new("tar");
         assert!(
             tar.args(["-xzf", &data, "-C", text(dir.path())])
@@ -45,12 +54,7 @@ impl Release {
         let ports =
             LocalCluster::create(TALLY.as_ref(), &dir.path().join("ports"), shape, spec).unwrap();
         move_to_ports_of(ports.operator(), &dir.path().join("net"));
-        let release = Self { dir, _ports: ports };
-        for name in ["issuer", "ann", "bo"] {
-            let network = release.path("net/client.json");
-            release.wallet(name, &["network", &network]).await;
-        }
-        release
+        Self { dir, _ports: ports }
     }
 
     fn path(&self, name: &str) -> String {

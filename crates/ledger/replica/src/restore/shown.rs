@@ -51,7 +51,9 @@ impl Restore {
         let driver = self.driver.get().ok_or_else(starting)?;
         let tip = driver.serving_tip()?.header.clone();
         if seen.restored_ms > tip.restored_ms {
-            let restore = self.clone();
+            // A replica serves before its first new block, which alone shows the outage.
+            reach(driver, tip.height + 1).await?;
+            let (restore, tip) = (self.clone(), driver.serving_tip()?.header.clone());
             let judge = move || match was_down_for(&seen, &tip, |it| restore.blocks.header(it)) {
                 true => restore.lose(&seen),
                 false => Ok(()),

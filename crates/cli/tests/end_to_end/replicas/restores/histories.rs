@@ -268,6 +268,7 @@ async fn a_later_snapshot_wins_although_it_reaches_no_rolled_back_replica_as_it_
         alarm_with(replicas, ALL[0], "tally backup resume").await;
         // Several times as long as the others would take to overwrite its log.
         pass_held_blocks(replicas, 40).await;
+        assert_eq!(replicas.status(ALL[0]).await.unwrap().state, "silent");
     };
     assert_later_blocks_win(put_back).await;
 }
