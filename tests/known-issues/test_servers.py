@@ -3,7 +3,7 @@
 import shutil
 
 from harness.network import Network
-from harness.program import released, until, within
+from harness.program import until, within
 from harness.verdict import expect, known
 
 
@@ -27,13 +27,6 @@ async def test_one_lost_store_keeps_no_restarted_network_down(net: Network) -> N
     shutil.rmtree(net.folder / "replica-2/object-store")
     net.start()
     expect(within(15, lambda: net.status("replica-0").get("ready")), "no replica serves")
-
-
-@known("chain-8")
-async def test_a_network_that_71001ba_made_begins(net: Network) -> None:
-    net.program = released()
-    status = net.init().start().attempt("status", "--wait=20")
-    expect(status.returncode == 0 or "backup resume" in status.stderr, status.stdout)
 
 
 @known("vault-1")

@@ -13,11 +13,9 @@ from harness.program import tally, until
 
 @contextmanager
 def rolled_back(net: Network, *folders: str) -> Iterator[None]:
-    """Afterwards the network runs with these as they were before: by default, all replicas' own."""
-    paths = [
-        (net.folder / it, net.scratch / "snapshots" / it) for it in folders or net.all("replica")
-    ]
-    net.kill(*net.all("replica"))
+    """Afterwards the network runs with these as they were before: by default, every node's own."""
+    paths = [(net.folder / it, net.scratch / "snapshots" / it) for it in folders or net.nodes]
+    net.kill(*net.running)
     for path, snapshot in paths:
         shutil.copytree(path, snapshot)
     net.start().ready()

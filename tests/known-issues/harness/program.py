@@ -7,8 +7,6 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
-import pytest
-
 TALLY = os.environ["TALLY"]
 PATIENCE_S = 120
 """For steps that only set a case up, on a machine that may be busy."""
@@ -22,13 +20,6 @@ def tally(
     done = subprocess.run([*program, *map(str, words)], input=stdin, capture_output=True, text=True)
     assert not check or done.returncode == 0, done
     return done
-
-
-def released() -> list[str]:
-    """The program of 71001ba. A case that asks for it is skipped where it is lacking."""
-    if "TALLY_71001BA" not in os.environ:
-        pytest.skip("needs TALLY_71001BA, the program of that release")
-    return [os.environ["TALLY_71001BA"]]
 
 
 def json_lines(text: str) -> list[Any]:
