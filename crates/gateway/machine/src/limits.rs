@@ -145,12 +145,17 @@ pub const READS_TOGETHER: Duration = part(ZONE_ROUND_TRIP, 1, 2);
 // Reads, whose work is counted as the bytes of their answers.
 
 pub const QUEUED_READ_BYTES: usize = 512 << 20;
+/// Callers' reads that wait out an outage: 49,000 small ones. That is more than come in a stall, and
+/// about half a second's work. A wallet that has given up learns its outcome by a read, behind these.
+pub const OUTAGE_READ_BYTES: usize = 24 << 20;
 /// Work with the replicas at once, in each lane, and one client's part of it.
 pub const READ_WINDOW: usize = 16 << 20;
 pub const CLIENT_READ_WINDOW: usize = READ_WINDOW / 8;
 /// The window while an outage's reads are worked off. A payment waits behind a window of answers each
 /// time that it passes through the gateway, and this one takes about 5 ms.
 pub const BACKLOG_READ_WINDOW: usize = READ_WINDOW / 32;
+/// It is kept for this long after the feed has caught up, while the outage's receipts go out.
+pub const RECEIPTS_FIRST_FOR: Duration = part(STALL, 1, 2);
 pub const SMALL_READ: usize = 2 << 10;
 /// What a page counts as until the client's answers show better. It never counts as under a quarter.
 pub const NOTES_GUESS: usize = 64 << 10;

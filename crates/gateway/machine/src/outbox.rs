@@ -101,7 +101,12 @@ impl<C: Caller> Outbox<C> {
 
     /// False if the client has too many reads under way. A caller is then told so.
     pub fn ask(&mut self, client: Client, request: Request, purpose: Purpose<C>) -> bool {
-        let Some(purpose) = self.reads.push(self.now, client, request, purpose) else {
+        let can_come_again = matches!(purpose, Purpose::Relay(..) | Purpose::Listen(_));
+        let refused = match can_come_again && self.reads.would_pile_up(client, &request.call) {
+            true => Some(purpose),
+            false => self.reads.push(self.now, client, request, purpose),
+        };
+        let Some(purpose) = refused else {
             return true;
         };
         let refusal = too_many_reads();

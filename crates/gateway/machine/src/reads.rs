@@ -14,8 +14,9 @@ use tally_turns::{LastTurn, Turns};
 use crate::{
     Client,
     limits::{
-        BACKLOG_READ_WINDOW, CLIENT_READ_WINDOW, LONGEST_READ_WAIT, NOTES_GUESS, PAGE_GUESS,
-        QUEUED_READ_BYTES, READ_WINDOW, READS_TOGETHER, REVIEW_PERIOD, SMALL_READ,
+        BACKLOG_READ_WINDOW, CLIENT_READ_WINDOW, LONGEST_READ_WAIT, NOTES_GUESS, OUTAGE_READ_BYTES,
+        PAGE_GUESS, QUEUED_READ_BYTES, READ_WINDOW, READS_TOGETHER, RECEIPTS_FIRST_FOR,
+        REVIEW_PERIOD, SMALL_READ,
     },
     replicas::Replicas,
     shares::Shares,
@@ -71,6 +72,17 @@ struct Queue {
     turn_ends: Option<Instant>,
 }
 
+/// After an outage its payments go first, and so do the blocks that bring their receipts.
+#[derive(Default, Clone, Copy)]
+enum Pace {
+    #[default]
+    Full,
+    /// No replica serves, or the feed has not caught up since. The latter counts only until then.
+    Held(Instant),
+    /// Until then.
+    Narrow(Instant),
+}
+
 /// `P` says what each answer is for.
 #[derive(SmartDefault)]
 pub(crate) struct Reads<P> {
@@ -79,8 +91,7 @@ pub(crate) struct Reads<P> {
     lanes: [Queue; 3],
     /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
     waiting: Vec<ReadId>,
-    /// Until then there may be reads that have waited out an outage.
-    backlog_until: Option<Instant>,
+    pace: Pace,
     /// More than a window of reads is not looked through again before then.
     next_sweep: Option<Instant>,
     #[default(Shares::new(QUEUED_READ_BYTES))]
@@ -90,6 +101,13 @@ pub(crate) struct Reads<P> {
 impl<P> Reads<P> {
     pub fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    /// Whether an outage has left so many waiting that this read had better come again.
+    pub fn would_pile_up(&self, client: Client, call: &Call) -> bool {
+        matches!(self.pace, Pace::Held(_))
+            && lane(call) != Lane::Outcome
+            && !(self.bytes).has_room_within(OUTAGE_READ_BYTES, &client.holder(), size(call))
     }
 
     /// Gives `purpose` back if the client has used up its share.
@@ -145,14 +163,24 @@ impl<P> Reads<P> {
         is_wanted: impl Fn(&P) -> bool,
     ) -> Option<Read> {
         if replicas.usable().is_empty() {
-            self.backlog_until = (!self.entries.is_empty()).then(|| now + LONGEST_READ_WAIT);
+            self.pace = match self.entries.is_empty() {
+                true => Pace::Full,
+                false => Pace::Held(now + LONGEST_READ_WAIT),
+            };
             return None;
         }
-        // After an outage its payments go first, and so do the blocks that bring their receipts.
-        let window = match self.backlog_until > Some(now) {
-            false => READ_WINDOW,
-            true if tip.is_some_and(|tip| replicas.highest() > Some(tip + 1)) => 0,
-            true => BACKLOG_READ_WINDOW,
+        let feed_lags = || tip.is_some_and(|tip| replicas.highest() > Some(tip + 1));
+        self.pace = match self.pace {
+            Pace::Held(until) if now >= until || !feed_lags() => {
+                Pace::Narrow(now + RECEIPTS_FIRST_FOR)
+            }
+            Pace::Narrow(until) if now >= until => Pace::Full,
+            pace => pace,
+        };
+        let window = match self.pace {
+            Pace::Full => READ_WINDOW,
+            Pace::Held(_) => 0,
+            Pace::Narrow(_) => BACKLOG_READ_WINDOW,
         };
         for (lane, window) in [
             (Lane::Outcome, READ_WINDOW),

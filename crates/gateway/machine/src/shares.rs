@@ -32,7 +32,12 @@ impl<Holder: Hash + Eq> Shares<Holder> {
     }
 
     pub fn has_room(&self, holder: &Holder, amount: usize) -> bool {
-        self.used + self.held_by(holder) + 2 * amount <= self.capacity
+        self.has_room_within(self.capacity, holder, amount)
+    }
+
+    /// As if there were only `capacity` to share.
+    pub fn has_room_within(&self, capacity: usize, holder: &Holder, amount: usize) -> bool {
+        self.used + self.held_by(holder) + 2 * amount <= capacity
     }
 
     /// Others have come since it took its share. The factor keeps a holder at its limit from losing

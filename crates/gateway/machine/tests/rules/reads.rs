@@ -113,6 +113,41 @@ fn a_read_moves_on_from_a_silent_replica_and_waits_out_an_outage() {
     assert!(late.reply().is_ok());
 }
 
+/// A wallet that has given up learns its outcome by reading its account.
+#[test]
+fn however_many_reads_come_in_an_outage_none_waits_long_after_it() {
+    let mut world = World::new();
+    let intent = world.first(1);
+    let read = |world: &mut World, connection| {
+        world.client = Client::Connection(connection);
+        world.call(Call::Account(intent.account()))
+    };
+    world.makes_blocks = false;
+    (world.replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    world.run(3000);
+    let mut flood = Vec::new();
+    for _ in 0..10 {
+        flood.extend((0..10_000).map(|number| read(&mut world, number % 10)));
+        world.run(200);
+    }
+    let (question, newcomer) = (world.await_outcome(&intent, 0), read(&mut world, 10));
+    world.run(1000);
+    assert!(question.waits() && newcomer.waits());
+
+    world.makes_blocks = true;
+    for replica in &mut world.replicas {
+        (replica.is_cut, replica.delay) = (false, Duration::from_millis(20));
+    }
+    world.run(500);
+    let payer = read(&mut world, 0);
+    world.run(2000);
+    assert!(!payer.waits() && payer.reply().is_ok());
+    assert!(question.reply().is_ok() && newcomer.reply().is_ok());
+    let refused = Vec::from_iter(flood.iter().filter(|it| it.reply().is_err()));
+    assert!((50_000..60_000).contains(&refused.len()));
+    assert!(refused.iter().all(|it| it.cause() == Cause::Overloaded));
+}
+
 #[test]
 fn a_call_that_old_replicas_do_not_know_goes_to_a_new_one_or_is_unavailable_at_once() {
     for upgraded in 0..3 {
