@@ -24,9 +24,12 @@ pub const TICK: Duration = READING_LIFE.checked_div(ROUNDS as u32).unwrap();
 /// the proofs that were in progress.
 const SILENT_AFTER: Duration = HICCUP.saturating_mul(3).checked_div(2).unwrap();
 const MARGIN: Margin = Margin::twice_plus(ZONE_ROUND_TRIP.saturating_mul(3));
-/// Dispatchers that work off a backlog all answer late, by turns. Leaving one would add its queue to
-/// the work of the rest, so it may then be this much later, or silent for this much longer.
+/// Dispatchers that work off a backlog, or are all short of cores or links, answer late by turns.
+/// Leaving one would add its work to that of the rest, so it may then be this much later, or silent
+/// for this much longer.
 const BACKLOG_GRACE: Duration = TICK.saturating_mul(ROUNDS as u32 / 2);
+/// A dispatcher that often answers later than this has no room for another's work.
+const PROMPT: Duration = HICCUP.checked_div(2).unwrap();
 const HICCUP_ROUNDS: usize = HICCUP.as_micros().div_ceil(TICK.as_micros()) as usize;
 /// One hiccup makes two or three rounds late, and must not be enough.
 const IN_USE: Policy = Policy {
@@ -331,7 +334,7 @@ impl Dispatchers {
         let another_speaks = self.peers(index).any(|it| it.silence.length().is_zero());
         let usual = self.peers(index).map(Dispatcher::often_takes).min();
         let silent_after =
-            SILENT_AFTER.max(MARGIN.limit(usual.unwrap_or_default())) + self.grace(index);
+            SILENT_AFTER.max(MARGIN.limit(usual.unwrap_or_default())) + self.grace(now, index);
         let it = self.all.get_mut(&index)?;
         // Behind a long queue the moment that this saves is worth less than moving the queue costs.
         let is_silent =
@@ -342,8 +345,10 @@ impl Dispatchers {
         })
     }
 
-    fn grace(&self, index: u32) -> Duration {
-        BACKLOG_GRACE * u32::from(self.strain.lasts() && self.is_in_use(index))
+    fn grace(&self, now: Time, index: u32) -> Duration {
+        let is_slow = |it: &Dispatcher| now < it.overloaded_until || it.often_takes() > PROMPT;
+        let none_has_room = self.strain.lasts() || self.peers(index).all(is_slow);
+        BACKLOG_GRACE * u32::from(none_has_room && self.is_in_use(index))
     }
 
     /// The oldest round that has not counted yet and whether it was late, once that is known.
@@ -357,7 +362,8 @@ impl Dispatchers {
             peers.filter_map(|it| Some(it.took_under_load(round.number)?.max(it.often_takes())));
         let others = others.chain(standard.map(|(best, _)| best));
         let took = round.took.unwrap_or(now - round.sent);
-        let is_late = lags || MARGIN.is_exceeded(took.saturating_sub(self.grace(index)), others);
+        let is_late =
+            lags || MARGIN.is_exceeded(took.saturating_sub(self.grace(now, index)), others);
         (is_late || round.took.is_some()).then_some((round.number, is_late))
     }
 

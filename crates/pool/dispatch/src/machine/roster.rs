@@ -8,6 +8,7 @@ use tally_protocol::{Credential, Grant, Hash, Intent, PublicKey, Reference, Tran
 use tally_timing::HICCUP;
 
 use super::attempts::Made;
+use super::job::Need;
 use super::provers::Prover;
 use super::{Dismissal, Dispatcher, LinkId, Output, Time};
 use crate::{MAX_SLOTS, check_name};
@@ -49,6 +50,11 @@ impl Echoes {
         Some(link)
     }
 
+    /// Until a few echoes show otherwise. It would take most of a second's to show that they are.
+    fn presume_late(&mut self) {
+        (0..ECHO_SAMPLES).for_each(|_| self.add(HICCUP));
+    }
+
     fn add(&mut self, sample: Duration) {
         self.samples.truncate(ECHO_SAMPLES - 1);
         self.samples.push_front(sample);
@@ -64,6 +70,9 @@ impl Dispatcher {
         match (self.provers.hear(link), message.message) {
             (false, Some(Message::Hello(hello))) => match self.check_hello(hello) {
                 Ok(prover) => {
+                    if !self.is_idle() {
+                        self.prover_comes(now);
+                    }
                     self.provers.add(link, prover);
                     for address in self.others.clone().into_values() {
                         self.tell_prover(link, to_prover::Message::Dispatcher(address));
@@ -96,9 +105,7 @@ impl Dispatcher {
     /// then says of its earlier jobs is ignored, as their references may have died.
     pub fn handle_presence(&mut self, now: Time, link: LinkId, is_present: bool) {
         if is_present {
-            if self.slots() == 0 && !self.provers.all().values().any(Prover::is_available) {
-                self.no_calls_until = now + RETURN_TIME;
-            }
+            self.prover_comes(now);
             let left = self.provers.update(link, |it| {
                 it.present_since = Some(now);
                 std::mem::take(&mut it.left)
@@ -109,6 +116,27 @@ impl Dispatcher {
             self.prover_failed(now, held);
         }
         self.after_answer(now, link);
+    }
+
+    /// If it is the first, the rest are close behind, and their time is for the payments that wait.
+    fn prover_comes(&mut self, now: Time) {
+        if self.slots() > 0 || self.provers.all().values().any(Prover::is_available) {
+            return;
+        }
+        self.no_calls_until = now + RETURN_TIME;
+        if self.queue.counts().total() == 0 {
+            return;
+        }
+        self.echoes.presume_late();
+        // A payment's place is still the first, and a claim has no reason to pass the others.
+        for key in std::mem::take(&mut self.retries) {
+            match self.jobs.get(&key).and_then(|it| it.run()) {
+                Some(run) if run.needs == Need::AnySlot && run.unanswered == 0 => {
+                    self.start_or_queue(now, key)
+                }
+                _ => self.retries.push_back(key),
+            }
+        }
     }
 
     /// Gives the named prover no job for a while.

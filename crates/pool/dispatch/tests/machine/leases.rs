@@ -369,6 +369,19 @@ fn an_outage_that_reaches_the_provers_one_by_one_is_not_taken_for_poison() {
 }
 
 #[test]
+fn a_claim_that_was_lost_with_every_prover_waits_behind_the_outages_payments() {
+    let mut pool = Pool::new(1, 2);
+    pool.ask(claim(1));
+    pool.ask(payment(2));
+    pool.kill(0);
+    (3..6).for_each(|number| pool.ask(payment(number)));
+    pool.run(secs(1));
+    pool.join(1, 1);
+    pool.run(secs(2));
+    assert_eq!(pool.started()[2..], [2, 3, 4, 5, 1]);
+}
+
+#[test]
 fn an_attempt_is_taken_back_when_its_silent_prover_returns() {
     let mut pool = Pool::new(2, 1);
     pool.frozen.extend([0, 1]);

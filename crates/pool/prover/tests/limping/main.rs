@@ -138,6 +138,33 @@ fn when_all_are_slow_nobody_moves() {
 }
 
 #[test]
+fn when_both_links_are_full_neither_is_left_for_being_a_little_fuller() {
+    let mut world = World::new(2, PROVERS.into());
+    world.run(secs(2));
+    (world.may_shed, world.rate) = (true, 1450);
+    world.run(secs(2));
+    world.set_fault(0, slow_link(100, 4_500_000));
+    world.set_fault(1, slow_link(100, 5_000_000));
+    world.run(secs(20));
+    assert_eq!(world.resets.len(), 0);
+    let proved = world.waits.iter().filter(|it| it.1.is_some()).count();
+    assert!(proved > world.waits.len() * 2 / 3, "{proved}");
+}
+
+#[test]
+fn a_frozen_dispatcher_is_left_though_the_other_is_slow() {
+    let mut world = World::new(2, PROVERS.into());
+    world.run(secs(2));
+    world.rate = PROVERS * 5;
+    world.set_fault(1, slow_link(40, 1_000_000_000));
+    world.set_fault(0, slow_link(40, 1_000_000_000));
+    world.run(secs(3));
+    world.set_fault(0, Fault::Frozen);
+    world.run(secs(8));
+    assert!(p99(&world, 4..10) < secs(2), "{:?}", p99(&world, 4..10));
+}
+
+#[test]
 fn provers_follow_the_jobs_when_only_some_gateways_reach_a_dispatcher() {
     let (world, slots) = suffer(2, &[0], Fault::CutFromTwoGateways);
     assert_calm(&world, FAULT.start + 3..50);

@@ -35,19 +35,31 @@ fn pause(world: &mut World, seconds: u64, then: u64) -> Duration {
     longest
 }
 
-#[test]
-fn machines_that_carry_twice_the_load_spend_their_time_on_the_backlogs_proofs() {
+/// The longest wait after a pause of 10 s, with links of these rates.
+fn wait_behind(links: [u32; 3]) -> Duration {
     let (payments, claims) = (POOL * 3 / 20, POOL / 8);
     let mut world = calm(payments);
-    for (at, bytes_per_second) in [5_500_000, 6_250_000, 7_000_000].into_iter().enumerate() {
+    for (at, bytes_per_second) in links.into_iter().enumerate() {
         world.set_fault(at, slow_link(1, bytes_per_second));
     }
     world.claim(claims * 26, secs(26), 3);
     let longest = pause(&mut world, 10, 25);
-    assert!(longest < secs(5), "{longest:?}");
     assert_eq!(world.resets.len(), 0);
     assert!(world.moves < payments * 10 / 4, "{}", world.moves);
     assert_eq!(world.claims_proved.len() as u32, claims * 26);
+    longest
+}
+
+#[test]
+fn machines_that_carry_twice_the_load_spend_their_time_on_the_backlogs_proofs() {
+    let longest = wait_behind([5_500_000, 6_250_000, 7_000_000]);
+    assert!(longest < secs(4), "{longest:?}");
+}
+
+#[test]
+fn one_machine_that_carries_under_half_as_much_again_holds_no_payment_for_5_s() {
+    let longest = wait_behind([4_550_000, 6_250_000, 7_000_000]);
+    assert!(longest < secs(5), "{longest:?}");
 }
 
 /// No order of the queue can do better than the backlog over the pool's rate.
@@ -77,15 +89,23 @@ fn a_dispatcher_that_freezes_under_the_backlog_is_still_left() {
 
 #[test]
 fn dispatchers_that_are_all_short_of_cores_and_late_by_turns_are_all_kept() {
-    let mut world = calm(POOL / 4);
-    world.run(secs(2));
-    for (at, ms) in [170, 230, 290].into_iter().enumerate() {
-        world.set_fault(at, Fault::LongRounds(Duration::from_millis(ms)));
+    for rounds_ms in [
+        [170, 230, 290],
+        [170, 290, 410],
+        [200, 300, 400],
+        [300, 400, 500],
+        [400, 600, 800],
+    ] {
+        let mut world = calm(POOL / 4);
+        world.run(secs(2));
+        for (at, ms) in rounds_ms.into_iter().enumerate() {
+            world.set_fault(at, Fault::LongRounds(Duration::from_millis(ms)));
+        }
+        world.run(secs(20));
+        assert_eq!(world.resets.len(), 0, "{rounds_ms:?}");
+        let proved = world.waits.iter().filter(|it| it.1.is_some()).count() as u64;
+        assert!(world.proofs < proved * 11 / 10, "{}", world.proofs);
     }
-    world.run(secs(20));
-    assert_eq!(world.resets.len(), 0);
-    let proved = world.waits.iter().filter(|it| it.1.is_some()).count() as u64;
-    assert!(world.proofs < proved * 11 / 10, "{}", world.proofs);
 }
 
 #[test]
