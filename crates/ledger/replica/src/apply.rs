@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use tally_consensus::Checkpoint;
 use tally_ledger::Ledger;
-use tally_node::{NodeFolder, Reloaded, metrics, reload};
+use tally_node::{NodeFolder, Reloaded, Secret, metrics, reload};
 use tally_protocol::SigningKey;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -33,8 +33,11 @@ pub enum Step {
 pub type Signer = (u8, SigningKey);
 
 pub fn read_signer(folder: &NodeFolder) -> Result<Signer> {
-    let key = folder.signing_key()?;
-    let number = folder.genesis().keys().key_number(&key.public());
+    let (charter, mut key) = (folder.genesis().keys(), folder.signing_key()?);
+    if charter.key_number(&key.public()).is_none() && folder.former_key_path().try_exists()? {
+        key = Secret::read(&folder.former_key_path())?.signing_key();
+    }
+    let number = charter.key_number(&key.public());
     let path = folder.path().display();
     let unknown = || format!("the signing key in {path} is not that of a replica of this network");
     Ok((number.with_context(unknown)?, key))

@@ -209,6 +209,11 @@ impl NodeFolder {
         Ok(key)
     }
 
+    /// A replica's key from before a replacement that may not have been ordered.
+    pub fn former_key_path(&self) -> PathBuf {
+        self.secret_path("signing-before.key")
+    }
+
     /// The authority's certification of a gateway's or prover's signing key.
     pub fn credential(&self) -> Result<Credential> {
         let path = self.path.join(CREDENTIAL);

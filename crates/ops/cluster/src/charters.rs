@@ -34,6 +34,9 @@ pub(crate) struct KeyRecord {
     /// The hosts of a `replicas add` that has not ended, and the replicas that it chose for them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub adding: Option<(Vec<String>, Vec<Peer>)>,
+    /// A replica whose move or new keys are not confirmed, and the serial of the charter that was made for that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shutting_out: Option<(Peer, u32)>,
     /// Every account that has been the issuer when a replacement began.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub issuers: BTreeSet<AccountId>,

@@ -1,14 +1,15 @@
-//! Adding, removing and moving replicas on a running network, and replacing their keys.
+//! Adding and removing replicas on a running network.
+
+mod shutting_out;
 
 use std::fs;
 
 use anyhow::{Context, Result, bail, ensure};
-use parking_lot::Mutex;
-use tally_node::{NodeConfig, NodeFolder, Peer, Role, Secret, SecretName, files};
+use tally_node::{NodeFolder, Peer, Role, Secret, SecretName, files};
 use tally_protocol::{Charter, MAX_REPLICAS, MIN_REPLICAS, Member};
 use tally_timing::{HICCUP, RESTART};
 
-use crate::{Layout, NodeReport, Operator, directives::ORDER_TIMEOUT, retry};
+use crate::{NodeReport, Operator, directives::ORDER_TIMEOUT, retry};
 
 /// The keys to a replica's object store.
 const STORE_KEYS: &str = "store.toml";
@@ -145,71 +146,6 @@ impl Operator {
         nodes.iter().try_for_each(|node| self.forget(*node))
     }
 
-    /// Shuts out the replica's old machine, and has everyone dial `host`. Returns whether it keeps
-    /// its attestation key, which it does if its folder is at hand.
-    pub async fn move_replica(&mut self, node: Peer, host: &str, first_port: u16) -> Result<bool> {
-        self.check_can_spare(node).await?;
-        let keeps_key = Mutex::new(false);
-        let relocate = |layout: &mut Layout| {
-            layout.0.retain(|place| place.node != node);
-            layout.add(node, host, first_port)
-        };
-        let mut layout = self.layout().clone();
-        relocate(&mut layout)?;
-        // The order itself may need the replica at its old address, if it leads.
-        let moved = Self::create(self.folder().clone(), layout)?;
-        self.amend_charter(|charter| {
-            let mut key = charter
-                .member(node.index)
-                .context("it has just been removed")?
-                .key;
-            let kept = self.folder_with_key(charter, node);
-            *keeps_key.lock() = kept.is_some();
-            if let Some(mut folder) = kept {
-                folder.config = NodeConfig {
-                    settings: folder.config.settings,
-                    ..moved.node_config(node, &mut None)?
-                };
-                folder.save_config()?;
-            } else {
-                moved.make_replica_folder(node)?;
-                key = self.new_replica_key(charter, node)?;
-            }
-            set_member(charter, moved.member(node, key)?);
-            moved.recertify(charter, node)
-        })
-        .await?;
-        self.change_layout(relocate)?;
-        self.end_broken_sets().await?;
-        Ok(keeps_key.into_inner())
-    }
-
-    /// Gives a replica a new attestation key and a new TLS key, and ends the old ones at once.
-    pub async fn replace_replica_keys(&self, node: Peer) -> Result<()> {
-        self.check_can_spare(node).await?;
-        self.amend_charter(|charter| {
-            let member = charter
-                .member(node.index)
-                .context("it has just been removed")?
-                .clone();
-            let key = self.new_replica_key(charter, node)?;
-            set_member(charter, Member { key, ..member });
-            self.recertify(charter, node)
-        })
-        .await?;
-        self.end_broken_sets().await
-    }
-
-    /// Only once a change holds is it known up to which block the old keys prove headers.
-    async fn end_broken_sets(&self) -> Result<()> {
-        let mut ended = Charter::clone(&self.genesis().keys());
-        ended.end_broken_sets(u64::MAX);
-        if ended != *self.genesis().keys() {
-            (self.amend_charter(|_| Ok(())).await).context("run `tally credential publish`")?;
-        }
-        Ok(())
-    }
-
     /// Once replicas that were added all vote, a majority of the earlier ones must prove no more
     /// blocks. Returns whether that was due.
     pub async fn end_outgrown_sets(&self) -> Result<bool> {
@@ -240,20 +176,6 @@ impl Operator {
         Ok(true)
     }
 
-    async fn check_can_spare(&self, node: Peer) -> Result<()> {
-        self.check_upgraded(&[node]).await?;
-        self.rules(&[]).await?;
-        let members = self.genesis().replicas().into_iter();
-        let (named, others): (Vec<_>, Vec<_>) = members
-            .map(|it| Peer::replica(it.index))
-            .partition(|it| *it == node);
-        ensure!(
-            !named.is_empty(),
-            "the network has no {node} among its replicas"
-        );
-        self.check_enough(&others, others.len() + 1).await
-    }
-
     /// Payments would stop unless those of `staying` that serve are a majority of `count` replicas.
     async fn check_enough(&self, staying: &[Peer], count: usize) -> Result<()> {
         let charter = self.genesis().keys();
@@ -282,6 +204,12 @@ impl Operator {
         (held == charter.member(node.index)?.key).then_some(folder)
     }
 
+    /// Whether the replica's folder here can run under `charter`.
+    pub(crate) fn has_folder_for(&self, charter: &Charter, node: Peer) -> bool {
+        (self.folder_with_key(charter, node))
+            .is_some_and(|it| !charter.has_retired(&node.to_string(), it.tls.certificate().serial))
+    }
+
     /// With the settings of another replica whose folder is at hand.
     fn make_replica_folder(&self, node: Peer) -> Result<()> {
         let others = self.layout().of(Role::Replica).filter(|it| it.node != node);
@@ -299,8 +227,11 @@ impl Operator {
         }
     }
 
-    /// It is on disk before any charter names it.
+    /// It is on disk before any charter names it, beside the one that `charter` names now.
     fn new_replica_key(&self, charter: &mut Charter, node: Peer) -> Result<u8> {
+        if let Some(folder) = self.folder_with_key(charter, node) {
+            (folder.secret(SecretName::Signing)?).write(&folder.former_key_path())?;
+        }
         let (secret, name) = (Secret::generate(), SecretName::Signing.file_name());
         NodeFolder::write_secret(&self.folder_of(node), name, &secret)?;
         Ok(charter.add_key(secret.signing_key().public())?)
@@ -315,13 +246,4 @@ impl Operator {
             zone: place.zone.clone(),
         })
     }
-}
-
-fn set_member(charter: &mut Charter, member: Member) {
-    let others = charter
-        .replicas
-        .iter()
-        .filter(|it| it.index != member.index);
-    let members = others.chain([&member]).cloned().collect();
-    charter.set_replicas(members);
 }

@@ -73,3 +73,59 @@ async fn a_move_does_not_keep_a_key_that_no_charter_names() {
     let held = charter.key_number(&folder.signing_key().unwrap().public());
     assert_eq!(held, Some(charter.member(1).unwrap().key));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_new_key_was_never_ordered_goes_on_with_its_old_one() {
+    let (network, node) = (Network::start().await, Peer::replica(1));
+    let cutter = Cutter::new(&network).await;
+    let signing_key = || {
+        network
+            .folder(node)
+            .unwrap()
+            .signing_key()
+            .unwrap()
+            .public()
+    };
+    let (old, replace) = (signing_key(), ["credential", "replace", "replica-1"]);
+    network.kill(node);
+    for step in 1.. {
+        assert!(cutter.kill(&replace, "replica-1/secrets", step).await);
+        if signing_key() != old {
+            break;
+        }
+    }
+    network.start(node).unwrap();
+    network.wait_ready(&[node]).await.unwrap();
+    network.tally(&replace).await.success();
+    assert!(!network.folder(node).unwrap().former_key_path().exists());
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_new_folder() {
+    let (network, node) = (Network::start().await, Peer::replica(1));
+    let port = free_ports().to_string();
+    let moved = [
+        "replicas",
+        "move",
+        "replica-1",
+        "127.0.0.1",
+        "--first-port",
+        &port,
+    ];
+    // The command then fails just after its charter has taken hold.
+    let client_file = network.dir().join("client.json");
+    fs::remove_file(&client_file).unwrap();
+    fs::create_dir(&client_file).unwrap();
+    (network.tally(&moved).await).fails_with("the old replica-1 is shut out already");
+    fs::remove_dir(&client_file).unwrap();
+
+    let certificate = || network.folder(node).unwrap().tls.certificate().serial;
+    let first = certificate();
+    network.tally(&moved).await.success();
+    assert_eq!(certificate(), first);
+    assert!(client_file.is_file());
+    // A move that begins after the last has ended is a new one.
+    network.tally(&moved).await.success();
+    assert!(certificate() > first);
+}

@@ -156,9 +156,9 @@ impl Disks {
 
     /// Without the replicas that were added and do not vote yet: their empty disks have lost
     /// nothing. A change of voters is stored by a majority of the old ones first, so if those kept
-    /// their disks, one of them names the new ones.
+    /// their disks, one of them names the new ones. A lost disk may name those of genesis.
     pub fn voters(&self) -> Self {
-        let named = self.answers().fold(0, |all, (_, disk)| all | disk.voters);
+        let named = self.kept().fold(0, |all, disk| all | disk.voters);
         let is_sure = self.kept().next().is_some() && self.kept().all(|disk| disk.voters != 0);
         if !is_sure || self.answers().any(|(_, disk)| disk.is_held) {
             return self.clone();

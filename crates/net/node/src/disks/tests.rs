@@ -68,6 +68,15 @@ fn empty_disks_begin_only_with_leave_and_if_nothing_shows_an_earlier_run() {
 }
 
 #[test]
+fn a_newcomers_empty_log_brings_back_no_voter_of_genesis() {
+    let naming = |voters, disk| Some(Disk { voters, ..disk });
+    let [voter, newcomer] = [naming(0b1101, kept()), naming(0b0111, empty())];
+    let all = disks(&[voter, newcomer, Some(empty()), voter]);
+    assert!(!all.need_resume());
+    assert!(all.way_to_join(2, Leave::None).is_some());
+}
+
+#[test]
 fn a_lost_disk_joins_a_majority_that_kept_theirs() {
     let [k, e, r] = [kept(), empty(), restored()].map(Some);
     for own in [empty(), restored()] {

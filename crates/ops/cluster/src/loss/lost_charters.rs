@@ -4,7 +4,7 @@
 use anyhow::{Result, ensure};
 use tally_client::{Client, Link};
 use tally_node::{ClientFile, Peer};
-use tally_protocol::{Charter, Member};
+use tally_protocol::{Member, Retired};
 use tally_timing::{HICCUP, SLOWEST_ANSWER};
 
 use crate::{Operator, retry};
@@ -34,8 +34,15 @@ impl Operator {
         let Some(shown) = file.genesis.charter().filter(|it| it.serial > known.serial) else {
             return Ok(());
         };
+        // A replica that lacks its new keys would stop on hearing of that charter.
+        let can_run = |member: &Member| {
+            let node = Peer::replica(member.index);
+            let is_new = |it: &Retired| it.node == node.to_string() && !known.retired.contains(it);
+            known.replicas.contains(member) && !shown.retired.iter().any(is_new)
+                || self.has_folder_for(&shown, node)
+        };
         ensure!(
-            has_same_replicas(&known, &shown),
+            shown.replicas.iter().all(can_run),
             "a gateway holds charter {}, which changed the replicas, and neither they nor this \
              folder know it: use the operator's folder that made it, and the replicas' folders \
              beside that. If those are lost, rebuild the other nodes from this one first",
@@ -44,14 +51,4 @@ impl Operator {
         self.genesis().adopt(&shown)?;
         self.folder().save_charter()
     }
-}
-
-/// Otherwise the replicas would stop on hearing of `later`, for want of their keys.
-fn has_same_replicas(known: &Charter, later: &Charter) -> bool {
-    let is_shut_out = |it: &Member| {
-        later.retired.iter().any(|retired| {
-            retired.node == Peer::replica(it.index).to_string() && !known.retired.contains(retired)
-        })
-    };
-    known.replicas == later.replicas && !known.replicas.iter().any(is_shut_out)
 }

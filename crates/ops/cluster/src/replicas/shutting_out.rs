@@ -1,0 +1,147 @@
+//! Moving a replica, and replacing its keys. Either shuts out the process that runs as it.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use tally_node::{NodeConfig, NodeFolder, Peer};
+use tally_protocol::{Charter, Member};
+
+use crate::{Layout, Operator};
+
+impl Operator {
+    /// Shuts out the replica's old machine, and has everyone dial `host`. Returns whether it keeps
+    /// its attestation key, which it does if its folder is at hand.
+    pub async fn move_replica(&mut self, node: Peer, host: &str, first_port: u16) -> Result<bool> {
+        let relocate = |layout: &mut Layout| {
+            layout.0.retain(|place| place.node != node);
+            layout.add(node, host, first_port)
+        };
+        let mut layout = self.layout().clone();
+        relocate(&mut layout)?;
+        // The order itself may need the replica at its old address, if it leads.
+        let moved = Self::create(self.folder().clone(), layout)?;
+        let ordered = self.order_move(node, &moved).await;
+        let keeps_key = self.with_the_way_out(node, ordered)?;
+        self.change_layout(relocate)?;
+        self.finish_with_old_key(node).await?;
+        Ok(keeps_key)
+    }
+
+    async fn order_move(&self, node: Peer, moved: &Self) -> Result<bool> {
+        self.check_can_spare(node).await?;
+        // The folder of an earlier try may run already, and must not be shut out.
+        if let Some(member) = self.unconfirmed(node)?
+            && member == moved.member(node, member.key)?
+        {
+            self.share_charter()?;
+            self.write_client_file()?;
+            return Ok(true);
+        }
+        let keeps_key = Mutex::new(false);
+        self.amend_charter(|charter| {
+            let mut key = charter
+                .member(node.index)
+                .context("it has just been removed")?
+                .key;
+            self.key_record(|record| record.shutting_out = Some((node, charter.serial)))?;
+            let kept = self.folder_with_key(charter, node);
+            *keeps_key.lock() = kept.is_some();
+            if let Some(mut folder) = kept {
+                folder.config = NodeConfig {
+                    settings: folder.config.settings,
+                    ..moved.node_config(node, &mut None)?
+                };
+                folder.save_config()?;
+            } else {
+                moved.make_replica_folder(node)?;
+                key = self.new_replica_key(charter, node)?;
+            }
+            set_member(charter, moved.member(node, key)?);
+            moved.recertify(charter, node)
+        })
+        .await?;
+        Ok(keeps_key.into_inner())
+    }
+
+    /// Gives a replica a new attestation key and a new TLS key, and ends the old ones at once.
+    pub async fn replace_replica_keys(&self, node: Peer) -> Result<()> {
+        let order = async {
+            self.check_can_spare(node).await?;
+            self.amend_charter(|charter| {
+                let member = charter
+                    .member(node.index)
+                    .context("it has just been removed")?
+                    .clone();
+                self.key_record(|record| record.shutting_out = Some((node, charter.serial)))?;
+                let key = self.new_replica_key(charter, node)?;
+                set_member(charter, Member { key, ..member });
+                self.recertify(charter, node)
+            })
+            .await
+        };
+        self.with_the_way_out(node, order.await)?;
+        self.finish_with_old_key(node).await
+    }
+
+    /// The replica as a change lists it that has taken hold, though no command has seen it end.
+    fn unconfirmed(&self, node: Peer) -> Result<Option<Member>> {
+        let charter = self.genesis().keys();
+        let begun = self.key_record(|record| record.shutting_out)?;
+        let holds = begun.is_some_and(|(begun, serial)| {
+            begun == node && charter.has_retired(&node.to_string(), serial - 1)
+        });
+        let member = charter.member(node.index).cloned();
+        Ok(member.filter(|_| holds && self.has_folder_for(&charter, node)))
+    }
+
+    /// A charter that shuts a replica out can take hold while another is down. Nothing confirms it
+    /// then until the new folder runs.
+    fn with_the_way_out<T>(&self, node: Peer, ordered: Result<T>) -> Result<T> {
+        if ordered.is_ok() || self.unconfirmed(node)?.is_none() {
+            return ordered;
+        }
+        ordered.context(format!(
+            "the old {node} is shut out already: start {} on the host that it is meant for, and run this again",
+            self.folder_of(node).display()
+        ))
+    }
+
+    /// Only once a change holds is it known up to which block the old key proves headers.
+    async fn finish_with_old_key(&self, node: Peer) -> Result<()> {
+        if let Ok(folder) = NodeFolder::inspect(self.folder_of(node))
+            && folder.former_key_path().try_exists()?
+        {
+            fs::remove_file(folder.former_key_path())?;
+        }
+        let mut ended = Charter::clone(&self.genesis().keys());
+        ended.end_broken_sets(u64::MAX);
+        if ended != *self.genesis().keys() {
+            (self.amend_charter(|_| Ok(())).await).context("run `tally credential publish`")?;
+        }
+        self.key_record(|record| record.shutting_out = None)
+    }
+
+    async fn check_can_spare(&self, node: Peer) -> Result<()> {
+        self.check_upgraded(&[node]).await?;
+        self.rules(&[]).await?;
+        let members = self.genesis().replicas().into_iter();
+        let (named, others): (Vec<_>, Vec<_>) = members
+            .map(|it| Peer::replica(it.index))
+            .partition(|it| *it == node);
+        ensure!(
+            !named.is_empty(),
+            "the network has no {node} among its replicas"
+        );
+        self.check_enough(&others, others.len() + 1).await
+    }
+}
+
+fn set_member(charter: &mut Charter, member: Member) {
+    let others = charter
+        .replicas
+        .iter()
+        .filter(|it| it.index != member.index);
+    let members = others.chain([&member]).cloned().collect();
+    charter.set_replicas(members);
+}
