@@ -19,8 +19,13 @@ That covers polls, votes, entries, checkpoints, blocks and attestations in one p
 A disk with no label, of an earlier release or from an automatic backup, takes the `restored_ms` of its newest block.
 A fetched block must now always be the parent of the one above. Any proved block was taken if that one could not be read.
 
+An archive that 71001ba has already spoilt is [found after each start](../../crates/ledger/replica/src/foreign.rs), by the links of the idle blocks before each recorded loss. The replica then stops serving until it is emptied.
+Lost blocks that end over an hour before the loss was recorded are left to `backup check` and `tally audit`. That search costs each start up to 32,768 old headers for each loss.
+
 ## Tried and wrong guesses
 
+- A binary search by the accounts' root misses lost blocks: the real ones after them have the root of those before.
+- Fetching a spoilt archive's lost blocks again would leave their rows in the mailbox index and the chain tree. Cutting it back by itself would drop the real blocks after them, which the peers may lack.
 - A label in the gate's polls alone would leave blocks and attestations open, and a replica that is past its gate.
 - Jumping the term at a resume makes the old disk lose elections, but it still keeps the lost blocks in its archive.
 - Comparing headers' `restored_ms` at every start shuts out sound replicas that restart before a checkpoint shows the loss.
@@ -32,6 +37,7 @@ A fetched block must now always be the parent of the one above. Any proved block
 
 `a_disk_from_before_a_loss_stays_out_whatever_its_term_and_both_sides_say_so` in [histories.rs](../../crates/cli/tests/end_to_end/replicas/restores/histories.rs). It failed against the program of 71001ba.
 `no_block_is_taken_until_the_one_above_can_be_read` in [backfill.rs](../../crates/ledger/replica/src/backfill.rs) covers the hash that a fetched block must have. It was written after the fix, for a function that the older program lacks.
+`a_replica_whose_archive_has_lost_blocks_stops_serving_until_it_is_emptied` makes a spoilt archive from two disks, and fails on the program before that search.
 
 ## Cost
 

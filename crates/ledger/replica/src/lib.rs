@@ -20,6 +20,7 @@ mod checkpoint;
 mod chores;
 mod driver;
 mod feed;
+mod foreign;
 mod history;
 mod intake;
 mod links;

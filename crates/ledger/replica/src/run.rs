@@ -23,7 +23,7 @@ use crate::{
     checkpoint::{CheckpointStore, Schedule},
     chores::Chores,
     driver::Driver,
-    history,
+    foreign, history,
     intake::Intake,
     links::{self, Links},
     offers::Offers,
@@ -235,6 +235,10 @@ async fn start(
         driver: driver.clone(),
     };
     stages.task(Arc::new(backfill).run(new_links()));
+    stages.task(foreign::look_for_lost_blocks(
+        archive.clone(),
+        driver.clone(),
+    ));
     stages.task(async move {
         damaged
             .recv()

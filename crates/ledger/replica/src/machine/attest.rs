@@ -262,6 +262,15 @@ impl Replica {
         if !dissent.is_majority {
             return self.raise_alarm(what);
         }
+        self.diverge(&what);
+    }
+
+    /// The archive's block `height` is not the parent of its next.
+    pub fn handle_lost_block(&mut self, height: u64) {
+        self.diverge(&format!("block {height} in its archive is of a lost chain"));
+    }
+
+    fn diverge(&mut self, what: &str) {
         self.raise_alarm(format!(
             "{what}, so this replica has stopped serving: empty its data"
         ));

@@ -4,6 +4,7 @@ mod bucket;
 mod chains;
 mod damage;
 mod disk;
+mod foreign;
 mod logged;
 mod marks;
 mod outages;

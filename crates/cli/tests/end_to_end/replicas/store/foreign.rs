@@ -1,0 +1,43 @@
+//! An archive that an earlier release left with blocks of a lost chain.
+
+use std::{fs, os::unix::fs::FileExt};
+
+use super::{ALL, Replicas, segments};
+use crate::harness::{copy_folder, text};
+
+#[tokio::test]
+async fn a_replica_whose_archive_has_lost_blocks_stops_serving_until_it_is_emptied() {
+    let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 10 }).await;
+    let (data, old) = (replicas.data(ALL[0]), replicas.dir().join("old-disk"));
+    let kept = [replicas.pay_and_back_up().await];
+    replicas.stop(ALL[0]).await.unwrap();
+    replicas.on_saved("save", ALL[0], &[]).await.success();
+    replicas.start_node(ALL[0]);
+    replicas.pay_and_back_up().await;
+    replicas.stop(ALL[0]).await.unwrap();
+    let lost_tip = replicas.tip().await.height;
+    copy_folder(&data, &old);
+    let saved = replicas.saved();
+    replicas.restore_all(&["--store", text(&saved)]).await;
+    replicas.wait_for_backup(ALL[0], lost_tip + 1).await;
+    replicas.pay_and_back_up().await;
+    replicas.stop(ALL[0]).await.unwrap();
+
+    for segment in segments([old.clone()]) {
+        fs::copy(&segment, data.join(segment.strip_prefix(&old).unwrap())).unwrap();
+    }
+    let slots = fs::read(old.join("archive/catalog")).unwrap();
+    let catalog = fs::File::options()
+        .write(true)
+        .open(data.join("archive/catalog"));
+    catalog.unwrap().write_all_at(&slots, 0).unwrap();
+    replicas.start_node(ALL[0]);
+    replicas.alarm_with(ALL[0], "is of a lost chain").await;
+    assert!(replicas.only(ALL[0]).tip().await.is_err());
+
+    replicas.kill(ALL[0]);
+    replicas.wipe(ALL[0]).unwrap();
+    replicas.start_node(ALL[0]);
+    replicas.assert_all_keep(&kept).await;
+    replicas.finish().await;
+}
