@@ -14,7 +14,7 @@ The log's files were compared only with the hashes taken when they were saved.
 
 ## Fix
 
-[The verifier](../../crates/ops/backup/src/log.rs) opens a copy of the index as a start would, reads the entries after the checkpoint, and counts the closes. They must reach the archive's last block.
+[The verifier](../../crates/ledger/replica/src/logged.rs) opens a copy of the index as a start would, reads the entries after the checkpoint, and counts the closes. They must reach the archive's last block.
 With `--allow-damage` a restore cuts the archive back to where they end, leaves out a log that does not open, and says which blocks it gave up.
 
 ## Tried and wrong guesses
