@@ -14,11 +14,12 @@ A charter ends a set of keys at a height of the lost chain, and the resume order
 
 ## Fix
 
-The resume asks each disk whether the first block past each end is still proved. If not, it [signs a charter](../../crates/ops/cluster/src/loss/key_sets.rs) that ends the set above the kept blocks.
+If the disks may hold blocks past an end, the resume [signs a charter](../../crates/ops/cluster/src/loss/key_sets.rs) that ends the set above the kept blocks.
 Once the network serves, it lowers every end that is above the tip. A replica's own checkpoint may also be proved by the charter that it holds, so that the replica can start and be asked.
 
 ## Tried and wrong guesses
 
+- The first fix asked only whether the first block past each end was still proved, which [is not enough](admin-6-second-resume-voids-proofs.md).
 - Setting every end to the tip would let stolen keys forge the old blocks in between, where nothing was rolled back.
 - Lowering the ends before the announcement races with held replicas that still rightly use those keys.
 

@@ -178,6 +178,16 @@ async fn once_five_replicas_are_published_two_of_the_first_three_prove_nothing()
     network.finish().await;
 }
 
+/// As after a `replicas add` that was cut off once its charter had taken hold.
+#[tokio::test]
+async fn a_newcomer_whose_folder_lacks_its_charter_learns_it_and_joins() {
+    let (network, added) = (Network::start().await, Peer::replica(3));
+    run_with_ports(&network, &["replicas", "add", "127.0.0.1"]).await;
+    std::fs::remove_file(network.folder_path(added).join("charter.json")).unwrap();
+    network.start(added).unwrap();
+    settles_on(&network, &[0, 1, 2, 3]).await;
+}
+
 #[tokio::test]
 async fn the_leader_is_removed_and_a_dead_replica_is_replaced() {
     let network = Network::start().await;

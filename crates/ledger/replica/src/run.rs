@@ -120,12 +120,13 @@ async fn start(
     let (height, after) = (storage.restored.header.height, began.elapsed());
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
-    let signer = folder.keep_reading(apply::read_signer)?;
     let tip = storage.restored.tip();
     let joining = Restore::wait_to_join(folder, &storage, &tip, log);
     let Some((restore, listener)) = shutdown.run_until_cancelled(joining).await.transpose()? else {
         return Ok(None);
     };
+    // The charter that names its key may have come only now.
+    let signer = folder.keep_reading(apply::read_signer)?;
     let new_links = || Links::new(folder, restore.chain());
     let for_attestations = new_links();
 

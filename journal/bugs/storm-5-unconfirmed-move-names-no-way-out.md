@@ -1,0 +1,17 @@
+# storm-5: a restart during `replicas move` stops payments, and nothing names the way out
+
+**Found by** a model that tested the core under load. 71001ba has it.
+
+**How it showed.** One of three replicas restarted as the move of another took hold. Nobody served, so the command failed as "safe to repeat", and so did every repeat. Once the new folder was started, a repeat shut that out too.
+
+**Cause.** The restarted replica waits for the moved one, as it [would for any that is down](../../docs/guarantees.md). Only the command's success told the operator to start the new folder. A repeat could not tell that its own charter had landed.
+
+**Fix** (`replicas/shutting_out.rs`). The operator's folder records the change before it is ordered. If that has taken hold, the error says which folder to start, and a repeat finishes it with no new certificate. `credential replace replica-N` gives the same advice.
+
+**Tried and wrong guesses.** Giving that advice on every failure is unsafe: if the charter did not land, nobody dials the new host.
+
+**What remains.** Payments still stop until the new folder runs, so the find's script, which expects the command to succeed, still fails. That wait keeps a rolled-back disk from voting, and 5 replicas do not have it.
+
+**Test.** `a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_new_folder` fails without it.
+
+**Cost.** None.
