@@ -1,6 +1,9 @@
 //! Issuing credentials on a running network, and the register of those issued.
 
-use std::path::Path;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -10,6 +13,7 @@ use tally_protocol::{AccountId, Credential, Grant, PublicKey, SealingKey};
 
 use crate::{Layout, Operator, Place};
 
+const ISSUING: &str = "issuing.json";
 const REGISTER: &str = "issued.json";
 /// Ends the name of a line whose key has been replaced.
 pub(crate) const OLD: &str = ".old";
@@ -34,6 +38,15 @@ impl Issued {
     pub fn goes_by(&self, name: &str) -> bool {
         self.name == name || self.name.strip_suffix(OLD) == Some(name)
     }
+}
+
+/// A node whose issue has not ended. The same command goes on with it.
+#[derive(Serialize, Deserialize)]
+struct Issuing {
+    node: Peer,
+    host: String,
+    out: Option<PathBuf>,
+    has_folder: bool,
 }
 
 impl Operator {
@@ -111,7 +124,53 @@ impl Operator {
         );
         let _lock = self.lock()?;
         let mut layout = Self::open(self.folder().path())?.layout().clone();
-        // Indexes are never used twice, so that a name in the register means one key.
+        let out = out.map(std::path::absolute).transpose()?;
+        let begun = self.read_file::<Option<Issuing>>(ISSUING)?;
+        let begun = begun.filter(|it| it.node.role == role && it.host == host && it.out == out);
+        let node = match &begun {
+            Some(begun) => begun.node,
+            None => self.next_node(role, &layout)?,
+        };
+        let path = out.clone().unwrap_or_else(|| self.folder_of(node));
+        ensure!(
+            begun.is_some() || !path.exists(),
+            "{} already exists",
+            path.display()
+        );
+        layout.0.retain(|place| place.node != node);
+        layout.add(node, host, first_port)?;
+        let grown = Self::create(self.folder().clone(), layout)?;
+        let config = NodeConfig {
+            prover,
+            ..grown.node_config(node, &mut None)?
+        };
+        let record = self.folder().path().join(ISSUING);
+        let note = |has_folder| {
+            let (host, out) = (host.to_owned(), out.clone());
+            files::write_json(
+                &record,
+                &Issuing {
+                    node,
+                    host,
+                    out,
+                    has_folder,
+                },
+            )
+        };
+        if !(begun.is_some_and(|it| it.has_folder) && path.exists()) {
+            note(false)?;
+            grown.write_folder(&path, config)?;
+            note(true)?;
+        }
+        grown.register_address(node)?;
+        grown.save()?;
+        fs::remove_file(&record)?;
+        *self = grown;
+        NodeFolder::inspect(path)
+    }
+
+    /// Indexes are never used twice, so that a name in the register means one node.
+    fn next_node(&self, role: Role, layout: &Layout) -> Result<Peer> {
         let earlier = self
             .issued()?
             .into_iter()
@@ -125,18 +184,7 @@ impl Operator {
             role != Role::Dispatcher || index < MAX_DISPATCHERS as usize,
             "a network has at most {MAX_DISPATCHERS} dispatchers"
         );
-        let node = Peer::new(role, index as u32);
-        layout.add(node, host, first_port)?;
-        let grown = Self::create(self.folder().clone(), layout)?;
-        let config = NodeConfig {
-            prover,
-            ..grown.node_config(node, &mut None)?
-        };
-        let folder = grown.issue_folder(out.unwrap_or(&self.folder_of(node)), config)?;
-        grown.register_address(node)?;
-        grown.save()?;
-        *self = grown;
-        Ok(folder)
+        Ok(Peer::new(role, index as u32))
     }
 
     /// Writes a folder that can read every node's status and metrics, and do nothing else.

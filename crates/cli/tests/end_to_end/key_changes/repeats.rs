@@ -3,7 +3,7 @@
 use std::fs;
 
 use tally_cluster::Operator;
-use tally_node::{NodeFolder, Peer};
+use tally_node::{NodeFolder, Peer, Role};
 
 use super::Cutter;
 use crate::harness::{Network, free_ports};
@@ -128,4 +128,36 @@ async fn a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_ne
     // A move that begins after the last has ended is a new one.
     network.tally(&moved).await.success();
     assert!(certificate() > first);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issue_that_is_killed_at_each_step_and_repeated_adds_one_gateway() {
+    let network = Network::start().await;
+    let (cutter, port) = (Cutter::new(&network).await, free_ports().to_string());
+    let issue = [
+        "credential",
+        "issue",
+        "gateway",
+        "--host",
+        "127.0.0.1",
+        "--first-port",
+        &port,
+    ];
+    let operator = || Operator::open(network.dir()).unwrap();
+    let gateways = || operator().layout().of(Role::Gateway).count();
+    let before = gateways();
+    // The last try finds the folder whole, and has too few steps left to be killed.
+    let mut step = 1;
+    while cutter.kill(&issue, "", step).await {
+        step += 1;
+    }
+    assert!(step > 5);
+    assert_eq!(gateways(), before + 1);
+    let folder = NodeFolder::inspect(operator().folder_of(Peer::gateway(before as u32))).unwrap();
+    let key = folder.datagram_secret().unwrap().public();
+    let listed = operator().genesis().keys().added_gateways.clone();
+    assert_eq!(
+        Vec::from_iter(listed.iter().map(|it| it.datagram_key)),
+        [Some(key)]
+    );
 }
