@@ -9,18 +9,22 @@ use crate::harness::{copy_folder, text};
 async fn a_replica_whose_archive_has_lost_blocks_stops_serving_until_it_is_emptied() {
     let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 10 }).await;
     let (data, old) = (replicas.data(ALL[0]), replicas.dir().join("old-disk"));
-    let kept = [replicas.pay_and_back_up().await];
+    let kept = [replicas.pay(1).await];
+    replicas.assert_keeps(ALL[0], &kept).await;
     replicas.stop(ALL[0]).await.unwrap();
     replicas.on_saved("save", ALL[0], &[]).await.success();
     replicas.start_node(ALL[0]);
-    replicas.pay_and_back_up().await;
+    replicas
+        .assert_keeps(ALL[0], &[replicas.pay(1).await])
+        .await;
     replicas.stop(ALL[0]).await.unwrap();
+    replicas.pass_blocks(2).await;
     let lost_tip = replicas.tip().await.height;
     copy_folder(&data, &old);
     let saved = replicas.saved();
     replicas.restore_all(&["--store", text(&saved)]).await;
-    replicas.wait_for_backup(ALL[0], lost_tip + 1).await;
-    replicas.pay_and_back_up().await;
+    // No replay then reaches back to those heights.
+    replicas.wait_for_backup(ALL[0], lost_tip + 10).await;
     replicas.stop(ALL[0]).await.unwrap();
 
     for segment in segments([old.clone()]) {

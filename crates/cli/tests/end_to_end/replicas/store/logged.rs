@@ -143,7 +143,7 @@ async fn the_empty_blocks_of_a_held_replica_outrank_no_backup() {
     replicas.alarm_with(ALL[0], "tally backup resume").await;
     let has_passed_it = async || {
         let height = replicas.status(ALL[0]).await.ok()?.height?;
-        (height > good.parse::<u64>().unwrap() + 10).then_some(())
+        (height > good.parse::<u64>().unwrap() + 30).then_some(())
     };
     eventually("its empty blocks pass the backup", has_passed_it).await;
     replicas.stop(ALL[0]).await.unwrap();
