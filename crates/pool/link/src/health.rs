@@ -30,6 +30,8 @@ const MARGIN: Margin = Margin::twice_plus(ZONE_ROUND_TRIP.saturating_mul(3));
 const BACKLOG_GRACE: Duration = TICK.saturating_mul(ROUNDS as u32 / 2);
 /// A dispatcher that often answers later than this has no room for another's work.
 const PROMPT: Duration = HICCUP.checked_div(2).unwrap();
+/// This much extra delay halves a dispatcher's weight. The pings show a change only after about as long.
+const HALVING_DELAY: Duration = BACKLOG_GRACE;
 const HICCUP_ROUNDS: usize = HICCUP.as_micros().div_ceil(TICK.as_micros()) as usize;
 /// One hiccup makes two or three rounds late, and must not be enough.
 const IN_USE: Policy = Policy {
@@ -95,11 +97,15 @@ pub(crate) struct Dispatcher {
     /// with its load on top of their own, which must not make it look well.
     standard: Option<(Duration, Time)>,
     rounds: VecDeque<Round>,
+    /// Of the last answer, though its round may be too old to be remembered.
+    last_took: Duration,
     /// The last round that has counted for or against it.
     judged: u64,
     /// Of all jobs on its main lane.
     bytes_sent: u64,
     overloaded_until: Time,
+    /// How much later than the quickest it answers, beyond a hiccup.
+    extra_delay: Duration,
 }
 
 impl Dispatcher {
@@ -153,6 +159,13 @@ impl Dispatcher {
         let mut took = Vec::from_iter(rounds.filter_map(|it| self.took_under_load(it.number)));
         took.sort_unstable_by(|a, b| b.cmp(a));
         took.get(HICCUP_ROUNDS).copied().unwrap_or_default()
+    }
+
+    /// By its last answer, or by the pings that have gone unanswered since.
+    fn delay(&self) -> Duration {
+        let unanswered = self.rounds.iter().rev().take_while(|it| it.took.is_none());
+        let waited = TICK * (unanswered.count() as u32).saturating_sub(1);
+        waited.max(self.last_took)
     }
 
     fn take_into_use(&mut self, now: Time) {
@@ -235,16 +248,20 @@ impl Dispatchers {
         (self.all.entry(index)).and_modify(|it| it.bytes_sent += bytes as u64);
     }
 
-    /// By each one's last answer, or by the pings that have gone unanswered since.
     pub fn longest_delay(&self) -> Duration {
-        let delay = |it: &Dispatcher| {
-            let unanswered = it.rounds.iter().rev().take_while(|it| it.took.is_none());
-            let waited = TICK * (unanswered.count() as u32).saturating_sub(1);
-            let last = it.rounds.iter().rev().find_map(|it| it.took);
-            waited.max(last.unwrap_or_default())
-        };
+        self.delays().max().unwrap_or_default()
+    }
+
+    fn delays(&self) -> impl Iterator<Item = Duration> {
         let in_use = self.all.values().filter(|it| it.is_in_use(self.tip));
-        in_use.map(delay).max().unwrap_or_default()
+        in_use.map(Dispatcher::delay)
+    }
+
+    /// How many of the accounts it should get: as many as it has slots, and fewer while it is later
+    /// than another. Or a full link would fill further, beside one with room.
+    pub fn weight(&self, index: u32, status: &Status) -> u32 {
+        let halvings = self.all[&index].extra_delay.div_duration_f64(HALVING_DELAY);
+        (f64::from(status.slots) / (1.0 + halvings)).ceil() as u32
     }
 
     pub fn is_clogged(&self, now: Time, index: u32) -> bool {
@@ -266,9 +283,11 @@ impl Dispatchers {
             is_silent: false,
             standard: None,
             rounds: VecDeque::new(),
+            last_took: Duration::ZERO,
             judged: 0,
             bytes_sent: 0,
             overloaded_until: Time::ZERO,
+            extra_delay: Duration::ZERO,
         };
         self.all.entry(index).or_insert_with(new).is_connected = true;
     }
@@ -277,6 +296,7 @@ impl Dispatchers {
         if let Some(it) = self.all.get_mut(&index) {
             (it.status, it.is_connected, it.phase) = (None, false, Phase::Resting);
             it.rounds.clear();
+            it.last_took = Duration::ZERO;
         }
         self.keep_one_in_use(now);
     }
@@ -287,17 +307,25 @@ impl Dispatchers {
         };
         it.silence.end();
         (it.status, it.is_silent) = (Some(status), false);
-        let mut rounds = it.rounds.iter_mut().rev();
-        if let Some(round) = status.round.and_then(|n| rounds.find(|it| it.number == n)) {
+        if let Some(number) = status.round {
             // A job crosses the link to a prover as well.
-            round.took = Some(now - round.sent + Duration::from_micros(status.prover_delay_us));
+            let onward = Duration::from_micros(status.prover_delay_us);
+            it.last_took = match it.rounds.iter_mut().rev().find(|it| it.number == number) {
+                Some(round) => *round.took.insert(now - round.sent + onward),
+                None => {
+                    let age = self.round.saturating_sub(number).try_into();
+                    TICK * age.unwrap_or(u32::MAX) + onward
+                }
+            };
         }
         self.keep_one_in_use(now);
     }
 
     /// Returns the dispatchers that have just gone out of use.
     pub fn judge(&mut self, now: Time, has_jobs: bool) -> Vec<(u32, Fault)> {
+        let least_delay = self.delays().min().unwrap_or_default();
         for it in self.all.values_mut() {
+            it.extra_delay = it.delay().saturating_sub(least_delay + HICCUP);
             it.silence.check(TICK);
             if it.is_clogged(now) {
                 it.overloaded_until = now + RETRY_PAUSE;
@@ -346,9 +374,15 @@ impl Dispatchers {
     }
 
     fn grace(&self, now: Time, index: u32) -> Duration {
-        let is_slow = |it: &Dispatcher| now < it.overloaded_until || it.often_takes() > PROMPT;
-        let none_has_room = self.strain.lasts() || self.peers(index).all(is_slow);
+        let none_has_room = self.strain.lasts() || self.others_are_slow(now, index);
         BACKLOG_GRACE * u32::from(none_has_room && self.is_in_use(index))
+    }
+
+    fn others_are_slow(&self, now: Time, index: u32) -> bool {
+        let is_slow = |it: &Dispatcher| {
+            now < it.overloaded_until || it.often_takes().max(it.delay()) > PROMPT
+        };
+        self.peers(index).all(is_slow)
     }
 
     /// The oldest round that has not counted yet and whether it was late, once that is known.
@@ -356,7 +390,12 @@ impl Dispatchers {
         let (own, peers) = (&self.all[&index], self.peers(index));
         let round = own.rounds.iter().find(|it| it.number > own.judged)?;
         let newest = peers.clone().filter_map(Dispatcher::height).max();
-        let lags = (own.height().zip(newest)).is_some_and(|(own, it)| own + LAGGING_BLOCKS < it);
+        // Headers queue on a full link too, and another that is full could not take its work.
+        let is_needed = own.is_in_use(self.tip)
+            && own.silence.length() < SILENT_AFTER
+            && self.others_are_slow(now, index);
+        let lags = (own.height().zip(newest))
+            .is_some_and(|(own, it)| own + LAGGING_BLOCKS < it && !is_needed);
         let standard = own.standard.filter(|(_, until)| now < *until);
         let others =
             peers.filter_map(|it| Some(it.took_under_load(round.number)?.max(it.often_takes())));
@@ -399,5 +438,51 @@ impl Dispatchers {
         if let Some(it) = able.min_by_key(|it| (it.is_silent, !it.is_on_trial(), rest(it))) {
             it.take_into_use(now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the first of two is left, if it is 15 blocks behind and each answers after so many rounds.
+    fn is_left_for_lagging(rounds_late: [u64; 2]) -> bool {
+        let mut both = Dispatchers::default();
+        (0..2).for_each(|index| both.handle_connected(Time::ZERO, index, false));
+        both.tip = 100;
+        (0..100).any(|tick| {
+            let now = TICK * tick;
+            let round = both.start_round(now);
+            for (index, late) in (0..).zip(rounds_late) {
+                let status = Status {
+                    round: round.checked_sub(late),
+                    height: Some(if index == 0 && tick > 40 { 85 } else { 100 }),
+                    slots: 100,
+                    ..Status::default()
+                };
+                both.handle_status(now, index, status);
+            }
+            both.judge(now, true).contains(&(0, Fault::Slow))
+        })
+    }
+
+    #[test]
+    fn a_delay_shows_in_full_though_its_round_is_forgotten() {
+        let mut one = Dispatchers::default();
+        one.handle_connected(Time::ZERO, 0, false);
+        (0..50).for_each(|tick| _ = one.start_round(TICK * tick));
+        let status = Status {
+            round: Some(2),
+            height: Some(0),
+            ..Status::default()
+        };
+        one.handle_status(TICK * 49, 0, status);
+        assert_eq!(one.longest_delay(), TICK * 48);
+    }
+
+    #[test]
+    fn one_whose_headers_wait_on_its_link_is_left_only_for_a_prompt_one() {
+        assert!(is_left_for_lagging([0, 0]));
+        assert!(!is_left_for_lagging([30, 6]));
     }
 }

@@ -241,13 +241,14 @@ impl Router {
     /// One in the gateway's zone while that has room, then any with a free slot. When jobs must
     /// wait it is the account's own, so that its copies and rivals meet whichever gateway has them.
     fn choose(&self, account: u64) -> Option<u32> {
+        let weigh = |(at, it)| (at, self.dispatchers.weight(at, it));
         let near = self.dispatchers.in_use_where(|it| it.is_near);
         let near = near.filter(|(_, it)| it.free_slots > it.slots / ZONE_RESERVE);
-        if let Some(near) = route::choose(account, near.map(|(at, it)| (at, it.slots))) {
+        if let Some(near) = route::choose(account, near.map(weigh)) {
             return Some(near);
         }
         let in_use = self.dispatchers.in_use();
-        let home = route::choose(account, in_use.clone().map(|(at, it)| (at, it.slots)))
+        let home = route::choose(account, in_use.clone().map(weigh))
             .or_else(|| route::choose(account, in_use.clone().map(|(at, _)| (at, 1))))?;
         let with_room = in_use.filter(|(_, it)| it.free_slots > 0);
         let best = with_room.max_by_key(|(at, it)| (*at == home, it.free_slots));

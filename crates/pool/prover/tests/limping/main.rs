@@ -152,6 +152,21 @@ fn when_both_links_are_full_neither_is_left_for_being_a_little_fuller() {
 }
 
 #[test]
+fn of_two_slow_links_the_one_with_room_gets_more_of_the_jobs() {
+    let mut world = World::new(2, PROVERS.into());
+    world.run(secs(2));
+    (world.may_shed, world.rate) = (true, 1200);
+    world.run(secs(2));
+    world.set_fault(0, slow_link(100, 4_000_000));
+    world.set_fault(1, slow_link(100, 7_000_000));
+    world.run(secs(20));
+    world.rate = 0;
+    world.run(secs(3));
+    assert_eq!(world.resets.len(), 0);
+    assert!(p99(&world, 4..24) < secs(2), "{:?}", p99(&world, 4..24));
+}
+
+#[test]
 fn a_frozen_dispatcher_is_left_though_the_other_is_slow() {
     let mut world = World::new(2, PROVERS.into());
     world.run(secs(2));
