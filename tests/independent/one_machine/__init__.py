@@ -1,0 +1,1 @@
+"""The whole check on one machine, which stands in for many."""

@@ -1,0 +1,145 @@
+"""Draws the order, the targets and the lengths of the faults from a seed, and inflicts them."""
+
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from random import Random
+
+from one_machine import faults as f
+from one_machine.cluster import Cluster
+from one_machine.shapes import Shape
+from record import Fault
+
+Kind = tuple[f.Harm, f.Targets]
+REPLICA, GATEWAYS, POOL = f.one("replica"), f.machine_with("gateway"), f.machine_with("dispatcher")
+UPGRADE_FROM = 15
+LATEST_OVERLAP_SECONDS = 10
+"""How long after the start of a step its second fault may begin."""
+
+COPY: Kind = f.copy_disk, REPLICA
+ADD: Kind = f.add_replicas, lambda *_: f.NEWCOMERS
+CHANGES: list[Kind] = [ADD, (f.replace_key, REPLICA), (f.remove_replicas, f.two_replicas)]
+OLD_DISK: Kind = f.old_disk, f.with_a_copy
+
+
+@dataclass(frozen=True)
+class Set:
+    on_replicas: list[Kind]
+    beside: list[Kind]
+    """Each of these overlaps one on the replicas."""
+    alone: list[Kind]
+
+
+PROCESSES = Set(
+    on_replicas=[
+        (f.kill, f.leader),
+        (f.pause, f.leader),
+        (f.pause, f.minority),
+        (f.full_disk, REPLICA),
+        OLD_DISK,
+        (f.empty_disk, REPLICA),
+        (f.wrong_date, f.majority),
+    ],
+    beside=[
+        (harm, targets)
+        for harm in (f.kill, f.pause, f.wrong_date)
+        for targets in (GATEWAYS, f.one("dispatcher"), f.one("prover"))
+    ],
+    alone=[(f.kill, f.zone), (f.kill, f.every("gateway")), (f.pause, f.every("prover"))],
+)
+MACHINES = Set(
+    on_replicas=[
+        (f.power_loss, REPLICA),
+        (f.outage, f.every("replica")),
+        (f.slow_disk, REPLICA),
+        (f.slow_link, REPLICA),
+        (f.lossy_link, REPLICA),
+        (f.cut_one_way, REPLICA),
+        (f.cut_apart, f.two_replicas),
+        (f.cut_from_gateways, REPLICA),
+    ],
+    beside=[
+        *((x, at) for x in (f.power_loss, f.slow_link, f.lossy_link) for at in (GATEWAYS, POOL)),
+        (f.cut_one_way, GATEWAYS),
+        (f.cut_from_gateways, POOL),
+    ],
+    alone=[(f.cut_off, f.zone)],
+)
+
+
+def steps(kinds: Set, rng: Random, changes: list[Kind]) -> list[list[Kind]]:
+    """Each is one fault, or two that overlap. The changes of replicas keep their order."""
+    beside = rng.sample(kinds.beside, len(kinds.beside))
+    drawn = [[kind] for kind in rng.sample(kinds.on_replicas, len(kinds.on_replicas))]
+    changing = [[kind] for kind in changes]
+    for step in changing + drawn:
+        step += [beside.pop()] if beside else []
+    drawn += [[kind] for kind in kinds.alone + beside]
+    rng.shuffle(drawn)
+    # The replica whose disk was copied must still be there when that comes back.
+    place = next((at for at, step in enumerate(drawn) if OLD_DISK in step), 0)
+    places = sorted(rng.randint(0, len(drawn)) for _ in changing)
+    for at, step in reversed([*zip(places, changing, strict=True)]):
+        drawn.insert(max(at, place + 1) if step is changing[-1] else at, step)
+    return drawn
+
+
+def spread(drawn: list[list[Kind]], start: float, end: float) -> Iterator[tuple[float, list[Kind]]]:
+    for at, step in enumerate(drawn):
+        yield start + at * (end - start) / len(drawn), step
+
+
+def draw(shape: Shape) -> list[tuple[float, list[Kind]]]:
+    rng = Random(shape.seed)
+    processes = steps(PROCESSES, rng, CHANGES if shape.is_upgraded else [])
+    machines = steps(MACHINES, rng, [])
+    if shape.machines_fail_from is None:
+        mixed = rng.sample(processes + machines, len(processes + machines))
+        return [*spread([[COPY], *mixed], shape.first_fault, shape.last_fault)]
+    return [
+        *spread([[COPY], *processes], shape.first_fault, shape.machines_fail_from),
+        *spread(machines, shape.machines_fail_from, shape.last_fault),
+    ]
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(moment - time.time(), 0))
+
+
+def upgrade(cluster: Cluster, tally: str, *, from_447d41e: bool) -> None:
+    cluster.tally, nodes = tally, cluster.nodes()
+    Random(cluster.shape.seed).shuffle(nodes)
+    for node in nodes:
+        with cluster.fault("restart", "kill", node):
+            cluster.stop(node, by=signal.SIGTERM)
+            if from_447d41e:
+                cluster.faults.append(("", Fault(0, time.time(), [node], "old release")))
+            if node in cluster.replicas:
+                cluster.limit_disks(node)
+            cluster.start(node)
+        cluster.insist("status", "--wait=120")
+
+
+def inflict(cluster: Cluster, start: float) -> None:
+    """A step waits for every replica, as at most a minority of the disks may be stale at once."""
+
+    def strike(harm: f.Harm, nodes: list[str], rng: Random, after: float) -> None:
+        time.sleep(after)
+        began = time.time() - start
+        harm(cluster, rng, nodes)
+        ended = time.time() - start
+        print(f"{began:5.1f} to {ended:5.1f} s: {harm.__name__} {' '.join(nodes)}", flush=True)
+
+    with ThreadPoolExecutor() as threads:
+        for number, (at, step) in enumerate(draw(cluster.shape)):
+            sleep_until(start + at)
+            cluster.wait_until_ready(*cluster.replicas)
+            under_way = []
+            for place, (harm, targets) in enumerate(step):
+                rng = Random(f"{cluster.shape.seed} {number} {place}")
+                after = rng.uniform(0, LATEST_OVERLAP_SECONDS) if place else 0
+                under_way.append(threads.submit(strike, harm, targets(cluster, rng), rng, after))
+            for each in under_way:
+                each.result()
