@@ -113,7 +113,7 @@ A difference within the old program's range is none. Three runs make a narrow ra
 - **A payment from the command line takes about 4 ms longer**, or 1.4%: a median of 291.5 against 287.5 ms with no key, and 295.5 against 291.5 with one. Every new run is above the old range.
   That is with a nearly empty wallet, on loopback, on this disk.
 - **The surge's slowest ordinary taps are slower in every new run.** The p99.9 is 2.2 to 3.1 s against 1.6, and the longest wait 7.6 to 12.0 s against 5.3 to 7.6.
-  The p99.9 rests on about 21 taps a run, and the worst 10 s on one. We did not trace it.
+  The p99.9 rests on about 21 taps a run, and the worst 10 s on one. [A later trace](bugs/record-2-accepted-payments-miss-their-deadline.md) found that most are taps whose phones now stay online, and so count as ordinary.
 - The surge's p50 is unchanged. Its p99 has a median of 1,095 ms against 1,082, which is 10 ms above the old range, and the ranges touch.
 - **Fewer accepted payments are lost, but some still are**: 17 to 20 against 28 to 44. About 1% fewer hear "accepted", and the share of unpaid taps is only 0.02 points lower.
 - No cost in the servers' CPU shows in the surge: 767 to 852 µs against 780 to 839. Two new runs are below the old range and one is above it, so we claim no gain either.

@@ -19,6 +19,13 @@ tally bench workloads/surge.toml --out run --offline-when-accepted --scale 0.15 
 - The pool is told of each promise. A promised job that is still queued after the longest wait that could have been promised goes first ([promises.rs](../../crates/pool/dispatch/src/machine/promises.rs)). A job that its check puts back is quoted again before the gateway hears of the check.
 - The wallet does not say `accepted` while an attempt that it has dropped may take the nonce, and asks again when that has expired.
 
+**Result.** Three runs of that command on a release build of 9052460d lost none of 45,897, 45,854 and 45,933, with clean audits and 1.44 to 1.51% of taps unpaid.
+The machine was shared and its generator ran late in 2 to 24 seconds, so the benchmark calls all three invalid. On the same busy machine 04ffbbc lost 133 of 49,724.
+
+The p99.9 of ordinary taps rose to 6.1 to 6.5 s, and that is mostly a matter of who is counted. A tap is not ordinary if its phone goes offline, so each phone that stays adds its wait in the queue.
+Of about 200 ordinary taps a run that took over 2 s, 91 to 94% came while the same payer had an earlier payment open. Without such taps the p99.9 was 1.8 to 2.0 s.
+The trace before this fix showed the same of 18 of the 20 slowest, which explains [the rise since 71001ba](../cost-of-the-fixes.md): wallets had begun to stay when the payment below may miss its deadline.
+
 **Tried and wrong guesses.**
 - The earlier entry guessed at waits far over their quotes. We saw no sign of that, nor of overtaking. The pool's rule covers what a quote cannot know: payments that pass a claim, tickets, and a pool that shrinks.
 - Silence, or `pending`, would hide the wait from older wallets, which need it to replace a hurried attempt. Refusing the job outright would fail payments that a growing pool makes.
@@ -29,4 +36,4 @@ The case of 60 raw payments on real processes fails on 04ffbbc, and passes now.
 Six tests of the gateway had jobs accepted on quotes that they could not afford. Their pool now quotes less than it takes, and two have 4 s of patience in place of 2 and 3.
 The simulation counted a payment as lost if its `accepted` arrived after its block. It now fails if that answer's tip is at or past the block, and else counts it as committed.
 
-**Cost.** A wallet of 71001ba sends an unpromised job again every 2 s or so. Such a job has no standby, so it loses its place with its gateway. One more message goes to the pool for each promise.
+**Cost.** About 7% fewer payments hear `accepted` in that run. A wallet of 71001ba sends an unpromised job again every 2 s or so. Such a job has no standby, so it loses its place with its gateway. One more message goes to the pool for each promise.

@@ -108,12 +108,6 @@ class Caller:
     def prove(self, made: Transaction) -> asyncio.Task[api.Reply]:
         return self.call(prove=self.job(made))
 
-    async def crowd(self, payers: list[Wallet], life_s: float = 600) -> list[Transaction]:
-        """Sends a payment of each at once, and gives those that hear `accepted`."""
-        tip = await self.tip()
-        sent = [(made, self.prove(made)) for made in (payment(it, tip, life_s) for it in payers)]
-        return [made for made, reply in sent if word(await reply) == "accepted"]
-
     async def outcome(self, made: Transaction, wait_s: float = 0) -> str:
         asked = {"intent": made.intent.encode(), "wait_ms": int(wait_s * 1000)}
         return word(await self.call(get_outcome=asked))
