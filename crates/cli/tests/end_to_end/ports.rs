@@ -49,13 +49,11 @@ async fn admitted(channel: Channel, service: &str) -> bool {
     let mut grpc = Grpc::new(channel);
     let path = format!("/{service}/NoSuchMethod").try_into().unwrap();
     let codec = ProstCodec::<(), ()>::default();
-    grpc.ready().await.is_ok()
-        && grpc
-            .unary(Request::new(()), path, codec)
-            .await
-            .unwrap_err()
-            .code()
-            == Code::Unimplemented
+    if grpc.ready().await.is_err() {
+        return false;
+    }
+    let status = grpc.unary(Request::new(()), path, codec).await.unwrap_err();
+    status.code() == Code::Unimplemented || tally_api::Refusal::from(status).is_unknown_call()
 }
 
 #[tokio::test]

@@ -31,10 +31,21 @@ pub(crate) struct Listener<C> {
     pub until: Instant,
 }
 
+/// A note wakes so many of its mailbox's listeners with its block. Anyone can listen to any mailbox,
+/// so the rest are left to the sweep.
+const WOKEN_AT_ONCE: usize = 1024;
+
+struct Parked<C> {
+    listener: Listener<C>,
+    /// In its tag's list.
+    place: u32,
+    /// A block has had a note for it, which is at or after its `from`.
+    is_owed: bool,
+}
+
 #[derive(SmartDefault)]
 pub(crate) struct Listeners<C> {
-    /// Each with its place in its tag's list.
-    parked: Slab<(Listener<C>, u32)>,
+    parked: Slab<Parked<C>>,
     by_tag: HashMap<Tag, SmallVec<[u32; 4]>>,
     #[default(Shares::new(LISTENERS))]
     shares: Shares<Client>,
@@ -126,17 +137,23 @@ impl<C: Caller> Listeners<C> {
         }
         let woken: Vec<u32> = match chain.tip_notes() {
             Some(notes) => {
-                let lists = notes.tags().filter_map(|tag| self.by_tag.get(&tag));
-                lists.flatten().copied().collect()
+                let mut woken = Vec::new();
+                for list in notes.tags().filter_map(|tag| self.by_tag.get(&tag)) {
+                    woken.extend(list.iter().take(WOKEN_AT_ONCE));
+                    for key in list {
+                        let it = &mut self.parked[*key as usize];
+                        if !std::mem::replace(&mut it.is_owed, true) {
+                            it.listener.from = it.listener.from.max(chain.tip().first_position);
+                        }
+                    }
+                }
+                woken
             }
             None => self.parked.iter().map(|(key, _)| key as u32).collect(),
         };
         // All leave first, since one that parks again may take another's key.
         let woken: Vec<_> = woken.iter().map(|key| self.take(*key as usize)).collect();
-        for mut listener in woken {
-            if chain.tip_notes().is_some() {
-                listener.from = listener.from.max(chain.tip().first_position);
-            }
+        for listener in woken {
             if !listener.asker.caller.is_gone() {
                 self.serve(Some(chain), out, listener);
             }
@@ -152,17 +169,23 @@ impl<C: Caller> Listeners<C> {
         let keys = self.parked.capacity();
         let asked = (keys / TICKS_TO_ASK_ALL).clamp(FEWEST_ASKED, LISTENERS_SWEPT);
         for key in advance(&mut self.asked_to, asked, keys) {
-            if (self.parked.get(key)).is_some_and(|(it, _)| it.asker.caller.is_gone()) {
+            if (self.parked.get(key)).is_some_and(|it| it.listener.asker.caller.is_gone()) {
                 self.take(key);
             }
         }
         for key in advance(&mut self.swept_to, LISTENERS_SWEPT, keys) {
-            let Some((listener, _)) = self.parked.get(key) else {
+            let Some(Parked {
+                listener, is_owed, ..
+            }) = self.parked.get(key)
+            else {
                 continue;
             };
             if self.shares.is_over(&listener.asker.client.holder()) {
                 let Asker { caller, client, .. } = self.take(key).asker;
                 out.refuse(caller, client, too_many());
+            } else if *is_owed {
+                let listener = self.take(key);
+                self.serve(chain, out, listener);
             } else if listener.until <= out.now {
                 let mut listener = self.take(key);
                 listener.from = listener
@@ -174,7 +197,7 @@ impl<C: Caller> Listeners<C> {
     }
 
     pub fn refuse_all(&mut self, out: &mut Outbox<C>, refusal: &Refusal) {
-        for (_, (listener, _)) in std::mem::take(self).parked {
+        for (_, Parked { listener, .. }) in std::mem::take(self).parked {
             out.refuse_now(listener.asker.caller, refusal.clone());
         }
     }
@@ -192,15 +215,21 @@ impl<C: Caller> Listeners<C> {
             return out.refuse(listener.asker.caller, client, too_many());
         }
         let list = self.by_tag.entry(listener.tag).or_default();
-        list.push(self.parked.insert((listener, list.len() as u32)) as u32);
+        list.push(self.parked.insert(Parked {
+            listener,
+            place: list.len() as u32,
+            is_owed: false,
+        }) as u32);
     }
 
     fn take(&mut self, key: usize) -> Listener<C> {
-        let (listener, place) = self.parked.remove(key);
+        let Parked {
+            listener, place, ..
+        } = self.parked.remove(key);
         let list = (self.by_tag.get_mut(&listener.tag)).expect("a parked listener is listed");
         list.swap_remove(place as usize);
         if let Some(moved) = list.get(place as usize) {
-            self.parked[*moved as usize].1 = place;
+            self.parked[*moved as usize].place = place;
         } else if list.is_empty() {
             self.by_tag.remove(&listener.tag);
         }

@@ -216,20 +216,9 @@ async fn large_replies_that_are_not_read_turn_into_refusals() {
 
 #[tokio::test(start_paused = true)]
 async fn a_connection_s_streams_cannot_each_hold_an_unfinished_message() {
-    use futures::{StreamExt, stream};
-    let mut service = serve::service(Arc::<Holder>::default(), |it| it.get().cloned());
     let connection = Port::for_strangers().connect();
     let most_of_one = Bytes::from(message(None, MAX_MESSAGE_BYTES / 2)).slice(..7 << 20);
-    let calls = [(); 10].map(|()| {
-        let frames = stream::iter([Ok::<_, tonic::Status>(http_body::Frame::data(
-            most_of_one.clone(),
-        ))]);
-        let body = Body::new(http_body_util::StreamBody::new(
-            frames.chain(stream::pending()),
-        ));
-        let request = http::Request::post("/tally.v1.Tally/Prove").extension(connection.clone());
-        tokio::spawn(service.call(request.body(body).unwrap()))
-    });
+    let calls = [(); 10].map(|()| unfinished_call(&connection, "Prove", &most_of_one));
     settle().await;
     assert_eq!(calls.iter().filter(|call| !call.is_finished()).count(), 2);
 }
@@ -428,4 +417,69 @@ fn a_call_of_a_later_release_is_unavailable_and_only_an_empty_one_is_malformed()
     assert_eq!(cause(&call), Cause::Malformed);
     prost::encoding::bytes::encode(99, &Bytes::new(), &mut call);
     assert_eq!(cause(&call), Cause::Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_cannot_be_read_is_refused_before_its_session_ends() {
+    for (prefix, cause) in [
+        ([0, 0, 0x90, 0, 0], Cause::TooLarge),
+        ([1, 0, 0, 0, 1], Cause::Malformed),
+    ] {
+        let (holder, mut client) = session();
+        client.write_all(&message(Some(tip()), 1)).await.unwrap();
+        client.write_all(&prefix).await.unwrap();
+        client.write_all(&vec![0; 9 << 20]).await.unwrap();
+        let replies = read_replies(&mut client, 1).await;
+        assert!(matches!(&replies[..], [ReplyBody::Refusal(it)] if it.cause() == cause));
+        assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
+        assert!(holder.held.lock()[0].is_gone());
+    }
+}
+
+/// A unary call that sends `start` and no more. It ends only if it is refused.
+fn unfinished_call(
+    connection: &Arc<serve::Connection>,
+    method: &str,
+    start: &Bytes,
+) -> tokio::task::JoinHandle<tally_api::Refusal> {
+    use futures::{StreamExt, stream};
+    let frames = stream::iter([Ok::<_, tonic::Status>(http_body::Frame::data(
+        start.clone(),
+    ))]);
+    let body = Body::new(http_body_util::StreamBody::new(
+        frames.chain(stream::pending()),
+    ));
+    let request = http::Request::post(format!("/tally.v1.Tally/{method}"));
+    let request = request.extension(connection.clone()).body(body).unwrap();
+    let response = serve::service(Arc::<Holder>::default(), |it| it.get().cloned()).call(request);
+    tokio::spawn(async {
+        let status = tonic::Status::from_header_map(response.await.unwrap().headers()).unwrap();
+        assert!(status.metadata().get_bin("tally-refusal-bin").is_some());
+        status.into()
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_unary_call_of_a_later_release_is_unavailable() {
+    let call = unfinished_call(&Port::for_strangers().connect(), "GetNewer", &Bytes::new());
+    assert_eq!(call.await.unwrap(), tally_api::Refusal::unknown_call());
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_that_bring_nothing_are_bounded_and_one_address_gets_half_of_a_port() {
+    let port = Port::for_strangers();
+    let (greedy, mut held) = (port.source(), Vec::new());
+    let connections = [
+        greedy.connect(),
+        greedy.connect(),
+        greedy.connect(),
+        port.connect(),
+    ];
+    for (connection, streams) in connections.iter().zip([65_537, 65_537, 100, 100]) {
+        let calls = (0..streams).map(|_| unfinished_call(connection, "Prove", &Bytes::new()));
+        let calls: Vec<_> = calls.collect();
+        settle().await;
+        held.push(calls.iter().filter(|it| !it.is_finished()).count());
+    }
+    assert_eq!(held, [65_536, 65_536, 8, 100]);
 }

@@ -34,7 +34,7 @@ fn extra_time(overdue: usize) -> Duration {
 pub(crate) struct Delivery {
     /// Weak, or a call in flight would keep its own link alive.
     servers: Weak<Servers>,
-    body: CallBody,
+    pub body: CallBody,
     wait: Wait,
     order: Vec<usize>,
     state: Mutex<Progress>,

@@ -196,6 +196,10 @@ pub struct Wire {
     is_trusted: Option<Box<dyn FnMut() -> bool + Send + Sync>>,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the other side's certificate is no longer trusted")]
+pub(crate) struct TrustEnded;
+
 impl Wire {
     /// `filler` is a frame that the peer ignores, or empty if its protocol has none.
     pub fn new(tls: impl Into<TlsStream<Socket>>, filler: &'static [u8]) -> Self {
@@ -263,8 +267,7 @@ impl AsyncRead for Wire {
         out: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if self.is_trusted.as_mut().is_some_and(|check| !check()) {
-            let why = "the other side's certificate is no longer trusted";
-            return Poll::Ready(Err(io::Error::other(why)));
+            return Poll::Ready(Err(io::Error::other(TrustEnded)));
         }
         let before = self.received();
         let read = Pin::new(&mut self.tls).poll_read(context, out)?;

@@ -14,6 +14,7 @@ mod listener;
 pub mod logs;
 pub mod metrics;
 pub mod monitor;
+mod places;
 pub mod reload;
 mod role;
 pub mod roster;

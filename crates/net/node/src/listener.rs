@@ -1,6 +1,7 @@
 //! Accepts TCP connections and completes their TLS handshakes, within limits.
 
 use std::{
+    future::poll_fn,
     io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     pin::Pin,
@@ -31,7 +32,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{Notify, Semaphore, mpsc},
     time::{Instant, timeout},
 };
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
@@ -40,12 +41,14 @@ use tonic::transport::server::Connected;
 use crate::{
     Peer, Role, Tls,
     certificates::{key_named_in, peer_named_in},
-    metrics, threads,
+    metrics,
+    places::{Place, Places},
+    threads,
 };
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: i32 = 65_535;
-/// Connections on one port, handshakes included. Further ones are closed at once.
+/// Connections on one port, handshakes included.
 const MAX_CONNECTIONS: usize = 400_000;
 /// An HTTP/2 connection takes about this many sessions' memory, and counts as that many.
 const HTTP2_PLACES: usize = 8;
@@ -131,9 +134,9 @@ pub(crate) fn accept(
 ) -> Result<mpsc::Receiver<Connection>> {
     let mutual = matches!(admit, Admit::Roles(_));
     let (ready, connections) = mpsc::channel(READY_QUEUE);
-    let capacity = match mutual {
-        true => MAX_CONNECTIONS,
-        false => room_for_strangers(),
+    let (capacity, port) = match mutual {
+        true => (MAX_CONNECTIONS, Port::for_nodes()),
+        false => (room_for_strangers(), Port::for_strangers()),
     };
     // Strangers' handshakes would hold up the thread that accepts them.
     let workers = match mutual {
@@ -150,13 +153,7 @@ pub(crate) fn accept(
         config: config.into(),
         for_no_one: for_no_one.into(),
         for_peers: Arc::new(tls.server_config(true, protocols)?),
-        port: if mutual {
-            Port::for_nodes()
-        } else {
-            Port::for_strangers()
-        },
-        capacity,
-        places: Arc::new(Semaphore::new(capacity)),
+        places: Places::new(capacity, port),
         room_wanted: Arc::default(),
         turns: Semaphore::new(
             workers.metrics().num_workers() * if mutual { NODE_TURNS } else { 1 },
@@ -199,9 +196,7 @@ struct Door {
     for_peers: Arc<ServerConfig>,
     /// Has no certificate, so it answers a hello with the alert `access_denied`, at no cost.
     for_no_one: Arc<ServerConfig>,
-    port: Arc<Port>,
-    capacity: usize,
-    places: Arc<Semaphore>,
+    places: Arc<Places>,
     /// Ends the oldest spare connection.
     room_wanted: Arc<Notify>,
     /// For the costly step of a handshake. Nobody holds one while waiting for the network.
@@ -231,29 +226,39 @@ async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
                 continue;
             }
         };
-        if door.places.available_permits() < door.capacity / ROOM_PART / 2 {
+        if door.places.free() < door.places.capacity / ROOM_PART / 2 {
             door.room_wanted.notify_one();
         }
-        let Ok(place) = door.places.clone().try_acquire_owned() else {
+        let Some(place) = door.places.take(address.ip()) else {
             door.refused.inc();
             continue;
         };
         let door = door.clone();
         tokio::spawn(async move {
-            if let Ok(Ok(1)) = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut [0])).await {
+            if let Ok(1) = while_placed(&place, socket.peek(&mut [0])).await {
                 (door.workers).spawn(door.clone().let_in(socket, address, place));
             }
         });
     }
 }
 
+/// One step of a handshake, which ends early if its connection is displaced.
+async fn while_placed<T>(
+    place: &Place,
+    step: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    tokio::select! {
+        done = timeout(HANDSHAKE_TIMEOUT, step) => done?,
+        () = poll_fn(|context| place.poll_displaced(context)) => Err(displaced()),
+    }
+}
+
+fn displaced() -> io::Error {
+    io::Error::other("the port is full, and this address has the most connections")
+}
+
 impl Door {
-    async fn let_in(
-        self: Arc<Self>,
-        socket: TcpStream,
-        address: SocketAddr,
-        place: OwnedSemaphorePermit,
-    ) {
+    async fn let_in(self: Arc<Self>, socket: TcpStream, address: SocketAddr, place: Place) {
         match self.handshake(socket, address, place).await {
             // Sending fails only while the server is stopping.
             Ok(connection) => _ = self.ready.send(connection).await,
@@ -278,7 +283,7 @@ impl Door {
         }
         let names = hello.client_hello().alpn();
         let is_spare = names.is_some_and(|mut names| names.any(|it| it == SPARE_NAME));
-        if is_spare && self.places.available_permits() < self.capacity / ROOM_PART {
+        if is_spare && self.places.free() < self.places.capacity / ROOM_PART {
             _ = hello.into_stream(self.for_no_one.clone()).await;
             return Err(io::Error::other("there is no room for a spare"));
         }
@@ -299,13 +304,13 @@ impl Door {
         &self,
         socket: TcpStream,
         address: SocketAddr,
-        mut place: OwnedSemaphorePermit,
+        mut place: Place,
     ) -> io::Result<Connection> {
         // From here on this runtime watches it, and not the one that accepted it.
         let socket = TcpStream::from_std(socket.into_std()?)?;
         socket.set_nodelay(true)?;
         let start = Instant::now();
-        let (mut stream, is_spare) = timeout(HANDSHAKE_TIMEOUT, self.secure(socket)).await??;
+        let (mut stream, is_spare) = while_placed(&place, self.secure(socket)).await?;
         let certificate = stream
             .get_ref()
             .1
@@ -341,14 +346,15 @@ impl Door {
             stream.get_mut().0.move_to_current_runtime()?;
         } else {
             // Where files run out before memory does, it counts for less.
-            let more = (HTTP2_PLACES - 1) * self.capacity / MAX_CONNECTIONS;
-            let more = self.places.clone().try_acquire_many_owned(more as u32);
-            place.merge(more.map_err(io::Error::other)?);
+            let more = (HTTP2_PLACES - 1) * self.places.capacity / MAX_CONNECTIONS;
+            if !place.grow(more) {
+                return Err(io::Error::other("the port is full"));
+            }
         }
         let stream = Wire::new(stream, filler)
             .while_trusted_by(self.tls.trust())
             .ending_after_silence(silence, start.elapsed());
-        let limits = self.port.connect();
+        let limits = place.source.connect();
         self.open.inc();
         Ok(Connection {
             stream: Box::new(stream),
@@ -362,7 +368,7 @@ impl Door {
             key,
             tls: self.tls.clone(),
             open: self.open.clone(),
-            _place: place,
+            place,
         })
     }
 }
@@ -379,12 +385,19 @@ pub struct Connection {
     key: Option<PublicKey>,
     tls: Tls,
     open: metrics::Gauge,
-    _place: OwnedSemaphorePermit,
+    place: Place,
 }
 
 impl Connection {
     pub fn caller(&self) -> &Caller {
         &self.caller
+    }
+
+    fn stream(&mut self, cx: &Context<'_>) -> io::Result<Pin<&mut Box<Wire>>> {
+        match self.place.poll_displaced(cx) {
+            Poll::Ready(()) => Err(displaced()),
+            Poll::Pending => Ok(Pin::new(&mut self.stream)),
+        }
     }
 }
 
@@ -411,7 +424,7 @@ impl AsyncRead for Connection {
         if self.key.is_some_and(|key| self.tls.refuses(&key)) {
             return Poll::Ready(Err(io::Error::other("the caller's key is revoked")));
         }
-        Pin::new(&mut self.stream).poll_read(cx, buf)
+        self.stream(cx)?.poll_read(cx, buf)
     }
 }
 
@@ -421,7 +434,7 @@ impl AsyncWrite for Connection {
         cx: &mut Context<'_>,
         buf: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, buf)
+        self.stream(cx)?.poll_write(cx, buf)
     }
 
     fn poll_write_vectored(
@@ -429,7 +442,7 @@ impl AsyncWrite for Connection {
         cx: &mut Context<'_>,
         bufs: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(cx, bufs)
+        self.stream(cx)?.poll_write_vectored(cx, bufs)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -437,10 +450,10 @@ impl AsyncWrite for Connection {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
+        self.stream(cx)?.poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
+        self.stream(cx)?.poll_shutdown(cx)
     }
 }

@@ -47,7 +47,8 @@ const DIVERTED_QUEUE: usize = 4096;
 const PUBLIC_PING_AFTER: Duration = IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(3);
 /// A head start that finds no room is dropped. Its call follows on the session.
 const HEAD_START_QUEUE: usize = 1024;
-const PUBLIC_MAX_STREAMS: u32 = 1024;
+/// A client queues calls past this, so it leaves room for those past the limit to be refused.
+const PUBLIC_MAX_STREAMS: u32 = serve::MAX_CALLS_OF_STRANGER as u32 + 1024;
 /// The most unread data that one stranger's connection can make HTTP/2 hold.
 const PUBLIC_WINDOW: u32 = 4 << 20;
 
@@ -198,6 +199,7 @@ pub async fn serve_public<H: Handler>(
         .initial_connection_window_size(PUBLIC_WINDOW)
         .max_frame_size(MAX_FRAME)
         .max_concurrent_streams(PUBLIC_MAX_STREAMS)
+        .http2_max_pending_accept_reset_streams(Some(PUBLIC_MAX_STREAMS as usize))
         .http2_keepalive_interval(Some(PUBLIC_PING_AFTER))
         .http2_keepalive_timeout(Some(PING_TIMEOUT));
     let routes = other.add_service(grpc_service(handler));

@@ -108,7 +108,7 @@ impl Tls {
     }
 
     /// Every later handshake shows `certificate`. Open connections stay.
-    pub(crate) fn renew(&self, certificate: Certificate) -> Result<()> {
+    pub fn renew(&self, certificate: Certificate) -> Result<()> {
         let (peer, other) = (self.peer(), certificate.peer);
         ensure!(other == peer, "the certificate is for {other}, not {peer}");
         *self.0.certificate.write() = certificate.into();

@@ -92,6 +92,83 @@ async fn a_wallet_needs_no_certificate_but_talks_only_to_gateways() {
     }
 }
 
+/// Keeps every call, and answers none.
+#[derive(Default)]
+struct Holder(parking_lot::Mutex<Vec<Incoming>>, tokio::sync::Notify);
+
+impl Handler for Holder {
+    fn handle(self: &Arc<Self>, calls: Vec<Incoming>) {
+        self.0.lock().extend(calls);
+        self.1.notify_one();
+    }
+}
+
+#[tokio::test]
+async fn a_grpc_connection_carries_thousands_of_calls_after_many_were_cancelled_at_once() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    const CALLS: usize = 2000;
+    let (tls, holder) = (
+        TestAuthority::new().identity(Peer::gateway(0)),
+        Arc::<Holder>::default(),
+    );
+    let mut config = tls.client_config().unwrap();
+    config.alpn_protocols = vec![b"h2".into()];
+    let ((listener, address), handler) = (loopback_listener(), holder.clone());
+    tokio::spawn(async move {
+        let (secret, stop) = (SealingSecret::new(&[1; 32]), CancellationToken::new());
+        serve_public(&tls, secret, handler, Routes::default(), listener, stop).await
+    });
+    let socket = tokio::net::TcpStream::connect(address).await.unwrap();
+    let name = tally_client::GATEWAY_NAME.try_into().unwrap();
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+    let mut stream = connector.connect(name, socket).await.unwrap();
+
+    let frame = |kind: u8, flags: u8, stream: usize, body: &[u8]| {
+        let (length, stream) = (
+            (body.len() as u32).to_be_bytes(),
+            (stream as u32).to_be_bytes(),
+        );
+        [&length[1..], &[kind, flags], &stream, body].concat()
+    };
+    // POST, https and the path.
+    let headers = b"\x83\x87\x04\x19/tally.v1.Tally/GetHeader";
+    let mut bytes = [
+        &b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..],
+        &frame(4, 0, 0, &[]),
+    ]
+    .concat();
+    for number in 0..100 + CALLS {
+        bytes.extend(frame(1, 4, 2 * number + 1, headers));
+        bytes.extend(match number {
+            ..100 => frame(3, 0, 2 * number + 1, &8_u32.to_be_bytes()),
+            _ => frame(0, 1, 2 * number + 1, &[0; 5]),
+        });
+    }
+    stream.write_all(&bytes).await.unwrap();
+    stream.flush().await.unwrap();
+    let all_came = async {
+        while holder.0.lock().len() < CALLS {
+            holder.1.notified().await;
+        }
+    };
+    let refused = async {
+        loop {
+            let mut head = [0; 9];
+            stream.read_exact(&mut head).await.unwrap();
+            let mut body = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+            stream.read_exact(&mut body).await.unwrap();
+            // RST_STREAM or GOAWAY.
+            if matches!(head[3], 3 | 7) {
+                return (head, body);
+            }
+        }
+    };
+    tokio::select! {
+        () = all_came => {}
+        frame = refused => panic!("the server sent {frame:?}"),
+    }
+}
+
 #[tokio::test]
 async fn metrics_off_loopback_are_only_for_monitors_and_operators() {
     let authority = TestAuthority::new();

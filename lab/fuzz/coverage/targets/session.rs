@@ -28,6 +28,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     };
     let holder = Arc::<Holder>::default();
     let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
         .build()
         .unwrap();
     runtime.block_on(async {

@@ -100,7 +100,7 @@ impl<C: Caller> Jobs<C> {
         }
         if let Some(pass) = pass {
             // Sound or not, it costs this thread a signature's check.
-            self.junk.spend(now, client, JUNK_COST);
+            self.junk.budget.spend(now, client, JUNK_COST);
             job.has_pass = pass.is_for(&self.genesis.network(), &job.intent);
         }
         if let Some(evicted) = self.evicted_by(&job) {
@@ -125,12 +125,10 @@ impl<C: Caller> Jobs<C> {
         if let Some(witness) = job.witness().filter(|_| !self.has_pool) {
             return Some(no_pool(witness.own_proof_ms));
         }
-        let (cause, why) = if self.junk.is_spent(now, job.client) {
-            (
-                Cause::RateLimited,
-                "too many of this connection's proofs or witnesses were bad",
-            )
-        } else if !self.table.has_room_for(job) && job.witness().is_some() {
+        if let Some(refusal) = self.junk.refusal(now, job.client) {
+            return Some(refusal);
+        }
+        let (cause, why) = if !self.table.has_room_for(job) && job.witness().is_some() {
             (
                 Cause::Overloaded,
                 "this connection or account has its share of jobs under way",

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Block, Caller, Output, Receipts, Waits,
     chain::Chain,
-    limits::{ATTEMPTS, JUNK_COST, LONGEST_JOB, RECEIPT_GROUP},
+    limits::{ATTEMPTS, LONGEST_JOB, RECEIPT_GROUP},
     offers::millis,
     outbox::Outbox,
 };
@@ -77,7 +77,7 @@ impl<C: Caller> Jobs<C> {
                     // Another prover has accepted this witness.
                     pool::Cause::BadWitness if job.promise != Promise::None => Ending::Setback,
                     pool::Cause::BadWitness => {
-                        self.junk.spend(out.now, job.client, JUNK_COST);
+                        self.junk.found(out.now, job.client);
                         ending_for(refusal)
                     }
                     _ => ending_for(refusal),
@@ -124,7 +124,7 @@ impl<C: Caller> Jobs<C> {
                 Err(error) => {
                     match maker {
                         Some(maker) => out.commands.push(Command::BadProof(maker)),
-                        None => self.junk.spend(out.now, job.client, JUNK_COST),
+                        None => self.junk.found(out.now, job.client),
                     }
                     if let Err(ending) = self.prove_again(out, id, error.into()) {
                         self.end(chain, out, id, ending);

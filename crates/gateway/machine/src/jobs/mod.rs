@@ -9,6 +9,7 @@ mod admission;
 mod arrivals;
 mod events;
 mod job;
+mod junk;
 mod margin;
 mod promises;
 mod reviews;
@@ -46,6 +47,7 @@ pub use self::{
 };
 use self::{
     job::{Account, Lineage, Order},
+    junk::Junk,
     margin::Margin,
     suspects::Suspects,
     table::Table,
@@ -54,7 +56,6 @@ use self::{
 };
 use crate::{
     Caller, Config, Figures,
-    budget::Budget,
     chain::Chain,
     limits::{PEER_SILENCE, REVIEW_PERIOD},
     outbox::{Asker, Outbox},
@@ -94,7 +95,7 @@ pub(crate) struct Jobs<C> {
     short_waits: BinaryHeap<Reverse<(Instant, JobId)>>,
     margin: Margin,
     suspects: Suspects,
-    junk: Budget,
+    junk: Junk,
     /// Since when owners' jobs have waited and none has committed.
     pub fruitless_since: Option<Instant>,
     /// Only those that count up.
@@ -136,7 +137,7 @@ impl<C: Caller> Jobs<C> {
             short_waits: BinaryHeap::new(),
             margin: Margin::default(),
             suspects: Suspects::default(),
-            junk: Budget::default(),
+            junk: Junk::default(),
             fruitless_since: None,
             totals: Figures::default(),
         }

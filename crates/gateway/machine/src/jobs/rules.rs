@@ -38,6 +38,7 @@ enum Ground {
 
 impl<C: Caller> Jobs<C> {
     pub fn advance(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+        self.purge_junk(chain, out);
         while let Some(id) = self.marked.pop_front() {
             if self.table.get(id).is_some()
                 && let Err(ending) = (self.step(chain, out, id)).and_then(|()| self.let_wait(id))

@@ -174,6 +174,13 @@ impl<C> Table<C> {
         }
     }
 
+    pub fn pass_to(&mut self, id: JobId, client: Client) {
+        let charged = self.jobs[id].charged;
+        self.charge(id, None);
+        self.jobs[id].client = client;
+        self.charge(id, charged);
+    }
+
     /// False if the job may not go on waiting.
     pub fn let_wait(&mut self, id: JobId) -> bool {
         let (job, waiting) = (

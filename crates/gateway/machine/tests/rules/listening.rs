@@ -219,3 +219,19 @@ fn a_gateway_that_has_had_no_block_holds_a_listener_until_its_note_or_its_time()
     world.run(1000);
     assert_eq!(page(&patient).notes.len(), 1);
 }
+
+#[test]
+fn a_crowd_at_one_mailbox_is_woken_in_steps_and_misses_no_note() {
+    let mut world = listened_to();
+    let crowd: Vec<_> = (0..3000)
+        .map(|_| world.call(mailbox(0, 8, 60_000)))
+        .collect();
+    let woken = || crowd.iter().filter(|it| !it.waits()).count();
+    pay(&mut world, &[MINE]);
+    while woken() == 0 {
+        world.run(1);
+    }
+    assert_eq!(woken(), 1024);
+    world.run(100);
+    assert!(crowd.iter().all(|it| page(it).notes.len() == 1));
+}

@@ -398,3 +398,30 @@ fn a_frozen_account_cannot_fill_the_log_and_is_never_refused_once_it_has_thawed(
     world.run(1800);
     world.receipt(&phone, &next);
 }
+
+#[test]
+fn a_burst_of_bad_witnesses_is_withdrawn_at_the_limit_but_not_a_job_that_another_sent_too() {
+    for (client, cause) in [
+        ((|_| STRANGER) as fn(u64) -> Client, Cause::RateLimited),
+        (Client::Datagram, Cause::Overloaded),
+    ] {
+        let mut world = World::new();
+        let send = |world: &mut World, account: u32| {
+            world.client = client(account.into());
+            world.prove_with(&world.first(account), b"junk", 0)
+        };
+        let burst: Vec<_> = (100..5100).map(|it| send(&mut world, it)).collect();
+        let intent = world.first(1);
+        world.prove(&intent);
+        world.client = OWNER;
+        let owner = world.prove(&intent);
+        world.run(1);
+        let late = send(&mut world, 6000);
+        world.run(700);
+        let judged = burst.iter().filter(|it| it.cause() == Cause::BadWitness);
+        assert_eq!(judged.count(), 1001);
+        assert_eq!([burst[4999].cause(), late.cause()], [cause; 2]);
+        world.receipt(&owner, &intent);
+        assert_eq!(world.figures().job_bytes, 0);
+    }
+}

@@ -17,8 +17,10 @@ use tokio::sync::oneshot;
 use tonic::{Status, body::Body, codegen::http, metadata::GRPC_CONTENT_TYPE};
 
 use super::{
-    Connection, ConnectionId, Handler, Incoming, Responder, Route, Slot, connection::Arriving,
-    outbox::Outbox, session::Session,
+    Connection, ConnectionId, Handler, Incoming, Responder, Route, Slot,
+    connection::{Arriving, OpenStream},
+    outbox::Outbox,
+    session::Session,
 };
 use crate::{
     Refusal, ReplyBody,
@@ -85,16 +87,20 @@ impl<H: Handler> Service<H> {
         let (head, body) = request.into_parts();
         let connection = self.1(&head.extensions)
             .ok_or_else(|| Status::internal("the request names no connection"))?;
+        let stream = OpenStream::on(&connection).inspect_err(|it| self.0.refused(it))?;
         let chunks = body.into_data_stream().map_err(Refusal::from);
         let method = head.uri.path().rsplit('/').next();
         if method == Some("Session") {
             let version = head.headers.get(VERSION_HEADER);
             let version = version.and_then(|value| value.to_str().ok()?.parse().ok());
             let outbox = Outbox::new(self.0.clone(), connection, version.unwrap_or(1), None);
-            return Ok(session(self.0, outbox, chunks));
+            return Ok(session(self.0, outbox, stream, chunks));
         }
         let known = METHODS.iter().find(|(name, _)| method == Some(name));
-        let &(_, field) = known.ok_or_else(|| Status::unimplemented("there is no such method"))?;
+        let known = known.ok_or_else(Refusal::unknown_call);
+        let &(_, field) = known.inspect_err(|it| self.0.refused(it))?;
+        // Its headers count against no limit.
+        drop(head);
         let begun = begin_unary(&connection, field, chunks).await;
         let (call, reply) = begun.inspect_err(|refusal| self.0.refused(refusal))?;
         // Tells the handler if the call is dropped before its reply.
@@ -108,7 +114,7 @@ impl<H: Handler> Service<H> {
         };
         connection.add_unread(message.len());
         let message = stream::iter([connection.until_sent(message)]);
-        Ok(respond(message, async { Ok(()) }))
+        Ok(respond(stream, message, async { Ok(()) }))
     }
 }
 
@@ -150,6 +156,7 @@ fn unary_message(reply: &ReplyBody) -> Vec<u8> {
 fn session<H: Handler>(
     handler: Arc<H>,
     outbox: Arc<Outbox>,
+    stream: OpenStream,
     chunks: impl Stream<Item = Result<Bytes, Refusal>> + Send + 'static,
 ) -> http::Response<Body> {
     let mut session = Session::new(handler, outbox.clone());
@@ -164,17 +171,19 @@ fn session<H: Handler>(
         session.finish();
         _ = response_dropped.await;
     });
-    respond(replies, async move {
+    respond(stream, replies, async move {
         let _lives = response_lives;
         read.await.unwrap_or(Ok(()))
     })
 }
 
 fn respond(
+    stream: OpenStream,
     messages: impl Stream<Item = Bytes> + Send + 'static,
     outcome: impl Future<Output = Result<(), Refusal>> + Send + 'static,
 ) -> http::Response<Body> {
-    let trailers = outcome.map(|outcome| {
+    let trailers = outcome.map(move |outcome| {
+        drop(stream);
         let mut trailers = http::HeaderMap::new();
         let status = outcome.map_or_else(Status::from, |()| Status::ok(""));
         status.add_header(&mut trailers)?;

@@ -14,7 +14,7 @@ use std::sync::{
 };
 
 pub use self::{
-    connection::{Connection, Port},
+    connection::{Connection, MAX_CALLS_OF_STRANGER, Port, Source},
     datagrams::DatagramServer,
     grpc::{Service, service},
     session::serve_session,

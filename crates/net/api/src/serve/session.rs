@@ -11,9 +11,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use tally_protocol::SealingKey;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tally_timing::SLOWEST_ANSWER;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
+    time::timeout,
+};
 
 use super::{
     CallerId, Connection, Handler, Incoming, VERSION, connection::Arriving, directory,
@@ -108,6 +112,14 @@ impl<H: Handler> Session<H> {
         self.outbox.expect_no_more_calls();
     }
 
+    /// Withdraws the calls under way. The replies end with `refusal`, which names no call.
+    fn end_with(&mut self, refusal: Refusal) {
+        self.handler.refused(&refusal);
+        self.gone.extend(self.outbox.cancel_all());
+        self.outbox.refuse(0, refusal);
+        self.finish();
+    }
+
     async fn read_message(&mut self, message: Bytes) -> Result<(), Refusal> {
         if message.is_empty() {
             self.outbox.answer_ping();
@@ -187,12 +199,21 @@ pub async fn serve_session<H: Handler>(
 ) -> Result<(), Refusal> {
     let outbox = Outbox::new(handler.clone(), connection, VERSION, datagram_key);
     let mut session = Session::new(handler, outbox.clone());
-    let (input, output) = tokio::io::split(stream);
-    tokio::select! {
+    let (mut input, output) = tokio::io::split(stream);
+    let mut writing = pin!(write_replies(&outbox, output));
+    let refusal = tokio::select! {
         biased;
-        ended = session.read_calls(chunks_of(input)) => ended,
-        ended = write_replies(&outbox, output) => ended.map_err(broken),
-    }
+        ended = session.read_calls(chunks_of(&mut input)) => match ended {
+            Err(refusal) if refusal.cause() != Cause::Unavailable => refusal,
+            hung_up => return hung_up,
+        },
+        ended = &mut writing => return ended.map_err(broken),
+    };
+    session.end_with(refusal.clone());
+    // A socket that closes with bytes unread is reset, and the client may then lose the refusal.
+    let discarding = chunks_of(input).try_for_each(|_| async { Ok(()) });
+    _ = Box::pin(timeout(SLOWEST_ANSWER, future::join(writing, discarding))).await;
+    Err(refusal)
 }
 
 fn chunks_of(mut input: impl AsyncRead + Unpin) -> impl Stream<Item = Result<Bytes, Refusal>> {
@@ -210,7 +231,7 @@ async fn write_replies(outbox: &Outbox, mut output: impl AsyncWrite + Unpin) -> 
         output.write_all(&message).await?;
         output.flush().await?;
     }
-    Ok(())
+    output.shutdown().await
 }
 
 fn broken(error: io::Error) -> Refusal {

@@ -38,7 +38,7 @@ pub(crate) use self::{
     probe::Scout,
     state::{Caller, Wait},
 };
-use crate::{Dialer, Learned, Sent, memory::Memory, sockets::Segments};
+use crate::{Dialer, Learned, Sent, memory::Memory, sockets::Segments, wire::TrustEnded};
 
 const FIRST_RETRY: Duration = HICCUP.checked_div(2).unwrap();
 /// A refused caller waits for the next dial and then adds a pause of its own, so this one is short.
@@ -308,10 +308,19 @@ impl Shared {
 
     async fn drive(self: Arc<Self>) {
         loop {
+            let charter = self.dialer.trust.serial();
             let failure = tokio::select! {
                 biased;
                 () = exchange::run_all(&self) => None,
-                failure = session::run(&self) => Some(format!("{UNREACHABLE}: {failure}")),
+                failure = session::run(&self) => {
+                    let why = format!("{UNREACHABLE}: {failure}");
+                    // A charter ends the sessions to all servers at once, and they have new certificates.
+                    if failure.downcast::<TrustEnded>().is_ok() && self.dialer.trust.serial() > charter {
+                        fail(self.change(State::start_over), &why);
+                        continue;
+                    }
+                    Some(why)
+                }
                 failure = self.watch() => failure,
             };
             let (failed, retry_at, stop) = self.change(|state| {

@@ -510,6 +510,19 @@ impl State {
         (!on_demand || !self.flights.is_empty()).then(|| self.liveness.want_ping())
     }
 
+    /// Forgets the session, and keeps the deliveries for the next. Returns the other callers.
+    pub fn start_over(&mut self) -> Vec<Caller> {
+        let direct = self.give_up_direct_calls();
+        self.close(None);
+        self.new_datagrams.clear();
+        for (&id, flight) in &mut self.flights {
+            (flight.is_written, flight.is_sent) = (false, false);
+            let body = flight.caller.delivery().map(|it| it.0.body.clone());
+            self.unwritten.extend(body.map(|body| (id, body)));
+        }
+        direct
+    }
+
     /// Forgets the session. After a failure, it returns every caller.
     pub fn close(&mut self, failure: Option<&str>) -> Vec<Caller> {
         (self.is_open, self.is_writing, self.has_datagrams) = (false, false, false);

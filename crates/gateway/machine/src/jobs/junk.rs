@@ -1,0 +1,77 @@
+//! Bad proofs and witnesses. A burst is let in before its first verdict, so a client that runs out of
+//! its allowance also loses the jobs that it has under way unchecked.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashSet;
+use tally_api::{Cause, Refusal};
+
+use super::{Ending, Jobs};
+use crate::{Caller, Client, budget::Budget, chain::Chain, limits::JUNK_COST, outbox::Outbox};
+
+/// A purge looks at every job, so with this pause it takes under a tenth of the time.
+const PURGE_PAUSE_PER_JOB: Duration = Duration::from_nanos(200);
+
+#[derive(Default)]
+pub(super) struct Junk {
+    pub budget: Budget,
+    /// Those that a bad job has taken past their allowance since the last purge.
+    offenders: HashSet<Client>,
+    next_purge: Option<Instant>,
+}
+
+impl Junk {
+    /// An address may be forged, so all datagrams share one allowance besides.
+    pub fn found(&mut self, now: Instant, client: Client) {
+        let shared = Some(client.holder()).filter(|it| *it != client);
+        for payer in shared.into_iter().chain([client]) {
+            self.budget.spend(now, payer, JUNK_COST);
+            if self.budget.is_spent(now, payer) {
+                self.offenders.insert(payer);
+            }
+        }
+    }
+
+    pub fn refusal(&self, now: Instant, client: Client) -> Option<Refusal> {
+        let is_spent = |payer| self.budget.is_spent(now, payer);
+        (is_spent(client) || is_spent(client.holder())).then(|| too_much_junk(client))
+    }
+}
+
+fn too_much_junk(client: Client) -> Refusal {
+    let (cause, why) = match client {
+        Client::Connection(_) => (
+            Cause::RateLimited,
+            "too many of this connection's proofs or witnesses were bad",
+        ),
+        Client::Datagram(_) => (
+            Cause::Overloaded,
+            "too many datagrams' proofs or witnesses were bad: use a session",
+        ),
+    };
+    Refusal::new(cause, why)
+}
+
+impl<C: Caller> Jobs<C> {
+    pub(super) fn purge_junk(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+        if self.junk.offenders.is_empty() || self.junk.next_purge > Some(out.now) {
+            return;
+        }
+        let offenders = std::mem::take(&mut self.junk.offenders);
+        let offends = |it: Client| offenders.contains(&it) || offenders.contains(&it.holder());
+        let ids = self.table.ids();
+        self.junk.next_purge = Some(out.now + PURGE_PAUSE_PER_JOB * ids.len() as u32);
+        for id in ids {
+            let job = &self.table[id];
+            if job.is_owners || job.is_promised() || !offends(job.client) {
+                continue;
+            }
+            // Whoever else has sent the same job answers for it from now on.
+            let senders = job.waiters.iter().filter(|it| it.is_sender);
+            match senders.map(|it| it.asker.client).find(|it| !offends(*it)) {
+                Some(other) => self.table.pass_to(id, other),
+                None => self.give_up(chain, out, id, Ending::Refuse(too_much_junk(job.client))),
+            }
+        }
+    }
+}
