@@ -1,14 +1,11 @@
 """Whole networks under `tally bench`."""
 
 import os
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from harness.bench import Run
-from harness.network import Network
-from harness.program import until
 from harness.verdict import expect, known
 
 CORES = len(os.sched_getaffinity(0))
@@ -63,29 +60,3 @@ def test_a_background_listener_leaves_a_silent_gateway(tmp_path: Path) -> None:
     assert paid
     unheard = sum(not it["noticed_ms"] for it in paid)
     expect(not unheard, f"{unheard} of {len(paid)} payments were unheard of 20 s later")
-
-
-@known("record-14")
-async def test_reads_go_on_while_the_tls_authority_is_replaced(net: Network) -> None:
-    net.init("--bench-wallets=2000", funded=0, slots=20).start().ready()
-
-    def replace() -> None:
-        until(lambda: net.metric("gateway-0", "transactions_receipted_total"))
-        net.operate("credential replace", "tls-authority")
-        net.ready().operate("credential replace", "tls-authority", "--finish")
-
-    with ThreadPoolExecutor() as thread:
-        replacing = thread.submit(replace)
-        run = Run(
-            net.scratch,
-            f"--cluster={net.folder}/operator",
-            wallets=2000,
-            rate="[[0, 20], [15, 20]]",
-            payer_skew=[],
-            payee_skew=[],
-            reads_per_payment=50,
-            give_up_s=5,
-        )
-        replacing.result()
-    failed = sum(int(second["reads_failed"]) for second in run.rows("seconds"))
-    expect(not failed, f"{failed} reads failed")

@@ -1,0 +1,27 @@
+# Another's mailbox can be filled for free
+
+**Open.** No fix was built, for the reasons below.
+
+## Found by
+
+A model that tested the gateway and the pool.
+
+## How it shows
+
+A payer sends 1,024 reclaimable notes of 1, takes them back in its next transaction, and repeats. They stay in the mailbox, and each of the payee's devices must fetch and open them.
+
+## Cause
+
+The only price of a note is its amount, and a reclaim gives that back.
+
+## Why it stays
+
+- A shortest reclaim window, which the finder suggested, makes a note cost something only if the payee can claim it meanwhile. The kernel does not check how a note is sealed (record-7), so the payer can seal it to another key and take it back after any window. It would also refuse the short windows that released wallets may ask for.
+- Leaving spent notes out of a mailbox needs a replica that can match a nullifier to its note, which the protocol hides. A restore needs spent notes too.
+- What is left is a charge that the payer never gets back. That is a fee, which changes every balance and the audit's sums, and so is a new version of the protocol.
+
+The operator can freeze the payer, whose account each such transaction names.
+
+## Test
+
+`test_filling_a_mailbox_costs_money` in [test_gateways.py](../../tests/known-issues/test_gateways.py), which is expected to fail.
