@@ -21,7 +21,7 @@ A model that read the record.
 1. If a request's memo must be cut, the history is searched for a payment with its payee, amount and whole memo, and no id. The order is then refused and names that key, and
    `--again` pays. A device that reads such a payment only as it catches up withdraws its order. So it does for one that names the request only by its key, which was missed too.
 2. A `claim_note` with no subscription gets no allowance.
-3. A watching device pauses for 1.2 s after 3 s of claims, and for 4.4 s after 45 s.
+3. A watching device pauses for 1.2 s after 3 s of claims, for 2.4 s after 10 s, and for 4.4 s after 45 s.
 
 ## Tried and wrong guesses
 
@@ -30,16 +30,19 @@ any second purchase at the same price.
 
 Shorter turns alone were tried first. In virtual time they left a phone with a round trip of 625 ms or more starving, since the length of the gap is what counts.
 
-**What is left:** from a round trip of about 1.5 s a phone can still starve. The slowest link would need every busy till to stop for 12 s. Only a signal through the
+With only the shortest and the longest gap, the first case on real processes took 2 to 20 s. Its relay holds each piece for 100 ms, one at a time, so a call there takes about
+400 ms. Hence the middle gap. That case allowed 5 s, which now holds only by luck, so tests in virtual time replace it.
+
+**What is left:** a slower phone waits for a longer gap. From a round trip of about 1.5 s a phone can still starve. The slowest link would need every busy till to stop for 12 s. Only a signal through the
 gateways could aim the pause, and the rivals may be at different ones.
 
 ## Test
 
 `a_request_whose_id_an_earlier_release_left_out_is_not_paid_under_another_key`, `a_claim_of_one_note_misses_no_other_after_a_short_unannounced_restore` and
 `a_payment_gets_past_a_device_that_claims_a_stream_of_notes`, whose limit fell from 32 s to 5 s. Each was seen to fail without its fix.
-`a_phone_on_a_poor_link_gets_past_a_device_that_claims_a_stream_of_notes` has the long gap, and its twin for the slowest link is expected to fail.
+`a_phone_on_a_poor_link_gets_past_a_device_that_claims_a_stream_of_notes` has the longer gaps and failed without the middle one, and its twin for the slowest link is expected to fail.
 
 ## Cost
 
-Under an unbroken stream, about a third of a watching device's claims wait for a gap, by calculation, where 4% did. `Options.alone` leaves none. A `claim_note` may
+Under an unbroken stream, about 40% of a watching device's claims wait for a gap, by calculation, where 4% did. `Options.alone` leaves none. A `claim_note` may
 take one more call. A request whose memo and id fill the note costs a pass over the history.

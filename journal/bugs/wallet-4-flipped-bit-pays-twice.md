@@ -24,7 +24,7 @@ A page whose write the disk lost has a sound checksum. So the file counts its vo
 
 A power cut can tear a free page, since SQLite does not journal one that it reuses. Changing the passphrase then called a sound file damaged. It now checks the pages that are in use, and rewrites the file without checking the others.
 
-Not caught: an older page that differs in none of those rows' number, and damage to a journal between a crash and the next opening.
+Not caught: an older page that differs in none of those counts (`a_page_whose_write_the_disk_lost_undoes_no_saved_cancel` is expected to fail), and damage to a journal between a crash and the next opening.
 
 ## Tried and wrong guesses
 

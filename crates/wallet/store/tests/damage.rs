@@ -195,3 +195,37 @@ fn a_torn_free_page_is_no_damage() {
     drop(store);
     assert_eq!(answers(&path, Some("sesame")).unwrap(), expected);
 }
+
+/// A known issue: such a page has a sound checksum, and as many rows.
+#[test]
+#[should_panic(expected = "the cancel is undone")]
+fn a_page_whose_write_the_disk_lost_undoes_no_saved_cancel() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    copy_released("voids/wallet-5", &path);
+    let save = |limit| {
+        let order = Order {
+            key: Key::from(1),
+            action: Action::Redeem(1),
+            give_up_at: Duration::ZERO,
+        };
+        let open = OpenOrder {
+            order,
+            limit,
+            list: None,
+        };
+        let mut store = Store::open(&path, None).unwrap();
+        store.apply(&[Change::Ordered(open)]).unwrap();
+        fs::read(&path).unwrap()
+    };
+    let (before, after) = (save(Limit::Unmeasured), save(Limit::Cancelled));
+    for (index, old) in before.chunks(PAGE).enumerate() {
+        let mut bytes = after.clone();
+        bytes[index * PAGE..][..PAGE].copy_from_slice(old);
+        fs::write(&path, bytes).unwrap();
+        if let Ok(saved) = Store::open(&path, None).and_then(|it| it.load()) {
+            let limit = saved.orders.last().unwrap().limit;
+            assert!(limit == Limit::Cancelled, "the cancel is undone");
+        }
+    }
+}

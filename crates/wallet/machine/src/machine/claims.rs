@@ -27,8 +27,9 @@ const MAX_RIVALS: usize = 1 << 16;
 /// A device that claims without a break is always a nonce ahead of the account's other devices, and
 /// nothing shows it that one is waiting. So after each of these times it leaves a gap for a phone with
 /// that round trip. One on a poor link gets two chances in the usual two minutes.
-const TURNS: [(Duration, Duration); 2] = [
+const TURNS: [(Duration, Duration); 3] = [
     (Duration::from_secs(3), PHONE_ROUND_TRIP),
+    (Duration::from_secs(10), Duration::from_millis(500)),
     (Duration::from_secs(45), Duration::from_secs(1)),
 ];
 

@@ -137,15 +137,15 @@ fn a_payment_gets_past_a_device_that_claims_a_stream_of_notes() {
     assert_eq!(till.notes().count(), 0);
 }
 
-/// Whether a phone with that round trip pays by its give-up time, while its till claims in every block.
-fn gets_a_turn(round_trip: Duration) -> bool {
+/// Whether a phone with that round trip pays within `patience` of the block `start`, while its till claims in every block.
+fn gets_a_turn(round_trip: Duration, start: u32, patience: Duration) -> bool {
     let mut world = World::new();
     let (mut till, mut phone, mut crowd) = (world.device(0), world.device(0), world.device(1));
     till.set_watching(true);
     phone.network = Box::new(move |_| Fate::Late(round_trip));
-    for block in 0..GIVE_UP.div_duration_f64(BLOCK) as u32 {
+    for block in 0..start + patience.div_duration_f64(BLOCK) as u32 {
         world.tap(&mut crowd, &block.to_string(), till.address(), 1);
-        if block == 8 {
+        if block == start {
             world.tap(&mut phone, "k", world.keys(2).address(), 1);
         }
         world.run(1, &mut [&mut crowd, &mut till, &mut phone]);
@@ -158,14 +158,17 @@ fn gets_a_turn(round_trip: Duration) -> bool {
 
 #[test]
 fn a_phone_on_a_poor_link_gets_past_a_device_that_claims_a_stream_of_notes() {
-    assert!(gets_a_turn(SECOND));
+    assert!(gets_a_turn(SECOND, 8, GIVE_UP));
+    for start in [9, 16, 23, 30, 37] {
+        assert!(gets_a_turn(SECOND / 2, start, 16 * SECOND), "{start}");
+    }
 }
 
 /// A known issue: a gap that long would hold up every busy till.
 #[test]
 #[should_panic(expected = "it starves")]
 fn a_phone_on_the_slowest_link_gets_past_a_device_that_claims_a_stream_of_notes() {
-    assert!(gets_a_turn(3 * SECOND), "it starves");
+    assert!(gets_a_turn(3 * SECOND, 8, GIVE_UP), "it starves");
 }
 
 #[test]
