@@ -14,16 +14,16 @@ A check that timed out counted as passed.
 
 ## Fix
 
-A page that would pass a claim whose note the wallet has not seen is refused until two gateways have listed that part of the mailbox. `watch` and the webhook try again.
+A page passes a claim whose note the wallet has not seen only if two gateways have listed that part of the mailbox, or the wallet has fetched the note by its position and held it against its block. Otherwise it is refused, and `watch` and the webhook try again.
 
 ## Tried and wrong guesses
 
-Printing the note late, under a later cursor, would give devices different cursors. With one gateway in `client.json`, or two that lie, nothing can show a hidden note: no header covers a mailbox.
+Printing the note late, under a later cursor, would give devices different cursors. The first fix knew only the two listings, and held that nothing can show a note that a wallet's only gateway hides. But the claim names its position. The note's path is not enough, since it does not cover the sealed bytes.
 
 ## Test
 
-`watch_passes_over_no_unseen_claim_on_one_gateways_word` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs) failed before the fix.
+`a_tills_only_gateway_cannot_make_it_skip_a_payment` and `watch_fetches_an_unseen_claim_through_the_one_gateway_that_is_up`. Both were seen to fail without the fix.
 
 ## Cost
 
-After another device has claimed from a receipt, a till that reaches only one of its gateways prints nothing more until it reaches a second.
+A till reads one whole block for each such note.

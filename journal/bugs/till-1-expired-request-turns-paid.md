@@ -18,7 +18,7 @@ The till goes by a block's date. The payer [allowed for a slow date](merchant-18
 
 ## Tried and wrong guesses
 
-A margin at the till was weighed and left: no margin covers a payer of an older release, whose date may be behind by any amount.
+A margin at the till was weighed and left: no margin covers a payer of an older release, whose date may be behind by any amount. Nor can the till refuse the money: the ledger knows no requests, and a plain payment is final once it commits. It reports such a payment like any other.
 
 ## Test
 

@@ -50,16 +50,25 @@ struct Mailboxes {
 }
 
 impl Mailboxes {
+    /// A bad line is an error, but the others count.
     fn refresh(&mut self, path: &Path, network: &NetworkId) -> Result<()> {
         let file = path
             .metadata()
             .with_context(|| format!("cannot read {}", path.display()))?;
         let version = Some((file.modified()?, file.len()));
-        if std::mem::replace(&mut self.read_at, version) != version {
-            let listed = files::read_lines(path, |line| Ok(Address::parse(network, line)?))?;
-            self.replace(listed, Instant::now());
+        if self.read_at == version {
+            return Ok(());
         }
-        Ok(())
+        let lines = files::read_each_line(path, |line| Ok(Address::parse(network, line)?))?;
+        self.read_at = version;
+        let listed = lines.iter().flatten().copied().collect();
+        let first_bad = lines.into_iter().find_map(Result::err);
+        match first_bad {
+            // It may stand for any address from before.
+            Some(_) => self.add(listed),
+            None => self.replace(listed, Instant::now()),
+        }
+        first_bad.map_or(Ok(()), Err)
     }
 
     fn replace(&mut self, listed: Vec<Address>, now: Instant) {
@@ -67,6 +76,10 @@ impl Mailboxes {
             known.retain_mut(|(_, since)| now < *since.get_or_insert(now) + KEPT_UNLISTED);
             !known.is_empty()
         });
+        self.add(listed);
+    }
+
+    fn add(&mut self, listed: Vec<Address>) {
         for address in listed {
             let known = self.addresses.entry(address.mailbox()).or_default();
             known.retain(|(it, _)| *it != address);
@@ -91,15 +104,23 @@ async fn resume(ledger: &CheckedReader, tip: &Header, after: &str) -> Result<u64
     let height = after.split_once('-').map_or(after, |(height, _)| height);
     let is_bare = height == after;
     let height: u64 = height.parse().context("--after takes a line's cursor")?;
-    ensure!(
-        height <= tip.height,
-        "the chain ends at block {}: that height is mistyped, or was lost when the network was restored. {START_AGAIN}",
-        tip.height
-    );
-    if is_bare && tip.restored_ms == 0 {
+    if is_bare && tip.restored_ms == 0 && height <= tip.height {
         return Ok(height);
     }
-    let block = keep_trying(async || ledger.header(height).await).await;
+    // A first answer may be stale, so the chain ends only where it is seen to grow.
+    let mut end = tip.height;
+    let block = loop {
+        match ledger.header(height).await {
+            Ok(block) => break block,
+            Err(why) => pause_after(why).await,
+        }
+        let later = keep_trying(async || ledger.tip().await).await.height;
+        ensure!(
+            later == end || later >= height,
+            "the chain ends at block {later}: that height is mistyped, or was lost when the network was restored. {START_AGAIN}"
+        );
+        end = later;
+    };
     match is_bare {
         true => ensure!(
             block.restored_ms == 0,
@@ -123,30 +144,53 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn follow(args: Args) -> Result<()> {
     let file = args.network.read()?;
-    let (network, interval) = (file.genesis.network(), file.genesis.shortest_interval());
     let mut mailboxes = Mailboxes::default();
-    mailboxes.refresh(&args.addresses, &network)?;
+    mailboxes.refresh(&args.addresses, &file.genesis.network())?;
     let ledger = CheckedReader::to_network(&file)?;
     let first = keep_trying(async || ledger.tip().await).await;
+    tokio::select! {
+        stopped = print_notices(&args, mailboxes, &ledger, &first) => stopped,
+        restored = until_restored(&ledger, &first) => restored,
+    }
+}
+
+fn check_chain(header: &Header, first: &Header) -> Result<()> {
+    ensure!(
+        header.restored_ms <= first.restored_ms,
+        "the network was restored from a backup. {START_AGAIN}"
+    );
+    Ok(())
+}
+
+/// A restored chain answers the other reads only once it is as long as the lost one was.
+async fn until_restored(ledger: &CheckedReader, first: &Header) -> Result<()> {
+    loop {
+        sleep(RETRY_PAUSE).await;
+        if let Ok(tip) = ledger.any_tip().await {
+            check_chain(&tip, first)?;
+        }
+    }
+}
+
+async fn print_notices(
+    args: &Args,
+    mut mailboxes: Mailboxes,
+    ledger: &CheckedReader,
+    first: &Header,
+) -> Result<()> {
+    let genesis = ledger.headers().genesis();
+    let (network, interval) = (genesis.network(), genesis.shortest_interval());
     let mut done = match &args.after {
-        Some(after) => resume(&ledger, &first, after).await?,
+        Some(after) => resume(ledger, first, after).await?,
         None => first.height,
-    };
-    let check_chain = |header: &Header| {
-        let is_same = header.restored_ms <= first.restored_ms;
-        ensure!(
-            is_same,
-            "the network was restored from a backup. {START_AGAIN}"
-        );
-        Ok(())
     };
     let mut mark_at = Instant::now();
     loop {
         let tip = keep_trying(async || ledger.tip().await).await;
-        check_chain(&tip)?;
+        check_chain(&tip, first)?;
         // Only now does the file hold every address that was listed before those blocks.
         if let Err(why) = mailboxes.refresh(&args.addresses, &network) {
-            eprintln!("going on with the addresses from before: {why:#}");
+            eprintln!("going on with the good lines, and the addresses from before: {why:#}");
         }
         if tip.height <= done {
             sleep(interval / 2).await;
@@ -163,7 +207,7 @@ async fn follow(args: Args) -> Result<()> {
         let mut blocks = std::pin::pin!(blocks);
         while let Some((height, block)) = blocks.next().await {
             let (header, now) = (&block.signed.header, Instant::now());
-            check_chain(header)?;
+            check_chain(header, first)?;
             let tags = block
                 .transactions()
                 .flat_map(|it| it.outputs().map(|it| it.tag));
@@ -186,10 +230,14 @@ async fn keep_trying<T>(read: impl AsyncFn() -> Result<T, ReadError>) -> T {
     loop {
         match read().await {
             Ok(answer) => return answer,
-            Err(why) => eprintln!("trying again: {}", why.to_string().escape_debug()),
+            Err(why) => pause_after(why).await,
         }
-        sleep(RETRY_PAUSE).await;
     }
+}
+
+async fn pause_after(error: ReadError) {
+    eprintln!("trying again: {}", error.to_string().escape_debug());
+    sleep(RETRY_PAUSE).await;
 }
 
 #[test]

@@ -57,7 +57,11 @@ pub async fn reclaim(wallet: &WalletArgs, key: Option<Key>) -> Result<()> {
     let taken = match Server::of(&wallet.path) {
         Some(server) => {
             let body = json!({"key": key.as_ref().map(Key::as_str)});
-            serde_json::from_value(server.call("reclaims", Some(body)).await?)?
+            // It may rightly wait for days, as long as the server answers other calls.
+            tokio::select! {
+                taken = server.call("reclaims", Some(body)) => serde_json::from_value(taken?)?,
+                silent = wallet.until_silent(&server) => return Err(silent),
+            }
         }
         None => {
             wallet

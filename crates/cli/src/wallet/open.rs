@@ -11,10 +11,11 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::Value;
 use tally_node::{CertifiedKey, files};
+use tally_timing::RETRY_PAUSE;
 use tally_wallet::{Book, DeviceProver, Error, Event, Key, Loss, OpenWallet, Options};
 use tokio::{
     sync::broadcast::{Receiver, error::RecvError},
-    time::timeout,
+    time::{sleep, timeout},
 };
 use zeroize::Zeroizing;
 
@@ -123,6 +124,18 @@ impl WalletArgs {
         let late = |_| Error::Unreachable("the wallet's server gave no answer in time".to_owned());
         let answer = timeout(Duration::from_secs(self.timeout), server.call(name, body));
         answer.await.map_err(late)?
+    }
+
+    /// Returns once the server has let a call wait for the whole time-out.
+    pub async fn until_silent(&self, server: &Server) -> anyhow::Error {
+        loop {
+            sleep(RETRY_PAUSE).await;
+            if let Err(error) = self.ask(server, "balance", None).await
+                && let Some(Error::Unreachable(_)) = error.downcast_ref()
+            {
+                return error;
+            }
+        }
     }
 
     pub async fn open(&self, options: Options) -> Result<OpenWallet> {

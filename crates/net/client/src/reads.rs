@@ -66,6 +66,12 @@ impl CheckedReader {
         self.check_tip(self.ask(Call::TIP).await?, floor)
     }
 
+    /// The one read that may go back, and so can show that the network has lost blocks.
+    pub async fn any_tip(&self) -> Result<CheckedHeader, ReadError> {
+        let signed = self.client.ask(Call::TIP.at_least(0)).await?;
+        Ok(self.headers.check(signed)?)
+    }
+
     pub async fn header(&self, height: u64) -> Result<CheckedHeader, ReadError> {
         self.check_at(
             self.ask(Call::Header {

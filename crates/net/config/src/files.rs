@@ -32,10 +32,22 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Parses each line that is not blank.
 pub fn read_lines<T>(path: &Path, parse: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
-    let text = read_text(path)?;
+    read_each_line(path, parse)?.into_iter().collect()
+}
+
+/// The same, but a line that is bad, or is no text, spoils no other.
+pub fn read_each_line<T>(path: &Path, parse: impl Fn(&str) -> Result<T>) -> Result<Vec<Result<T>>> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
     let lines = (1..).zip(text.lines().map(str::trim));
-    let parse = |(n, line)| parse(line).with_context(|| format!("{}, line {n}", path.display()));
-    lines.filter(|it| !it.1.is_empty()).map(parse).collect()
+    let parse = |(n, line): (u64, &str)| {
+        let parsed = match line.contains(char::REPLACEMENT_CHARACTER) {
+            true => Err(anyhow::anyhow!("it is not UTF-8 text")),
+            false => parse(line),
+        };
+        parsed.with_context(|| format!("{}, line {n}", path.display()))
+    };
+    Ok(lines.filter(|it| !it.1.is_empty()).map(parse).collect())
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {

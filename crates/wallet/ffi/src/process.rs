@@ -3,15 +3,17 @@
 use std::{
     mem::ManuallyDrop,
     process,
-    sync::{Mutex, PoisonError},
+    sync::{Mutex, Once, PoisonError},
 };
 
+use tally_wallet::forks::{after_fork_in_child, after_fork_in_parent, before_fork};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::error::WalletError;
 
 /// It carries only the connections: each wallet has a thread of its own.
 pub fn runtime() -> &'static Runtime {
+    guard_forks();
     static RUNTIME: Mutex<Option<(u32, &'static Runtime)>> = Mutex::new(None);
     let mut newest = RUNTIME.lock().unwrap_or_else(PoisonError::into_inner);
     newest.take_if(|(owner, _)| *owner != process::id());
@@ -22,6 +24,18 @@ pub fn runtime() -> &'static Runtime {
         (process::id(), Box::leak(Box::new(runtime)))
     });
     runtime
+}
+
+/// From now on, a fork waits for the reads and writes of wallets' files that are under way.
+#[expect(unsafe_code, reason = "the standard library has no hooks for forks")]
+pub fn guard_forks() {
+    static HOOKS: Once = Once::new();
+    HOOKS.call_once(|| {
+        let (parent, child) = (after_fork_in_parent, after_fork_in_child);
+        // SAFETY: the hooks only sleep and use atomics.
+        let code = unsafe { libc::pthread_atfork(Some(before_fork), Some(parent), Some(child)) };
+        assert_eq!(code, 0, "the system has memory for the hooks");
+    });
 }
 
 /// The Python package calls this in each forked child. It does nothing anywhere else.

@@ -13,7 +13,7 @@ use crate::{
     client_file,
     error::{WalletError, invalid},
     history::{Entry, HistoryPage, Incoming, Movement},
-    process::{Unforked, reseed, runtime},
+    process::{Unforked, guard_forks, reseed, runtime},
     record::each,
     types::{self, Claimed, Commit, Options, Payment, Standing, Submitted},
 };
@@ -45,6 +45,7 @@ impl Wallet {
     #[uniffi::constructor(default(options = None))]
     fn create(path: &str, network: &str, phrase: &str, options: Option<Options>) -> Result<Self> {
         let options = types::options(options)?;
+        guard_forks();
         reseed();
         OpenWallet::create(
             path.as_ref(),

@@ -156,6 +156,37 @@ def test_a_forked_child_has_its_own_threads_and_secrets(tmp_path: Path) -> None:
     assert (tmp_path / "phrase").read_text() != new_phrase()
 
 
+def test_a_child_that_is_forked_from_a_busy_wallet_can_load_it(tmp_path: Path) -> None:
+    path = str(tmp_path / "shop")
+    wallet, done = Wallet.create(path, NETWORK, new_phrase()), threading.Event()
+    context = multiprocessing.get_context("fork")
+    turn = context.Semaphore(0)
+
+    def write() -> None:
+        while not done.is_set():
+            wallet.request(amount=1, id=os.urandom(8).hex())
+
+    def child() -> None:
+        turn.acquire()
+        own = Wallet.load(path)
+        own.request(amount=1, id=os.urandom(8).hex())
+        own.release()
+        turn.release()
+
+    children = [context.Process(target=child, daemon=True) for _ in range(20)]
+    with ThreadPoolExecutor(1) as thread:
+        writer = thread.submit(write)
+        for process in children:
+            process.start()
+        done.set()
+        writer.result()
+    wallet.release()
+    turn.release()
+    for process in children:
+        process.join(60)
+        assert process.exitcode == 0
+
+
 def test_a_forked_child_does_not_keep_its_dead_parents_wallet(tmp_path: Path) -> None:
     Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase()).release()
     app = """

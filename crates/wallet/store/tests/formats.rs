@@ -146,6 +146,10 @@ fn a_bad_payroll_names_the_row_and_the_cause() {
         ("@1,12,50 EUR", "row 2: 12,50 EUR may be one number"),
         ("@1,12,5 kr", "row 2: 12,5 kr may be one number"),
         ("@1,1,250€", "row 2: 1,250€ may be one number"),
+        ("@1,1,250円", "row 2: 1,250円 may be one number"),
+        ("@1,12,50 Kč", "row 2: 12,50 Kč may be one number"),
+        ("@1,12,50 руб.", "row 2: 12,50 руб. may be one number"),
+        ("@1,12,50 R$", "row 2: 12,50 R$ may be one number"),
         ("@1,1,250.-", "row 2: 1,250.- may be one number"),
         ("@1,1,250\n@2,500,1042", "row 2: 1,250 may be one number"),
         (
@@ -356,6 +360,9 @@ fn a_payroll_in_two_currencies_is_refused() {
         ("currency", "", "USD", true),
         ("currency", "", "", false),
         ("unit", "EUR", "usd", true),
+        ("Cur.", "", "Dollar", true),
+        ("unit", "", "USD", true),
+        ("name", "", "Bob", false),
         ("country", "DEU", "JPN", false),
         ("team", "ALL", "OPS", false),
     ] {

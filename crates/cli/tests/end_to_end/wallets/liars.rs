@@ -12,10 +12,10 @@ use tally_api::{
 use tally_client::Client;
 use tally_kernel::SealingSecret;
 use tally_node::{Peer, serve_public, testing::loopback_listener};
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::timeout};
 
-use super::{Person, Town, merchants::Watch};
-use crate::harness::{eventually, text};
+use super::{Person, Town, merchants::Watch, notices::Notices};
+use crate::harness::{PATIENCE, eventually, text};
 
 /// Stands in front of a real gateway.
 struct Front {
@@ -24,19 +24,24 @@ struct Front {
     hides_below: AtomicU64,
     /// It sends a reader of the mailbox to another gateway, as one that lags would.
     lags: AtomicBool,
+    /// It hides them even from one who asks by their positions.
+    denies: AtomicBool,
+    /// It refuses a reader who has seen a block, as a chain that has lost a long stretch does.
+    is_short: AtomicBool,
     hidden: AtomicUsize,
 }
 
 impl Front {
     async fn answer(&self, request: Request) -> Result<Response, Refusal> {
         let reads_mailbox = matches!(request.call, Call::Notes { .. });
-        if reads_mailbox && self.lags.load(Relaxed) {
+        let asks_too_much = request.min_height > 0 && self.is_short.load(Relaxed);
+        if asks_too_much || (reads_mailbox && self.lags.load(Relaxed)) {
             return Err(Refusal::new(Cause::Behind, "this gateway lags"));
         }
         let mut response = self.behind.call(request).await?;
         let hides_below = self.hides_below.load(Relaxed);
         match &mut response.answer {
-            Answer::Notes(page) if reads_mailbox => {
+            Answer::Notes(page) if reads_mailbox || self.denies.load(Relaxed) => {
                 let hidden = page.notes.extract_if(.., |it| it.path.height < hides_below);
                 self.hidden.fetch_add(hidden.count(), Relaxed);
                 page.blocks.retain(|it| it.header.height >= hides_below);
@@ -72,6 +77,8 @@ impl Fronts {
                 behind: town.network.gateway(index),
                 hides_below: if index == 0 { u64::MAX } else { 0 }.into(),
                 lags: (index == 1).into(),
+                denies: false.into(),
+                is_short: false.into(),
                 hidden: 0.into(),
             });
             let tls = town.network.folder(Peer::gateway(index)).unwrap().tls;
@@ -156,4 +163,47 @@ async fn a_note_that_two_gateways_hid_is_found_by_a_restore() {
     let restored = town.restore("restored", &phone).await;
     assert_eq!(restored.money().await, [0, 700, 0]);
     town.network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tills_only_gateway_cannot_make_it_skip_a_payment() {
+    let (town, issuer) = Town::start().await;
+    let till = town.person("till").await;
+    let tablet = town.restore("tablet", &till).await;
+    let Fronts { liar, .. } = &Fronts::serve(&town, &till).await;
+    let path = town.path("fronts.json");
+    let mut file = tally_node::ClientFile::read(&path).unwrap();
+    file.gateways.truncate(1);
+    file.gateway_keys.truncate(1);
+    file.write(&path).unwrap();
+    till.json(&["network", text(&path)]).await;
+    let height = issuer.pay(&till, 700, &[]).await["height"].as_u64();
+    liar.hides_below.store(height.unwrap() + 1, Relaxed);
+    liar.denies.store(true, Relaxed);
+    tablet.json(&["claim"]).await;
+    issuer.pay(&till, 5, &[]).await;
+    tablet.json(&["claim"]).await;
+    let refused = till.run(&["watch", "--once"]).await;
+    refused.fails_with("no gateway shows");
+    liar.denies.store(false, Relaxed);
+    let mut watch = Watch::start(&till, &0.into());
+    for amount in [700, 5] {
+        assert_eq!(watch.next().await["amount"], amount);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn notices_reports_a_loss_before_the_chain_is_as_long_again() {
+    let (town, issuer) = Town::start().await;
+    town.back_up().await;
+    let fronts = Fronts::serve(&town, &issuer).await;
+    let users = town.write("users", &issuer.address);
+    let mut notices = Notices::start_on(text(&town.path("fronts.json")), &[&users]);
+    notices.line().await;
+    for front in [&fronts.liar, &fronts.other] {
+        front.is_short.store(true, Relaxed);
+    }
+    town.lose_every_disk().await;
+    let ended = timeout(PATIENCE, notices.process.wait()).await.unwrap();
+    assert!(!ended.unwrap().success());
 }

@@ -281,7 +281,7 @@ async fn watch_prints_on_a_slow_link_while_others_keep_wanting_the_wallet() {
 }
 
 #[tokio::test]
-async fn watch_passes_over_no_unseen_claim_on_one_gateways_word() {
+async fn watch_fetches_an_unseen_claim_through_the_one_gateway_that_is_up() {
     let (town, issuer) = Town::start().await;
     let till = town.person("till").await;
     let tablet = town.restore("tablet", &till).await;
@@ -295,9 +295,8 @@ async fn watch_passes_over_no_unseen_claim_on_one_gateways_word() {
     issuer.pay(&till, 5, &[]).await;
     let gateways = town.network.nodes_of(tally_node::Role::Gateway);
     gateways[1..].iter().for_each(|it| town.network.kill(*it));
-    let refused = till.run(&["watch", "--once"]).await;
-    refused.fails_with("two gateways must answer");
     let mut watch = Watch::start(&till, &json!(0));
-    town.network.start(gateways[1]).unwrap();
-    assert_eq!(watch.next().await["amount"], 5);
+    for amount in [700, 5] {
+        assert_eq!(watch.next().await["amount"], amount);
+    }
 }

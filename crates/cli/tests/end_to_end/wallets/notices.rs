@@ -13,8 +13,8 @@ use tokio::{
 use super::{Person, Town};
 use crate::harness::{PATIENCE, TALLY, text};
 
-struct Notices {
-    process: Child,
+pub(super) struct Notices {
+    pub process: Child,
     lines: Lines<BufReader<ChildStdout>>,
 }
 
@@ -23,7 +23,7 @@ impl Notices {
         Self::start_on(text(town.network.dir()), options)
     }
 
-    fn start_on(network: &str, options: &[&str]) -> Self {
+    pub fn start_on(network: &str, options: &[&str]) -> Self {
         let mut process = Command::new(TALLY)
             .args(["notices", "--network", network])
             .args(options)
@@ -35,7 +35,7 @@ impl Notices {
         Self { process, lines }
     }
 
-    async fn line(&mut self) -> Value {
+    pub async fn line(&mut self) -> Value {
         let line = timeout(PATIENCE, self.lines.next_line()).await.unwrap();
         serde_json::from_str(&line.unwrap().unwrap()).unwrap()
     }
@@ -132,4 +132,28 @@ async fn a_place_in_lost_blocks_is_refused() {
     let paid = issuer.pay(&ann, 2, &[]).await;
     let after = [&file, "--after", mark["cursor"].as_str().unwrap()];
     Notices::start(&town, &after).expect(&paid, &ann).await;
+}
+
+#[tokio::test]
+async fn a_bad_line_keeps_no_other_address_out() {
+    let (town, issuer) = Town::start().await;
+    let (ann, bob) = (town.person("ann").await, town.person("bob").await);
+    let mut notices = Notices::start(&town, &[&town.write("users", &ann.address)]);
+    notices.line().await;
+    let lines = format!("\n{}\n{}", bob.address, &ann.address[..40]);
+    town.write("users", [b"\xff", lines.as_bytes()].concat());
+    for person in [&bob, &ann] {
+        let paid = issuer.pay(person, 1, &[]).await;
+        notices.expect(&paid, person).await;
+    }
+}
+
+/// To the reader, that is as a first answer from a replica that lags.
+#[tokio::test]
+async fn a_place_just_past_the_first_tip_is_not_called_lost() {
+    let (town, issuer) = Town::start().await;
+    let file = town.write("users", &issuer.address);
+    let after = town.network.tip().await.height + 4;
+    let mut notices = Notices::start(&town, &[&file, "--after", &after.to_string()]);
+    assert_eq!(notices.line().await["height"], after + 1);
 }

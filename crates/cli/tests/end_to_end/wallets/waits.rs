@@ -225,9 +225,40 @@ async fn a_command_stops_waiting_for_the_server_that_has_its_wallet() {
     town.network.kill_all();
     assert_eq!(issuer.refusal(&pay).await.0, 3);
     let _server = Server::start_with(&issuer, &["--timeout", "600"]).await;
-    for (command, code) in [(&["balance"][..], 1), (&["cancel", "k"], 3)] {
+    for (command, code) in [
+        (&["balance"][..], 1),
+        (&["cancel", "k"], 3),
+        (&["reclaim"], 1),
+    ] {
         let command = [command, &["--timeout", "1"]].concat();
         let ended = timeout(PATIENCE, issuer.refusal(&command)).await.unwrap();
         assert_eq!(ended.0, code);
     }
+}
+
+#[tokio::test]
+async fn an_order_whose_wallet_closes_under_it_has_an_unknown_outcome() {
+    use tally_wallet::{Action, Error, Key, OpenWallet, Options};
+    let (town, issuer) = Town::start().await;
+    town.network.kill_all();
+    let options = Options {
+        patience: PATIENCE,
+        ..Options::default()
+    };
+    let open = OpenWallet::open(issuer.file.as_ref(), options)
+        .await
+        .unwrap();
+    let key = Key::from(1);
+    let close = async {
+        let is_saved = async || open.read(|book| book.order(&Key::from(1))).await.unwrap();
+        eventually("the order is saved", is_saved).await;
+        // The cancel is polled first, and the wallet takes its jobs before it closes.
+        tokio::join!(biased; open.cancel(key.clone()), open.close()).0
+    };
+    let (paid, cancelled) = tokio::join!(open.order(key.clone(), Action::Mint(5)), close);
+    assert!(matches!(paid, Err(Error::Unknown(..))), "{paid:?}");
+    assert!(
+        matches!(cancelled, Err(Error::Unknown(..))),
+        "{cancelled:?}"
+    );
 }

@@ -109,6 +109,7 @@ impl Step<'_> {
     }
 
     fn plan_orders(&mut self, state: AccountState) -> Option<Plan> {
+        self.doom_overdrafts(state);
         let (first, short, deadline_ms) = loop {
             let first = self.work.orders.waiting().next()?;
             let (key, deadline_ms) = (first.order.key.clone(), self.deadline_of(first));
@@ -164,19 +165,47 @@ impl Step<'_> {
         Some(plan)
     }
 
+    /// Whether the wallet knows all the money that the account had when the order was given.
+    fn has_looked_for(&self, pending: &Pending) -> bool {
+        // A note that is known to be spent may have gone to another device of this account.
+        self.work.account.checked.min(self.work.mailbox.read) >= pending.since
+            && self.core.notes.spent().next().is_none()
+    }
+
+    /// Ends the payments at the front that the account could not afford even if all before them
+    /// failed. Each would otherwise cut a transaction short, and wait for it to commit.
+    fn doom_overdrafts(&mut self, state: AccountState) {
+        let is_payment = |it: &Pending| matches!(it.order.action, Action::Pay(_));
+        let at_hand = state.balance.saturating_add(self.core.notes.free_worth());
+        let is_doubtful = |it: &&Pending| {
+            it.list.is_none() && it.order.action.cost() > at_hand && self.has_looked_for(it)
+        };
+        let front = || self.work.orders.waiting().take_while(|it| is_payment(it));
+        if !front().take(MAX_NOTES).any(|it| is_doubtful(&it)) {
+            return;
+        }
+        let riding = self.work.chain.attempts.iter().flat_map(|it| &it.keys);
+        let costs = riding.map(|key| Some(self.work.orders.get(key)?.order.action.cost()));
+        let costs = costs.map(|it| it.unwrap_or(u64::MAX));
+        let most = costs.fold(at_hand, u64::saturating_add);
+        let overdrafts = front().filter(is_doubtful);
+        let overdrafts = overdrafts.filter(|it| it.order.action.cost() > most);
+        for key in Vec::from_iter(overdrafts.map(|it| it.order.key.clone())) {
+            self.doom(&key, Failure::Overdraft);
+        }
+    }
+
     /// Why the first waiting order cannot be carried out, if that is sure.
     fn hopeless(&self, first: &Pending, state: AccountState) -> Option<Failure> {
         let (work, core) = (&self.work, &self.core);
-        // A note that is known to be spent may have gone to another device of this account.
-        let has_looked = work.account.checked.min(work.mailbox.read) >= first.since
-            && core.notes.spent().next().is_none();
         // An order of the chain that fails leaves its money for this one.
         let is_next = || work.chain.attempts.iter().all(|it| it.keys.is_empty());
         let supply = core.tip.as_ref().filter(|_| self.has_recent_tip());
         let action = &first.order.action;
         let has_keys = |to| core.keys.can_rotate(to, &first.order.key);
-        let lacks =
-            self.shortfall(state, first) > core.notes.free_worth() && has_looked && is_next();
+        let lacks = self.shortfall(state, first) > core.notes.free_worth()
+            && self.has_looked_for(first)
+            && is_next();
         match action {
             _ if first.latest_ms <= core.progress.seen_clock_ms => Some(Failure::GaveUp),
             Action::Rotate if !core.next_generation().is_some_and(has_keys) => {

@@ -322,3 +322,21 @@ fn the_issuer_mints_and_redeems_within_the_supply() {
         Err(OrderError::NotIssuer)
     );
 }
+
+#[test]
+fn overdrafts_do_not_keep_the_payments_between_them_apart() {
+    let mut world = World::new();
+    let (mut payer, to) = (world.device(0), world.keys(1).address());
+    for n in 0..700 {
+        world.tap(&mut payer, &format!("small {n}"), to, 1);
+        world.tap(&mut payer, &format!("large {n}"), to, OPENING_BALANCE + 1);
+    }
+    world.finish(&mut [&mut payer]);
+    for n in 0..700 {
+        assert!(payer.outcome(&format!("small {n}")).unwrap().is_ok());
+        let large = payer.outcome(&format!("large {n}"));
+        assert_eq!(large, Some(Err(Failure::Overdraft)));
+    }
+    let paying = world.chain.committed().filter(|it| it.outputs().len() > 0);
+    assert!(paying.count() <= 3);
+}

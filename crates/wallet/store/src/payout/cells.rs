@@ -101,6 +101,13 @@ impl Cells {
 fn is_unit(text: &str) -> bool {
     let text = text.trim_start();
     let is_code = text.len() == 3 && text.bytes().all(|it| it.is_ascii_uppercase());
-    let words = ["kr", "kr.", "zł", "euro", "euros", "eur", "usd"];
-    is_code || words.contains(&&*text.to_lowercase()) || !text.contains(char::is_alphanumeric)
+    let word = text.trim_end_matches('.').to_lowercase();
+    // Most abbreviations, such as Kč, руб or 円, are this short, and so are few memos.
+    let is_short = word.chars().count() <= 3 && !word.contains(char::is_numeric);
+    let is_local = is_short && (!word.is_ascii() || word.contains('$'));
+    let words = [
+        "kr", "euro", "euros", "eur", "usd", "gbp", "chf", "dollar", "dollars", "yen", "fr", "ft",
+        "lei", "rs", "rp", "rm", "tl",
+    ];
+    is_code || is_local || words.contains(&&*word) || !text.contains(char::is_alphanumeric)
 }

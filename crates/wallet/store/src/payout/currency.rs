@@ -14,8 +14,13 @@ const SIGNS: &str = "$€£¥₹₩₽₺₪₫₦₴₱฿";
 pub(super) fn find_second_currency(header: &Cells, rows: &[Cells]) -> Option<(usize, String)> {
     (0..header.len()).find_map(|column| {
         let name = header.get(column).to_lowercase();
-        let is_named = HEADERS.iter().any(|it| name.contains(it)) || SHORT_HEADERS.contains(&&*name);
+        let name = name.trim_matches(|it: char| !it.is_alphabetic());
         let cells = rows.iter().map(|row| (row.number, row.get(column)));
+        // In small letters, a code may be a name such as Bob.
+        let is_plain = |cell: &str| is_currency(cell) && !cell.contains(char::is_lowercase);
+        let is_named = HEADERS.iter().any(|it| name.contains(it))
+            || SHORT_HEADERS.contains(&name)
+            || cells.clone().all(|(_, it)| it.is_empty() || is_plain(it));
         // Where only the foreign rows are marked, an empty cell is a currency too.
         let mut cells = cells.filter(|(_, cell)| is_named || !cell.is_empty());
         if !is_named && !cells.clone().all(|(_, cell)| is_currency(cell)) {

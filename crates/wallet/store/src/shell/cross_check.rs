@@ -2,6 +2,7 @@
 //! the wallet has read, and no single one can hide a note for good.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::mpsc::Sender,
@@ -12,13 +13,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use rand::seq::SliceRandom;
 use tally_api::{Call, NotesPage, PositionsPage};
-use tally_client::Link;
-use tally_timing::{HICCUP, SLOWEST_ANSWER};
+use tally_client::{Client, Link};
+use tally_timing::HICCUP;
 use tokio::{task::JoinHandle, time::timeout};
 
 use super::{
     OpenWallet,
     driver::{Driver, Input},
+    live::unreachable,
     run_on,
 };
 use crate::{Error, Incoming, Time};
@@ -70,48 +72,90 @@ impl OpenWallet {
     }
 
     /// A reader's cursor never goes back, so it passes another device's claim of a note that this
-    /// one has not seen only once two gateways have listed that part, or the only one has had its say.
+    /// one has not seen only once two gateways have listed that part, or its block has shown it.
     pub(super) async fn checked_incoming(
         &self,
         cursor: u64,
         limit: usize,
     ) -> Result<Vec<Incoming>, Error> {
-        let mut checked = None;
+        let mut shown = BTreeSet::new();
         loop {
-            let read = self.read(move |book| {
+            let read = self.with(move |driver| {
+                let book = driver.store.book();
                 let page = book.incoming(cursor, limit)?;
                 let end = page.last().map_or(0, |it| it.cursor);
-                Ok((book.last_unseen_between(cursor, end)?, page))
+                let agreed = driver.store.listed.agreed();
+                Ok((book.unseen_between(cursor, end)?, agreed, page))
             });
-            let (unseen, page) = read.await?;
-            let is_open = move |it: &mut Driver| Ok(unseen >= Some(it.store.listed.agreed()));
-            if unseen.is_none() {
+            let (mut unseen, agreed, page) = read.await?;
+            unseen.retain(|at| *at >= agreed && !shown.contains(at));
+            if unseen.is_empty() {
                 return Ok(page);
             }
-            if unseen <= checked {
-                let why = "another device has claimed a payment that this one was not shown, and two gateways must answer before it is passed over";
-                return match self.client().links().len() >= GATEWAYS && self.with(is_open).await? {
-                    true => Err(Error::Unreachable(why.to_owned())),
-                    false => Ok(page),
-                };
+            for positions in unseen.chunks(NOTES_A_PAGE) {
+                self.fetch_claimed(positions).await?;
             }
-            checked = unseen;
-            let start = move |it: &mut Driver| Ok(is_open(it)?.then(|| it.listings()));
-            if let Some(check) = self.with(start).await? {
-                let wait = ROUND_TRIPS_WAITED * self.client().round_trip() + SLOWEST_ANSWER;
-                _ = timeout(wait, check).await;
-            }
+            shown.extend(unseen);
         }
     }
+
+    /// Afterwards the wallet has each of these notes, unless it is sealed so that it cannot read it.
+    async fn fetch_claimed(&self, positions: &[u64]) -> Result<(), Error> {
+        for link in some_links(&self.client()) {
+            match self.patiently(self.fetch_from(&link, positions)).await {
+                Ok(true) => return Ok(()),
+                Ok(false) | Err(Error::Unreachable(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let why = "another device has claimed a payment that no gateway shows to this one";
+        Err(Error::Unreachable(why.to_owned()))
+    }
+
+    /// Whether it gave them all. A note's path does not cover its sealed form, but its block does.
+    async fn fetch_from(&self, link: &Link, positions: &[u64]) -> Result<bool, Error> {
+        let (height, _) = self.newest_block().await?;
+        let call = Call::NotePaths(positions.to_vec()).at_least(height);
+        let answer = link.call(call).await.map_err(unreachable)?.answer;
+        let page = NotesPage::try_from(answer).map_err(unreachable)?;
+        let heights = BTreeSet::from_iter(page.notes.iter().map(|it| it.path.height));
+        for height in heights {
+            let block = self.ledger().block(height).await.map_err(unreachable)?;
+            let outputs = block.transactions().flat_map(|it| it.outputs());
+            let sealed = BTreeSet::from_iter(outputs.map(|it| (it.commitment, it.sealed)));
+            let mut notes = page.notes.iter().filter(|it| it.path.height == height);
+            if !notes.all(|it| sealed.contains(&(it.commitment, &it.sealed[..]))) {
+                return Ok(false);
+            }
+        }
+        let wanted = positions.to_vec();
+        self.with(move |driver| {
+            let range = wanted[0]..wanted[wanted.len() - 1] + 1;
+            let known = driver.store.book().notes_in(&range)?;
+            let consumed = driver.store.book().consumed_in(&range)?;
+            let missing = RefCell::new(BTreeSet::from_iter(wanted));
+            let is_new = |at| missing.borrow_mut().remove(&at) && !known.contains(&at);
+            let (now, headers) = (driver.now(), &driver.handles.headers);
+            let taken = (driver.wallet).take_missed(now, headers, page, is_new, &consumed);
+            taken.map_err(unreachable)?;
+            Ok(missing.into_inner().is_empty())
+        })
+        .await
+    }
+}
+
+fn some_links(client: &Client) -> Vec<Link> {
+    let mut links = client.links().to_vec();
+    links.shuffle(&mut rand::rng());
+    links.sort_by_key(|link| link.failure().is_some());
+    links.truncate(GATEWAYS);
+    links
 }
 
 impl Driver {
     /// Whether they find a note.
     fn listings(&self) -> impl Future<Output = bool> + use<> {
-        let mut links = self.handles.client.links().to_vec();
-        links.shuffle(&mut rand::rng());
-        links.sort_by_key(|link| link.failure().is_some());
-        links.truncate(GATEWAYS);
+        let links = some_links(&self.handles.client);
         let inputs = self.handles.inputs.clone();
         async move {
             let lists = links.iter().map(|link| list_again(&inputs, link));
@@ -178,7 +222,7 @@ impl Driver {
             let now = self.now();
             let found =
                 (self.wallet).take_missed(now, &self.handles.headers, page, is_new, &consumed);
-            if found.map_err(|why| Error::Unreachable(why.to_string()))? {
+            if found.map_err(unreachable)? {
                 return Ok(true);
             }
         }

@@ -166,7 +166,7 @@ impl Driver {
             }
             if self.queue.is_empty() {
                 let wait = self.time_to_sleep(save_at);
-                match self.inputs.recv_timeout(wait) {
+                match self.store.book().idle(|| self.inputs.recv_timeout(wait)) {
                     Ok(first) => self.queue.push_back(first),
                     Err(RecvTimeoutError::Timeout) => {}
                     Err(RecvTimeoutError::Disconnected) => break None,
@@ -209,6 +209,9 @@ impl Driver {
             // If this fails, the next equal order is told that it may be a repeat.
             _ = self.store.apply(&[]);
         }
+        // An order or a cancel stays in the file, and an attempt may be on its way.
+        let unknown = |key| Error::Unknown(key, Error::Closed.to_string());
+        self.waiters.fail(|key| key.map_or(Error::Closed, unknown));
         self.outputs.calls.values().for_each(AbortHandle::abort);
         self.last_cross_check.iter().for_each(|(_, it)| it.abort());
         drop(self);

@@ -121,6 +121,6 @@ async fn spender(
         .ok_or_else(|| unreachable("the block does not spend the note"))
 }
 
-fn unreachable(why: impl ToString) -> Error {
+pub(super) fn unreachable(why: impl ToString) -> Error {
     Error::Unreachable(why.to_string())
 }

@@ -83,6 +83,7 @@ fn may_have_paid(key: &Key, earlier: &Action, action: &Action) -> bool {
 impl OpenWallet {
     /// Keeps a one-time request, to hold its payments against. Call it before showing any request.
     pub async fn remember_request(&self, request: PaymentRequest) -> Result<(), Error> {
+        let saved = request.clone();
         self.with(move |driver| {
             driver.store.add_request(&request)?;
             let now = driver.now();
@@ -91,9 +92,11 @@ impl OpenWallet {
         })
         .await?;
         // Callers who come together share one write.
-        self.with(|driver| match driver.store.new_requests.is_empty() {
-            true => Ok(()),
-            false => driver.store.apply(&[]),
+        self.with(move |driver| {
+            if !driver.store.new_requests.is_empty() {
+                driver.store.apply(&[])?;
+            }
+            driver.store.book().check_request(&saved)
         })
         .await
     }

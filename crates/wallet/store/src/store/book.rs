@@ -17,6 +17,7 @@ use tally_protocol::Hash;
 
 use super::{
     APPLICATION_ID, Commit, Fate, StoredOrder, VERSION,
+    forks::AtWork,
     lock::{LONGEST_WAIT, Lock},
     migrate::{OLDEST_VERSION, migrate},
     outbox,
@@ -34,6 +35,8 @@ const RECENT_ORDERS: u32 = 4096;
 
 pub struct Book {
     pub(super) connection: Connection,
+    /// Last, so that it outlives the connection.
+    at_work: AtWork,
 }
 
 impl Book {
@@ -72,12 +75,21 @@ impl Book {
     /// Through one of the layers of [`pages`], or else the system's own.
     pub(super) fn connect(path: &Path, layer: Option<&CStr>) -> Result<Self, Error> {
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let at_work = AtWork::begin();
         let connection = match layer {
             Some(layer) => Connection::open_with_flags_and_vfs(path, flags, layer),
             None => Connection::open_with_flags(path, flags),
         }?;
         connection.busy_timeout(LONGEST_WAIT)?;
-        Ok(Self { connection })
+        Ok(Self {
+            connection,
+            at_work,
+        })
+    }
+
+    /// Lets the process [fork](super::forks) during a `wait` that does not use the file.
+    pub(crate) fn idle<T>(&self, wait: impl FnOnce() -> T) -> T {
+        self.at_work.idle(wait)
     }
 
     pub(super) fn version(&self) -> Result<u32, Error> {
@@ -116,8 +128,15 @@ impl Book {
         // An immutable file is read as it stands, without its journal.
         let name = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+        let at_work = AtWork::begin();
         let connection = Connection::open_with_flags(format!("file:{name}?immutable=1"), flags)?;
-        if (Self { connection }.split_mark()).is_ok_and(|(_, writes)| writes < lock.writes()) {
+        if (Self {
+            connection,
+            at_work,
+        }
+        .split_mark())
+        .is_ok_and(|(_, writes)| writes < lock.writes())
+        {
             let journal = File::options().write(true).truncate(true).open(journal)?;
             journal.sync_all()?;
         }

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use rusqlite::{Transaction, TransactionBehavior};
 use serde::Serialize;
 use tally_kernel::Address;
 use tally_protocol::Hash;
@@ -117,11 +118,13 @@ impl Book {
         Ok(found)
     }
 
-    /// The highest position that was claimed between these cursors, and of which the file has no note.
-    pub(crate) fn last_unseen_between(&self, after: u64, end: u64) -> Result<Option<u64>, Error> {
-        let sql = "SELECT max(position) FROM consumed LEFT JOIN notes USING (position)
-            WHERE cursor > ? AND cursor < ? AND body IS NULL";
-        self.value(sql, [after.min(end), end])
+    /// The positions that were claimed between these cursors, and of which the file has no note.
+    pub(crate) fn unseen_between(&self, after: u64, end: u64) -> Result<Vec<u64>, Error> {
+        let sql = "SELECT position FROM consumed LEFT JOIN notes USING (position)
+            WHERE cursor > ? AND cursor < ? AND body IS NULL ORDER BY position";
+        let mut query = self.connection.prepare_cached(sql)?;
+        let rows = query.query_map([after.min(end), end], |row| row.get(0))?;
+        Ok(rows.collect::<Result<_, _>>()?)
     }
 
     /// Every note of the mailbox before this position is in the file.
@@ -154,26 +157,32 @@ impl Book {
 
     /// Keeps a one-time request, to hold its payments against. It works while another process pays.
     pub fn remember_request(&self, request: &PaymentRequest) -> Result<(), Error> {
-        self.check_request(request)?;
+        if request.id.is_none() {
+            return self.check_request(request);
+        }
         self.connection.execute_batch(SAFE_WRITES)?;
-        self.put_request(request)
+        let write = Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
+        self.check_request(request)?;
+        self.put_request(request)?;
+        Ok(write.commit()?)
     }
 
     /// An id keeps its amount. Its first link may have been paid unseen, or be paid yet, and that
     /// payment would change meaning.
-    fn check_request(&self, request: &PaymentRequest) -> Result<(), Error> {
+    pub(crate) fn check_request(&self, request: &PaymentRequest) -> Result<(), Error> {
         request.check_whole()?;
         let earlier = request.id.as_deref().map(|id| self.made_request(id));
         check_against(request, earlier.transpose()?.iter().flatten())
     }
 
-    /// Of two links under one id, it keeps the one that can be paid for longer.
+    /// Of two links under one id, it keeps the first one's amount, and the later expiry.
     pub(super) fn put_request(&self, request: &PaymentRequest) -> Result<(), Error> {
         let Some(id) = &request.id else {
             return Ok(());
         };
         let end = |it: &PaymentRequest| it.expires.unwrap_or(u64::MAX);
-        if self.made_request(id)?.as_ref().map(end) > Some(end(request)) {
+        let stays = |it: PaymentRequest| it.amount != request.amount || end(&it) > end(request);
+        if self.made_request(id)?.is_some_and(stays) {
             return Ok(());
         }
         let values = rusqlite::params![id, pack(&request.to_string())];
@@ -213,7 +222,7 @@ impl Book {
 }
 
 impl Store {
-    /// The request is saved with the next changes.
+    /// The request is saved with the next changes, unless another process takes its id first.
     pub(crate) fn add_request(&mut self, request: &PaymentRequest) -> Result<(), Error> {
         self.book().check_request(request)?;
         check_against(request, &self.new_requests)?;

@@ -4,6 +4,7 @@ mod balance;
 mod book;
 mod counts;
 mod create;
+pub mod forks;
 mod history;
 mod incoming;
 mod lock;
@@ -102,7 +103,7 @@ impl Store {
     /// Waits a while for any other process that has the wallet open.
     pub fn open(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
         let book = Book::open(path)?;
-        let lock = Lock::take(path, LONGEST_WAIT)?;
+        let lock = book.idle(|| Lock::take(path, LONGEST_WAIT))?;
         book.connection.execute_batch(SAFE_WRITES)?;
         outbox::recover(&book, &lock)?;
         let (keys, cipher) = book.setting::<Vault>("keys")?.open(passphrase)?;

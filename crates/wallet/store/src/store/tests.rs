@@ -55,3 +55,43 @@ fn a_crash_in_a_migration_is_not_undone_in_the_copy_from_before() {
     let again = Book::open(&path).unwrap().history().unwrap();
     assert_eq!(format!("{again:?}"), format!("{history:?}"));
 }
+
+#[test]
+fn of_two_requests_that_overlap_under_one_id_only_one_is_kept() {
+    let (dir, network) = (tempfile::tempdir().unwrap(), network());
+    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.genesis.network());
+    let path = dir.path().join("wallet");
+    Store::create(&path, &network, &keys, None).unwrap();
+    let request = |id: &str, amount| PaymentRequest {
+        id: Some(id.to_owned()),
+        amount: Some(amount),
+        ..keys.address().to_string().parse().unwrap()
+    };
+    let (mut server, mut command) = (
+        Store::open(&path, None).unwrap(),
+        Book::open(&path).unwrap(),
+    );
+    server.add_request(&request("served", 900)).unwrap();
+    command.remember_request(&request("served", 100)).unwrap();
+    server.apply(&[]).unwrap();
+    let kept = command.requested("served").unwrap().unwrap().request;
+    assert_eq!(kept, Some(request("served", 100)));
+
+    // The first commits when the second starts to wait for it.
+    thread_local!(static FIRST: std::cell::Cell<Option<Book>> = const { std::cell::Cell::new(None) });
+    let first = Book::open(&path).unwrap();
+    first.connection.execute_batch("BEGIN IMMEDIATE").unwrap();
+    first.put_request(&request("typed", 100)).unwrap();
+    FIRST.set(Some(first));
+    let commit = |_| {
+        FIRST
+            .take()
+            .unwrap()
+            .connection
+            .execute_batch("COMMIT")
+            .is_ok()
+    };
+    command.connection.busy_handler(Some(commit)).unwrap();
+    let second = command.remember_request(&request("typed", 900));
+    assert!(matches!(second, Err(Error::IdReused(_))), "{second:?}");
+}
