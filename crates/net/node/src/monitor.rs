@@ -67,12 +67,17 @@ pub async fn serve_probes(listener: TcpListener) -> Result<()> {
 pub async fn watch_disk(dir: PathBuf) {
     loop {
         if let Ok(disk) = rustix::fs::statvfs(&dir) {
-            let [free, size] = [disk.f_bavail, disk.f_blocks].map(|it| it * disk.f_frsize);
-            show("disk_free_bytes", "Room left on the data's disk", free);
-            show("disk_size_bytes", "The size of the data's disk", size);
+            show_disk(&disk);
         }
         tokio::time::sleep(DISK_CHECK).await;
     }
+}
+
+/// A file system with no limit may claim any size.
+fn show_disk(disk: &rustix::fs::StatVfs) {
+    let [free, size] = [disk.f_bavail, disk.f_blocks].map(|it| it.saturating_mul(disk.f_frsize));
+    show("disk_free_bytes", "Room left on the data's disk", free);
+    show("disk_size_bytes", "The size of the data's disk", size);
 }
 
 fn routes() -> Router {
@@ -122,5 +127,18 @@ impl Listener for TlsListener {
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {
         Ok(self.address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_of_any_size_is_shown() {
+        let mut disk = rustix::fs::statvfs(".").unwrap();
+        (disk.f_bavail, disk.f_blocks, disk.f_frsize) = (u64::MAX, u64::MAX, 4096);
+        show_disk(&disk);
+        assert_eq!(metrics::gauge("disk_free_bytes", "").get(), i64::MAX);
     }
 }
