@@ -31,7 +31,7 @@ A disk that was found to be rolled back never counts as of one history with one 
 ## Test
 
 `a_newer_backup_on_one_replica_wins_over_the_empty_blocks_of_rolled_back_disks` in [histories.rs](../../crates/cli/tests/end_to_end/replicas/restores/histories.rs). It failed against the program of 71001ba.
-`a_later_snapshot_wins_although_it_reaches_no_rolled_back_replica_as_it_starts` failed with the single look.
+`a_later_snapshot_wins_although_it_reaches_no_rolled_back_replica_as_it_starts` fails when the gate counts every peer. Its first form checked only the payment, and passed on the earlier program too, so it now checks that the replica stays silent.
 
 ## Cost
 

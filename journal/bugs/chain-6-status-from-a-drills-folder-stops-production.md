@@ -12,9 +12,9 @@ That left a real rollback to before a resume unheld. So gateways and dispatchers
 One of a later chain holds the replicas if they made no block between that resume and it. A drill's stray gateway therefore stops nothing, unless production was down for the whole drill.
 
 **Tried and wrong guesses.** Having a drill's resume mark its folder was considered, and dropped: a resume does not know that it is a drill.
-Our first version judged that block by a tip from before the outage, and one run of the test missed the rollback. It now waits for a new block.
+Our first version judged that block by a tip from before the outage, and up to half of the runs of the test missed the rollback. It now waits for a new block.
 The rule of the gateways does not fit the operator's folder. Stop production, resume copies of it, and start it again: that is a drill, and step for step also a rollback to before a resume. Only the operator knows which was meant.
 
-**Test.** `a_folder_from_a_drill_does_not_stop_production`, which failed before the fix. `a_dispatcher_shows_a_rollback_to_before_a_resume` failed before the second.
+**Test.** `a_folder_from_a_drill_does_not_stop_production`, which failed before the fix. `a_dispatcher_shows_a_rollback_to_before_a_resume` fails when the replicas ignore a follower's block.
 
 **Cost.** A real rollback to before a resume, which only the operator's folder can show because the gateways and dispatchers went back too, does not hold the replicas by itself. Every `status` and order fails, and they serve until the operator runs `tally backup resume --unnoticed`, as the message says.

@@ -27,7 +27,8 @@
 - A height alone, with a time limit for reaching it, would declare a loss whenever freshness has a bug. Two attested headers that contradict each other need no timing.
 
 **Test.** `newcomers_show_a_rollback_of_the_first_three_and_the_resume_keeps_what_their_logs_hold` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs), and
-`a_resume_names_a_killed_disk_that_has_lost_its_ledger_and_alone_holds_a_payment` in [histories.rs](../../crates/cli/tests/end_to_end/replicas/restores/histories.rs). Both fail on the earlier program.
+`a_resume_names_a_killed_disk_that_has_lost_its_ledger_and_alone_holds_a_payment` in [histories.rs](../../crates/cli/tests/end_to_end/replicas/restores/histories.rs). The first fails on the earlier program, and the second when a disk reports only its archive.
+`newcomers_take_no_entry_from_rolled_back_replicas_that_start_after_them` fails when the gate counts every peer.
 
 **Cost.** One small write without a sync for each block. A resume replays each log since its checkpoint up to four times, and one that is cut off leaves the replicas stopped until it is repeated.
 While the newcomers, gateways and dispatchers are all down or rolled back too, the first three still serve, as in [ledger-1](ledger-1-rollback-goes-unrecorded.md). If they take payments then, the resume refuses and lists the disks.

@@ -34,7 +34,7 @@ They serve until the operator's next command, and a rollback to after that folde
 ## Test
 
 `a_store_that_is_mounted_late_is_waited_for_and_shows_a_rollback` and `the_operators_folder_shows_a_rollback_that_no_replica_can_see` in [chains.rs](../../crates/cli/tests/end_to_end/replicas/store/chains.rs). Both fail on the earlier program.
-So does `a_gateway_shows_a_rollback_of_the_replicas_whole_folders` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs).
+`a_gateway_shows_a_rollback_of_the_replicas_whole_folders` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs) fails when the replicas ignore a follower's block.
 
 ## Cost
 

@@ -13,6 +13,9 @@
 In the first attempt a paused replica and, on another network, a paused gateway ended with nothing in their logs. Both were paused in the second in which the shell that had started the attempt exited, and their exit codes were not kept.
 It did not happen again with the attempt in the foreground, so we put it down to that shell, without proof.
 
+A second attempt used 447d41e itself, with a few mints a second and a short log, on a heavily loaded machine. The emptied replica was made leader by pausing the others in turn, and then paused for 7 s.
+It served again in all of 102 rounds, and in all of 100 on 9504ab9. Its logs were not kept, so that each round installed a checkpoint follows only from the settings.
+
 **Test.** None, since nothing makes it show.
 
 **Cost.** None.

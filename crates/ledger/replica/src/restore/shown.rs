@@ -50,7 +50,7 @@ impl Restore {
         let starting = || Refusal::new(Cause::Behind, "this replica is starting");
         let driver = self.driver.get().ok_or_else(starting)?;
         let tip = driver.serving_tip()?.header.clone();
-        if seen.restored_ms > tip.restored_ms {
+        if seen.restored_ms > self.chain().0 {
             // A replica serves before its first new block, which alone shows the outage.
             reach(driver, tip.height + 1).await?;
             let (restore, tip) = (self.clone(), driver.serving_tip()?.header.clone());
