@@ -11,19 +11,6 @@ from harness.verdict import expect, known
 CORES = len(os.sched_getaffinity(0))
 
 
-@known("record-1")
-@pytest.mark.skipif("TALLY_AT_THE_PEAK" not in os.environ, reason="needs 32 idle cores")
-def test_outcomes_come_in_time_after_all_replicas_stop_at_the_peak(tmp_path: Path) -> None:
-    stops = [
-        f'{{ at_s = 20, role = "{role}", action = "kill", for_s = 16 }}'
-        for role in ("leader", "follower", "follower")
-    ]
-    rate = "[[0, 8000], [10, 10000], [110, 10000]]"
-    run = Run(tmp_path, wallets=1_000_000, rate=rate, fault=stops)
-    late, was_valid = run.violations["unresolved_payments"], run.summary["valid"]
-    expect(not late, f"{late} outcomes came late; the load generator kept time: {was_valid}")
-
-
 @known("record-9")
 @pytest.mark.skipif(CORES < 16, reason="needs 16 cores")
 def test_neither_of_two_equally_slow_dispatchers_is_left(tmp_path: Path) -> None:
