@@ -1,9 +1,7 @@
 """Runs `tally bench` on a cluster of its own."""
 
 import csv
-import json
 from pathlib import Path
-from typing import Any
 
 from harness.program import tally
 
@@ -22,8 +20,6 @@ class Run:
         # It fails whenever its audit finds something, which is for the case to judge.
         done = tally("bench", EVENING, *options, check=False)
         assert (self._out / "summary.json").exists(), done
-        self.summary: Any = json.loads((self._out / "summary.json").read_text())
-        self.violations: Any = json.loads((self._out / "audit.json").read_text())["violations"]
 
     def rows(self, table: str) -> list[dict[str, str]]:
         with (self._out / f"{table}.csv").open() as file:
