@@ -31,7 +31,13 @@ That left a gateway which is cut off from the promising one, but not from the le
 The replicas can tell the two apart, as every gateway calls their roster. They now say how long ago each did, and nobody hears `accepted` while a gateway that has called within 1.5 s does not answer.
 One that was cut off from the ledger too sends no claim until a second after its blocks resume. Having the cut-off gateway hold its claims back for as long as the cut lasts would have stopped claims wherever gateways cannot reach each other, so it is the word that is withheld.
 
-A claim that had left for the log as the cut began can still land when it heals. The wallet's own wait of three blocks remains.
+## What remains
+
+A claim that had left for the log as its gateway was cut off from everything can still land when the cut heals, and take the nonce of a payment that was accepted meanwhile. The wallet's own wait of three blocks remains.
+`a_claim_that_was_leaving_for_the_log_as_a_cut_began_yields_to_a_payment` shows it, and is expected to fail. No fix has been tried. Two were weighed:
+
+- The gateway could take the claim out of the batches that it offers again. That misses one which is in the network, or in a replica's socket.
+- Every claim could hold its nonce at all running gateways before it is sent. That costs each claim a round trip and a message to every peer. The hold would have to outlast its gateway until the claim's proof is stale, so after a kill the account's payments would not be accepted for that long.
 
 ## Test
 

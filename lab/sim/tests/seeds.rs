@@ -14,7 +14,7 @@ fn run(seeds: Range<u64>) -> Vec<Summary> {
 
 #[test]
 fn the_promises_hold_through_a_storm_and_everything_settles_after_it() {
-    let mut summaries = run(0..12);
+    let totals = Summary::total_counts(&run(0..12));
     for reached in [
         "orders committed",
         "orders failed",
@@ -38,12 +38,7 @@ fn the_promises_hold_through_a_storm_and_everything_settles_after_it() {
         "jobs refused",
         "blocks that promise a longer interval",
     ] {
-        // Any change to a message deals every seed anew, so more are played until the rare ones come.
-        while !Summary::total_counts(&summaries).contains_key(reached) {
-            let seed = summaries.len() as u64;
-            assert!(seed < 48, "no seed reached: {reached}");
-            summaries.extend(run(seed..seed + 1));
-        }
+        assert!(totals.contains_key(reached), "no seed reached: {reached}");
     }
 }
 

@@ -73,18 +73,7 @@ impl<C: Caller> Jobs<C> {
 
         let copy = self.table.at(&slot).find(|(_, held)| held.covers(&job));
         if let Some((id, _)) = copy {
-            let held = &mut self.table[id];
-            let is_more_patient = job.patience_ends > held.patience_ends + ACCEPT_AFTER;
-            held.patience_ends = held.patience_ends.max(job.patience_ends);
-            // Its copy and its hold would be dropped too soon.
-            if is_more_patient {
-                if held.is_promised() {
-                    held.promise = Promise::Uncopied;
-                    self.owed_copies.push_back(id);
-                }
-                self.hold_again(chain, now, id);
-                self.marked.push_back(id);
-            }
+            self.extend_patience(id, job.patience_ends);
             self.join(out, id, waiter);
             self.advance(chain, out);
             return self.accept(chain, out, id);

@@ -13,7 +13,7 @@ use super::Unverified;
 use crate::{
     Client,
     chain::Chain,
-    limits::JOB_OVERHEAD_BYTES,
+    limits::{ACCEPT_AFTER, JOB_OVERHEAD_BYTES},
     outbox::Asker,
     peers::{CopyId, Grip},
     placed::{Placed, Slot},
@@ -143,8 +143,8 @@ pub(crate) struct Footing {
     /// None of them waits for its first proof or for a control to be lifted, so a child's proof
     /// would not have to wait long.
     pub is_moving: bool,
-    /// Each has a witness, so can be proved again, and no rival that may win. Only then can a phone
-    /// be told that it may leave.
+    /// Each has a checked witness, so can be proved again, and no rival that may win. Only then can
+    /// a phone be told that it may leave.
     pub is_sure: bool,
     /// The pool should have each one's proof well within its time.
     pub is_in_time: bool,
@@ -165,13 +165,15 @@ impl Footing {
         is_in_time: true,
     };
 
-    /// Either of two copies of a parent will do.
+    /// Either of two copies of a parent will do, but a promise rests on one of them alone.
     pub fn or(self, other: Self) -> Self {
+        let (is_sure, is_in_time) =
+            (self.is_sure, self.is_in_time).max((other.is_sure, other.is_in_time));
         Self {
             lineage: self.lineage.max(other.lineage),
             is_moving: self.is_moving || other.is_moving,
-            is_sure: self.is_sure || other.is_sure,
-            is_in_time: self.is_in_time || other.is_in_time,
+            is_sure,
+            is_in_time,
         }
     }
 }
@@ -228,6 +230,8 @@ pub(crate) struct Job<C> {
     /// A payment is built on this claim, and this is the payment's place.
     pub lifted_to: Option<Instant>,
     pub patience_ends: Instant,
+    /// Any copy or hold that a peer was given lasts at least for the patience that ends then.
+    pub word_ends: Instant,
     pub bytes: usize,
     pub charged: Option<Allowance>,
 }
@@ -267,6 +271,7 @@ impl<C> Job<C> {
             promise: Promise::None,
             hold: None,
             patience_ends,
+            word_ends: patience_ends,
         }
     }
 
@@ -340,7 +345,7 @@ impl<C> Job<C> {
         Footing {
             lineage: lineage.min(parents.lineage),
             is_moving: parents.is_moving && is_proved && !self.was_stopped,
-            is_sure: parents.is_sure && self.witness().is_some() && !is_contested,
+            is_sure: parents.is_sure && self.is_owners && self.witness().is_some() && !is_contested,
             is_in_time: parents.is_in_time && is_in_time,
         }
     }
@@ -435,6 +440,11 @@ impl<C> Job<C> {
     pub fn time_left(&self, chain: &Chain, now: Instant) -> Duration {
         let to_deadline = chain.time_until(now, self.intent.deadline);
         to_deadline.min(self.patience_ends.duration_since(now))
+    }
+
+    /// By more than a promise leaves to spare.
+    pub fn outlasts_its_word(&self) -> bool {
+        self.patience_ends > self.word_ends + ACCEPT_AFTER
     }
 
     pub fn has_sender(&self) -> bool {

@@ -91,6 +91,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn step(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) -> Result<(), Ending> {
+        self.renew_word(chain, out.now, id);
         let job = &self.table[id];
         if job.intent.deadline <= chain.tip().clock_ms {
             return Err(Ending::Decided);

@@ -146,8 +146,8 @@ impl<C: Caller> Jobs<C> {
             return Some(self.insert(out.now, job));
         };
         // Its phone has sent it again, to the back of the queue.
+        self.extend_patience(id, job.patience_ends);
         let known = &mut self.table[id];
-        known.patience_ends = known.patience_ends.max(job.patience_ends);
         if known.promise == Promise::None {
             known.promise = Promise::Uncopied;
             self.owed_copies.push_back(id);
@@ -160,6 +160,26 @@ impl<C: Caller> Jobs<C> {
             self.start_again(out, id, None);
         }
         None
+    }
+
+    pub(super) fn extend_patience(&mut self, id: JobId, ends: Instant) {
+        let job = &mut self.table[id];
+        job.patience_ends = job.patience_ends.max(ends);
+        self.marked.extend(job.outlasts_its_word().then_some(id));
+    }
+
+    /// Peers would drop its copy and its hold too soon, if its patience has grown since they were told.
+    pub(super) fn renew_word(&mut self, chain: &Chain, now: Instant, id: JobId) {
+        let job = &mut self.table[id];
+        if !job.outlasts_its_word() {
+            return;
+        }
+        job.word_ends = job.patience_ends;
+        if job.is_promised() {
+            job.promise = Promise::Uncopied;
+            self.owed_copies.push_back(id);
+        }
+        self.hold_again(chain, now, id);
     }
 
     /// Spares a second proof, unless somebody here has come to rely on the job.

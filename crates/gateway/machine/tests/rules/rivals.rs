@@ -191,7 +191,7 @@ fn a_hold_ends_when_two_gateways_are_lost_with_its_job_and_stay_down() {
     assert!(claim_commits(&mut network, 2, &payment[0]));
 }
 
-fn claim_commits(network: &mut Network, gateway: usize, against: &Intent) -> bool {
+pub fn claim_commits(network: &mut Network, gateway: usize, against: &Intent) -> bool {
     let world = &mut network.worlds[gateway];
     let claim = [claiming(world, against, 1)];
     world.submit(&claim[0]);
@@ -304,4 +304,73 @@ fn a_gateway_that_was_cut_off_from_everything_sends_no_claim_before_it_has_heard
     network.cuts.clear();
     network.run(3000);
     assert_eq!(network.committed(2, &claim), 0);
+}
+
+#[test]
+fn a_claim_below_an_accepted_payment_keeps_its_hold_when_it_is_sent_again() {
+    for gateway in 0..2 {
+        let mut network = Network::new(&[0, 1]);
+        let world = &network.worlds[0];
+        let (first, claim) = (world.first(1), claiming(world, &world.first(1), 2));
+        let chain = [claim.clone(), world.child(&claim)];
+        network.accept(&chain);
+        network.run(1300);
+        network.accept(&chain[..1]);
+        assert!(!claim_commits(&mut network, gateway, &first), "{gateway}");
+        network.run(8000);
+        assert_eq!(network.committed(0, &chain), 2);
+    }
+}
+
+#[test]
+fn a_strangers_unchecked_witness_does_not_stand_in_for_a_parent_that_was_only_submitted() {
+    let mut world = World::new();
+    (world.pool.wait, world.stores_nothing) = (Duration::from_secs(10), true);
+    world.pool.never_checks_junk = true;
+    let chain = world.chain(1, 2);
+    world.submit(&chain[0]);
+    world.prove_with(&chain[0], b"made up", 0);
+    let phone = world.prove(&chain[1]);
+    world.run(2000);
+    assert!(phone.waits() && world.pool.promised == 0);
+}
+
+#[test]
+fn a_submitted_copy_does_not_make_up_for_an_ancestors_witness_that_may_be_too_late() {
+    let mut world = World::new();
+    (world.pool.wait, world.stores_nothing) = (Duration::from_secs(10), true);
+    let chain = world.chain(1, 3);
+    world.prove_with(&chain[0], GOOD_WITNESS, 8000);
+    world.submit(&chain[0]);
+    world.prove(&chain[1]);
+    let phone = world.prove(&chain[2]);
+    world.run(2000);
+    assert!(phone.reply().is_err_and(|it| it.is_queued));
+}
+
+/// A known issue: a batch that has left is offered until it is stored, whatever was promised since.
+#[test]
+#[should_panic(expected = "the claim took an accepted payment's nonce")]
+fn a_claim_that_was_leaving_for_the_log_as_a_cut_began_yields_to_a_payment() {
+    let mut network = Network::new(&[0, 1, 2]);
+    network.run(1000);
+    let (payment, world) = (network.payments(1), &mut network.worlds[2]);
+    let claim = [claiming(world, &payment[0], 1)];
+    world.stores_nothing = true;
+    world.submit(&claim[0]);
+    network.run(20);
+    network.cuts = vec![(0, 2), (2, 0), (1, 2), (2, 1)];
+    (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    network.run(2000);
+    let phone = network.worlds[0].prove(&payment[0]);
+    network.run(100);
+    let was_accepted = !phone.waits() && phone.is_accepted();
+    network.cuts.clear();
+    (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = false);
+    network.worlds[2].stores_nothing = false;
+    network.run(3000);
+    assert!(
+        !was_accepted || network.committed(2, &claim) == 0,
+        "the claim took an accepted payment's nonce"
+    );
 }

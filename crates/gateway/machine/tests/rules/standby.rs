@@ -8,6 +8,7 @@ use tally_protocol::{Charter, Directive, Hash, Intent, ListedGateway, Nullifier}
 
 use crate::{
     network::{Network, QUEUE},
+    rivals::claim_commits,
     world::{GOOD_WITNESS, World, config},
 };
 
@@ -348,8 +349,10 @@ fn a_gateway_that_alone_reaches_no_prover_leaves_its_jobs_and_callers_to_another
 fn a_child_outlasts_a_parent_that_ended_here_and_committed_unseen() {
     let mut network = Network::new(&[0, 1]);
     let (chain, world) = (network.worlds[0].chain(1, 3), &mut network.worlds[0]);
-    world.pool.quote = Some(Duration::from_secs(1));
-    world.prove_with(&chain[0], GOOD_WITNESS, 4000);
+    world.pool.quote = Some(Duration::from_millis(300));
+    world.prove_with(&chain[0], GOOD_WITNESS, 3000);
+    world.run(5);
+    world.pool.quote = None;
     network.accept(&chain[1..]);
     (network.worlds[0].replicas.iter_mut()).for_each(|it| it.is_cut = true);
     network.worlds[0].commit_elsewhere(&chain[0]);
@@ -360,15 +363,52 @@ fn a_child_outlasts_a_parent_that_ended_here_and_committed_unseen() {
 }
 
 #[test]
+fn a_copy_and_a_hold_last_as_long_as_patience_that_grew_in_small_steps() {
+    let mut network = Network::new(&[0, 1, 0]);
+    let payment = network.payments(1);
+    network.worlds[0].pool.wait = Duration::from_secs(60);
+    network.worlds[0].pool.quote = Some(Duration::from_secs(5));
+    for _ in 0..18 {
+        network.worlds[0].prove_with(&payment[0], GOOD_WITNESS, 16_000);
+        network.run(500);
+    }
+    let phone = network.worlds[0].prove_with(&payment[0], GOOD_WITNESS, 16_000);
+    network.run(1100);
+    assert!(phone.is_accepted());
+    network.run(7000);
+    assert_eq!(network.dormant(), [0, 1, 0]);
+    assert!(!claim_commits(&mut network, 2, &payment[0]));
+}
+
+#[test]
+fn a_job_that_is_taken_up_where_it_is_known_gives_its_patience_to_the_next_standby() {
+    let mut network = Network::new(&[0, 1, 2]);
+    let payment = network.payments(1);
+    for world in &mut network.worlds {
+        (world.pool.wait, world.pool.quote) = (6 * QUEUE, Some(Duration::from_secs(2)));
+    }
+    network.accept(&payment);
+    let standby = (network.dormant().iter()).position(|it| *it == 1).unwrap();
+    let phone = network.worlds[standby].prove_with(&payment[0], GOOD_WITNESS, 8000);
+    network.run(100);
+    assert!(phone.is_accepted());
+    network.stopped = vec![0];
+    network.run(10_000);
+    assert_eq!(network.dormant()[3 - standby], 1);
+}
+
+#[test]
 fn a_standby_keeps_a_job_that_it_has_called_accepted_itself() {
     let mut network = Network::new(&[0, 1, 2]);
     network.cuts = vec![(0, 2), (2, 0)];
     network.run(1500);
     let payment = network.payments(1);
+    network.worlds[0].pool.quote = Some(Duration::from_secs(2));
     network.worlds[0].prove_with(&payment[0], GOOD_WITNESS, 5000);
     network.run(100);
     network.stopped = vec![0];
     network.run(1500);
+    assert_eq!(network.worlds[1].figures().jobs, 1, "it was not taken up");
     let phone = network.worlds[1].prove(&payment[0]);
     network.run(100);
     assert!(phone.is_accepted());

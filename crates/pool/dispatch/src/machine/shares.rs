@@ -203,11 +203,15 @@ impl Dispatcher {
     /// Only one job of a nonce can commit, and its owner wants the newest: a cancel, or a payment
     /// that takes a claim along. That one gets the earlier place and the other the later. A claim's
     /// place is not passed to a payment, or a cheap claim would reserve one ahead of other payers.
+    /// Nor does a claim put a payment back: it yields to it, or is lifted and then settles as one.
     fn settle_rivals(&mut self, mut rivals: [JobKey; 2]) {
         rivals.sort_by_key(|key| self.recency(*key));
         let [older, newer] = rivals;
         let [(older_class, a), (newer_class, b)] =
             rivals.map(|key| self.jobs[&key].queued_as().expect("it has a share"));
+        if older_class == Class::Payment && newer_class != Class::Payment {
+            return;
+        }
         let (earlier, later) = (a.min(b), a.max(b));
         if newer_class == older_class {
             self.queue_at(newer, newer_class, earlier.place, earlier.is_heavy);

@@ -274,3 +274,41 @@ fn a_chain_that_is_sent_twice_does_not_wait_behind_its_own_spare_claim() {
     }
     assert!(pool.answer(2000).is_some() && pool.answer(2001).is_some());
 }
+
+#[test]
+fn a_payment_on_several_claims_keeps_its_place_when_its_chain_is_sent_twice() {
+    for claims in 1..=3 {
+        let mut pool = Pool::new(1, 4);
+        (3000..3020).for_each(|number| pool.ask(claim(number)));
+        (0..60).for_each(|number| pool.ask(payment(number)));
+        for first in [1000, 2000] {
+            let last = first + claims;
+            for id in first..=last {
+                let request = if id < last { claim(id) } else { payment(id) };
+                pool.ask(Request {
+                    held: id > first,
+                    check: true,
+                    ..link(request, PAYER, id - first)
+                });
+            }
+            pool.run(STEP);
+            for id in first + 1..=last {
+                pool.input(|machine, now| machine.handle_release(now, id.into()));
+            }
+            // A gateway lifts from the payment down.
+            for id in (first..last).rev() {
+                pool.input(|machine, now| machine.handle_lift(now, id.into(), STEP));
+            }
+            pool.run(STEP);
+        }
+        // Others keep the queue as long as it was.
+        for number in 100..300 {
+            pool.ask(payment(number));
+            pool.run(PROOF / 4);
+        }
+        for nonce in 0..=claims {
+            let is_proved = |first| pool.turn_of(first + nonce).is_some();
+            assert!(is_proved(1000) || is_proved(2000), "{nonce} of {claims}");
+        }
+    }
+}

@@ -24,6 +24,8 @@ pub struct Pool {
     pub is_full: bool,
     /// A dispatcher answers, and has no prover.
     pub is_empty: bool,
+    /// A bad witness waits for its check for ever.
+    pub never_checks_junk: bool,
     /// Jobs with this nonce get no slot.
     pub starved_nonce: Option<u64>,
     /// It drops a job whose time runs out while it queues.
@@ -98,8 +100,8 @@ impl World {
             Some(known) if known.sealed_witness == GOOD_WITNESS => {
                 self.tell(Event::Checked { job })
             }
-            Some(_) => self.refuse(job, Cause::BadWitness),
-            None => {}
+            Some(_) if !self.pool.never_checks_junk => self.refuse(job, Cause::BadWitness),
+            _ => {}
         }
     }
 
