@@ -26,4 +26,4 @@ Doubling the time after each fruitless turn was weighed and left: in an outage i
 
 ## Cost
 
-Other commands wait for a slow sync, as in the last release. One page that takes longer than that silence to arrive still ends the turn, if another command wants the wallet.
+Other commands wait for a slow sync, as in the last release. One page that takes longer than that silence to arrive still ends the turn, if another command wants the wallet. `test_watch_prints_a_slow_page_while_other_commands_keep_coming` shows that, and is expected to fail. A fix needs the client to say that a reply's bytes are arriving, and was not tried.

@@ -1,13 +1,15 @@
 """Wallets, through `tally wallet`."""
 
 import os
+import time
 
 from bech32m.codecs import CHARSET, convertbits
 
 from harness.api import Caller, accounts, payment
 from harness.network import Network
+from harness.relay import copy, relay
 from harness.verdict import expect, known
-from harness.wallets import Device, issuer
+from harness.wallets import Device, client_file, issuer
 from protocol.crypto import SealingKey
 from protocol.encoding import decode
 from protocol.transactions import Address, Note
@@ -39,3 +41,36 @@ async def test_a_tills_key_is_not_taken_for_a_payrolls_row(net: Network) -> None
     sheet.write_text(f"address,amount\n{supplier},777\n")
     paid = bank.attempt("payout", sheet)
     expect(paid.returncode == 0, paid.stdout + paid.stderr)
+
+
+@known("till-4")
+async def test_watch_prints_a_slow_page_while_other_commands_keep_coming(net: Network) -> None:
+    net.init(gateways=1).start().ready()
+    bank = issuer(net)
+
+    def slowly(piece: bytes, is_reply: bool) -> bytes:
+        time.sleep(len(piece) / 8000 if is_reply else 0)
+        return piece
+
+    link = client_file(net, [relay(net, "gateway-0", lambda near, far: copy(near, far, slowly))])
+    till = Device(net, "till").new(client=link)
+    sheet = net.scratch / "payroll.csv"
+    sheet.write_text("address,amount\n" + f"{till.address},1\n" * 300)
+    bank("payout", sheet)
+    till.spawn("watch")
+    end = time.monotonic() + 45
+    while time.monotonic() < end and '"cursor"' not in till.log.read_text():
+        till("network", link)
+    expect('"cursor"' in till.log.read_text(), "it has printed nothing")
+
+
+@known("shop-10")
+async def test_another_accounts_cursor_is_refused(net: Network) -> None:
+    net.init().start().ready()
+    bank, shops = issuer(net), [Device(net, name).new() for name in ("one", "other")]
+    for shop in shops:
+        bank("pay", shop.address, 5)
+    cursor = shops[0]("watch", "--once")["cursor"]
+    shops[1]("claim")
+    went_on = shops[1].attempt("watch", "--once", "--cursor", cursor)
+    expect(went_on.returncode != 0, f"it takes {cursor}, and prints {went_on.stdout!r}")

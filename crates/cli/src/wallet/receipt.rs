@@ -8,7 +8,10 @@ use tally_client::CheckedReader;
 use tally_kernel::Address;
 use tally_node::files;
 use tally_protocol::HeaderChecker;
-use tally_wallet::{Delivery, Key, NoteStatus, PaymentProof, PaymentRequest, Reclaimable, look_up};
+use tally_wallet::{
+    Delivery, Key, NoteStatus, PaymentProof, PaymentRequest, Reclaimable, look_up,
+    shows_a_later_restore,
+};
 
 use super::{format_time, open::WalletArgs, print, print_json};
 use crate::network::NetworkArg;
@@ -36,7 +39,13 @@ pub enum Command {
 
 /// `tally wallet receipt`.
 pub async fn show(wallet: &WalletArgs, key: &Key, offline: bool) -> Result<()> {
-    if !offline && !wallet.book()?.has_last_word_on(key)? {
+    let may_be_outdated = async || {
+        let book = wallet.book()?;
+        let ledger = CheckedReader::to_network(&book.network()?)?;
+        let is_open = !book.has_last_word_on(key)?;
+        anyhow::Ok(is_open || shows_a_later_restore(&ledger, book.restored_ms()?).await)
+    };
+    if !offline && may_be_outdated().await? {
         wallet.sync().await?;
     }
     print(wallet.book()?.payment_proof(key)?.to_json())

@@ -11,7 +11,7 @@ mod store;
 pub use error::Error;
 pub use shell::{
     Claimed, DeviceProver, Loss, NoteStatus, OpenWallet, Options, Placed, Refund, Submitted, Terms,
-    look_up,
+    look_up, shows_a_later_restore,
 };
 pub use store::{
     Balance, Book, Commit, Entry, Fate, HistoryPage, Incoming, Kind, Movement, MovementKind,

@@ -324,3 +324,18 @@ async fn a_history_cursor_from_before_a_loss_is_refused() {
     ];
     assert_eq!(issuer.refusal(&next).await.1["code"], "unknown_cursor");
 }
+
+#[tokio::test]
+async fn no_receipt_is_given_for_a_lost_payment_as_the_first_command_after_the_loss() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    issuer.pay(&shop, 1, &["--key", "kept"]).await;
+    town.back_up().await;
+    issuer.pay(&shop, 2, &["--key", "lost"]).await;
+    town.lose_every_disk().await;
+    issuer
+        .run(&["receipt", "lost"])
+        .await
+        .fails_with("has lost blocks");
+    issuer.run(&["receipt", "kept"]).await.success();
+}

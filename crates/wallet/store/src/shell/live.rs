@@ -4,6 +4,7 @@ use serde::Serialize;
 use tally_api::{Call, TransactionsPage};
 use tally_client::CheckedReader;
 use tally_protocol::{AccountId, Nullifier};
+use tally_timing::SLOWEST_ANSWER;
 use tokio::time::timeout;
 
 use super::OpenWallet;
@@ -20,6 +21,11 @@ pub enum NoteStatus {
 }
 
 impl Book {
+    /// When the network was last restored from a backup, as far as the wallet has read, or 0.
+    pub fn restored_ms(&self) -> Result<u64, Error> {
+        Ok(self.progress()?.restored_ms)
+    }
+
     /// Whether the payment under `key` is made, and no other device can have taken it back unseen.
     pub fn has_last_word_on(&self, key: &Key) -> Result<bool, Error> {
         use Status::{Claimed, Committed, Reclaimed};
@@ -35,7 +41,10 @@ impl OpenWallet {
     /// The receipt of the payment under `key`. It catches up if that could change the answer.
     pub async fn receipt(&self, key: Key) -> Result<PaymentProof, Error> {
         let asked = key.clone();
-        if !self.read(move |book| book.has_last_word_on(&asked)).await? {
+        let known =
+            self.read(move |book| Ok((book.has_last_word_on(&asked)?, book.restored_ms()?)));
+        let (has_last_word, restored_ms) = known.await?;
+        if !has_last_word || shows_a_later_restore(&self.ledger(), restored_ms).await {
             self.sync().await?;
         }
         self.read(move |book| book.payment_proof(&key)).await
@@ -53,6 +62,12 @@ impl OpenWallet {
         let patience = self.with(|driver| Ok(driver.patience)).await?;
         timeout(patience, reads).await.map_err(unreachable)?
     }
+}
+
+/// It waits only briefly, so that a final payment's receipt needs no network.
+pub async fn shows_a_later_restore(ledger: &CheckedReader, restored_ms: u64) -> bool {
+    let tip = timeout(SLOWEST_ANSWER, ledger.any_tip()).await;
+    matches!(tip, Ok(Ok(tip)) if tip.restored_ms > restored_ms)
 }
 
 pub async fn look_up(ledger: &CheckedReader, paid: &ProvedPayment) -> Result<NoteStatus, Error> {

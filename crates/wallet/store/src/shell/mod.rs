@@ -44,7 +44,7 @@ use tokio::sync::{broadcast, oneshot};
 use self::driver::{Driver, Input};
 pub use self::{
     claims::Claimed,
-    live::{NoteStatus, look_up},
+    live::{NoteStatus, look_up, shows_a_later_restore},
     losses::Loss,
     options::{DeviceProver, Options},
     orders::{Placed, Submitted, Terms},
