@@ -21,8 +21,8 @@ from record import FAULTS
 MAIN = Path(__file__).parent.parent / "main.py"
 WORKLOAD = MAIN.parent.parent.parent / "workloads/real-phones.toml"
 CALM_END_SECONDS = 21
-BENCH_START_SECONDS = 15, 45
-"""For the benchmark to make its wallets: always, and more for each unit of scale."""
+BENCH_START_SECONDS = 60
+"""For the benchmark to make its wallets, on a busy machine too."""
 LATE_SECONDS = 0.25
 
 
@@ -84,12 +84,10 @@ def suffer(
     shape = cluster.shape
     from_447d41e = is_447d41e(cluster.tally)
     seconds = shape.last_fault + CALM_END_SECONDS
-    start = round(time.time() + BENCH_START_SECONDS[0] + BENCH_START_SECONDS[1] * shape.scale)
+    start = round(time.time() + BENCH_START_SECONDS)
     (cluster.folder / "faults.toml").touch()
     bench = start_bench(cluster, tally, start, seconds)
     sleep_until(start)
-    if bench.poll() is not None:
-        raise SystemExit("`tally bench` did not start: see logs/bench.log")
     client = spawn(
         cluster,
         CLIENT,
@@ -104,6 +102,9 @@ def suffer(
     if shape.is_upgraded:
         upgrade(cluster, tally, from_447d41e=from_447d41e)
         print(f"{UPGRADE_FROM:5.1f} to {time.time() - start:5.1f} s: upgrade", flush=True)
+    sleep_until(start + shape.first_fault)
+    if bench.poll() is not None:
+        raise SystemExit("`tally bench` did not start: see logs/bench.log")
     try:
         inflict(cluster, start)
     finally:

@@ -1,0 +1,75 @@
+# The independent check on one machine
+
+**No run has passed whole.** Under `tally bench`, commit aabca79f gave no wrong answer, but broke the limits on time on a machine that was starved by other work. With only the client's load it had no violation.
+A run aimed at `JOB_GOES_ON` found a bug in it.
+
+A model that did not write the product ran it. No check, limit or seed was changed. This time it also read the gateway's code for rivals, to trace `JOB_GOES_ON`.
+
+## Two findings of [the last round](independent-check-5.md)
+
+**`REPLY_ID` was the set-up's mistake, and the check is right.** A network of 447d41e was upgraded to 71001ba, which differs from 703f23e in nothing that names a reply, while a client sent datagrams without pause.
+
+| Said "this gateway is stopping" by datagram | With id 0 | With the call's id |
+|---|---|---|
+| 447d41e | 97 | 0 |
+| 71001ba, stopped three times | 0 | 271 |
+
+With the true times that record has no violation. With the end of the old program written 20 ms early, as another machine's clock could, it has two, and both are that refusal. On one machine there is one clock.
+
+**`JOB_GOES_ON` was not the checker's mistake, by today's docs.** The client ran only its scenario that walks away, in 100 households, and the provers were paused three times for 10 s.
+
+| Program | Accepted jobs | Flagged | The winner was at the same gateway | At another |
+|---|---|---|---|---|
+| 71001ba | 1,677 | 19 | 9 | 10 |
+| aabca79f | 1,876 | 2 | 0 | 2 |
+| aabca79f, with timer proofs and so a backlog | 2,038 | 0 | | |
+
+The last round guessed the events rightly. Each flagged job was a rebuilt attempt, which heard `accepted` and then lost its nonce to the first attempt, and each payment committed within 5 s.
+But the winner had been sent seconds *earlier*, and [gateway.md](../docs/gateway.md) now says that only a later rival can beat an accepted job. Had it been another payment, a phone that left would not have been paid.
+So the mend that was proposed, to ask only whether the payment committed, would have hidden a bug, and the check stays as it is.
+
+The likely cause on aabca79f, from reading: a gateway names its own rival to a peer only once a prover has checked that rival, and during the pause none had.
+
+The check could still flag a rebuilt attempt that rightly loses to a later one. No run showed that.
+
+## What differs from separate machines
+
+[The README](../tests/independent/README.md#the-whole-check-on-one-machine) has the command. The kinds of fault, their lengths, the seeds and the times are the last round's.
+Its scripts were not kept, so **the same seed gives another order and other targets.** The upgrade is from 71001ba, which is excused nothing, and that network now has controls too.
+
+- The kernel had no netem, so a small program carries all packets between TUN devices, and delays, limits or drops them. It took about 0.6 of a core for each network.
+- Each replica has an ext4 image, which a loss of power shuts down with no flush. The images were in memory, so syncs were fast.
+- A step waits until every replica is ready. No node has cores of its own.
+
+## The runs
+
+Both networks ran side by side on 16 cores of 32. **Builds and other tests used the same cores**, and the load average was mostly 150 to 260.
+
+| | 1, aabca79f: five | Changing | 2, aabca79f: five | Changing |
+|---|---|---|---|---|
+| `tally bench` | Did not start | Did not start | `--scale 0.15` | The same |
+| Transactions replayed | 96,351 | 98,203 | 1,482,710 | 1,542,039 |
+| The client's calls | 590,390 | 601,169 | 289,728 | 271,334 |
+| `PAYMENTS_GO_ON`; the longest gap, s | 0; 4.3 | 0; 2.6 | **44**; 17.1 | **70**; 16.1 |
+| `GATEWAY_SERVES`; the longest hold, s | 0; 4.9 | 0; 3.0 | **34**; 17.9 | **60**; 14.2 |
+| `SUBSCRIPTION` | 0 | 0 | **12** | **46** |
+| Every other check | 0 | 0 | 0 | 0 |
+| Slowest restart of a replica, s | 6.8 | 7.4 | 27.6 | 22.1 |
+| `unresolved_payments`. The audit's other counts were 0 | | | **294,540** | **226,347** |
+| Taps unpaid, of 1.1 million | | | 23% | 20% |
+| Those that had heard "accepted" | | | 8,782 | 77 |
+| Seconds of 740 in which the generator was over 100 ms late | | | 696 | 685 |
+
+The first run was a rehearsal in which `tally bench` refused its number of wallets, and the machine fell quiet during it.
+In the second, the upgrade took until 93 s, so the first two steps on that network came late. Its unpaid taps were not traced.
+
+A third run, on 9d405d05, again had only the client's load: the benchmark was not ready in the 17 s that it was given, and now gets 60. Its record was not judged in time.
+
+**The second run's violations of timing are very likely the machine's.** During each, the load generator's own timers were at least 1.9 s late. The two networks had different faults,
+and their violations came at the same times: mostly 20 to 40, 250 to 320, and 570 to 650 s. A slowness of the product could hide among them, and they stand.
+
+## What the runs do not show
+
+- **The last round's load**, of 5,400 transactions/s on each network, or the limits on time under any load but the client's on a quiet machine.
+- **The peak.** `--networks peak` has not been run, so the last round's finding 1 was not tried again.
+- **An upgrade from 447d41e** by this command, and all that the last round left out.
