@@ -31,7 +31,7 @@ any second purchase at the same price.
 Shorter turns alone were tried first. In virtual time they left a phone with a round trip of 625 ms or more starving, since the length of the gap is what counts.
 
 With only the shortest and the longest gap, the first case on real processes took 2 to 20 s. Its relay holds each piece for 100 ms, one at a time, so a call there takes about
-400 ms. Hence the middle gap. That case allowed 5 s, which now holds only by luck, so tests in virtual time replace it.
+400 ms. Hence the middle gap. That case allows 5 s, which holds only by luck, so it stays an expected failure.
 
 **What is left:** a slower phone waits for a longer gap. From a round trip of about 1.5 s a phone can still starve. The slowest link would need every busy till to stop for 12 s. Only a signal through the
 gateways could aim the pause, and the rivals may be at different ones.

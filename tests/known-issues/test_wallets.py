@@ -1,7 +1,9 @@
 """Wallets, through `tally wallet`."""
 
+import asyncio
 import os
 import time
+from pathlib import Path
 
 from bech32m.codecs import CHARSET, convertbits
 
@@ -13,6 +15,16 @@ from harness.wallets import Device, client_file, issuer
 from protocol.crypto import SealingKey
 from protocol.encoding import decode
 from protocol.transactions import Address, Note
+
+
+def far_away(net: Network, seconds: float) -> Path:
+    """A `client.json` whose gateway is that far off, each way."""
+
+    def slowly(piece: bytes, _: bool) -> bytes:
+        time.sleep(seconds)
+        return piece
+
+    return client_file(net, [relay(net, "gateway-0", lambda near, far: copy(near, far, slowly))])
 
 
 def address_of(device: Device) -> Address:
@@ -30,6 +42,34 @@ async def test_a_committed_note_can_be_found_however_it_was_sealed(net: Network)
     await caller.prove(made)
     due = note.amount if await caller.ending(made) == "committed" else 0
     expect(payee.worth() == due, f"{due} was paid, and the payee cannot find it")
+
+
+@known("record-11")
+async def test_a_payment_gets_its_turn_beside_a_device_that_claims(net: Network) -> None:
+    """The till claims five notes a second. The phone's round trip is about 200 ms."""
+    net.init(funded=150, gateways=1, slots=8).start().ready()
+    bank, till = issuer(net), Device(net, "till").new()
+    bank("pay", till.address, 1000)
+    till("claim")
+
+    phone = till.twin("phone", far_away(net, 0.1))
+    caller, address, payee = Caller(net), address_of(till), bank.address
+    tip, customers = await caller.tip(), accounts(net)
+    till.spawn("watch")
+
+    async def pay_the_till() -> None:
+        for customer in customers:
+            note = Note(address.account, 1, os.urandom(16))
+            caller.prove(payment(customer, tip, pays=[(note, address)]))
+            await asyncio.sleep(0.2)
+
+    paying = asyncio.create_task(pay_the_till())
+    await asyncio.sleep(3)
+    began = time.monotonic()
+    paid = await asyncio.to_thread(phone.attempt, "--give-up=20", "pay", payee, 5)
+    waited = time.monotonic() - began
+    paying.cancel()
+    expect(paid.returncode == 0 and waited < 5, f"after {waited:.0f} s: {paid.stdout}")
 
 
 @known("merchant-12")
