@@ -22,10 +22,12 @@ fn a_passphrase_that_is_stopped_half_way_is_not_set_over_plain_keys() {
     let path = dir.path().join("wallet");
     Store::create(&path, &network, &keys, None).unwrap();
     let mut store = Store::open(&path, None).unwrap();
-    // Rewriting the file attaches a second database, so this stops it where a kill could.
-    let attach = rusqlite::limits::Limit::SQLITE_LIMIT_ATTACHED;
-    store.book.connection.set_limit(attach, 0).unwrap();
-    assert!(store.set_passphrase(Some("open sesame")).is_err());
+    // Rewriting the file makes each table anew, so this one stops it where a kill could.
+    let stop = "CREATE TABLE stop (id); PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = 'CREATE TABLE stop (id COLLATE unknown)' WHERE name = 'stop'";
+    store.book.connection.execute_batch(stop).unwrap();
+    let stopped = store.set_passphrase(Some("open sesame")).unwrap_err();
+    assert!(format!("{stopped:?}").contains("collation"), "{stopped:?}");
     assert!(!store.book.has_passphrase().unwrap());
 
     let db = &store.book.connection;
