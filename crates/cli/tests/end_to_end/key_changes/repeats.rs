@@ -103,12 +103,13 @@ async fn a_replica_whose_new_key_was_never_ordered_goes_on_with_its_old_one() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_new_folder() {
-    let (network, node) = (Network::start().await, Peer::replica(1));
-    let port = free_ports().to_string();
+    let network = Network::start().await;
+    let node = network.wait_for_leader().await.unwrap();
+    let (name, port) = (node.to_string(), free_ports().to_string());
     let moved = [
         "replicas",
         "move",
-        "replica-1",
+        &name,
         "127.0.0.1",
         "--first-port",
         &port,
@@ -117,7 +118,7 @@ async fn a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_ne
     let client_file = network.dir().join("client.json");
     fs::remove_file(&client_file).unwrap();
     fs::create_dir(&client_file).unwrap();
-    (network.tally(&moved).await).fails_with("the old replica-1 is shut out already");
+    (network.tally(&moved).await).fails_with(&format!("the old {node} is shut out already"));
     fs::remove_dir(&client_file).unwrap();
 
     let certificate = || network.folder(node).unwrap().tls.certificate().serial;
@@ -125,6 +126,8 @@ async fn a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_ne
     network.tally(&moved).await.success();
     assert_eq!(certificate(), first);
     assert!(client_file.is_file());
+    // As the command says to. It shares the new folder, and so may lead where nobody dials it.
+    network.kill(node);
     // A move that begins after the last has ended is a new one.
     network.tally(&moved).await.success();
     assert!(certificate() > first);

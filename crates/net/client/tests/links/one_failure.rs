@@ -1,10 +1,11 @@
 //! A phone whose gateway, zone or router fails without a word.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tally_api::{Call, pb};
 use tally_client::{Client, Connection, Gateways, Learned};
 use tally_node::testing::{Conditions, Proxy};
+use tokio::time::Instant;
 
 use crate::servers::{Network, Script, eventually, payment, receipt, send, subscription, tip};
 
@@ -115,7 +116,7 @@ async fn a_payment_that_every_gateway_holds_is_copied_ever_more_slowly() {
     let _sent = phone.send(payment(900), drop);
     let asked = || zones.calls().iter().filter(|&&calls| calls > 0).count();
     eventually("a fourth gateway has it", || asked() >= 4).await;
-    // The second and the third get 2 s and 8 s more than the first. A busy machine only adds to that.
+    // The second and the third get 2 s and 8 s more than the first.
     assert!(start.elapsed() > Duration::from_secs(10));
 }
 
