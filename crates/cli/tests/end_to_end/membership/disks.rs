@@ -370,6 +370,38 @@ async fn a_gateway_shows_a_rollback_of_the_replicas_whole_folders() {
 }
 
 #[tokio::test]
+async fn replicas_that_wait_for_the_date_serve_no_tip_below_a_block_that_they_were_shown() {
+    let settings = toml::toml! { trusted_outage_seconds = 0 };
+    let network =
+        Network::start_with(|_, spec| spec.settings.push((Role::Replica, settings))).await;
+    let (kept, gateway) = (pay(&network).await, Peer::gateway(0));
+    let roll_back = snapshot(&network);
+    network.start_all().await.unwrap();
+    let lost = pay(&network).await;
+    let has_noted = async || {
+        let noted = LastBlock::open(&network.folder_path(gateway), network.genesis());
+        (noted.unwrap().header()).filter(|it| it.header.height >= lost.height)
+    };
+    eventually("it has noted the block", has_noted).await;
+    roll_back("");
+    for replica in each(&[0, 1, 2]) {
+        // As if its machine had restarted.
+        _ = fs::remove_file(network.folder_path(replica).join("chain-clock"));
+    }
+    start(&network, &[0, 1, 2]);
+    network.start(gateway).unwrap();
+    let waits = async || {
+        let mut reports = network.operator().reports().await.into_iter();
+        reports.find(|it| (it.status.alarm.as_ref()).is_some_and(|it| it.contains("another date")))
+    };
+    eventually("the leader waits for a date", waits).await;
+    status_shows(&network, &[0, 1, 2], |it| !it.ready).await;
+    let refuses = async || network.operator().reader().ok()?.tip().await.err();
+    eventually("no tip is served", refuses).await;
+    assert_resume_keeps(&network, &[0, 1, 2], &kept).await;
+}
+
+#[tokio::test]
 async fn a_dispatcher_shows_a_rollback_to_before_a_resume() {
     let network = Network::start().await;
     let resume = async || {

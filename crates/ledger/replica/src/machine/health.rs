@@ -177,6 +177,14 @@ impl Replica {
         }
     }
 
+    /// Another node holds a proof of block `height` of this chain. Only a new block shows whether
+    /// that was lost, and the leader may have to wait with it.
+    pub fn handle_shown(&mut self, now: Duration, height: u64) {
+        if self.timeline.reckoning(now).is_none() {
+            self.health.permit.shown = height.max(self.health.permit.shown);
+        }
+    }
+
     /// Reads are now answered from block `height`.
     pub fn handle_published(&mut self, height: u64) {
         self.health.permit.height = height;

@@ -14,6 +14,8 @@ pub struct Permit {
     pub(super) height: u64,
     /// The highest block for which this replica or a peer holds a proof.
     pub(super) proved: u64,
+    /// The highest block of its chain that another node showed before this process had seen a new one.
+    pub(super) shown: u64,
 }
 
 impl Permit {
@@ -24,9 +26,9 @@ impl Permit {
             unavailable("this replica disagrees with the majority, and has stopped serving")
         } else if let Some(why) = self.hold {
             unavailable(why)
-        } else if now < self.fresh_until {
+        } else if now < self.fresh_until && self.height >= self.shown {
             Ok(())
-        } else if self.height < self.proved {
+        } else if self.height < self.proved.max(self.shown) {
             let height = self.height;
             let why = format!("this replica is catching up, and is at block {height}");
             Err(Refusal::new(Cause::Behind, why))

@@ -70,6 +70,12 @@ impl Restore {
 
     pub(super) fn compare_with_shown(&self, tip: &Header) -> Result<()> {
         let shown = self.highest_shown.lock().clone();
+        if let Some((shown, driver)) = shown.as_ref().zip(self.driver.get())
+            && shown.restored_ms == self.chain().0
+            && shown.height > tip.height
+        {
+            driver.tell(|machine, now| machine.handle_shown(now, shown.height));
+        }
         (shown.filter(|it| is_overtaken(it, tip))).map_or(Ok(()), |it| self.lose(&it))
     }
 

@@ -18,10 +18,10 @@ use tally_node::{
     disks::{Disks, disks_to_replace, named_by},
 };
 use tally_protocol::{Directive, FIRST_VERSION, PublicKey};
-use tally_timing::RESTART;
+use tally_timing::{HICCUP, RESTART};
 
 pub use self::disks::running_chain;
-use crate::{Operator, directives::upgrade_after};
+use crate::{Operator, directives::upgrade_after, retry};
 
 const RECORD: &str = "directives.json";
 /// Outlasts the loading of a large checkpoint, the replay of the log after it, and an election.
@@ -58,6 +58,9 @@ impl Operator {
         is_unnoticed: bool,
     ) -> Result<Resumed> {
         let folder = self.folder();
+        if !is_unnoticed {
+            self.let_replicas_judge().await;
+        }
         let disks = disks::ask_every_member(folder).await?;
         if let Some((replica, _)) = disks.answers().find(|(_, disk)| disk.chain.is_none()) {
             bail!("replica-{replica} runs an older program: restart it with this one first");
@@ -122,6 +125,19 @@ impl Operator {
         };
         self.order("loss", START_TIMEOUT, needed).await?;
         self.finish_resume(replaced).await
+    }
+
+    /// Replicas that were rolled back find that out at their first new block, which may be waiting
+    /// for this machine's date.
+    async fn let_replicas_judge(&self) {
+        let has_judged = async || {
+            self.tell_date(self.layout().nodes()).await;
+            if !disks::ask_members(self.folder()).await.need_resume() {
+                self.read_chain().await?;
+            }
+            anyhow::Ok(())
+        };
+        _ = retry(RESTART, HICCUP, has_judged).await;
     }
 
     /// Until it is finished, keys that were replaced in lost blocks may prove new ones.
