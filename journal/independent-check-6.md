@@ -1,6 +1,6 @@
 # The independent check on one machine
 
-**No run has passed whole.** Under `tally bench`, commit aabca79f gave no wrong answer, but broke the limits on time on a machine that was starved by other work. With only the client's load it had no violation.
+**No run has passed whole.** Under `tally bench`, commit aabca79f gave no wrong answer, but broke the limits on time on a machine that was starved by other work. With only the client's load, on a quieter machine, it had no violation.
 A run aimed at `JOB_GOES_ON` found a bug in it.
 
 A model that did not write the product ran it. No check, limit or seed was changed. This time it also read the gateway's code for rivals, to trace `JOB_GOES_ON`.
@@ -63,7 +63,13 @@ Both networks ran side by side on 16 cores of 32. **Builds and other tests used 
 The first run was a rehearsal in which `tally bench` refused its number of wallets, and the machine fell quiet during it.
 In the second, the upgrade took until 93 s, so the first two steps on that network came late. Its unpaid taps were not traced.
 
-A third run, on 9d405d05, again had only the client's load: the benchmark was not ready in the 17 s that it was given, and now gets 60. Its record was not judged in time.
+A third run, on 9d405d05, again had only the client's load: the benchmark was not ready in the 17 s that it was given, and now gets 60.
+The load average reached 630, and the client made half as many calls as in the first run. It gave no wrong answer. Its violations of timing were not traced, and they stand:
+
+| 3, 9d405d05 | Transactions | Calls | `PAYMENTS_GO_ON`; longest gap, s | `GATEWAY_SERVES`; longest hold, s | `SUBSCRIPTION` | Every other check |
+|---|---|---|---|---|---|---|
+| Five | 46,939 | 285,218 | **11**; 8.0 | **13**; 7.4 | **4** | 0 |
+| Changing | 43,549 | 260,689 | **15**; 9.6 | **15**; 7.4 | **2** | 0 |
 
 **The second run's violations of timing are very likely the machine's.** During each, the load generator's own timers were at least 1.9 s late. The two networks had different faults,
 and their violations came at the same times: mostly 20 to 40, 250 to 320, and 570 to 650 s. A slowness of the product could hide among them, and they stand.
