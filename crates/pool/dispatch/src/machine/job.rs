@@ -88,7 +88,7 @@ pub(super) struct Entry {
     pub admitted: Time,
     /// A commit after this is too late.
     pub deadline: Time,
-    /// It was promised, and goes first from then on.
+    /// It was promised, and is favoured from then on.
     pub due: Option<Time>,
     /// Never empty.
     pub callers: SmallVec<[Call; 1]>,

@@ -41,6 +41,7 @@ use self::gateways::Gateway;
 pub use self::job::{Call, Job, JobKey, Request, key_of};
 use self::job::{Entry, Stage};
 use self::patience::Patience;
+use self::promises::Promised;
 use self::provers::Provers;
 use self::queue::Queue;
 use self::roster::Echoes;
@@ -81,8 +82,7 @@ pub struct Dispatcher {
     shares: Shares,
     /// The jobs that have not started, by deadline and arrival.
     deadlines: BTreeMap<(Time, u64), JobKey>,
-    /// The queued jobs that were promised, by when they are due and by arrival.
-    promised: BTreeMap<(Time, u64), JobKey>,
+    promised: Promised,
     /// Jobs whose attempt was lost or is slow. They go before the queue.
     retries: VecDeque<JobKey>,
     /// Jobs that wait for a prover known to have been alive after that time.
@@ -173,7 +173,7 @@ impl Dispatcher {
             queue: Queue::default(),
             shares: Shares::default(),
             deadlines: BTreeMap::new(),
-            promised: BTreeMap::new(),
+            promised: Promised::default(),
             retries: VecDeque::new(),
             suspects: VecDeque::new(),
             unchecked: VecDeque::new(),
@@ -336,7 +336,9 @@ impl Dispatcher {
             Stage::Held => self.held_bytes -= bytes,
             Stage::Queued { class, rank } => {
                 self.queue.remove(class, rank);
-                (entry.due).inspect(|due| _ = self.promised.remove(&(*due, arrival)));
+                if let Some(due) = entry.due {
+                    self.promised.remove(class, rank, due);
+                }
                 if entry.queued_as().is_none() {
                     self.shares.remove(entry.applicant.account, key);
                 }
@@ -351,8 +353,9 @@ impl Dispatcher {
             Stage::Held => self.held_bytes += bytes,
             Stage::Queued { class, rank } => {
                 self.queue.push(class, rank, key, bytes);
-                self.promised
-                    .extend(entry.due.map(|due| ((due, arrival), key)));
+                if let Some(due) = entry.due {
+                    self.promised.insert(class, rank, due, key);
+                }
             }
             Stage::Passing | Stage::Started(_) => {}
         }

@@ -2,11 +2,53 @@
 //!
 //! A quote counts those who are ahead when it is made. Payments pass a claim, light accounts pass a
 //! heavy one, tickets and moved jobs bring earlier places, and the pool may shrink. So a promised job
-//! that has waited for as long as could have been promised goes first. It gains nothing on its quote.
+//! that has waited for as long as could have been promised is *due*, and leads its class.
+//!
+//! No payment's quote counts the claims, or the payments whose places are still to come, and any
+//! number of those may be due. So they get a bounded share, and only what promised payments can spare.
+
+use std::collections::BTreeMap;
 
 use tally_pool_link::longest_promise;
 
-use super::{Dispatcher, JobKey, Time};
+use super::queue::Rank;
+use super::{ByClass, Class, Dispatcher, JobKey, Time};
+
+/// While a claim is due, one proof in this many may go to a claim.
+const DUE_CLAIM_EVERY: u32 = 8;
+
+/// Jobs by when they are due, and by arrival.
+type ByDue = BTreeMap<(Time, u64), JobKey>;
+
+/// The queued jobs that were promised.
+#[derive(Default)]
+pub(super) struct Promised {
+    in_line: ByClass<ByDue>,
+    /// Payments that are due before their places come, since their accounts are beyond their shares.
+    beyond_share: ByDue,
+}
+
+impl Promised {
+    pub fn insert(&mut self, class: Class, rank: Rank, due: Time, key: JobKey) {
+        self.list(class, rank, due).insert((due, rank.arrival), key);
+    }
+
+    pub fn remove(&mut self, class: Class, rank: Rank, due: Time) {
+        self.list(class, rank, due).remove(&(due, rank.arrival));
+    }
+
+    fn list(&mut self, class: Class, rank: Rank, due: Time) -> &mut ByDue {
+        match class == Class::Payment && rank.place > due {
+            true => &mut self.beyond_share,
+            false => &mut self.in_line[class],
+        }
+    }
+}
+
+fn first_due(jobs: &ByDue, now: Time) -> Option<JobKey> {
+    let (&(due, _), &key) = jobs.first_key_value()?;
+    (due <= now).then_some(key)
+}
 
 impl Dispatcher {
     pub fn handle_promise(&mut self, now: Time, key: JobKey) {
@@ -15,21 +57,35 @@ impl Dispatcher {
         };
         let due = now + longest_promise(entry.deadline.saturating_sub(now));
         entry.due = Some(due);
-        if entry.queued_as().is_some() {
-            self.promised.insert((due, entry.arrival), key);
+        if let Some((class, rank)) = entry.queued_as() {
+            self.promised.insert(class, rank, due, key);
         }
     }
 
-    /// A job that is due cannot commit before its ancestors, so they go first with it.
     pub(super) fn next_queued(&self, now: Time) -> Option<JobKey> {
-        let first = self.promised.first_key_value();
-        let Some((_, &key)) = first.filter(|((due, _), _)| *due <= now) else {
-            return self.queue.next(self.config.claim_every);
+        let due_in = |class| first_due(&self.promised.in_line[class], now);
+        let is_claim_due = due_in(Class::Claim).or(due_in(Class::BulkClaim)).is_some();
+        let claim_every = match is_claim_due && self.can_spare_a_turn(now) {
+            true => self.config.claim_every.min(DUE_CLAIM_EVERY),
+            false => self.config.claim_every,
         };
-        Some(
-            self.shares
-                .first_below(self.jobs[&key].applicant)
-                .unwrap_or(key),
-        )
+        let class = self.queue.next_class(claim_every);
+        let beyond_share = || {
+            let key = first_due(&self.promised.beyond_share, now)?;
+            let is_its_turn = class == Class::Payment && self.queue.may_take_heavy(class);
+            (is_its_turn && self.can_spare_a_turn(now)).then_some(key)
+        };
+        let Some(key) = due_in(class).or_else(beyond_share) else {
+            return self.queue.next(class);
+        };
+        // It cannot commit before its ancestors, so they go first with it.
+        let ancestor = self.shares.first_below(self.jobs[&key].applicant);
+        Some(ancestor.unwrap_or(key))
+    }
+
+    /// Whether the whole line of payments should have its proofs before any of them is due.
+    fn can_spare_a_turn(&self, now: Time) -> bool {
+        let first = self.promised.in_line.payments.first_key_value();
+        first.is_none_or(|(&(due, _), _)| now + self.expected_wait(now, Class::Payment, now) < due)
     }
 }

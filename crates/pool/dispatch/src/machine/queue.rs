@@ -51,7 +51,7 @@ impl Queue {
     }
 
     /// Payments, unless none waits or it is a waiting claim's turn.
-    fn next_class(&self, claim_every: u32) -> Class {
+    pub fn next_class(&self, claim_every: u32) -> Class {
         let claims_turn = self.payments_since_claim >= claim_every - 1;
         let claims = self.next_claims();
         let claims = claims.filter(|_| claims_turn || self.census.payments.total() == 0);
@@ -68,11 +68,15 @@ impl Queue {
         order.into_iter().find(|&it| self.census[it].total() > 0)
     }
 
-    /// The job whose turn it is.
-    pub fn next(&self, claim_every: u32) -> Option<JobKey> {
-        let class = self.next_class(claim_every);
+    pub fn may_take_heavy(&self, class: Class) -> bool {
+        let [light, _] = &self.jobs[class];
+        light.is_empty() || !self.last_was_heavy[class]
+    }
+
+    /// The job of this class whose turn it is.
+    pub fn next(&self, class: Class) -> Option<JobKey> {
         let [light, heavy] = self.jobs[class].each_ref().map(BTreeMap::first_key_value);
-        let heavy = heavy.filter(|_| light.is_none() || !self.last_was_heavy[class]);
+        let heavy = heavy.filter(|_| self.may_take_heavy(class));
         let (_, (key, _)) = light
             .into_iter()
             .chain(heavy)

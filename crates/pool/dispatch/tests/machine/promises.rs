@@ -1,13 +1,19 @@
 //! Jobs whose phones have left.
 
+use std::time::Duration;
+
 use tally_dispatch::machine::*;
 
 use crate::pool::*;
 
 fn promise(pool: &mut Pool, request: Request) {
+    promise_for(pool, secs(12), request);
+}
+
+fn promise_for(pool: &mut Pool, time_left: Duration, request: Request) {
     let key = request.job.key;
     pool.ask(Request {
-        time_left: secs(12),
+        time_left,
         ..request
     });
     pool.input(|machine, now| machine.handle_promise(now, key));
@@ -47,4 +53,75 @@ fn a_promised_job_takes_its_more_patient_parent_along() {
     overtake(&mut pool);
     pool.run(secs(10));
     assert!(pool.turn_of(1).is_some() && pool.turn_of(1) < pool.turn_of(2));
+}
+
+/// Half a minute of work, which has 70 s and is promised while no payment waits.
+fn pool_with_backlog(job: fn(u64) -> Request) -> Pool {
+    let mut pool = Pool::new(1, 1);
+    (0..150).for_each(|number| promise_for(&mut pool, secs(70), job(number)));
+    pool
+}
+
+fn of_one_chain(number: u64) -> Request {
+    link(payment(number), 7, number + 1)
+}
+
+/// For 70 s each phone pays from a new account as soon as its last payment has its proof.
+fn keep_paying(pool: &mut Pool, phones: usize, pay: impl Fn(&mut Pool, Request)) {
+    let (mut open, mut numbers) = (Vec::new(), 1000..);
+    let end = pool.now + secs(70);
+    while pool.now < end {
+        open.retain(|&number| match pool.answer(number) {
+            Some(Answer::Proved(_)) => false,
+            None => true,
+            Some(other) => panic!("with {phones} phones, at {:?}: {other:?}", pool.now),
+        });
+        for number in numbers.by_ref().take(phones - open.len()) {
+            pay(pool, payment(number));
+            open.push(number);
+        }
+        pool.run(PROOF);
+    }
+}
+
+#[test]
+fn claims_that_fall_due_cost_no_promised_payment_its_deadline() {
+    for phones in [12, 30] {
+        let mut pool = pool_with_backlog(claim);
+        keep_paying(&mut pool, phones, |pool, it| {
+            promise_for(pool, secs(10), it)
+        });
+    }
+}
+
+#[test]
+fn a_chain_that_falls_due_costs_no_promised_payment_its_deadline() {
+    for phones in [12, 30] {
+        let mut pool = pool_with_backlog(of_one_chain);
+        keep_paying(&mut pool, phones, |pool, it| {
+            promise_for(pool, secs(10), it)
+        });
+    }
+}
+
+#[test]
+fn jobs_that_fall_due_get_a_larger_share_and_leave_the_rest_to_other_payments() {
+    for (job, turns) in [(claim as fn(u64) -> Request, 8), (of_one_chain, 32)] {
+        let mut pool = pool_with_backlog(job);
+        keep_paying(&mut pool, 12, Pool::ask);
+        // They are due from 54.4 s, and these are the turns from 56 s to 68.8 s.
+        let started = &pool.started()[280..344];
+        let theirs = started.iter().filter(|it| **it < 150).count();
+        assert_eq!(theirs, turns);
+    }
+}
+
+/// A known issue: their quotes cannot count the payments that come later.
+#[test]
+#[should_panic(expected = "promised claims were dropped")]
+fn promised_claims_outlast_a_busy_spell() {
+    let mut pool = pool_with_backlog(claim);
+    keep_paying(&mut pool, 12, Pool::ask);
+    let is_proved = |number| pool.answer(number) == Some(Answer::Proved(number));
+    assert!((0..150).all(is_proved), "promised claims were dropped");
 }
