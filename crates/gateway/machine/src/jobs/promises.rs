@@ -128,7 +128,7 @@ impl<C: Caller> Jobs<C> {
         let Some(chain) = chain else {
             return;
         };
-        promised.iter().for_each(|it| self.heed(chain, out.now, it));
+        promised.iter().for_each(|it| self.heed(chain, out, it));
         self.advance(chain, out);
         if self.peers.take_missed(out.now) {
             self.hold_all_again(chain, out.now);

@@ -15,6 +15,7 @@ use crate::{
     chain::Chain,
     limits::{PEER_SILENCE, TICK},
     offers::millis,
+    outbox::Outbox,
     peers::{Grip, slot_of},
 };
 
@@ -41,7 +42,7 @@ impl<C: Caller> Jobs<C> {
         let least = if job.may_yield() {
             Grip::Loose
         } else {
-            Grip::Firm
+            Grip::Unchecked
         };
         self.has_rival(now, job, least, |it| {
             it.grip() >= Some(least) || (may_be_owners(it) && !it.may_yield())
@@ -90,14 +91,23 @@ impl<C: Caller> Jobs<C> {
     }
 
     pub(super) fn hold(&mut self, chain: &Chain, now: Instant, id: JobId, grip: Grip) {
-        let job = &mut self.table[id];
+        let job = &self.table[id];
+        // Peers keep one hold for an intent, which a stranger's copy must not weaken or shorten.
+        let (mut told, mut time) = (grip, time_to_keep(Some(chain), now, job));
+        for twin in self.holders_of(job) {
+            told = twin.grip().map_or(told, |it| it.max(told));
+            time = time.max(time_to_keep(Some(chain), now, twin));
+        }
+        let drops_claims = told == Grip::Firm && !job.intent.is_claim;
         let hold = Promised {
-            time_left_ms: millis(time_to_keep(Some(chain), now, job)),
-            waited_ms: if job.intent.is_claim { u32::MAX } else { 0 },
-            may_yield: grip == Grip::Loose,
+            time_left_ms: millis(time),
+            waited_ms: if drops_claims { 0 } else { u32::MAX },
+            may_yield: told < Grip::Firm,
+            is_unchecked: told == Grip::Unchecked,
             ..name_of(job)
         };
         let number = self.peers.announce(now, &hold);
+        let job = &mut self.table[id];
         job.hold = Some((number, grip));
         if !job.waiters.is_empty() {
             self.unheeded.push_back((number, id));
@@ -105,11 +115,16 @@ impl<C: Caller> Jobs<C> {
         self.mark_rivals(id);
     }
 
+    /// The jobs in the table that hold the nonce for this one's intent.
+    fn holders_of<'a>(&'a self, job: &'a Job<C>) -> impl Iterator<Item = &'a Job<C>> {
+        let rivals = self.table.rivals(&job.slot()).iter();
+        (rivals.map(|id| &self.table[*id]))
+            .filter(|it| it.hold.is_some() && it.intent.id() == job.intent.id())
+    }
+
     /// The job has ended with no commit.
     pub(super) fn release_hold(&mut self, now: Instant, job: &Job<C>) {
-        let is_twin =
-            |(_, it): (_, &Job<C>)| it.intent.id() == job.intent.id() && it.hold.is_some();
-        if job.hold.is_some() && !self.table.at(&job.slot()).any(is_twin) {
+        if job.hold.is_some() && self.holders_of(job).next().is_none() {
             let over = Promised {
                 is_over: true,
                 waited_ms: u32::MAX,
@@ -124,14 +139,20 @@ impl<C: Caller> Jobs<C> {
         self.marked.extend(rivals.iter().filter(|it| **it != id));
     }
 
-    /// Claims here yield to a peer's firm hold. The peer is told of every rival that will not.
-    pub(super) fn heed(&mut self, chain: &Chain, now: Instant, hold: &Promised) {
+    /// Claims here yield to a peer's firm hold. The peer is told of every rival that will not,
+    /// even one that is still being checked. Two of those do not answer each other.
+    pub(super) fn heed(&mut self, chain: &Chain, out: &mut Outbox<C>, hold: &Promised) {
         let rivals = slot_of(hold).map(|slot| Rivals::from_slice(self.table.rivals(&slot)));
         for id in rivals.unwrap_or_default() {
             let job = &self.table[id];
             let is_rival = !hold.is_over && job.intent.short_id() != hold.intent;
-            if is_rival && job.is_owners && job.grip() < Some(Grip::Firm) && !job.may_yield() {
-                self.hold(chain, now, id, Grip::Firm);
+            let grip = match job.is_owners {
+                true => Some(Grip::Firm),
+                false => (!job.is_waiting() && !hold.is_unchecked).then_some(Grip::Unchecked),
+            };
+            if let Some(grip) = grip.filter(|_| is_rival && !job.may_yield() && job.grip() < grip) {
+                self.hold(chain, out.now, id, grip);
+                self.have_checked(out, id);
             }
             self.marked.push_back(id);
         }

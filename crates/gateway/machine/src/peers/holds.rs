@@ -21,6 +21,8 @@ use crate::{
 pub(crate) enum Grip {
     /// A claim's. No other claim is called accepted, and nothing yields.
     Loose,
+    /// A rival's that may be a stranger's. Nothing else is called accepted, and nothing yields.
+    Unchecked,
     /// Claims yield, and nothing else is called accepted.
     Firm,
 }
@@ -91,10 +93,10 @@ impl Holds {
             holds.extend((!it.is_over).then(|| Hold {
                 intent: it.intent,
                 number: before.saturating_add(place),
-                grip: if it.may_yield {
-                    Grip::Loose
-                } else {
-                    Grip::Firm
+                grip: match (it.may_yield, it.is_unchecked) {
+                    (false, _) => Grip::Firm,
+                    (true, true) => Grip::Unchecked,
+                    (true, false) => Grip::Loose,
                 },
                 ends: now + left.clamp(ACCEPT_AFTER, LONGEST_JOB),
             }));

@@ -25,6 +25,57 @@ fn no_payment_is_accepted_while_its_rival_may_win_at_any_gateway() {
 }
 
 #[test]
+fn an_earlier_rival_that_is_unchecked_at_a_peer_stands_until_it_proves_a_forgery() {
+    for (gateway, is_owners) in [(1, true), (2, true), (1, false), (2, false)] {
+        let mut network = Network::new(&[0, 1, 0]);
+        let (payment, world) = (network.payments(1).remove(0), &mut network.worlds[gateway]);
+        let witness = if is_owners { GOOD_WITNESS } else { b"made up" };
+        world.pool.paused_checks = Some(Vec::new());
+        world.prove_with(&world.rival(&payment, 0), witness, 0);
+        network.run(100);
+        let phone = network.worlds[0].prove(&payment);
+        network.run(2000);
+        assert!(phone.waits(), "{gateway} {is_owners}");
+        network.worlds[gateway].resume_checks();
+        network.run(200);
+        match is_owners {
+            true => assert!(phone.waits()),
+            false => assert!(phone.is_accepted()),
+        }
+    }
+}
+
+#[test]
+fn no_claim_yields_to_a_forgery_that_a_peer_has_named_as_its_rival() {
+    let mut network = Network::new(&[0, 1]);
+    let (payment, world) = (network.payments(1).remove(0), &mut network.worlds[1]);
+    let claim = [claiming(world, &payment, 1)];
+    world.pool.never_checks_junk = true;
+    world.prove_with(&payment, b"made up", 0);
+    network.run(100);
+    network.worlds[0].prove(&claim[0]);
+    network.run(100);
+    network.run(11_000);
+    assert_eq!(network.committed(0, &claim), 1);
+}
+
+#[test]
+fn a_forged_copy_of_an_accepted_payment_does_not_weaken_its_hold() {
+    let mut network = Network::new(&[0, 1, 0]);
+    let (payment, world) = (network.payments(1), &mut network.worlds[0]);
+    world.pool.never_checks_junk = true;
+    world.prove_with(&payment[0], b"made up", 0);
+    network.accept(&payment);
+    // The first gateway answers this rival's hold with the forgery.
+    let world = &mut network.worlds[1];
+    world.prove_with(&world.rival(&payment[0], 0), GOOD_WITNESS, 1500);
+    network.run(100);
+    network.restart(1);
+    network.run(3000);
+    assert!(!claim_commits(&mut network, 2, &payment[0]));
+}
+
+#[test]
 fn a_payment_is_accepted_once_its_rival_has_ended() {
     for gateway in 0..2 {
         let mut network = Network::new(&[0, 1]);

@@ -26,6 +26,8 @@ pub struct Pool {
     pub is_empty: bool,
     /// A bad witness waits for its check for ever.
     pub never_checks_junk: bool,
+    /// Checks wait until [`World::resume_checks`].
+    pub paused_checks: Option<Vec<JobId>>,
     /// Jobs with this nonce get no slot.
     pub starved_nonce: Option<u64>,
     /// It drops a job whose time runs out while it queues.
@@ -95,7 +97,16 @@ impl World {
         self.after(MS, move |it| it.gateway.handle_pool(it.now, vec![event]));
     }
 
+    pub fn resume_checks(&mut self) {
+        for job in self.pool.paused_checks.take().unwrap_or_default() {
+            self.check(job);
+        }
+    }
+
     fn check(&mut self, job: JobId) {
+        if let Some(paused) = &mut self.pool.paused_checks {
+            return paused.push(job);
+        }
         match self.pool.jobs.get(&job) {
             Some(known) if known.sealed_witness == GOOD_WITNESS => {
                 self.tell(Event::Checked { job })
