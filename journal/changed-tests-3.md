@@ -1,7 +1,10 @@
-# Tests that the fix of record-2 changed
+# Tests that the fixes since 04ffbbc changed
 
-A model that did not write the change reviewed them: every edit to the gateway machine's tests and to the simulation from 04ffbbc to 7d8b7ece.
-[The review before](changed-tests-2.md) ends at c42f4bd.
+Models that did not write the changes reviewed them. [The review before](changed-tests-2.md) ends at c42f4bd.
+
+## The gateway and the simulation
+
+This covers every edit to the gateway machine's tests and to the simulation up to 7d8b7ece.
 
 Since [that fix](bugs/record-2-accepted-too-late.md), a job is promised only if its wait, a quarter more and 2 s fit in its time. Tests that needed a promise on less were given a pool that understates its wait.
 
@@ -19,8 +22,66 @@ Since [that fix](bugs/record-2-accepted-too-late.md), a job is promised only if 
 
 The other edits add tests or assertions, or follow a changed signature. The tests' gateways now call the roster, as real ones do.
 
-## The storm's rarest event
+### The storm's rarest event
 
 Any change to a message deals every seed anew. Of seeds 0 to 47, five reach "blocks that promise a longer interval", and of the first twelve only seed 5 does.
 So about one such change in four will fail this test with no fault in the product. Each other event is reached by at least 16 of the 48.
 The cure is a storm that starves the pool more often, or a scenario for that event, and not more seeds.
+
+## All other tests
+
+This covers the rest, up to 85606716. The reviewer wrote the mends in the last column, and nobody else has checked those.
+
+| Test | What had changed | Verdict | Now |
+|---|---|---|---|
+| record-11's case on real processes | Deleted for tests in virtual time, which allow 16 s where it allowed 5 | **Looser.** Its limit is met only by luck, so the bug stays | Back as it was, and expected to fail |
+| The links' tests | They run on a stepped clock | **As strict.** See below | One still read the machine's clock, by which a busy machine could hide an early copy. It reads the stepped one |
+| `a_passphrase_that_is_stopped_half_way…` | Nothing, but the rewrite moved to a connection that its fault did not reach | **The test was wrong.** The file is still rewritten before the keys are hidden | The fault is in the file, and the test checks that this fault stopped the rewrite |
+| `a_power_cut_while_the_index_rotates…` | A file that lacks the end of its last record must raise no alarm | **As strict.** That alarm was record-12. Each of the nine cases still has one right answer | Unchanged |
+| `a_power_cut_that_spares…` | It also demands no alarm | **Stricter** | Unchanged |
+| `dates_that_all_jump_ahead…` in outages.rs | It passes now, given the operator's date | **Stricter.** The jump is still a day, and one of 200 s is the new expected failure | Unchanged |
+| `a_payment_gets_past_a_device_that_claims…` | 5 s for 32 | **Stricter** | Unchanged |
+| `watch_passes_over_no_unseen_claim…` | It expects both payments, where it expected a refusal and then only the second | **Stricter.** `a_tills_only_gateway_cannot_make_it_skip_a_payment` has the refusal | Unchanged |
+| ports.rs | The new refusal of an unknown call also counts as being let in | **As strict.** No guard gives that refusal, and one more answer now fails a stranger | Unchanged |
+| `a_connection_s_streams_cannot_each_hold…` in bounds.rs | It uses a shared function | **As strict**: the same sizes and count | Unchanged |
+| `folders_that_an_older_release_made…` | Renamed, and it reads less of the alarm | **As strict** with the new test on 71001ba's own folders, which reads the new advice | Unchanged |
+| The cases' `rolled_back` | It rolls back every node, not only the replicas | **Right** for what is left of ledger-1. The case as it was now passes, and `a_gateway_shows_a_rollback…` keeps it | Unchanged |
+| The disks' model | Its healing never gives `--unnoticed`. It has a fifteenth kind of step, and elects by the last entry's term | **Stricter.** It must still fail without each of the seven old rules, and five more | Unchanged |
+| limping/returns.rs | 4 s for 5, and five sets of delays for one | **Stricter** | Unchanged |
+| `money_sent_to_a_lost_rotations_address_shows…` | No longer expected to fail | **Stricter** | Unchanged |
+
+The other edits move a test, add assertions, or follow a changed signature. tests/independent only gained files and a command.
+
+### Whether the links' tests can still fail
+
+Six faults were put into the client, one at a time.
+
+| Fault | Tests that fail on the stepped clock |
+|---|---|
+| A request is repeated before its round trip is over | 1 |
+| Queued calls excuse a frozen server | 1 |
+| An idle phone pings four times as often | 2 |
+| Further copies of a payment get no more time | 1 |
+| A probe carries the whole request | None |
+| A large call earns no more time | None |
+
+The last two fail no further test on the machine's clock either, so those gaps are not the stepped clock's doing.
+
+### The deleted cases of known issues
+
+We ran 28 of the 29, as they stood at 04ffbbc, once against a2ab26a0. One pass is weak evidence for a race. Each has a Rust test in its place, named in its bug's file, or a narrower case for what is left.
+
+| Cases | Result |
+|---|---|
+| 22 | They pass |
+| record-11 | It passed, but see above |
+| ledger-5, last-1 | Their set-up no longer works: it cannot read a newcomer's attestation, and a gateway shows the rollback. They pass once that is mended |
+| chain-8 | It fails as written, and passes with `--never-ran`. So the fix is a step that the alarm and the changelog name |
+| record-6 | `watch` now refuses where the case expects it to print. That is the fix |
+| wallet-6 | Skipped for want of the wheel. What is left is expected to fail in the machine's lists.rs |
+| record-1 | Not run, as it needs 32 idle cores. **Its replacement is narrower**: it bounds the reads that wait, and no test repeats the outage at the peak. [The bug's file](bugs/record-1-outcomes-come-late-after-an-outage.md) has the command and six runs with no late outcome |
+
+### Races in the new tests
+
+`a_move_that_took_hold_unconfirmed…` failed in three runs of three, and then passed in four. It failed when the moved replica led. The test left the old process running, although the command says to stop it.
+That process shares the new folder, so it took up the new certificate and went on leading at an address that nobody dialled. The test now always moves the leader, and stops it before the next move. It then passed 12 runs of 12.
