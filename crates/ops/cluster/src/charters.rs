@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tally_api::{
@@ -20,6 +20,9 @@ const RECORD: &str = "keys.json";
 const PUBLIC_HOST: &str = "public-host.json";
 /// Older ones are left to the expiry of their certificates.
 const FORMER_GATEWAYS: usize = 200;
+/// A node that claims a certificate further above the charter is not believed, or a thief could put
+/// off its own replacement for ever.
+const SPENT_SERIALS: u32 = 16;
 
 /// What the operator's folder remembers of its own orders.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -82,7 +85,9 @@ impl Operator {
     pub async fn check_upgraded(&self, leaving: &[Peer]) -> Result<()> {
         let was_upgraded = self.key_record(|record| record.is_upgraded)?;
         let mut is_upgraded = true;
-        for report in self.reports().await {
+        let reports = self.reports().await;
+        self.spend_serials_of(&reports)?;
+        for report in reports {
             let node = report.node;
             check_program(&report)?;
             if !report.has_answered() && node.role == Role::Replica && !was_upgraded {
@@ -96,9 +101,27 @@ impl Operator {
         self.key_record(|record| record.is_upgraded |= is_upgraded)
     }
 
-    /// An older program does not take up new files. Nodes may be down, as for an expired certificate.
-    pub(crate) async fn check_none_runs_an_older_program(&self) -> Result<()> {
-        self.reports().await.iter().try_for_each(check_program)
+    /// Another copy of the folder may have given a certificate a serial that no charter has yet.
+    /// Only a higher one retires it.
+    fn spend_serials_of(&self, reports: &[NodeReport]) -> Result<()> {
+        let highest = self
+            .genesis()
+            .charter_serial()
+            .saturating_add(SPENT_SERIALS);
+        let carried = reports.iter().map(|it| it.status.certificate);
+        let carried = carried.filter(|it| *it <= highest).max().unwrap_or(0);
+        self.key_record(|record| record.serial = record.serial.max(carried))
+    }
+
+    /// An older program does not take up new files, and a certificate from a folder that has missed
+    /// a charter may be retired already. Nodes may be down, as for an expired certificate.
+    pub(crate) async fn check_can_certify(&self) -> Result<()> {
+        let reports = self.reports().await;
+        reports.iter().try_for_each(check_program)?;
+        if (reports.iter()).any(|it| it.status.charter > self.genesis().charter_serial()) {
+            (self.rules(&[]).await).context("a node holds a charter that this folder lacks")?;
+        }
+        Ok(())
     }
 
     /// Orders a charter that `change` makes from the one in force, and returns once it holds. A

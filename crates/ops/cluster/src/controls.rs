@@ -40,6 +40,10 @@ fn subject(control: Control) -> Subject {
     }
 }
 
+fn restricts(control: Control) -> bool {
+    !InForce::default().holds(control)
+}
+
 /// The ledger's controls after the one numbered `serial`.
 #[derive(Default)]
 struct InForce {
@@ -107,8 +111,11 @@ impl ControlRecord {
     fn after_loss(&mut self, keeps_block: bool, now_ms: u64) -> Vec<(u64, Control)> {
         let mut all = self.controls.clone();
         if !keeps_block {
-            let restricts = |it: &Control| !InForce::default().holds(*it);
-            let restrictions = self.controls.iter().map(|it| it.1).filter(restricts);
+            let restrictions = self
+                .controls
+                .iter()
+                .map(|it| it.1)
+                .filter(|it| restricts(*it));
             let restrictions: Vec<_> = restrictions.collect();
             let last = self.draw_serial(0, now_ms);
             all.extend((last + 1 - restrictions.len() as u64..).zip(restrictions));
@@ -141,7 +148,8 @@ impl ControlRecord {
         // An earlier release leaves no room. What it recorded stays, and the rest fills its gaps.
         let has_room = in_force.serial.is_multiple_of(STRIDE);
         for &(_, control) in &self.controls {
-            match !has_room && in_force.holds(control) {
+            // What lifts a restriction keeps its serial, or it would pass a later one that is unseen.
+            match (!has_room || !restricts(control)) && in_force.holds(control) {
                 true => lacking.remove(&subject(control)),
                 false => lacking.insert(subject(control)),
             };
@@ -154,10 +162,10 @@ impl ControlRecord {
     /// Covers the subject of a confirmed control. A backup may hold a restriction of it that no
     /// read has shown.
     fn cover(&mut self, control: Control) {
+        let is_about = |it: &mut (u64, Control)| subject(it.1) == subject(control);
+        let recorded = self.controls.extract_if(.., is_about).last();
         let lifted = InForce::default().setting(&subject(control));
-        if (self.controls.iter()).all(|it| subject(it.1) != subject(control)) {
-            self.add([lifted]);
-        }
+        self.add([recorded.map_or(lifted, |it| it.1)]);
     }
 
     fn add(&mut self, settings: impl IntoIterator<Item = Control>) {
@@ -367,6 +375,26 @@ mod tests {
             kept.obey(serial, control);
         }
         assert_eq!(kept.frozen, [ada, bob].into());
+    }
+
+    #[test]
+    fn an_old_unfreeze_never_overtakes_a_freeze_that_its_folder_has_not_seen() {
+        let [ada, bob] = [1, 2].map(|it| AccountId([it; 32]));
+        let (mut ledger, mut first) = <(Controls, ControlRecord)>::default();
+        order(Control::Freeze(ada), &mut ledger, &mut first, 100);
+        order(Control::Unfreeze(ada), &mut ledger, &mut first, 101);
+        let mut later_backup = ledger.clone();
+        order(
+            Control::Freeze(ada),
+            &mut later_backup,
+            &mut ControlRecord::default(),
+            200,
+        );
+        order(Control::Freeze(bob), &mut ledger, &mut first, 300);
+        for (serial, control) in first.after_loss(false, 400) {
+            later_backup.obey(serial, control);
+        }
+        assert_eq!(later_backup.frozen, [ada, bob].into());
     }
 
     /// The states that a ledger passes through under 71001ba, whose serials have no gaps.

@@ -127,6 +127,11 @@ impl Operator {
         let out = out.map(std::path::absolute).transpose()?;
         let begun = self.read_file::<Option<Issuing>>(ISSUING)?;
         let begun = begun.filter(|it| it.node.role == role && it.host == host && it.out == out);
+        let (issued, revoked) = (self.issued()?, self.recorded_as_revoked()?);
+        let is_revoked = |node: Peer| {
+            (issued.iter()).any(|it| it.name == node.to_string() && revoked.contains(&it.key))
+        };
+        let begun = begun.filter(|it| !is_revoked(it.node));
         let node = match &begun {
             Some(begun) => begun.node,
             None => self.next_node(role, &layout)?,
@@ -157,7 +162,11 @@ impl Operator {
                 },
             )
         };
-        if !(begun.is_some_and(|it| it.has_folder) && path.exists()) {
+        if begun.is_some_and(|it| it.has_folder) && path.exists() {
+            let mut folder = NodeFolder::inspect(&path)?;
+            folder.config = config;
+            folder.save_config()?;
+        } else {
             note(false)?;
             grown.write_folder(&path, config)?;
             note(true)?;

@@ -44,7 +44,7 @@ impl Operator {
 
     /// Gives each of `nodes` a new TLS key, and a certificate that lasts for `life`.
     pub async fn renew(&self, nodes: &[Peer], life: Duration) -> Result<()> {
-        self.check_none_runs_an_older_program().await?;
+        self.check_can_certify().await?;
         self.write_certificates(nodes, life)
     }
 
@@ -89,7 +89,7 @@ impl Operator {
     }
 
     pub async fn replace_ticket_key(&self) -> Result<()> {
-        self.check_none_runs_an_older_program().await?;
+        self.check_can_certify().await?;
         self.share_secret(
             Role::Dispatcher,
             SecretName::Ticket.file_name(),
@@ -106,7 +106,7 @@ impl Operator {
 
     /// Gives the provers a new pool key beside their old ones. Wallets are not told yet.
     pub async fn prepare_pool_key(&self) -> Result<()> {
-        self.check_none_runs_an_older_program().await?;
+        self.check_can_certify().await?;
         let mut secrets = self.folder().pool_secrets()?;
         secrets.push(Secret::generate());
         // An earlier try may have been cut off, and a prover reads no key after a gap.
@@ -140,7 +140,7 @@ impl Operator {
     /// The old ones still hold.
     pub async fn prepare_prover_key(&self, node: Peer) -> Result<()> {
         self.check_holds_keys(node)?;
-        self.check_none_runs_an_older_program().await?;
+        self.check_can_certify().await?;
         let (key, name, folder) = (
             self.certify(Grant::Prover)?,
             node.to_string(),
@@ -166,7 +166,7 @@ impl Operator {
             !old.is_empty(),
             "{node} has no new key: leave out --finish first"
         );
-        self.check_none_runs_an_older_program().await?;
+        self.check_can_certify().await?;
         let is_old = |report: &NodeReport| {
             (old.iter()).any(|key| report.status.details["signing_key"] == key.to_string())
         };

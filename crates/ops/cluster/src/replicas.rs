@@ -160,7 +160,7 @@ impl Operator {
                 .filter_map(|it| it.status.details["voters"].as_array());
             voters.flatten().any(|it| *it == member.index)
         };
-        let give_up = |charter: &mut Charter| {
+        let check_all_vote = |charter: &Charter| {
             if let Some(member) = charter.replicas.iter().find(|it| !votes(it)) {
                 bail!(
                     "replica-{} does not vote yet, so a majority of the earlier replicas still \
@@ -168,6 +168,12 @@ impl Operator {
                     member.index
                 );
             }
+            Ok(())
+        };
+        // A refusal inside the change would spend a serial.
+        check_all_vote(&in_force)?;
+        let give_up = |charter: &mut Charter| {
+            check_all_vote(charter)?;
             charter.give_up_earlier_sets();
             Ok(())
         };

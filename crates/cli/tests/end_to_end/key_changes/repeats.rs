@@ -6,7 +6,7 @@ use tally_cluster::Operator;
 use tally_node::{NodeFolder, Peer, Role};
 
 use super::Cutter;
-use crate::harness::{Network, free_ports};
+use crate::harness::{Network, copy_of_operator, eventually, free_ports, run, text};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replacement_of_the_issuer_that_is_repeated_keeps_the_key_of_its_first_try() {
@@ -133,6 +133,20 @@ async fn a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_ne
     assert!(certificate() > first);
 }
 
+/// Kills `issue` at each of its steps below `under` in turn.
+async fn kill_until_its_folder_is_whole(cutter: &Cutter<'_>, issue: &[&str], under: &str) {
+    let record = cutter.0.dir().join("operator/issuing.json");
+    let has_folder = |bytes: Vec<u8>| {
+        serde_json::from_slice::<serde_json::Value>(&bytes).unwrap()["has_folder"] == true
+    };
+    for step in 1.. {
+        assert!(cutter.kill(issue, under, step).await);
+        if fs::read(&record).is_ok_and(has_folder) {
+            return;
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_issue_that_is_killed_at_each_step_and_repeated_adds_one_gateway() {
     let network = Network::start().await;
@@ -149,12 +163,8 @@ async fn an_issue_that_is_killed_at_each_step_and_repeated_adds_one_gateway() {
     let operator = || Operator::open(network.dir()).unwrap();
     let gateways = || operator().layout().of(Role::Gateway).count();
     let before = gateways();
-    // The last try finds the folder whole, and has too few steps left to be killed.
-    let mut step = 1;
-    while cutter.kill(&issue, "", step).await {
-        step += 1;
-    }
-    assert!(step > 5);
+    kill_until_its_folder_is_whole(&cutter, &issue, "").await;
+    network.tally(&issue).await.success();
     assert_eq!(gateways(), before + 1);
     let folder = NodeFolder::inspect(operator().folder_of(Peer::gateway(before as u32))).unwrap();
     let key = folder.datagram_secret().unwrap().public();
@@ -163,4 +173,74 @@ async fn an_issue_that_is_killed_at_each_step_and_repeated_adds_one_gateway() {
         Vec::from_iter(listed.iter().map(|it| it.datagram_key)),
         [Some(key)]
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issue_does_not_go_on_with_a_cut_off_one_that_was_revoked() {
+    let network = Network::start().await;
+    let cutter = Cutter::new(&network).await;
+    let port = free_ports().to_string();
+    let issue = [
+        "credential",
+        "issue",
+        "prover",
+        "--host",
+        "127.0.0.1",
+        "--first-port",
+        &port,
+    ];
+    kill_until_its_folder_is_whole(&cutter, &issue, "operator").await;
+    (network.tally(&["credential", "revoke", "prover-1"]).await).success();
+    let said = network.tally(&issue).await.success();
+    assert!(said.contains("Issued prover-2"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn certificates_from_two_copies_of_the_folder_are_retired_as_the_commands_say() {
+    let (network, node) = (Network::start().await, Peer::new(Role::Dispatcher, 0));
+    let (cutter, second) = (Cutter::new(&network).await, copy_of_operator(network.dir()));
+    let from_second = async |command: &str| {
+        run([
+            "credential",
+            command,
+            "dispatcher-0",
+            "--dir",
+            text(second.path()),
+        ])
+        .await
+        .success()
+    };
+    let serial = || network.folder(node).unwrap().tls.certificate().serial;
+    let has_taken_it_up = async || {
+        network
+            .status(node)
+            .await
+            .ok()
+            .filter(|it| it.certificate == serial())
+    };
+    // It spends a serial, which the renewed certificate then carries.
+    assert!(
+        cutter
+            .kill(
+                &["credential", "replace", "dispatcher-1"],
+                "dispatcher-1",
+                1
+            )
+            .await
+    );
+    (network
+        .tally(&["credential", "renew", "dispatcher-0"])
+        .await)
+        .success();
+    eventually("it runs on that certificate", has_taken_it_up).await;
+
+    from_second("replace").await;
+    let charter = Operator::open(second.path()).unwrap().genesis().keys();
+    assert!(charter.has_retired("dispatcher-0", serial()));
+    // This folder has not seen that charter.
+    (network
+        .tally(&["credential", "renew", "dispatcher-0"])
+        .await)
+        .success();
+    assert!(!charter.has_retired("dispatcher-0", serial()));
 }

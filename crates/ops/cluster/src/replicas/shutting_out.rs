@@ -117,7 +117,7 @@ impl Operator {
         let mut ended = Charter::clone(&self.genesis().keys());
         ended.end_broken_sets(u64::MAX);
         if ended != *self.genesis().keys() {
-            (self.amend_charter(|_| Ok(())).await).context("run `tally credential publish`")?;
+            self.with_the_way_out(node, self.amend_charter(|_| Ok(())).await)?;
         }
         self.key_record(|record| record.shutting_out = None)
     }
