@@ -207,6 +207,10 @@ async fn a_phone_calls_one_gateway_only() {
     for _ in 0..40 {
         assert_eq!(send(&phone, payment(900)).await, receipt(9));
     }
+    eventually("its probe is answered", || {
+        !second.traffic().datagrams_down.is_empty()
+    })
+    .await;
     assert!(network.servers[1].calls.lock().is_empty());
     // A probe and its answer.
     assert_eq!(second.traffic().bytes(), 32);
