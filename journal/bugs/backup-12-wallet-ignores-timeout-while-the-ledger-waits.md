@@ -27,4 +27,4 @@ A wallet whose callers have heard nothing from the ledger [asks for the newest b
 
 ## Cost
 
-One small read for each 19 s of waiting, at the usual time-out. This outage takes at least 13 s to notice, so that a short time-out survives one gateway that is cut off, and 131 s more while a call is out that could fill a slow link.
+One small read for each 19 s of waiting, at the usual time-out. This outage takes at least 13 s to notice, so that a short time-out survives one gateway that is cut off, and 131 s more while a call is being sent that could fill a slow link.

@@ -14,7 +14,9 @@ A cursor is a number made from the claim's nonce and its place in it, so most ac
 
 ## Not fixed
 
-Shops store the numbers of 71001ba, which must go on working. Mixing the account into new ones needs a point from which all devices of an account do so. It was not tried.
+No rule on the number alone can tell the two apart. 71001ba promises that a cursor holds on a restored wallet, and such a wallet is given the same number, and has the same file, whether the shop stored it or took it from another account.
+
+New numbers that mix the account in were weighed and not built. A device of 71001ba would go on giving the same payment its old number, and a shop that knows its payments by their cursors would book each twice after a replay or beside such a device. The ledger has no mark from which every device of an account would change over.
 
 ## Test
 

@@ -14,7 +14,7 @@ The fix that made it [step aside in an outage](apps-4-watch-keeps-the-wallet-in-
 
 ## Fix
 
-A [turn](../../crates/cli/src/wallet/watch.rs) gives up its sync only once the ledger has answered nothing for 3 s and three round trips.
+A [turn](../../crates/cli/src/wallet/watch.rs) gives up its sync only once the ledger has answered nothing for 3 s and three round trips. The bytes of a long reply count as answers while they come in, so one slow page does not end it either.
 
 ## Tried and wrong guesses
 
@@ -22,8 +22,8 @@ Doubling the time after each fruitless turn was weighed and left: in an outage i
 
 ## Test
 
-`watch_prints_on_a_slow_link_while_others_keep_wanting_the_wallet` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs). It was seen to fail without the fix.
+`watch_prints_on_a_slow_link_while_others_keep_wanting_the_wallet` and `watch_waits_for_a_page_that_is_coming_in_while_others_keep_wanting_the_wallet` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs). Each was seen to fail without its part of the fix.
 
 ## Cost
 
-Other commands wait for a slow sync, as in the last release. One page that takes longer than that silence to arrive still ends the turn, if another command wants the wallet. `test_watch_prints_a_slow_page_while_other_commands_keep_coming` shows that, and is expected to fail. A fix needs the client to say that a reply's bytes are arriving, and was not tried.
+Other commands wait for a slow sync, as in the last release.

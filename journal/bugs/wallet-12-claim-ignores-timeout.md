@@ -26,4 +26,4 @@ Taking each quote as progress would wait for ever on a dead pool that goes on qu
 
 ## Cost
 
-A claim that the pool holds for 150 s longer than it said ends with an error. A repeat is safe.
+A claim that the pool holds for too long ends with an error. A repeat is safe. A [later fix](purse-1-time-outs-overrun.md) shortened the wait to the time-out.

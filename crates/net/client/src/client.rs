@@ -262,6 +262,11 @@ impl Client {
         (!self.is_up()).then(|| since.elapsed())
     }
 
+    /// It grows while a long reply is coming in, and is zero between replies.
+    pub fn bytes_arriving(&self) -> u64 {
+        self.links().iter().map(Link::bytes_arriving).sum()
+    }
+
     /// The shortest to any server, which is a guess until one has answered.
     pub fn round_trip(&self) -> Duration {
         let round_trips = self.links().iter().map(Link::round_trip);

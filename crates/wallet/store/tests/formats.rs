@@ -348,6 +348,25 @@ fn numbers_that_happen_to_follow_each_other_are_no_row_numbers() {
 }
 
 #[test]
+fn a_memo_that_begins_with_a_month_or_a_year_is_no_end_of_an_amount() {
+    let read = |memo| sheet(&format!("address,amount,memo\n@1,25000,{memo}"));
+    for memo in [
+        "5月工资",
+        "12月奖金",
+        "5月分",
+        "5월급여",
+        "26年度",
+        "26년분",
+    ] {
+        let paid = read(memo).unwrap().remove(0);
+        assert_eq!((paid.amount, &*paid.memo), (25000, memo));
+    }
+    for unit in ["50元", "50日元", "50원"] {
+        assert!(read(unit).is_err(), "{unit}");
+    }
+}
+
+#[test]
 fn a_payroll_in_two_currencies_is_refused() {
     for (column, first, second, is_mixed) in [
         ("currency", "EUR", "JPY", true),
@@ -363,6 +382,10 @@ fn a_payroll_in_two_currencies_is_refused() {
         ("Cur.", "", "Dollar", true),
         ("unit", "", "USD", true),
         ("name", "", "Bob", false),
+        ("initials", "", "BOB", false),
+        ("memo", "PHP", "", false),
+        ("currency", "", "PHP", true),
+        ("unit", "USD", "PHP", true),
         ("country", "DEU", "JPN", false),
         ("team", "ALL", "OPS", false),
     ] {

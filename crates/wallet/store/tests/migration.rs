@@ -4,8 +4,11 @@
 use std::{fs, path::Path};
 
 use serde_json::Value;
-use tally_protocol::HeaderChecker;
-use tally_wallet::{Book, Delivery, Error, Fate, Key, PaymentProof, ProofError, Store};
+use tally_config::files::with_checksum;
+use tally_protocol::{HeaderChecker, encode};
+use tally_wallet::{
+    Action, Book, Delivery, Error, Fate, Key, Limit, Payment, PaymentProof, ProofError, Store,
+};
 
 fn released(name: &str) -> Vec<u8> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
@@ -127,4 +130,33 @@ fn a_payment_that_followed_its_keys_void_is_put_back_from_its_record() {
             .filter_map(|it| Some((it.key.as_deref()?, it.amount)));
         assert_eq!(Vec::from_iter(rows), sent, "{file}");
     }
+}
+
+/// payer-1. 71001ba saved a row that it withdrew just as one that the user cancelled.
+#[test]
+#[should_panic(expected = "it is taken for a cancel")]
+fn a_row_that_an_earlier_release_withdrew_is_still_to_be_paid() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, other) = (dir.path().join("wallet"), dir.path().join("other"));
+    for copy in [&path, &other] {
+        fs::write(copy, released("voids/wallet-5")).unwrap();
+    }
+    let to = Book::open(&other).unwrap().address().unwrap();
+    let withdrawn = Fate::Pending {
+        give_up_ms: 0,
+        limit: Limit::Cancelled,
+    };
+    let key = Key::new("may:1").unwrap();
+    let row = encode(&(&key, Action::Pay(Payment::new(to, 1)), withdrawn));
+    let file = rusqlite::Connection::open(&path).unwrap();
+    let sql = "INSERT INTO orders (key, committed, body) VALUES ('may:1', 0, ?)";
+    file.execute(sql, [with_checksum(row)]).unwrap();
+    let sql = "REPLACE INTO settings (name, body) VALUES ('payout', ?)";
+    let name = with_checksum(encode(&Some("may")));
+    file.execute(sql, [name]).unwrap();
+    drop(file);
+
+    let saved = Store::open(&path, None).unwrap().load().unwrap();
+    let row = saved.orders.iter().find(|it| it.order.key == key).unwrap();
+    assert!(row.limit == Limit::Withdrawn, "it is taken for a cancel");
 }

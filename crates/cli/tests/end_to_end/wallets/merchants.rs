@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tally_node::testing::Conditions;
-use tally_timing::SLOWEST_ROUND_TRIP;
+use tally_timing::{SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP};
 use tokio::{
     io::{AsyncBufReadExt, BufReader, Lines},
     process::{Child, ChildStdout},
@@ -267,7 +267,26 @@ async fn watch_prints_on_a_slow_link_while_others_keep_wanting_the_wallet() {
     };
     let _link = town.link(&shop, conditions).await;
     shop.json(&["balance"]).await;
-    let mut watch = Watch::start(&shop, &json!(0));
+    assert_eq!(first_line_beside_other_commands(&shop).await["amount"], 5);
+}
+
+#[tokio::test]
+async fn watch_waits_for_a_page_that_is_coming_in_while_others_keep_wanting_the_wallet() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 5).await;
+    let rows = format!("{},1\n", shop.address).repeat(200);
+    let payroll = town.write("payroll.csv", format!("address,amount\n{rows}"));
+    issuer.json(&["payout", &payroll]).await;
+    let conditions = Conditions {
+        bytes_per_second: Some(SLOWEST_BYTES_PER_SECOND as u32),
+        ..Conditions::default()
+    };
+    let _link = town.link(&shop, conditions).await;
+    assert_eq!(first_line_beside_other_commands(&shop).await["amount"], 5);
+}
+
+async fn first_line_beside_other_commands(shop: &Person) -> Value {
+    let mut watch = Watch::start(shop, &json!(0));
     let others = async {
         loop {
             tokio::time::sleep(std::time::Duration::from_secs(1)).await;
@@ -275,8 +294,8 @@ async fn watch_prints_on_a_slow_link_while_others_keep_wanting_the_wallet() {
         }
     };
     tokio::select! {
-        () = others => {}
-        line = watch.next() => assert_eq!(line["amount"], 5),
+        never = others => never,
+        line = watch.next() => line,
     }
 }
 

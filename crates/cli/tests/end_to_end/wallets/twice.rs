@@ -48,6 +48,22 @@ async fn a_one_time_request_is_paid_once_under_any_key_and_on_any_device() {
 }
 
 #[tokio::test]
+async fn a_failed_key_names_the_key_that_has_paid_its_request_since() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.funded(&issuer, "phone", 1).await;
+    let uri = request(&issuer).await;
+    let pay = |key| ["pay", &uri, "--key", key];
+    assert_eq!(phone.refusal(&pay("first")).await.0, 4);
+    issuer.pay(&phone, 100, &[]).await;
+    phone.json(&pay("second")).await;
+    // `failed` would invite `--again`, which pays the request a second time.
+    let refused = phone.refusal(&pay("first")).await;
+    assert_eq!(status_and_key(&refused), (5, "repeat", "second"));
+    assert_eq!(phone.money().await, [91, 0, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
 async fn a_request_that_was_paid_from_its_fields_alone_is_known_when_scanned_again() {
     let (town, issuer) = Town::start().await;
     let shop = town.person("shop").await;

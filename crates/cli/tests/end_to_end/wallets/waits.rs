@@ -165,6 +165,26 @@ async fn a_claim_stops_waiting_while_nothing_is_proved() {
 }
 
 #[tokio::test]
+async fn the_time_out_holds_long_before_the_give_up_time_while_nothing_is_proved() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.person("ann").await;
+    issuer.pay(&ann, 500, &[]).await;
+    let pool = [Role::Scaler, Role::Prover].map(|role| town.network.nodes_of(role));
+    let pool = pool.concat();
+    pool.iter().for_each(|it| town.network.pause(*it).unwrap());
+    let pay = ["pay", &ann.address, "5", "--key", "k"];
+    let code = async |person: &Person, command: &[&str]| {
+        let command = [command, &["--timeout", "2", "--give-up", "600"]].concat();
+        timeout(PATIENCE, person.refusal(&command)).await.unwrap().0
+    };
+    let codes = tokio::join!(code(&ann, &["claim"]), code(&issuer, &pay));
+    assert_eq!(codes, (1, 3));
+    pool.iter().for_each(|it| town.network.resume(*it).unwrap());
+    assert_eq!(issuer.json(&pay).await["status"], "committed");
+    assert_eq!(ann.money().await.iter().sum::<u64>(), 505);
+}
+
+#[tokio::test]
 async fn a_claim_or_a_reclaim_waits_only_for_its_own_notes() {
     let (town, issuer) = Town::start().await;
     let ann = town.funded(&issuer, "ann", 100).await;

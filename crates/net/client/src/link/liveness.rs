@@ -151,6 +151,8 @@ pub(super) struct Liveness {
     /// The handshake is done, or a datagram acknowledged. Until then an answer is due at once.
     pub is_greeted: bool,
     last_heard: Heard,
+    /// What has come since a read last ended with a whole frame.
+    unfinished_bytes: u64,
     silence: Silence,
     /// The longest recent silence that ended.
     stutter: Duration,
@@ -175,6 +177,7 @@ impl Liveness {
             is_late: false,
             is_greeted: false,
             last_heard: Heard::Message,
+            unfinished_bytes: 0,
             silence: Silence::default(),
             stutter: Duration::ZERO,
             asked_at: None,
@@ -203,9 +206,18 @@ impl Liveness {
     pub fn read(&mut self, bytes: u64, last: Heard) {
         self.bytes_this_check += bytes;
         self.last_heard = last;
+        self.unfinished_bytes = match last {
+            Heard::PartOfAMessage => self.unfinished_bytes + bytes,
+            Heard::Message | Heard::Filler => 0,
+        };
         if last == Heard::Message {
             self.largest_call = 0;
         }
+    }
+
+    /// Pongs, refusals and what TLS says for itself fit in a packet, and do not count.
+    pub fn bytes_arriving(&self) -> u64 {
+        self.unfinished_bytes.saturating_sub(PACKET_BYTES as u64)
     }
 
     /// A message is on its way, in either direction.

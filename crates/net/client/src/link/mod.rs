@@ -151,6 +151,10 @@ impl Link {
         self.shared().state.lock().segments
     }
 
+    pub(crate) fn bytes_arriving(&self) -> u64 {
+        self.shared().state.lock().liveness.bytes_arriving()
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.shared().memory.lock().round_trip().smoothed()
     }

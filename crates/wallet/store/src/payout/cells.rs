@@ -104,7 +104,9 @@ fn is_unit(text: &str) -> bool {
     let word = text.trim_end_matches('.').to_lowercase();
     // Most abbreviations, such as Kč, руб or 円, are this short, and so are few memos.
     let is_short = word.chars().count() <= 3 && !word.contains(char::is_numeric);
-    let is_local = is_short && (!word.is_ascii() || word.contains('$'));
+    // Unless the number is a month or a year, as in 5月工资. No currency begins so.
+    let is_date = word.starts_with(['月', '年', '월', '년']);
+    let is_local = is_short && !is_date && (!word.is_ascii() || word.contains('$'));
     let words = [
         "kr", "euro", "euros", "eur", "usd", "gbp", "chf", "dollar", "dollars", "yen", "fr", "ft",
         "lei", "rs", "rp", "rm", "tl",

@@ -8,6 +8,10 @@ const HEADERS: [&str; 12] = [
     "waluta", "通貨", "币种",
 ];
 const SHORT_HEADERS: [&str; 2] = ["cur", "curr"];
+/// Codes that a column of memos, teams or initials is as likely to hold.
+const WORDS: [&str; 12] = [
+    "ALL", "AMD", "BOB", "CUP", "GEL", "MAD", "MOP", "PEN", "PHP", "SOS", "TOP", "TRY",
+];
 const SIGNS: &str = "$€£¥₹₩₽₺₪₫₦₴₱฿";
 
 /// The first row whose currency differs from an earlier row's, and why.
@@ -17,7 +21,7 @@ pub(super) fn find_second_currency(header: &Cells, rows: &[Cells]) -> Option<(us
         let name = name.trim_matches(|it: char| !it.is_alphabetic());
         let cells = rows.iter().map(|row| (row.number, row.get(column)));
         // In small letters, a code may be a name such as Bob.
-        let is_plain = |cell: &str| is_currency(cell) && !cell.contains(char::is_lowercase);
+        let is_plain = |cell: &str| is_currency(cell) && !cell.contains(char::is_lowercase) && !WORDS.contains(&cell);
         let is_named = HEADERS.iter().any(|it| name.contains(it))
             || SHORT_HEADERS.contains(&name)
             || cells.clone().all(|(_, it)| it.is_empty() || is_plain(it));

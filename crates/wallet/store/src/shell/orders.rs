@@ -292,7 +292,7 @@ impl Driver {
         let give_up_at = self.wallet.pending(&key).map_or(now, |it| it.give_up_at);
         let until = give_up_at.max(now).saturating_add(self.patience);
         let (answer, answered) = oneshot::channel();
-        self.waiters.wait_for(key, until, answer);
+        self.waiters.wait_for(now, key, until, answer);
         Placed(answered)
     }
 

@@ -1,7 +1,7 @@
 //! Tells a ledger that is away from a pool that is busy. In both, the gateways answer pings and hold
 //! the wallet's calls. So a wallet whose callers have long heard nothing asks for the newest block.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, mem, time::Duration};
 
 use tally_api::{Answer, Call};
 use tally_protocol::Outcome;
@@ -21,7 +21,9 @@ const ROUND_TRIPS_A_READ: u32 = 3;
 const LONGEST_READ: Duration = SLOWEST_ROUND_TRIP
     .saturating_mul(ROUND_TRIPS_A_READ)
     .saturating_add(SLOWEST_ANSWER);
-/// For which a full page or batch, of about a megabyte, may keep that read off the slowest link.
+/// However short the caller's, so that it outlasts the failure of one server.
+pub(super) const SHORTEST_PATIENCE: Duration = SLOWEST_ANSWER.saturating_add(LONGEST_READ);
+/// For which a full batch, of about a megabyte, may keep that read off the slowest link.
 const LONGEST_TRANSFER: Duration = Duration::from_secs((1 << 20) / SLOWEST_BYTES_PER_SECOND);
 
 #[derive(Default)]
@@ -32,22 +34,26 @@ pub(super) struct Pulse {
     owed_since: Option<Time>,
     /// The question for the newest block, which ends when this is dropped, and when it was asked.
     probe: Option<(JoinSet<()>, Time)>,
-    /// The calls that are owed an answer, each with whether it may fill the link.
+    /// The calls that are owed an answer, each with whether sending it may fill the link.
     calls: HashMap<CallId, bool>,
-    /// How often the ledger has answered the wallet.
+    /// How often the ledger has answered the wallet, in whole or in part.
     answers: u64,
+    /// The client's count for the replies that are coming in, at the last look.
+    bytes_arriving: u64,
 }
 
 impl Pulse {
     pub fn sent(&mut self, id: CallId, call: &Call) {
-        let is_large = match call {
+        let bytes = match call {
             Call::Notes { wait_ms: 1.., .. } => return,
-            Call::Account(_) | Call::Header { .. } => false,
-            Call::Prove { intent, .. } | Call::Outcome { intent, .. } => {
-                intent.len() as u64 > SLOWEST_BYTES_PER_SECOND
-            }
-            _ => true,
+            Call::Prove { intent, .. }
+            | Call::Submit { intent, .. }
+            | Call::Outcome { intent, .. } => intent.len(),
+            Call::Nullifiers(asked) => size_of_val(&asked[..]),
+            Call::NotePaths(asked) => size_of_val(&asked[..]),
+            _ => 0,
         };
+        let is_large = bytes as u64 > SLOWEST_BYTES_PER_SECOND;
         self.calls.insert(id, is_large);
     }
 
@@ -58,6 +64,17 @@ impl Pulse {
             self.answers += 1;
             self.reset();
         }
+    }
+
+    /// Whether more of a long reply has come. Only the ledger has one to give, and all other answers
+    /// wait behind it.
+    fn note_arriving(&mut self, bytes: u64) -> bool {
+        let has_grown = mem::replace(&mut self.bytes_arriving, bytes) != bytes && bytes > 0;
+        if has_grown {
+            self.answers += 1;
+            self.reset();
+        }
+        has_grown
     }
 
     fn reset(&mut self) {
@@ -74,8 +91,8 @@ impl Pulse {
         if !self.calls.is_empty() {
             self.owed_since.get_or_insert(now);
         }
-        let ask_after = patience.saturating_sub(LONGEST_READ);
-        if now - *self.quiet_since.get_or_insert(now) < ask_after.max(SLOWEST_ANSWER) {
+        let ask_after = patience.max(SHORTEST_PATIENCE) - LONGEST_READ;
+        if now - *self.quiet_since.get_or_insert(now) < ask_after {
             return false;
         }
         let (_, asked_at) = self.probe.get_or_insert_with(|| (ask(), now));
@@ -94,6 +111,9 @@ impl Driver {
     pub(super) fn ledger_is_away(&mut self, now: Time) -> bool {
         let pulse = &mut self.outputs.pulse;
         pulse.calls.retain(|call, _| self.wallet.awaits(*call));
+        if pulse.note_arriving(self.handles.client.bytes_arriving()) {
+            self.waiters.stall.end();
+        }
         let probe = pulse.probe.as_mut();
         if self.waiters.is_empty() || probe.is_some_and(|it| it.0.try_join_next().is_some()) {
             pulse.reset();
@@ -142,4 +162,18 @@ fn patience_runs_from_the_first_question_that_has_no_answer() {
     // With no call before it, the first question is the probe, at 19 s.
     let ends = [Some(0), Some(10), Some(27), None].map(gives_up_at);
     assert_eq!(ends, [30, 40, 49, 49].map(Some));
+}
+
+#[test]
+fn a_read_that_may_be_long_is_waited_for_only_while_its_reply_comes_in() {
+    let at = Duration::from_secs;
+    let gives_up_at = |last_bytes_at: u64| {
+        let mut pulse = Pulse::default();
+        pulse.sent(CallId::default(), &Call::NotePaths(vec![7]));
+        (0..1000).find(|&now| {
+            pulse.note_arriving(SLOWEST_BYTES_PER_SECOND * now.min(last_bytes_at));
+            pulse.has_stopped(at(now), at(30), JoinSet::new)
+        })
+    };
+    assert_eq!([0, 200].map(gives_up_at), [30, 230].map(Some));
 }

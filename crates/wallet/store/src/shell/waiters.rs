@@ -1,6 +1,7 @@
 //! The callers who wait for an answer, and for how long they do.
 
 mod claims;
+mod stall;
 
 use std::{collections::HashMap, mem, ops::Range, time::Duration};
 
@@ -8,16 +9,25 @@ use tally_api::{Cause, Refusal};
 use tally_timing::RETRY_PAUSE;
 use tokio::sync::oneshot;
 
-use self::claims::Claim;
 pub(super) use self::claims::Consumer;
+use self::{claims::Claim, stall::Stall};
 use super::OpenWallet;
 use crate::{Commit, Done, Error, Key, Settled, Time};
 
 pub(super) type Answer<T> = oneshot::Sender<Result<T, Error>>;
 
+/// Those who wait for one order.
+#[derive(Default)]
+struct Callers {
+    /// When the last of them came.
+    began: Time,
+    until: Time,
+    answers: Vec<Answer<Commit>>,
+}
+
 #[derive(Default)]
 pub(super) struct Waiters {
-    orders: HashMap<Key, (Time, Vec<Answer<Commit>>)>,
+    orders: HashMap<Key, Callers>,
     /// No order's callers are to stop waiting before this.
     next_overdue: Time,
     syncs: Vec<Answer<()>>,
@@ -28,6 +38,7 @@ pub(super) struct Waiters {
     since: Option<Time>,
     /// From when to when every call has gone wrong, and how the last one did.
     trouble: Option<(Range<Time>, Refusal)>,
+    pub stall: Stall,
     /// Why the wallet has stopped for good.
     pub stopped: Option<Error>,
     /// These are dropped then.
@@ -53,10 +64,11 @@ impl OpenWallet {
 }
 
 impl Waiters {
-    pub fn wait_for(&mut self, key: Key, until: Time, answer: Answer<Commit>) {
-        let (latest, answers) = self.orders.entry(key).or_default();
-        (*latest, self.next_overdue) = (until.max(*latest), until.min(self.next_overdue));
-        answers.push(answer);
+    pub fn wait_for(&mut self, now: Time, key: Key, until: Time, answer: Answer<Commit>) {
+        let callers = self.orders.entry(key).or_default();
+        (callers.began, callers.until) = (now, until.max(callers.until));
+        callers.answers.push(answer);
+        self.next_overdue = until.min(self.next_overdue);
     }
 
     /// A sync that began again for each caller would never end, and nothing would be built.
@@ -86,6 +98,7 @@ impl Waiters {
         outcome: impl Fn(&Done) -> Result<Commit, Error>,
     ) {
         self.progress();
+        self.stall.end();
         for done in &settled.orders {
             if self.orders.contains_key(&done.key) {
                 self.end(&done.key, outcome(done));
@@ -95,7 +108,7 @@ impl Waiters {
 
     /// Only the first of several callers made the payment.
     pub fn end(&mut self, key: &Key, mut outcome: Result<Commit, Error>) {
-        let (_, mut answers) = self.orders.remove(key).unwrap_or_default();
+        let mut answers = self.orders.remove(key).unwrap_or_default().answers;
         let Some(last) = answers.pop() else { return };
         for answer in answers {
             _ = answer.send(outcome.clone());
@@ -104,8 +117,9 @@ impl Waiters {
         _ = last.send(outcome);
     }
 
-    pub fn quoted(&mut self, wait: Duration) {
+    pub fn quoted(&mut self, now: Time, wait: Duration) {
         self.progress();
+        self.stall.queued(now, wait);
         for claim in &mut self.claims {
             claim.quoted = claim.quoted.max(wait);
         }
@@ -169,7 +183,7 @@ impl Waiters {
                 "every gateway is silent".to_owned()
             }
             (_, None) if ledger_is_away => "the gateways get no answer from the ledger".to_owned(),
-            _ => return,
+            _ => return self.end_stalled(now, patience),
         };
         (self.since, self.trouble) = (None, None);
         self.fail(|key| match key {
@@ -178,17 +192,31 @@ impl Waiters {
         });
     }
 
+    fn end_stalled(&mut self, now: Time, patience: Duration) {
+        self.stall.look(now);
+        let is_late = |began| self.stall.outlasts(now, began, patience);
+        if !is_late(Time::ZERO) {
+            return;
+        }
+        let late = self.orders.iter().filter(|(_, it)| is_late(it.began));
+        for key in late.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            let why = "the network has not proved its transaction yet".to_owned();
+            self.end(&key, Err(Error::Unknown(key.clone(), why)));
+        }
+        self.end_stalled_claims(now, patience);
+    }
+
     /// An order that has given up needs a transaction before it can be called failed.
     fn end_overdue(&mut self, now: Time) {
         if now < self.next_overdue {
             return;
         }
-        let overdue = self.orders.iter().filter(|(_, (until, _))| *until <= now);
+        let overdue = self.orders.iter().filter(|(_, it)| it.until <= now);
         for key in overdue.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
             let why = "this device sends it no more, and it can be called failed once the network has proved the transaction that voids its key";
             self.end(&key, Err(Error::Unknown(key.clone(), why.to_owned())));
         }
-        let times = self.orders.values().map(|(until, _)| *until);
+        let times = self.orders.values().map(|it| it.until);
         self.next_overdue = times.min().unwrap_or(Time::MAX);
     }
 
@@ -196,7 +224,7 @@ impl Waiters {
         if self.stopped.is_some() {
             self.until_stopped.clear();
         }
-        for (key, (_, answers)) in self.orders.drain() {
+        for (key, Callers { answers, .. }) in self.orders.drain() {
             let error = error(Some(key));
             for answer in answers {
                 _ = answer.send(Err(error.clone()));

@@ -1,6 +1,6 @@
 //! Acts on what the wallet has said, once the file has it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tally_api::{Cause, Refusal};
 use tally_proof::Effort;
@@ -59,8 +59,9 @@ impl Driver {
             }
             Event::Setback(refusal) => self.waiters.setback(now, refusal),
             Event::Waiting { expected } | Event::Accepted { expected, .. } => {
-                self.waiters.quoted(expected)
+                self.waiters.quoted(now, expected)
             }
+            Event::Submitted { .. } => self.waiters.stall.queued(now, Duration::ZERO),
             Event::BlocksLost { .. } => self.waiters.blocks_lost(),
             Event::Reread => {
                 self.waiters.progress();
@@ -68,8 +69,7 @@ impl Driver {
             }
             Event::NoteFound(held) => self.expecting.note_found(&held),
             Event::LockedOut => return Err(Error::LockedOut),
-            Event::Submitted { .. }
-            | Event::TooSlow { .. }
+            Event::TooSlow { .. }
             | Event::Outrun
             | Event::ProofRefused(_)
             | Event::Committed { .. } => {}

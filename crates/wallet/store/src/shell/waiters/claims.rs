@@ -67,9 +67,13 @@ impl Claim {
         };
         let is_late = is_ripe
             && now - *self.stalled_at.get_or_insert(now) >= limit.saturating_add(self.quoted);
-        let why = "it has not proved the transaction that takes the notes in, and a repeat is safe";
-        is_late.then(|| Err(Error::Unreachable(why.to_owned())))
+        is_late.then(|| Err(not_proved()))
     }
+}
+
+fn not_proved() -> Error {
+    let why = "it has not proved the transaction that takes the notes in, and a repeat is safe";
+    Error::Unreachable(why.to_owned())
 }
 
 impl Waiters {
@@ -92,7 +96,15 @@ impl Waiters {
         self.claims.insert(place, claim);
     }
 
+    pub(super) fn end_stalled_claims(&mut self, now: Time, patience: Duration) {
+        let is_late = |began| self.stall.outlasts(now, began, patience);
+        for claim in (self.claims).extract_if(.., |it| it.stalled_at.is_some_and(is_late)) {
+            _ = claim.answer.send(Err(not_proved()));
+        }
+    }
+
     pub fn blocks_lost(&mut self) {
+        self.stall.end();
         for claim in &mut self.claims {
             claim.is_forgotten = true;
         }

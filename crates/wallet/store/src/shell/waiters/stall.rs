@@ -1,0 +1,76 @@
+//! Tells a pool that proves nothing from one that is slow. In both, the gateways go on taking the
+//! wallet's transactions and quoting waits, so only a transaction that commits is progress.
+
+use std::{mem, time::Duration};
+
+use tally_timing::STALL;
+
+use crate::{Time, shell::pulse::SHORTEST_PATIENCE};
+
+#[derive(Default)]
+pub(in crate::shell) struct Stall {
+    /// When a transaction was first sent or queued since the last progress.
+    since: Option<Time>,
+    /// The longest wait that has been quoted since then.
+    quoted: Duration,
+    looked_at: Time,
+}
+
+impl Stall {
+    pub fn queued(&mut self, now: Time, quoted: Duration) {
+        self.since.get_or_insert(now);
+        self.quoted = self.quoted.max(quoted);
+    }
+
+    pub fn end(&mut self) {
+        (self.since, self.quoted) = (None, Duration::ZERO);
+    }
+
+    /// Call it often while callers wait. A process that was suspended has yet to read its receipts,
+    /// so it counts anew.
+    pub fn look(&mut self, now: Time) {
+        if now.saturating_sub(mem::replace(&mut self.looked_at, now)) > STALL {
+            self.since = self.since.and(Some(now));
+        }
+    }
+
+    /// Whether a caller who has waited since `began` is to stop. A quote is only an estimate, so it
+    /// counts twice.
+    pub fn outlasts(&self, now: Time, began: Time, patience: Duration) -> bool {
+        let limit = (patience.max(SHORTEST_PATIENCE)).saturating_add(self.quoted.saturating_mul(2));
+        (self.since).is_some_and(|since| now.saturating_sub(since.max(began)) >= limit)
+    }
+}
+
+#[test]
+fn patience_runs_from_the_last_progress_or_the_call_and_allows_for_the_quote() {
+    let at = Duration::from_secs;
+    let stops_at = |began, patience, quote, commit_at| {
+        let mut stall = Stall::default();
+        (0..1000).find(|&now| {
+            if now == commit_at {
+                stall.end();
+            }
+            stall.queued(at(now), at(quote));
+            stall.look(at(now));
+            stall.outlasts(at(now), at(began), at(patience))
+        })
+    };
+    assert_eq!(stops_at(0, 30, 0, 0), Some(30));
+    assert_eq!(stops_at(0, 0, 0, 0), Some(13));
+    assert_eq!(stops_at(0, 30, 40, 0), Some(110));
+    assert_eq!(stops_at(0, 30, 0, 25), Some(55));
+    assert_eq!(stops_at(100, 30, 0, 0), Some(130));
+    assert!(!Stall::default().outlasts(at(1000), at(0), at(30)));
+}
+
+#[test]
+fn a_suspended_process_does_not_blame_the_pool() {
+    let (at, mut stall) = (Duration::from_secs, Stall::default());
+    stall.queued(at(0), at(0));
+    let stops_at = (100..1000).find(|&now| {
+        stall.look(at(now));
+        stall.outlasts(at(now), at(0), at(30))
+    });
+    assert_eq!(stops_at, Some(130));
+}
