@@ -190,9 +190,10 @@ async fn an_issue_does_not_go_on_with_a_cut_off_one_that_was_revoked() {
         &port,
     ];
     kill_until_its_folder_is_whole(&cutter, &issue, "operator").await;
-    (network.tally(&["credential", "revoke", "prover-1"]).await).success();
+    let cut_off = network.operator().issued().unwrap().pop().unwrap().name;
+    (network.tally(&["credential", "revoke", &cut_off]).await).success();
     let said = network.tally(&issue).await.success();
-    assert!(said.contains("Issued prover-2"), "{said}");
+    assert!(!said.contains(&cut_off), "{said}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
