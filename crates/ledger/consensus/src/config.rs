@@ -42,6 +42,9 @@ pub struct Config {
     /// The members of a log that no replica has begun. A log that has begun knows its own, which
     /// [`Consensus::want`](crate::Consensus::want) changes.
     pub members: ReplicaSet,
+    /// Whom the application now takes for the members, which it may learn from outside the log. The
+    /// gate turns to them if an old log names replicas that are gone.
+    pub present_members: Arc<dyn Fn() -> ReplicaSet + Send + Sync>,
     /// Holds the log's index and checkpoints on their way in. It must be on the same file system
     /// as the machine's checkpoints.
     pub folder: PathBuf,
@@ -62,6 +65,7 @@ impl Config {
         Self {
             index,
             members,
+            present_members: Arc::new(move || members),
             folder: folder.into(),
             stash: Stash::default(),
             retained_bytes: 1 << 30,

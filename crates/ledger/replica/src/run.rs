@@ -146,7 +146,9 @@ async fn start(
     };
     let (asker, to_any_chain) = (restore.clone(), Links::to_any_chain(folder));
     let may_rejoin = move |peer| asker.clone().may_rejoin(to_any_chain.clone(), peer).boxed();
+    let chartered = folder.clone();
     let config = Config {
+        present_members: Arc::new(move || links::members(&chartered)),
         may_rejoin: Arc::new(may_rejoin),
         retained_bytes: settings.retained_log_bytes,
         stash: driver.stash.clone(),

@@ -344,6 +344,27 @@ async fn replicas_from_before_a_removal_say_what_ends_their_wait() {
     assert_resume_keeps(&network, &[0, 1, 2], &paid).await;
 }
 
+#[tokio::test]
+async fn a_whole_folder_from_before_an_addition_and_a_removal_rejoins() {
+    let network = Network::start().await;
+    let roll_back = snapshot(&network);
+    network.start_all().await.unwrap();
+    add(&network, &[3, 4], &[0, 1, 2, 3, 4]).await;
+    remove(&network, &[0, 1]).await;
+    settles_on(&network, &[2, 3, 4]).await;
+    let paid = pay(&network).await;
+    status_shows(&network, &[3, 4], |it| it.height > Some(paid.height)).await;
+    roll_back("");
+    // Its gate starts before anybody can bring it the newer charter.
+    start(&network, &[2]);
+    status_shows(&network, &[2], |it| it.waiting_for == [0, 1]).await;
+    start(&network, &[3, 4]);
+    status_shows(&network, &[2], |it| {
+        it.ready && it.height > Some(paid.height)
+    })
+    .await;
+}
+
 /// Once `witness` has noted the newest block, the replicas are rolled back and it alone restarts.
 async fn assert_shows_a_rollback(network: &Network, witness: Peer, later: impl AsyncFnOnce()) {
     let kept = pay(network).await;

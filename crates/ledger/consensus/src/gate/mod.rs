@@ -162,6 +162,14 @@ impl Gate {
         self.sources.insert(peer, report);
     }
 
+    /// The configuration can be as old as the disk. If the log names a replica that is gone, only the
+    /// `present` ones can tell that its answer is no longer needed. This excuses nobody by itself.
+    pub fn handle_present_members(&mut self, present: ReplicaSet) {
+        if !(self.roster.to_poll() - present).is_empty() {
+            self.configured = self.configured | present;
+        }
+    }
+
     /// Whether the copy finished or was aborted, the log shows how far it got.
     pub fn handle_copy_ended(&mut self) {
         self.copying_from = None;

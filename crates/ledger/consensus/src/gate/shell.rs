@@ -21,6 +21,7 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
     loop {
         // The gate must see the log as its earlier actions left it.
         let action = gate.poll_action().or_else(|| {
+            gate.handle_present_members((node.config.present_members)());
             gate.handle_tick(Instant::now(), &own(&node));
             gate.poll_action()
         });

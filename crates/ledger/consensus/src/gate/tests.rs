@@ -94,6 +94,26 @@ async fn a_removed_voter_must_answer_until_another_change_is_committed() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn newcomers_are_asked_once_a_member_is_gone_and_it_is_still_awaited() {
+    for (present, asked) in [(0..5, vec![0, 1]), (2..5, vec![0, 1, 3, 4])] {
+        let mut gate = Gate::new(2, ReplicaSet::first(3));
+        let own = Own {
+            roster: Roster::new(ReplicaSet::first(3)),
+            ..Own::default()
+        };
+        gate.handle_tick(Instant::now(), &own);
+        gate.actions.clear();
+        gate.handle_present_members(present.collect());
+        gate.handle_tick(Instant::now() + POLL_INTERVAL, &own);
+        let polls = asked
+            .into_iter()
+            .map(|peer| Action::Poll { round: 1, peer });
+        assert_eq!(gate.actions, Vec::from_iter(polls));
+        assert_eq!(gate.waiting_for(), [0, 1]);
+    }
+}
+
 #[test]
 fn a_grant_counts_only_with_a_majority_that_was_rechecked_together() {
     let mut ballot = ballot::Ballot::default();
