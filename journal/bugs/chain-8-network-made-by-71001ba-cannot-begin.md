@@ -14,3 +14,5 @@
 **Test.** `a_network_that_the_third_release_made_and_never_ran_begins_with_no_loss`, on [folders that 71001ba made](../../tests/release-3/make-unstarted). It fails on the earlier program.
 
 **Cost.** One more option at such a network's first start.
+
+**The same mistake in `tally up`.** It took that alarm for a loss, and advised only `backup resume`. For a folder that an older release made, it now names `--never-ran` first. `up_names_the_step_that_begins_a_network_that_the_third_release_never_ran` follows its advice.

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tally_cluster::{LocalCluster, Operator, Shape};
-use tally_node::{ClientFile, Peer, Role, SecretName, files};
+use tally_node::{ClientFile, FirstStart, Peer, Role, SecretName, files};
 use tally_scaler::{LocalPool, LocalPoolSpec};
 use tokio::net::TcpListener;
 
@@ -22,6 +22,8 @@ const PAGE_PORT: &str = "page-port";
 const WATCH_PERIOD: Duration = Duration::from_millis(250);
 /// In the alarm of a replica that waits for that command.
 const RESUME: &str = "tally backup resume";
+/// In that alarm too, if the network may be new.
+const NEVER_RAN: &str = "--never-ran";
 /// Keeps a node that cannot start from flooding the terminal.
 const RESTART_GAP: Duration = Duration::from_secs(10);
 
@@ -80,28 +82,38 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Giving up lost blocks cannot be undone, so it waits for the operator to order that.
 async fn start(cluster: &LocalCluster, dir: &Path) -> Result<()> {
-    let is_waiting = async || {
+    let waiting = async || {
         for replica in cluster.nodes_of(Role::Replica) {
             let status = cluster.status(replica).await;
-            if status.is_ok_and(|it| it.alarm.is_some_and(|alarm| alarm.contains(RESUME))) {
-                return true;
+            let alarm = status.ok().and_then(|it| it.alarm);
+            if alarm.as_ref().is_some_and(|it| it.contains(RESUME)) {
+                return alarm;
             }
         }
-        false
+        None
     };
     let found_waiting = async {
-        while !is_waiting().await {
-            tokio::time::sleep(WATCH_PERIOD).await;
+        loop {
+            match waiting().await {
+                Some(alarm) => return alarm,
+                None => tokio::time::sleep(WATCH_PERIOD).await,
+            }
         }
     };
-    tokio::select! {
+    let alarm = tokio::select! {
         started = cluster.start_all() => return started,
-        () = found_waiting => {}
-    }
+        alarm = found_waiting => alarm,
+    };
     let (tally, dir) = (program(), quote(dir));
+    let is_older = !FirstStart::of(cluster.operator().folder()).was_ever_granted();
+    if is_older && alarm.contains(NEVER_RAN) {
+        println!("An older release made this network, and no replica that answers has a block.");
+        println!("If it has never run, begin it in another terminal:\n");
+        println!("  {tally} status --dir {dir} --wait 60 {NEVER_RAN}\n\nOnly if it has run:");
+    }
     println!("Most replicas have restored, old or empty disks. To go on without the blocks that");
     println!("they lack, run this in another terminal:\n\n  {tally} backup resume --dir {dir}\n");
-    while is_waiting().await {
+    while waiting().await.is_some() {
         tokio::time::sleep(WATCH_PERIOD).await;
     }
     cluster.start_all().await

@@ -285,21 +285,25 @@ async fn up_says_how_to_go_on_after_a_restore_and_waits_for_that() {
         fs::remove_dir_all(replica.join("data")).unwrap();
         backup("restore", &replica).await;
     }
+    follow_first_advice(&dir, "backup resume").await;
+}
+
+/// Runs the first command that `tally up` prints, which must contain `step`. Then it must come up.
+pub async fn follow_first_advice(dir: &Path, step: &str) {
     let mut up = Command::new(TALLY);
-    up.args(["up", "--dir"]).arg(&dir).stdout(Stdio::piped());
+    up.args(["up", "--dir"]).arg(dir).stdout(Stdio::piped());
     let mut up = up.kill_on_drop(true).spawn().unwrap();
     let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
-    for awaited in ["backup resume", "Tally is up"] {
-        let line = loop {
-            match lines.next_line().await.unwrap().unwrap() {
-                line if line.contains(awaited) => break line,
-                _ => {}
-            }
-        };
-        if awaited == "backup resume" {
-            shell(&line).await;
+    let mut line_that_starts = async |start| loop {
+        let line = lines.next_line().await.unwrap().unwrap();
+        if line.starts_with(start) {
+            break line;
         }
-    }
+    };
+    let advice = line_that_starts("  ").await;
+    assert!(advice.contains(step), "{advice}");
+    shell(&advice).await;
+    line_that_starts("Tally is up").await;
 }
 
 #[tokio::test]

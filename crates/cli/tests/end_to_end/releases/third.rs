@@ -5,7 +5,7 @@ use tally_node::Peer;
 
 use super::Release;
 use crate::{
-    getting_started::Up,
+    getting_started::{Up, follow_first_advice},
     harness::{TALLY, eventually, run, turn},
 };
 
@@ -61,4 +61,10 @@ async fn a_network_that_the_third_release_made_and_never_ran_begins_with_no_loss
     let refusal = async || Some(run(begin).await).filter(|it| !it.0.status.success());
     (eventually("the folder has seen a block", refusal).await)
         .fails_with("has seen the network run");
+}
+
+#[tokio::test]
+async fn up_names_the_step_that_begins_a_network_that_the_third_release_never_ran() {
+    let (_turn, release) = (turn().await, Release::unpack_folders(3, "unstarted"));
+    follow_first_advice(release.path("net").as_ref(), "--never-ran").await;
 }
