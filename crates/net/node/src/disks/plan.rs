@@ -21,7 +21,8 @@ pub struct Holdings {
 #[display(
     "no sound disk of the newest chain holds every payment that the others do, so nothing was \
      done. Restore the right backup on the replicas whose blocks are to be given up, or empty \
-     their data folders, and run this again.{_0}"
+     their data folders, and run this again. A disk that was rolled back may hold a newer \
+     backup's payments in a block of its own, which counts as different.{_0}"
 )]
 pub struct Misfit(String);
 
