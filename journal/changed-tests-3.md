@@ -30,7 +30,7 @@ The cure is a storm that starves the pool more often, or a scenario for that eve
 
 ## All other tests
 
-This covers the rest, up to 85606716. The reviewer wrote the mends in the last column, and nobody else has checked those.
+This covers the rest, up to b4dd2d4e. The reviewer wrote the mends in the last column, and nobody else has checked those.
 
 | Test | What had changed | Verdict | Now |
 |---|---|---|---|
@@ -85,3 +85,8 @@ We ran 28 of the 29, as they stood at 04ffbbc, once against a2ab26a0. One pass i
 
 `a_move_that_took_hold_unconfirmed…` failed in three runs of three, and then passed in four. It failed when the moved replica led. The test left the old process running, although the command says to stop it.
 That process shares the new folder, so it took up the new certificate and went on leading at an address that nobody dialled. The test now always moves the leader, and stops it before the next move. It then passed 12 runs of 12.
+
+`an_issue_that_is_killed_at_each_step…` failed in three runs of five on two cores. **The product was wrong**: a kill while it told the wallets made the repeat add another gateway.
+Meanwhile the test had been cut short before those steps, which was **looser**. [The command is mended](bugs/admin-8-cut-off-issue-cannot-be-repeated.md), and the test kills it at every step of a repeat too.
+
+The other 48 new or changed end-to-end tests up to 85606716 passed three runs, one of them on two cores. `a_phone_calls_one_gateway_only` now waits for its probe's answer, and is as strict.

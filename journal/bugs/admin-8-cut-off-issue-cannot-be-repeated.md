@@ -6,9 +6,11 @@
 
 **Cause.** The command wrote a folder, the register and the list of nodes in turn, and nothing recorded that it had begun.
 
-**Fix.** `issuing.json` names the node until it is listed, and the same command goes on with that one. A key that a cut-off try had registered stays in the register as `.old`, and its secret is overwritten.
+**Fix.** `issuing.json` names the node until the command ends, and the same command goes on with that one. A key that a cut-off try had registered stays in the register as `.old`, and its secret is overwritten.
 
-**What remains.** A kill after the node is listed looks like success, so a repeat adds another. A half-made monitor's folder must be deleted by hand.
+**What remains.** A half-made monitor's folder must be deleted by hand.
+
+**Tried and wrong guesses.** At first the record went once the node was listed, so a kill while wallets were being told still added a second gateway. The test met that only now and then, and a model that reviewed the tests traced it.
 
 **Test.** `an_issue_that_is_killed_at_each_step_and_repeated_adds_one_gateway` fails without it.
 

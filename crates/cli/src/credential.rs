@@ -162,7 +162,7 @@ async fn issue(dir: &Path, kind: Kind) -> Result<()> {
     if role == Role::Gateway {
         announce_gateways(&operator).await?;
     }
-    Ok(())
+    operator.finish_issue()
 }
 
 async fn list(operator: &Operator) -> Result<()> {

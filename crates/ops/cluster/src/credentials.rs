@@ -109,7 +109,7 @@ impl Operator {
     }
 
     /// Adds a gateway, a dispatcher or a prover on `host` to the network, and writes its folder to
-    /// `out`, or else beside the operator's.
+    /// `out`, or else beside the operator's. Until [`Self::finish_issue`], a repeat adds no other.
     pub fn issue_node(
         &mut self,
         role: Role,
@@ -173,9 +173,13 @@ impl Operator {
         }
         grown.register_address(node)?;
         grown.save()?;
-        fs::remove_file(&record)?;
         *self = grown;
         NodeFolder::inspect(path)
+    }
+
+    /// Comes after all else that a command does for its new node.
+    pub fn finish_issue(&self) -> Result<()> {
+        Ok(fs::remove_file(self.folder().path().join(ISSUING))?)
     }
 
     /// Indexes are never used twice, so that a name in the register means one node.

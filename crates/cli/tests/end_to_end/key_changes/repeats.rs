@@ -164,7 +164,13 @@ async fn an_issue_that_is_killed_at_each_step_and_repeated_adds_one_gateway() {
     let gateways = || operator().layout().of(Role::Gateway).count();
     let before = gateways();
     kill_until_its_folder_is_whole(&cutter, &issue, "").await;
-    network.tally(&issue).await.success();
+    // A repeat has fewer steps, so the count begins again.
+    let mut step = 1;
+    while cutter.kill(&issue, "", step).await {
+        assert!(gateways() <= before + 1, "step {step}");
+        step += 1;
+    }
+    assert!(step > 3);
     assert_eq!(gateways(), before + 1);
     let folder = NodeFolder::inspect(operator().folder_of(Peer::gateway(before as u32))).unwrap();
     let key = folder.datagram_secret().unwrap().public();
