@@ -11,6 +11,8 @@ That befell 2 of 1,876 accepted jobs in three pauses.
 A firm hold would not do, since a stranger's forgery could then make claims yield. An unchecked hold is not answered with another, or a stream of forgeries at two gateways could keep the exchange going.
 Peers keep one hold for each intent, so a gateway now tells them the firmest and longest among its copies. Otherwise a forged copy would replace the owner's hold.
 
+**Result.** One rerun of the three pauses lost none of 2,301 accepted jobs. The race is rare, so the test below is the better evidence.
+
 **Tests.** In [rivals.rs](../../crates/gateway/machine/tests/rules/rivals.rs), `an_earlier_rival_that_is_unchecked_at_a_peer_stands_until_it_proves_a_forgery` fails without the fix. The two after it guard against the forgeries.
 
 **Cost.** `Promised` has one more field. A forgery at another gateway delays `accepted` until its check, as one at the same gateway did. A gateway of 71001ba names no rivals, so the gap stays until it is upgraded.

@@ -12,7 +12,7 @@ Their own quotes leave out later payments, so any number of them can be promised
 While a claim is due, claims get one proof in 8 in place of one in 50. A due payment whose place is still to come takes the heavy accounts' turn, which is every other one at most.
 Neither gets more than its usual share unless the whole line of payments should be proved before the first promised one is due.
 
-**Result.** In the case that showed it, all 330 payments commit, the slowest in 2.9 s. Of the 146 accepted claims 129 expire, where 64 did.
+**Result.** In the case that showed it, all 330 payments commit, the slowest in 2.9 s. Of the 146 accepted claims 129 expire, where 64 did. With the chain in their place no other payment is lost either, and 98 of its 146 expire, where 60 did, and 128 on 71001ba.
 One run of record-2's surge lost none of 45,926 accepted payments, with a clean audit. The machine was shared and the generator ran late in 18 seconds, so the benchmark calls it invalid.
 
 **Considered and left.** Serving due jobs by deadline saves only the payments whose deadlines are before the claims', and still stalls those until they are due.

@@ -13,7 +13,7 @@ use super::Unverified;
 use crate::{
     Client,
     chain::Chain,
-    limits::{ACCEPT_AFTER, JOB_OVERHEAD_BYTES},
+    limits::{ACCEPT_AFTER, JOB_OVERHEAD_BYTES, TICK},
     outbox::Asker,
     peers::{CopyId, Grip},
     placed::{Placed, Slot},
@@ -366,6 +366,14 @@ impl<C> Job<C> {
             Stage::Pooled { ready_at, .. } => ready_at,
             _ => None,
         }
+    }
+
+    /// The pool has only just been asked to prove it, and may yet say that it is far back.
+    /// A job that finds a slot gets no quote.
+    pub fn may_be_quoted_soon(&self, now: Instant) -> bool {
+        let is_new =
+            matches!(self.stage, Stage::Pooled { since, .. } if now + TICK < since + ACCEPT_AFTER);
+        is_new && self.is_being_proved()
     }
 
     /// A proof that is overdue is expected to be so for as long again.

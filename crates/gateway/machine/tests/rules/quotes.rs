@@ -65,6 +65,28 @@ fn a_job_is_not_accepted_if_one_below_it_may_be_too_late() {
 }
 
 #[test]
+fn a_job_that_has_waited_for_its_parent_is_not_accepted_before_the_pool_has_quoted_it() {
+    for (left_ms, is_promised) in [(8000, false), (60_000, true)] {
+        let mut world = queue_of(0);
+        let first = world.first(1);
+        let second = due_in(&world, &world.child(&first), left_ms);
+        let phone = world.prove(&second);
+        world.run(1500);
+        // The parent takes the last free slot.
+        world.pool.paused_checks = Some(Vec::new());
+        world.prove(&first);
+        world.run(10);
+        world.pool.wait = Duration::from_secs(10);
+        world.resume_checks();
+        world.run(100);
+        match is_promised {
+            true => assert!(phone.is_accepted()),
+            false => assert!(still_queued(&phone).expected_wait_ms > 9000),
+        }
+    }
+}
+
+#[test]
 fn an_overdue_job_is_not_called_accepted_as_its_deadline_comes_and_goes() {
     let mut world = queue_of(2);
     let intent = due_in(&world, &world.first(1), 10_000);
