@@ -66,11 +66,11 @@ fn a_forged_copy_of_an_accepted_payment_does_not_weaken_its_hold() {
     world.pool.never_checks_junk = true;
     world.prove_with(&payment[0], b"made up", 0);
     network.accept(&payment);
-    // The first gateway answers this rival's hold with the forgery.
     let world = &mut network.worlds[1];
-    world.prove_with(&world.rival(&payment[0], 0), GOOD_WITNESS, 1500);
-    network.run(100);
-    network.restart(1);
+    world.prove_with(&world.rival(&payment[0], 0), GOOD_WITNESS, 2000);
+    network.run(1300);
+    // The renewed hold is answered with that rival, and that in turn with the forgery.
+    network.worlds[0].prove(&payment[0]);
     network.run(3000);
     assert!(!claim_commits(&mut network, 2, &payment[0]));
 }
