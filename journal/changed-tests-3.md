@@ -30,11 +30,12 @@ The cure is a storm that starves the pool more often, or a scenario for that eve
 
 ## All other tests
 
-This covers the rest, up to b4dd2d4e. The reviewer wrote the mends in the last column, and nobody else has checked those.
+This covers the rest, up to dce0a8ab. The reviewer wrote the mends in the last column, and nobody else has checked those.
 
 | Test | What had changed | Verdict | Now |
 |---|---|---|---|
 | record-11's case on real processes | Deleted for tests in virtual time, which allow 16 s where it allowed 5 | **Looser.** Its limit is met only by luck, so the bug stays | Back as it was, and expected to fail |
+| till-4's case on real processes | Deleted in 921a36c7 for a test with 200 notes on a smooth link, where it had 300 on one that comes in bursts | **Looser.** It still failed in four runs of four | Back as it was, and expected to fail |
 | The links' tests | They run on a stepped clock | **As strict.** See below | One still read the machine's clock, by which a busy machine could hide an early copy. It reads the stepped one |
 | `a_passphrase_that_is_stopped_half_way…` | Nothing, but the rewrite moved to a connection that its fault did not reach | **The test was wrong.** The file is still rewritten before the keys are hidden | The fault is in the file, and the test checks that this fault stopped the rewrite |
 | `a_power_cut_while_the_index_rotates…` | A file that lacks the end of its last record must raise no alarm | **As strict.** That alarm was record-12. Each of the nine cases still has one right answer | Unchanged |

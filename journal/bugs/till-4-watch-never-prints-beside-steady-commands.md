@@ -16,6 +16,9 @@ The fix that made it [step aside in an outage](apps-4-watch-keeps-the-wallet-in-
 
 A [turn](../../crates/cli/src/wallet/watch.rs) gives up its sync only once the ledger has answered nothing for 3 s and three round trips. The bytes of a long reply count as answers while they come in, so one slow page does not end it either.
 
+**What is left:** the case on real processes still prints nothing in 70 s, and prints after 17 s with no other commands. Its link holds each piece back for as long as that takes to cross.
+We take those silences to be what ends the turn, and have not traced it.
+
 ## Tried and wrong guesses
 
 Doubling the time after each fruitless turn was weighed and left: in an outage it would soon keep `cancel` out again.
