@@ -131,6 +131,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The independent check of charters, controls and zones](independent-check-3.md)
 - [The independent check after the fixes for outages](independent-check-4.md)
 - [The independent check at the full peak](independent-check-5.md)
+- [The independent check on one machine](independent-check-6.md)
 - [After an outage](after-an-outage.md)
 - [The live page](live-page.md)
 - [The load generator](load-generator.md)
@@ -146,8 +147,16 @@ An entry describes the program as it was when it was written. [The manual](../RE
 ## Bugs
 
 One file for each bug that was fixed or tried: who found it, its cause, the fix, the wrong guesses, its test and its cost. Each is named for the test that found it.
-See also [what the fixes cost](cost-of-the-fixes.md) and [the review of the tests that they changed](changed-tests-2.md).
+See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the tests that they changed, [early](changed-tests-2.md) and [late](changed-tests-3.md).
 
+- admin-1: [A repeated `replicas move` writes a folder that cannot start](bugs/admin-1-repeated-move-keeps-an-unnamed-key.md)
+- admin-2: [After a resume that was cut off, replaced keys proved blocks above the tip](bugs/admin-2-cut-off-resume-leaves-replaced-keys-valid.md)
+- admin-3: [A repeated `replace issuer` names the wrong account to freeze](bugs/admin-3-repeated-replace-issuer-names-the-wrong-account.md)
+- admin-4: [A save of a held replica outranks and deletes the backup that has the payments](bugs/admin-4-held-replicas-backup-outranks-a-good-one.md)
+- admin-5: [After a resume from an older folder, two charters share a serial](bugs/admin-5-two-charters-share-a-serial.md)
+- admin-6: [A second resume, from a newer backup, voids the proofs of committed blocks](bugs/admin-6-second-resume-voids-proofs.md)
+- admin-7: [A cut-off `credential replace replica-N` destroys the spare key](bugs/admin-7-cut-off-replace-destroys-the-spare-key.md)
+- admin-8: [A killed `credential issue` cannot be repeated](bugs/admin-8-cut-off-issue-cannot-be-repeated.md)
 - apps-1: [A request with U+FFFD in its memo made a till call its file damaged](bugs/apps-1-odd-memo-damages-the-till.md)
 - apps-2: [Steady reads starved a till](bugs/apps-2-reads-starve-the-till.md)
 - apps-3: [More connections than `serve` had open files for stopped its wallet](bugs/apps-3-many-connections-stop-the-till.md)
@@ -181,8 +190,11 @@ See also [what the fixes cost](cost-of-the-fixes.md) and [the review of the test
 - chain-2: [A resume from a second folder lifts a freeze that the backup holds](bugs/chain-2-resume-from-a-second-folder-undoes-a-kept-freeze.md)
 - chain-3: [A cut-off `credential replace pool` can never be finished](bugs/chain-3-cut-off-pool-key-change-cannot-be-repeated.md)
 - chain-4: [A change of keys does not find a rollback](bugs/chain-4-key-change-does-not-hear-the-witness.md)
+- chain-5: [Replicas that were rolled back to before `replicas remove` waited for the removed ones](bugs/chain-5-rollback-to-before-a-removal.md)
 - chain-6: [`tally status` from a drill's folder stops production](bugs/chain-6-status-from-a-drills-folder-stops-production.md)
+- chain-7: [The first three replicas, rolled back to before `replicas add`, served a second history](bugs/chain-7-rollback-to-before-an-addition.md)
 - chain-8: [Folders from an older `tally init` do not begin as the alarm says](bugs/chain-8-network-made-by-71001ba-cannot-begin.md)
+- check-1: [An accepted job loses its nonce to an earlier rival that a peer holds unchecked](bugs/check-1-accepted-loses-to-an-unchecked-rival.md)
 - client-1: [A gateway whose only dispatcher could not prove called itself well](bugs/client-1-gateway-without-a-usable-dispatcher-stays-well.md)
 - client-2: [An accepted payment lost its nonce to its own claim](bugs/client-2-accepted-payment-loses-to-its-own-claim.md)
 - client-3: [A large payout paid a row that another device had cancelled](bugs/client-3-large-payout-pays-a-cancelled-row.md)
@@ -208,15 +220,28 @@ See also [what the fixes cost](cost-of-the-fixes.md) and [the review of the test
 - gateway-1: [Any account holder could abort a quiet gateway](bugs/gateway-1-late-jobs-abort-the-gateway.md)
 - gateway-2: [A longer patience was accepted and ignored](bugs/gateway-2-longer-patience-is-accepted-and-ignored.md)
 - gateway-3: [An accepted child was dropped while a control held its parent](bugs/gateway-3-accepted-child-dropped-under-a-control.md)
+- gateway-4: [Another's mailbox can be filled for free](bugs/gateway-4-mailbox-filled-for-free.md)
+- gateway-5: [Two documented refusals never arrived](bugs/gateway-5-refusals-that-never-arrive.md)
 - gateway-6: [An outage of the pool was taken for poison](bugs/gateway-6-outage-counts-as-poison.md)
 - gateway-7: [After an outage, accepted payments were dropped with half of their time left](bugs/gateway-7-half-the-time-after-an-outage.md)
 - gateway-8: [While a dispatcher was down the scaler replaced no prover](bugs/gateway-8-no-replacement-while-a-dispatcher-is-down.md)
 - gateway-9: [With no dispatcher, a rolling restart of the gateways lost every accepted payment](bugs/gateway-9-rolling-restart-without-dispatchers.md)
 - gateway-10: [`GetOutcome` was answered with a stranger's refusal](bugs/gateway-10-onlooker-gets-a-strangers-refusal.md)
 - gateway-11: [After one kill or restart, the whole pool proved an accepted chain's tail for ever](bugs/gateway-11-chain-livelocks-the-pool.md)
+- gateway-12: [A burst passed the limit on bad witnesses](bugs/gateway-12-burst-passes-the-limit-on-bad-witnesses.md)
 - gateway-13: [When a queue moved, an account's first payment was put behind its second](bugs/gateway-13-first-tap-loses-its-place.md)
 - history-1: [Catching up from a peer's checkpoint spoilt the trees of spent notes](bugs/history-1-twin-checkpoint-file.md)
 - history-2: [A rolling restart during a backlog dropped accepted payments](bugs/history-2-rolling-restart-drops-accepted.md)
+- inputs-1: [A search for inputs that make a server panic](bugs/inputs-1-search-for-panics.md)
+- keys-1: [Two copies of the operator's folder disagree on certificates](bugs/keys-1-certificates-across-two-folders.md)
+- keys-3: [A repeated `credential issue` hands out a revoked key](bugs/keys-3-issue-hands-out-a-revoked-folder.md)
+- keys-4: [A restart late in a change of a replica's keys names a dead end](bugs/keys-4-late-restart-names-a-dead-end.md)
+- keys-5: [An old unfreeze overtakes a later freeze](bugs/keys-5-old-unfreeze-overtakes-a-freeze.md)
+- last-1: [A control from a second folder makes the resume drop a freeze](bugs/last-1-second-folder-makes-a-resume-drop-a-freeze.md)
+- last-2: [A resume lifts a freeze that another folder ordered later](bugs/last-2-resume-lifts-a-later-freeze.md)
+- last-3: [A killed replica's backup is pruned or passed over for one that holds less](bugs/last-3-killed-replicas-backup-is-passed-over.md)
+- last-4: [A `reclaim` with no key ended at a loss of blocks, with nothing taken back](bugs/last-4-reclaim-of-all-ends-at-a-loss.md)
+- last-5: [Holds on nonces outlive their jobs, and erase each other](bugs/last-5-holds-outlive-or-erase-each-other.md)
 - ledger-1: [Replicas that were rolled back to snapshots went on with no alarm and no record](bugs/ledger-1-rollback-goes-unrecorded.md)
 - ledger-2: [One restart while most dates were wrong moved the chain clock by the whole error](bugs/ledger-2-dates-ahead-at-a-restart.md)
 - ledger-3: [Two lost disks of five began a second chain](bugs/ledger-3-minority-starts-a-second-chain.md)
@@ -233,6 +258,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and [the review of the test
 - load-1: [A standby gave back a job that its gateway had dropped](bugs/load-1-standby-gives-back-a-job-that-its-gateway-dropped.md)
 - load-2: [After one pause, a dispatcher dropped every payment with a short deadline](bugs/load-2-paused-dispatcher-refuses-short-deadlines-for-good.md)
 - load-3: [`GetOutcome` called a phone's own proof accepted](bugs/load-3-own-proof-is-called-accepted.md)
+- load-4: [A phone that can prove is never sent away from a dead pool](bugs/load-4-phone-is-never-told-to-prove.md)
 - merchant-1: [A refund outlived the loss of its payment](bugs/merchant-1-refund-after-loss.md)
 - merchant-2: [A paid row that moved up was paid again](bugs/merchant-2-payout-moved-row-paid-twice.md)
 - merchant-3: [`notices` missed an address that was listed while it was cut off](bugs/merchant-3-notices-miss-new-address.md)
@@ -272,15 +298,31 @@ See also [what the fixes cost](cost-of-the-fixes.md) and [the review of the test
 - operator-13: [A running scaler never learns a new charter](bugs/operator-13-scaler-never-learns-a-charter.md)
 - operator-14: [Gateways that 447d41e issued or revoked are never published](bugs/operator-14-gateways-changed-under-447d41e-are-never-published.md)
 - operator-15: [A replaced dispatcher keeps its links](bugs/operator-15-replaced-dispatcher-keeps-its-links.md)
+- payer-1: [After the upgrade, a cut-off payout's rows were called cancelled](bugs/payer-1-upgrade-cancels-withdrawn-rows.md)
+- payer-2: [A payroll was refused for a month in its memo](bugs/payer-2-month-in-the-memo.md)
 - purse-1: [`cancel` missed a new try that waited before it was dated](bugs/purse-1-cancel-misses-a-try-that-waits-first.md)
+- purse-1: [Commands outlasted `--timeout` while the provers or the replicas were down](bugs/purse-1-time-outs-overrun.md)
 - purse-2: [A lost cancel hid behind an older void](bugs/purse-2-lost-cancel-hides-behind-an-older-void.md)
 - purse-3: [A killed migration ruined the copy that was put back](bugs/purse-3-backup-is-ruined-after-a-killed-migration.md)
 - purse-4: [Commands hung beside an earlier release's `serve`](bugs/purse-4-commands-hang-beside-an-old-serve.md)
 - purse-5: [A `cancel` exited with 3 and was not saved](bugs/purse-5-offline-cancel-exits-3-and-is-not-saved.md)
 - purse-6: [A later call took a list's money between its two rounds](bugs/purse-6-list-loses-its-money-between-rounds.md)
+- queue-1: [Accepted claims that fall due starve accepted payments](bugs/queue-1-due-claims-starve-accepted-payments.md)
+- queue-2: [A job that was held in the pool hears "accepted" before its quote](bugs/queue-2-held-child-is-accepted-before-its-quote.md)
+- record-1: [After all replicas stopped at the peak, outcomes came late and gateways were overloaded twice](bugs/record-1-outcomes-come-late-after-an-outage.md)
+- record-2: [With no fault, accepted payments miss their deadline](bugs/record-2-accepted-payments-miss-their-deadline.md)
+- record-3: [After an outage of the pool, some receipts take over 5 s](bugs/record-3-receipts-after-an-outage-of-the-pool.md)
 - record-4: [`accepted` was said of a committed payment, and six reads went backward](bugs/record-4-accepted-after-a-commit.md)
 - record-5: [A leader that was paused just after installing a checkpoint never answered again](bugs/record-5-paused-leader-never-answered.md)
 - record-6: [`watch` could skip a hidden note for good](bugs/record-6-watch-skips-a-hidden-note.md)
+- record-7: [A wrongly sealed note needs the payer's receipt](bugs/record-7-wrongly-sealed-note.md)
+- record-8: [A stranger with no key could exhaust a gateway](bugs/record-8-stranger-exhausts-a-gateway.md)
+- record-9: [Gateways left one of two dispatchers whose links were both full](bugs/record-9-gateways-leave-one-of-two-full-dispatchers.md)
+- record-10: [A background listener is deaf for 3 minutes, and an overload cuts what commits](bugs/record-10-deaf-listeners-and-overload.md)
+- record-11: [A request was paid again, a claim missed notes, and a payment starved](bugs/record-11-starved-payment-stale-cursor-long-memo.md)
+- record-12: [A rebuild over links that break never ends, and two false alarms](bugs/record-12-rebuild-over-breaking-links.md)
+- record-13: [Four answers that broke the gateway's own rules](bugs/record-13-accepted-and-refused-untruly.md)
+- record-14: [Replacing the TLS authority failed a second of reads](bugs/record-14-new-tls-authority-fails-reads.md)
 - reports-1: [A short outage of a shared store made every replica forget old blocks for good](bugs/reports-1-store-outage-loses-blocks-for-good.md)
 - reports-2: [A store folder whose mount hung held up starts and stops](bugs/reports-2-hung-store-mount-stops-replicas.md)
 - reports-3: [A node whose standard error was a full pipe froze at its next log line](bugs/reports-3-full-log-pipe-freezes-nodes.md)
@@ -291,12 +333,35 @@ See also [what the fixes cost](cost-of-the-fixes.md) and [the review of the test
 - reports-8: [Different accounts posted under the same `webhook-id`](bugs/reports-8-webhook-ids-collide.md)
 - reports-9: [A webhook post grew past 100 kB](bugs/reports-9-webhook-post-too-large.md)
 - reports-10: [A replica whose date was 1970 never rejoined](bugs/reports-10-replica-dated-1970-never-rejoins.md)
+- reports-11: [A gRPC connection was held to 1,024 calls, and closed when 30 timed out](bugs/reports-11-grpc-limits-are-not-the-documented-ones.md)
+- revive-1: [Rolled-back replicas serve while the leader waits for the operator's date](bugs/revive-1-rollback-served-during-the-wait-for-the-date.md)
+- revive-2: [After a rollback to busy snapshots, the resume refuses a newer backup (open)](bugs/revive-2-resume-refuses-a-backup-after-busy-snapshots.md)
+- revive-3: [A replica that was rolled back across an add and a removal waited for good](bugs/revive-3-rollback-across-an-add-and-a-removal.md)
+- shop-1: [A child that was forked during a write could never load the wallet](bugs/shop-1-child-forked-during-a-write.md)
+- shop-2: [A new account did not void a lost cancel again](bugs/shop-2-lost-cancel-is-not-voided-on-a-new-account.md)
+- shop-3: [Overlapping `request` commands gave one id two amounts](bugs/shop-3-overlapping-requests.md)
+- shop-4: [`notices` called its own last cursor lost](bugs/shop-4-notices-refuses-its-own-cursor.md)
+- shop-5: [A list was half paid when a note that it counted on was taken back](bugs/shop-5-list-is-half-paid-when-a-note-is-taken-back.md)
+- shop-6: [`notices` dropped new addresses beside a bad line](bugs/shop-6-notices-drops-addresses-beside-a-bad-line.md)
+- shop-7: [`notices` stalled for as long as a lost stretch](bugs/shop-7-notices-stalls-after-a-loss.md)
+- shop-8: [The payroll's guards passed some units and a second currency](bugs/shop-8-payroll-guards.md)
+- shop-9: [Overdrafts made a batch's affordable payments give up](bugs/shop-9-overdrafts-starve-a-batch.md)
+- shop-10: [Another account's cursor is accepted](bugs/shop-10-another-accounts-cursor.md)
+- shop-11: [`receipt` printed a lost payment's receipt](bugs/shop-11-receipt-of-a-lost-payment.md)
+- storm-1: [A claim that was sent again lost its hold](bugs/storm-1-resent-claim-loses-its-hold.md)
+- storm-2: [A Prove that was repeated quickly outlived its copy](bugs/storm-2-repeated-prove-outlives-its-copy.md)
+- storm-3: [A payment on two claims waited for their twins](bugs/storm-3-payment-on-two-claims-waits-for-their-twins.md)
+- storm-4: [One flipped bit in `store-mark` keeps a restarted network down](bugs/storm-4-one-store-mark-stops-a-restart.md)
+- storm-5: [A restart during `replicas move` stops payments, and nothing names the way out](bugs/storm-5-unconfirmed-move-names-no-way-out.md)
+- storm-6: [A lost disk during `replicas add` is taken for a loss of blocks](bugs/storm-6-newcomer-brings-back-a-removed-voter.md)
+- storm-lead: [A child was accepted on a stranger's witness for its parent](bugs/storm-lead-accepted-on-a-strangers-witness.md)
 - surge-1: [A standby of 71001ba drops the claim below an accepted payment](bugs/surge-1-old-standby-drops-the-claim-below-a-payment.md)
 - surge-2: [A restarted gateway's holds outlive their jobs](bugs/surge-2-hold-outlives-its-job-and-locks-claims-out.md)
 - surge-3: [Ctrl-C of `tally up` in a backlog takes 30 s and fails](bugs/surge-3-ctrl-c-of-tally-up-hangs-and-fails.md)
 - surge-4: [A payment waits behind its claim's spare copy, and expires](bugs/surge-4-payment-waits-behind-its-claims-twin.md)
 - surge-5: [A stopping gateway stays long after its jobs' deadlines](bugs/surge-5-gateway-outstays-a-stopped-network.md)
 - tests-1: [A moment's lag had a change of replicas refused](bugs/tests-1-a-moments-lag-refuses-a-change.md)
+- tests-2: [The links' tests failed when the machine paused](bugs/tests-2-links-tests-depend-on-the-machine.md)
 - till-1: [A request read `expired`, and then `paid`](bugs/till-1-expired-request-turns-paid.md)
 - till-2: [A reclaim that waited across a loss of blocks was told that the payment is final](bugs/till-2-waiting-reclaim-is-called-final-after-a-loss.md)
 - till-4: [`watch` never printed beside steady commands on a slow link](bugs/till-4-watch-never-prints-beside-steady-commands.md)
@@ -307,7 +372,11 @@ See also [what the fixes cost](cost-of-the-fixes.md) and [the review of the test
 - tools-4: [`tally status` calls a working chain stalled](bugs/tools-4-status-calls-a-working-chain-stalled.md)
 - vault-1: [An unreadable sector in `data/chain` keeps a replica from starting](bugs/vault-1-unreadable-chain-label-crash-loop.md)
 - vault-2: [A save of an emptied replica deletes the only backup](bugs/vault-2-save-of-an-emptied-replica-prunes-the-backup.md)
+- vault-3: [Damage in `data/store-segments` ends a replica's backups](bugs/vault-3-damaged-list-of-segments.md)
+- vault-4: [`--allow-damage` saves nothing if the last block is the damaged one](bugs/vault-4-allow-damage-saves-nothing.md)
 - vault-5: [A restore fails without a writable `TMPDIR`](bugs/vault-5-restore-needs-tmpdir.md)
+- vault-6: [The Helm chart does not keep `chain-clock`](bugs/vault-6-chart-loses-the-clock-note.md)
+- vault-7: [A killed replica's backup is called whole though its log is damaged](bugs/vault-7-damaged-log-is-called-whole.md)
 - wallet-1: [`cancel` missed another device's new try](bugs/wallet-1-cancel-misses-a-new-try.md)
 - wallet-2: [With no network, a paid key was called failed](bugs/wallet-2-offline-says-failed-of-a-paid-key.md)
 - wallet-3: [`rotate` did not shut out a device on which an earlier `rotate` was cut off](bugs/wallet-3-rotate-leaves-a-device-in.md)

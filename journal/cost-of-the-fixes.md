@@ -1,7 +1,7 @@
 # What the fixes cost
 
 We timed 71001ba (old) against a newer commit, alternately, three runs each, with no warm-up. **New is c42f4bd for the surge and the wallet's command line, and a26474c for the evening peak**,
-which failed to start the first time and was timed later, by itself. No other commit was timed.
+which failed to start the first time and was timed later, by itself. [Later commits](#later-commits) were timed the same way.
 
 The machine was a virtual AMD EPYC with 32 hardware threads and 125 GiB, which ran nothing else. Its host had other tenants: its CPUs waited for the host's
 for 10 s in all in old run 3, for 20 s in new run 3, and for under 0.5 s in each other run. The peak had a fresh machine with as many threads, whose CPUs waited 0.3 to 0.7 s a run.
@@ -118,3 +118,20 @@ A difference within the old program's range is none. Three runs make a narrow ra
 - **Fewer accepted payments are lost, but some still are**: 17 to 20 against 28 to 44. About 1% fewer hear "accepted", and the share of unpaid taps is only 0.02 points lower.
 - No cost in the servers' CPU shows in the surge: 767 to 852 µs against 780 to 839. Two new runs are below the old range and one is above it, so we claim no gain either.
 - Faults, real proofs, separate machines and large wallets were not timed.
+
+## Later commits
+
+### dce0a8ab
+
+The same kind of machine, and the same commands for the evening peak and the command line. Every peak was valid, with a clean audit and no unpaid tap. Every command-line run ended with the right balance.
+
+| Run | Peak: ordinary p50; p99; p99.9; longest, ms | Worst 10 s: p99 | Longest stall, ms | Servers' CPU, µs | `pay`: median; worst, ms | `pay --key` |
+|---|---|---|---|---|---|---|
+| Old 1 | 346; 505; 620; 961 | 509 | 61 | 249 | 300.5; 352 | 294.5; 360 |
+| New 1 | 345; 506; 619; 981 | 513 | **113** | **271** | 305.5; 358 | 290.5; 348 |
+| Old 2 | 345; 504; 619; 970 | 509 | 83 | 251 | 295; 360 | 289; 346 |
+| New 2 | 343; 504; 617; 984 | 511 | **107** | 237 | 294; 347 | 290; 348 |
+| Old 3 | 344; 504; 613; 953 | 508 | 52 | 238 | 286; 343 | 286.5; 343 |
+| New 3 | 343; 504; 617; 961 | 509 | **107** | 232 | 293.5; 349 | 289.5; 348 |
+
+Every percentile is within 4 ms of the old program's range, and the CPU is above it in one run. **The longest stall is again longer in every new run**, by about 45 ms at the median. We did not trace it.
