@@ -139,10 +139,25 @@ impl NodeFolder {
 
     pub fn reload_certificate(&self) -> Result<()> {
         if files::read_text(&self.path.join(CERTIFICATE))? != self.tls.certificate().pem {
-            self.tls.renew(read_certificate(&self.path)?)?;
+            let certificate = read_certificate(&self.path)?;
+            ensure!(!self.has_moved()?, "it is for the replica's new address");
+            self.tls.renew(certificate)?;
             tracing::info!("took up a new certificate");
         }
         Ok(())
+    }
+
+    /// Whether a move has given this replica and its folder another address since it was opened. With
+    /// the new certificate, the old process could go on leading where nobody dials it.
+    fn has_moved(&self) -> Result<bool> {
+        if self.config.role != Role::Replica {
+            return Ok(false);
+        }
+        self.read_charter()?;
+        let (index, charter) = (self.peer().index, self.genesis.keys());
+        let listed = charter.member(index).map(|it| &it.address);
+        let is_there = |config: &NodeConfig| config.replicas.get(index as usize) == listed;
+        Ok(!is_there(&self.config) && read_config(&self.path).is_ok_and(|it| is_there(&it)))
     }
 
     pub(crate) fn read_charter(&self) -> Result<()> {

@@ -62,6 +62,7 @@ impl NodeFolder {
             let certificate = folder.tls.certificate();
             let seconds = certificate.seconds_left();
             left.set(seconds);
+            status.network = Some(folder.genesis().network());
             status.charter = folder.genesis().charter_serial();
             status.certificate = certificate.serial;
             if certificate.is_due() && status.alarm.is_none() {

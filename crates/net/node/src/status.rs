@@ -7,6 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tally_protocol::NetworkId;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -27,6 +28,8 @@ pub struct NodeStatus {
     pub protocol: u8,
     /// How many kinds of directive the program reads. Those that know no charters report none.
     pub directives: u8,
+    /// Release 71001ba does not say.
+    pub network: Option<NetworkId>,
     /// The serial of the newest charter that it knows.
     pub charter: u32,
     /// The charter that its certificate was issued under.

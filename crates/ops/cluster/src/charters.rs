@@ -23,6 +23,10 @@ const FORMER_GATEWAYS: usize = 200;
 /// A node that claims a certificate further above the charter is not believed, or a thief could put
 /// off its own replacement for ever.
 const SPENT_SERIALS: u32 = 16;
+/// A record that is further above the charter is damaged. No charter would retire a certificate from it.
+const MOST_SPENT_SERIALS: u32 = 1000;
+/// A date after the year 2071 must not use up the serials.
+const HIGHEST_LEAP: u32 = 3 << 30;
 
 /// What the operator's folder remembers of its own orders.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -56,7 +60,14 @@ impl Operator {
     /// The same without the folder's lock, for a caller that holds it.
     pub(crate) fn latest_serial(&self) -> Result<u32> {
         let record: KeyRecord = self.read_file(RECORD)?;
-        Ok(record.serial.max(self.genesis().charter_serial()))
+        let known = self.genesis().charter_serial();
+        ensure!(
+            record.serial.saturating_sub(known) <= MOST_SPENT_SERIALS,
+            "{RECORD} has serial {}, and this folder's newest charter is {known}: run `tally control \
+             show`. If that changes nothing, the file is damaged: set its serial to {known}",
+            record.serial
+        );
+        Ok(record.serial.max(known))
     }
 
     /// What the directives so far have come to, with which of `accounts` lack a permit.
@@ -130,14 +141,33 @@ impl Operator {
     ///
     /// Each charter gets the very next serial, so the ledger ignores one that was made from any but
     /// the charter in force. Serials that this folder has spent are passed by charters that change
-    /// nothing.
+    /// nothing, and so are those that a loss of blocks may have taken.
     pub(crate) async fn amend_charter(
         &self,
         change: impl Fn(&mut Charter) -> Result<()>,
     ) -> Result<()> {
-        let proposed: Mutex<Option<Arc<Charter>>> = Mutex::default();
+        self.order_charter(false, change).await
+    }
+
+    /// The same for a change that retires certificates. Another copy of the folder may have given one
+    /// the next serial, and no node need show it, so that serial is passed first.
+    pub(crate) async fn amend_charter_to_retire(
+        &self,
+        change: impl Fn(&mut Charter) -> Result<()>,
+    ) -> Result<()> {
+        self.order_charter(true, change).await
+    }
+
+    async fn order_charter(
+        &self,
+        retires: bool,
+        change: impl Fn(&mut Charter) -> Result<()>,
+    ) -> Result<()> {
+        let [proposed, passed]: [Mutex<Option<Arc<Charter>>>; 2] = Default::default();
         let refusal = Mutex::new(None);
         let needed = async || {
+            // First, so that the charter of the resume is known before any leap.
+            let lowest = self.lowest_serial().await?;
             let rules = self.read_rules(&[]).await?;
             if proposed.lock().is_none() {
                 self.learn_from_gateways().await?;
@@ -151,16 +181,25 @@ impl Operator {
                 in_force.serial == newest,
                 "the ledger lacks charter {newest}: if its block was lost, run `tally backup resume --unnoticed`"
             );
-            let mut proposed = proposed.lock();
+            let (mut proposed, mut passed) = (proposed.lock(), passed.lock());
+            let must_pass = || -> Result<bool> {
+                let mut listed = Charter::clone(&in_force);
+                self.list_gateways(&mut listed)?;
+                let retires = retires || listed.retired != in_force.retired;
+                Ok(lowest > in_force.serial
+                    || self.latest_serial()? > in_force.serial
+                    || retires && passed.as_ref() != Some(&in_force))
+            };
             match &*proposed {
                 Some(next) if *next == in_force => return Ok(Vec::new()),
                 Some(next) if next.serial == in_force.serial + 1 => {}
-                _ if self.latest_serial()? > in_force.serial => {
-                    let same = Charter {
-                        serial: in_force.serial + 1,
+                _ if must_pass()? => {
+                    let same = Arc::new(Charter {
+                        serial: lowest.max(in_force.serial + 1),
                         ..Charter::clone(&in_force)
-                    };
-                    return Ok(vec![Directive::Charter(same.into())]);
+                    });
+                    *passed = Some(same.clone());
+                    return Ok(vec![Directive::Charter(same)]);
                 }
                 _ => match self.next_charter(&in_force, rules.height, &change) {
                     Ok(next) => *proposed = Some(next.into()),
@@ -174,6 +213,17 @@ impl Operator {
         refusal.into_inner().map_or(Ok(()), Err)?;
         self.share_charter()?;
         self.write_client_file()
+    }
+
+    /// Wallets may hold charters of lost blocks, and ignore any other up to those serials. So after a
+    /// loss the serials go on from its date in seconds, which every copy of the folder reads alike.
+    /// The resume itself makes no leap, so that a folder which knows a lost charter can still order it.
+    async fn lowest_serial(&self) -> Result<u32> {
+        if self.has_unfinished_resume()? {
+            return Ok(0);
+        }
+        let seconds = self.read_chain().await?.tip.restored_ms / 1000;
+        Ok(seconds.min(HIGHEST_LEAP.into()) as u32)
     }
 
     /// `in_force` held at `height`.

@@ -9,9 +9,12 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 use tally_node::{Peer, Role};
+use tally_protocol::{Charter, Member};
 
 /// Phones are told every gateway's zone.
 const MAX_ZONE_BYTES: usize = 32;
+/// Lists of addresses have a place for each index up to the highest.
+const MAX_INDEX: u32 = 1 << 16;
 
 /// How many nodes of each role a network has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, SmartDefault)]
@@ -186,6 +189,40 @@ impl Layout {
         let is_later = |it: &Place| it.node.role == node.role && it.node.index > node.index;
         let at = self.0.iter().position(is_later).unwrap_or(self.0.len());
         self.0.insert(at, place);
+        Ok(())
+    }
+
+    /// Lists each replica where `charter` has it. A move that was cut off, or that another copy of the
+    /// operator's folder made, has not changed this list.
+    pub(crate) fn follow(&mut self, charter: &Charter) {
+        for member in &charter.replicas {
+            if let Some(moved) = self.with_moved(member) {
+                *self = moved;
+            }
+        }
+    }
+
+    /// Its ports are chosen as the move chose them.
+    fn with_moved(&self, member: &Member) -> Option<Self> {
+        let node = Peer::replica(member.index);
+        if self.place(node).ok()?.address()? == member.address {
+            return None;
+        }
+        let (host, port) = member.address.rsplit_once(':')?;
+        let host = match (host.trim_matches(['[', ']']), &*member.zone) {
+            (host, "") => host.to_owned(),
+            (host, zone) => format!("{host}@{zone}"),
+        };
+        let mut moved = self.clone();
+        moved.0.retain(|place| place.node != node);
+        moved.add(node, &host, port.parse().ok()?).ok()?;
+        (moved.place(node).ok()?.address()? == member.address).then_some(moved)
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        for node in self.nodes() {
+            ensure!(node.index <= MAX_INDEX, "no network has a {node}");
+        }
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 use tally_client::CheckedReader;
 use tally_node::{
@@ -36,7 +36,9 @@ impl Operator {
         let path = if nested.is_dir() { &nested } else { dir };
         take_up_ordered_authority(path)?;
         let folder = NodeFolder::inspect(path)?;
-        let layout = files::read_json(&folder.path().join(NODES))?;
+        let mut layout: Layout = files::read_json(&folder.path().join(NODES))?;
+        (layout.check()).with_context(|| format!("{NODES} in {} is damaged", path.display()))?;
+        layout.follow(&folder.genesis().keys());
         Self::create(folder, layout)
     }
 
@@ -165,9 +167,14 @@ impl Operator {
 
     pub async fn status(&self, node: Peer) -> Result<NodeStatus> {
         let place = self.layout.place(node)?;
-        self.scraper
-            .status(node, &place.metrics_address(), place.is_loopback())
-            .await
+        let (address, plain) = (place.metrics_address(), place.is_loopback());
+        let status = self.scraper.status(node, &address, plain).await?;
+        // On loopback no certificate shows who answers.
+        ensure!(
+            (status.network).is_none_or(|it| it == self.genesis().network()),
+            "a node of another network answers at {address}"
+        );
+        Ok(status)
     }
 
     /// The node's metrics, in the OpenMetrics text format.

@@ -85,7 +85,7 @@ impl Operator {
             self.layout().place(node)?;
         }
         self.check_upgraded(&[node]).await?;
-        (self.amend_charter(|charter| self.recertify(charter, node))).await
+        (self.amend_charter_to_retire(|charter| self.recertify(charter, node))).await
     }
 
     pub async fn replace_ticket_key(&self) -> Result<()> {

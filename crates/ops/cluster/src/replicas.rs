@@ -137,7 +137,7 @@ impl Operator {
         };
         (self.keep_trying(ORDER_TIMEOUT, dropped).await)
             .context("the removal is not finished, and is safe to repeat")?;
-        self.amend_charter(|charter| {
+        self.amend_charter_to_retire(|charter| {
             charter.leaving.retain(|it| !is_named(it));
             nodes.iter().for_each(|it| charter.retire(it.to_string()));
             Ok(())

@@ -1,7 +1,9 @@
 //! The operator's commands when they are cut off, run side by side, or told something old.
 
+mod moves;
 mod reach;
 mod repeats;
+mod serials;
 
 use std::{
     fs::{self, File},
@@ -16,7 +18,7 @@ use tally_api::pb::{
     GetRulesRequest, Rules, TellDateRequest, TellDateResponse,
     authority_server::{Authority, AuthorityServer},
 };
-use tally_cluster::{Operator, accounts_in};
+use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape, accounts_in};
 use tally_node::{InternalServer, NodeStatus, Peer, Role};
 use tally_protocol::{Charter, Directive};
 use tempfile::TempDir;
@@ -362,4 +364,19 @@ async fn no_key_is_replaced_while_a_prover_runs_an_older_program() {
         refused.fails_with("prover-0 runs an older program");
     }
     network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_of_another_network_at_the_same_address_has_not_answered() {
+    let (network, dir) = (Network::start().await, tempfile::tempdir().unwrap());
+    let spec = NetworkSpec {
+        work_rounds: Some(1000),
+        ..NetworkSpec::default()
+    };
+    LocalCluster::create(TALLY.as_ref(), dir.path(), Shape::default(), spec).unwrap();
+    let nodes = "operator/nodes.json";
+    fs::copy(network.dir().join(nodes), dir.path().join(nodes)).unwrap();
+    for report in Operator::open(dir.path()).unwrap().reports().await {
+        assert!(!report.has_answered(), "{report:?}");
+    }
 }

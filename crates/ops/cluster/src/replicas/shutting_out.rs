@@ -22,7 +22,9 @@ impl Operator {
         // The order itself may need the replica at its old address, if it leads.
         let moved = Self::create(self.folder().clone(), layout)?;
         let ordered = self.order_move(node, &moved).await;
+        let written = self.write_moved_folder(node, &moved);
         let keeps_key = self.with_the_way_out(node, ordered)?;
+        written.context("the move has taken hold, but its folder is not ready: run this again")?;
         self.change_layout(relocate)?;
         self.finish_with_old_key(node).await?;
         Ok(keeps_key)
@@ -39,36 +41,50 @@ impl Operator {
             return Ok(true);
         }
         let keeps_key = Mutex::new(false);
-        self.amend_charter(|charter| {
+        self.amend_charter_to_retire(|charter| {
             let mut key = charter
                 .member(node.index)
                 .context("it has just been removed")?
                 .key;
             self.key_record(|record| record.shutting_out = Some((node, charter.serial)))?;
-            let kept = self.folder_with_key(charter, node);
-            *keeps_key.lock() = kept.is_some();
-            if let Some(mut folder) = kept {
-                folder.config = NodeConfig {
-                    settings: folder.config.settings,
-                    ..moved.node_config(node, &mut None)?
-                };
-                folder.save_config()?;
-            } else {
+            let is_kept = self.folder_with_key(charter, node).is_some();
+            *keeps_key.lock() = is_kept;
+            if !is_kept {
                 moved.make_replica_folder(node)?;
                 key = self.new_replica_key(charter, node)?;
             }
             set_member(charter, moved.member(node, key)?);
-            moved.recertify(charter, node)
+            charter.retire(node.to_string());
+            Ok(())
         })
         .await?;
         Ok(keeps_key.into_inner())
+    }
+
+    /// Does nothing unless the move has taken hold, since the replica may go on from this folder.
+    fn write_moved_folder(&self, node: Peer, moved: &Self) -> Result<()> {
+        let charter = self.genesis().keys();
+        if let Some(member) = self.taken_hold(node)?
+            && member == moved.member(node, member.key)?
+            && let Some(mut folder) = self.folder_with_key(&charter, node)
+        {
+            folder.config = NodeConfig {
+                settings: folder.config.settings,
+                ..moved.node_config(node, &mut None)?
+            };
+            folder.save_config()?;
+            if !self.has_folder_for(&charter, node) {
+                moved.write_certificates(&[node], Self::usual_life())?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives a replica a new attestation key and a new TLS key, and ends the old ones at once.
     pub async fn replace_replica_keys(&self, node: Peer) -> Result<()> {
         let order = async {
             self.check_can_spare(node).await?;
-            self.amend_charter(|charter| {
+            self.amend_charter_to_retire(|charter| {
                 let member = charter
                     .member(node.index)
                     .context("it has just been removed")?
@@ -85,14 +101,19 @@ impl Operator {
     }
 
     /// The replica as a change lists it that has taken hold, though no command has seen it end.
-    fn unconfirmed(&self, node: Peer) -> Result<Option<Member>> {
+    fn taken_hold(&self, node: Peer) -> Result<Option<Member>> {
         let charter = self.genesis().keys();
         let begun = self.key_record(|record| record.shutting_out)?;
         let holds = begun.is_some_and(|(begun, serial)| {
-            begun == node && charter.has_retired(&node.to_string(), serial - 1)
+            begun == node && charter.has_retired(&node.to_string(), serial.saturating_sub(1))
         });
-        let member = charter.member(node.index).cloned();
-        Ok(member.filter(|_| holds && self.has_folder_for(&charter, node)))
+        Ok(charter.member(node.index).cloned().filter(|_| holds))
+    }
+
+    /// The same, if the folder here can run.
+    fn unconfirmed(&self, node: Peer) -> Result<Option<Member>> {
+        let can_run = self.has_folder_for(&self.genesis().keys(), node);
+        Ok(self.taken_hold(node)?.filter(|_| can_run))
     }
 
     /// A charter that shuts a replica out can take hold while another is down. Nothing confirms it
