@@ -11,10 +11,10 @@ If it names replicas' keys that no folder at hand has, the command refuses and s
 
 **Tried and wrong guesses.**
 - `GetGenesis` is refused while the replicas are held, so the handshake is used.
-- Jumping the serial after a loss would hide the clash, and silently bring back keys that the lost charter had ended.
+- A leap of the serial in the resume itself would hide the clash from a folder that knows the lost charter, and silently bring back keys that it had ended.
 
-**What remains.** If no gateway holds the lost charter, nothing shows it to the operator. A wallet that does ignores new charters until their serials pass its own.
+**If only wallets hold it**, nothing can show it to the operator, and they ignored new charters until the serials passed their own. So the first change after a resume, which would clash anyway, begins with a charter that changes nothing and has the loss's date in seconds as its serial. Every copy of the folder draws the same one, so none undoes another's change. `credential publish` is such a change.
 
-**Tests.** `a_resume_orders_again_a_charter_that_only_the_gateways_hold` and `a_resume_refuses_replicas_that_the_gateways_know_to_be_replaced` fail without it.
+**Tests.** `a_resume_orders_again_a_charter_that_only_the_gateways_hold` and `a_resume_refuses_replicas_that_the_gateways_know_to_be_replaced` fail without the first fix, and `a_wallet_that_holds_a_lost_charter_takes_the_next_one` without the leap.
 
-**Cost.** A handshake with each gateway for each such command, and a short wait if one is silent.
+**Cost.** A handshake with each gateway for each such command, and a short wait if one is silent. After the leap, a serial takes four more bytes in each reply.

@@ -8,8 +8,8 @@
 
 **Fix.** Both commands already read every node's status. A change of keys now counts the serials of the nodes' certificates as spent, and a renewal first reads a charter that any node holds. A `publish` that is refused spends none.
 
-**What remains.** The certificate of a node that does not answer, or of a monitor, is not seen, so the first form is left for those. Repeating the `replace` passes one more serial.
+That left out a monitor, and a node that is silent or lies. But no folder of this release gets more than one serial ahead of the ledger, so every retirement now first passes one. A folder of 71001ba could get further ahead, and the upgrade's `credential publish` passes those.
 
-**Test.** `certificates_from_two_copies_of_the_folder_are_retired_as_the_commands_say` fails without it.
+**Test.** `certificates_from_two_copies_of_the_folder_are_retired_as_the_commands_say` fails without the first fix, and the two tests of unseen certificates in `key_changes/serials.rs` without the second.
 
-**Cost.** None.
+**Cost.** Each retirement orders one more charter, and so takes a few more blocks.

@@ -8,9 +8,12 @@
 
 **Fix** (`replicas/shutting_out.rs`). The operator's folder records the change before it is ordered. If that has taken hold, the error says which folder to start, and a repeat finishes it with no new certificate. `credential replace replica-N` gives the same advice.
 
-**Tried and wrong guesses.** Giving that advice on every failure is unsafe: if the charter did not land, nobody dials the new host.
+**Tried and wrong guesses.**
+- Giving that advice on every failure is unsafe: if the charter did not land, nobody dials the new host.
+- We tried to end the wait by excusing the moved replica from the gate's poll. The gate's model then loses a commit (`a_moved_replica_of_three_must_still_be_polled`): the moved one leads, the other confirms an entry and comes back without it, and the third never had it. That can happen after the third has stored the charter, so the charter proves nothing.
+- The old process cannot be asked in its place, since a move is also the remedy for a stolen machine.
 
-**What remains.** Payments still stop until the new folder runs, so the find's script, which expects the command to succeed, still fails. That wait keeps a rolled-back disk from voting, and 5 replicas do not have it.
+**What remains.** Payments still stop until the new folder runs, so the find's script, which expects the command to succeed, still fails. That wait keeps a rolled-back disk from voting, and 5 replicas do not have it. `a_replica_of_three_restarts_before_a_moved_one_runs_again` is expected to fail.
 
 **Test.** `a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_new_folder` fails without it.
 

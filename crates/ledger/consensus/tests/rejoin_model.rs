@@ -130,6 +130,8 @@ enum Rule {
     OnlyFirstVoters,
     OnlyNewestVoters,
     NoRecheck,
+    /// As if a move had shut out the first leader, and that excused it.
+    WithoutMoved,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -319,6 +321,7 @@ impl Model {
         let after = |changes: u8| state.committed.voters(self.first, changes.into());
         match self.rule {
             Rule::OnlyFirstVoters => self.first,
+            Rule::WithoutMoved => self.first & !1,
             Rule::OnlyNewestVoters => after(poll.known) | poll.pending,
             _ => after(poll.known.saturating_sub(1)) | after(poll.known) | poll.pending,
         }
@@ -489,6 +492,11 @@ fn a_replica_that_forgot_a_change_must_poll_the_newcomers() {
 #[test]
 fn any_of_three_may_roll_back_while_one_is_removed_and_added_again() {
     check(model(["012", "2", "012", "012"], 2, 2), &[]);
+}
+
+#[test]
+fn a_moved_replica_of_three_must_still_be_polled() {
+    check(model(["012", "", "12", "1"], 2, 2), &[Rule::WithoutMoved]);
 }
 
 #[test]
