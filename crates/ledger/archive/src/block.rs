@@ -195,6 +195,11 @@ impl StoredBlock {
         Ok(self.intents(index..index + 1)?.remove(0))
     }
 
+    /// Of the accepted transactions.
+    pub fn transaction_ids(&self) -> io::Result<Vec<Hash>> {
+        self.ids(0..self.layout.transactions.rows)
+    }
+
     /// Reads every byte of the block against its checksums.
     pub fn verify(&self) -> io::Result<()> {
         if let Home::Disk { indexes, index } = &self.home {
@@ -302,10 +307,7 @@ impl StoredBlock {
             transactions.path(index)
         } else {
             let groups = &self.layout.transaction_groups;
-            let ids = |group| {
-                let intents = self.intents(group)?;
-                Ok(intents.iter().map(|one| one.id().into()).collect())
-            };
+            let ids = |group| self.ids(group);
             let count = self.layout.transactions.rows;
             self.paths_by_group(groups, count, &[index], ids)?.remove(0)
         };
@@ -314,6 +316,11 @@ impl StoredBlock {
             index: index as u32,
             path,
         })
+    }
+
+    fn ids(&self, indexes: Range<usize>) -> io::Result<Vec<Hash>> {
+        let intents = self.intents(indexes)?;
+        Ok(intents.iter().map(|one| one.id().into()).collect())
     }
 
     fn intents(&self, indexes: Range<usize>) -> io::Result<Vec<Intent>> {

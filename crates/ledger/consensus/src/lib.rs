@@ -39,7 +39,7 @@ mod wire {
 pub use config::{Config, MAX_PAYLOAD_BYTES, MAX_REPLICAS};
 pub use consensus::Consensus;
 pub use disk::LogUnreadable;
-pub use disk::{StoppedIndex, read_index, reset_voters};
+pub use disk::{StoppedIndex, note_served, read_index, read_served, reset_voters};
 pub use grpc::Service;
 pub use log::{CheckpointMissing, Recovered};
 pub use machine::{Checkpoint, Committed, Machine, Position};

@@ -229,6 +229,14 @@ impl Bodies {
         }
     }
 
+    /// Whether a part of this record looks as if it never reached the disk.
+    pub fn has_hole(&self, location: Location) -> io::Result<bool> {
+        crate::has_hole(
+            &self.path(location.segment),
+            location.offset.into()..location.end(),
+        )
+    }
+
     /// Makes a segment durable that an earlier process may have left unsynced.
     pub fn sync(&self, segment: u64) -> io::Result<()> {
         let synced = self.segment(segment).and_then(|file| file.sync_data());

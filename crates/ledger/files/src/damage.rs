@@ -3,8 +3,13 @@
 //! An error is damage if [`is_damage`] says so of two reads in a row, which [`read_twice_if`] makes.
 //! Even then the fault may pass, so whoever acts on it keeps the bytes until a sound copy is there.
 
+use std::fs::File;
 use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+const SECTOR_BYTES: u64 = 512;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {cause}", path.display())]
@@ -29,6 +34,23 @@ pub fn is_damage(error: &io::Error) -> bool {
     // An unreadable sector has no kind of its own: it shares one with "too many open files".
     rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
         || matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+}
+
+/// Whether some sector has only zeros within `range`, as where a power cut has kept a file's new
+/// length and not its new bytes.
+pub fn has_hole(path: &Path, range: Range<u64>) -> io::Result<bool> {
+    let file = File::open(path)?;
+    let (mut at, end) = (range.start, range.end.min(file.metadata()?.len()));
+    while at < end {
+        let next = (at + 1).next_multiple_of(SECTOR_BYTES).min(end);
+        let part = &mut [0; SECTOR_BYTES as usize][..(next - at) as usize];
+        file.read_exact_at(part, at)?;
+        if part.iter().all(|it| *it == 0) {
+            return Ok(true);
+        }
+        at = next;
+    }
+    Ok(false)
 }
 
 pub fn damaged(why: impl ToString) -> io::Error {

@@ -7,7 +7,9 @@ mod lazy_file;
 mod remote;
 
 pub use bodies::{Bodies, BodyWriter, Location, SEGMENT_BYTES, Segment, sound_parts};
-pub use damage::{confirming_damage, damaged, is_damage, naming, read_twice_if, unless_damaged};
+pub use damage::{
+    confirming_damage, damaged, has_hole, is_damage, naming, read_twice_if, unless_damaged,
+};
 pub use folders::{create_folder, sync_folder, uncache};
 pub use lazy_file::{LazyFile, MAX_OPEN_FILES};
 pub use remote::{Remote, needs_remote, with_remote_reads};

@@ -15,20 +15,28 @@ pub const MARK: &str = "store-mark";
 pub const MARK_COPY: &str = "store-mark-copy";
 /// Stands in for a mark that is lost. No store has it.
 const LOST: &str = "lost";
+const MARKS: &str = "marks";
 const CONTENTS: &[u8] = b"tally store v1\n";
+const DIGITS: usize = 32;
+/// Marks are random, so two that are this alike are one, with damage.
+const WRONG_DIGITS: usize = 2;
 
 impl Store {
+    pub(crate) fn mark(&self) -> Option<String> {
+        self.mark.lock().clone()
+    }
+
     /// Makes sure that this is the store that the data folder has used. The first call marks both,
     /// and a later one mends the folder's mark.
     pub(crate) fn recognize(&self, data: &Path) -> Result<()> {
-        let Some(mark) = self.mark.get() else {
+        self.check_mark()?;
+        let Some(mark) = self.mark() else {
             files::write_public(&data.join(SEGMENT_LIST), [])?;
-            _ = self.mark.set(self.mark_anew(data)?);
+            *self.mark.lock() = Some(self.mark_anew(data)?);
             return self.check_mark();
         };
-        self.check_mark()?;
-        if read_both(data)?.iter().any(|it| it.as_ref() != Some(mark)) {
-            write_mark(data, mark)?;
+        if read_both(data)?.iter().any(|it| it.as_ref() != Some(&mark)) {
+            write_mark(data, &mark)?;
         }
         Ok(())
     }
@@ -44,7 +52,7 @@ impl Store {
     /// An empty mount point, a wrong bucket or a balancer's page of apology must not pass for a store
     /// that has lost everything.
     pub fn check_mark(&self) -> Result<()> {
-        let Some(mark) = self.mark.get() else {
+        let Some(mark) = self.mark() else {
             return Ok(());
         };
         ensure!(
@@ -52,7 +60,7 @@ impl Store {
             "this replica's {MARK} is damaged and has no sound copy: start it again if the fault \
              has passed, or else empty its data folder, and it will rebuild from its peers"
         );
-        let name = name_of(mark);
+        let name = name_of(&mark);
         if (self.get_sound(&name, |it| (it == CONTENTS).then_some(()))?).is_some() {
             return Ok(());
         }
@@ -61,11 +69,16 @@ impl Store {
             !self.has(&name_of("none"))?,
             "it answers for objects that nobody wrote, so something else answers in its place"
         );
-        ensure!(
-            self.has(&name)?,
+        if self.has(&name)? {
+            return Ok(());
+        }
+        // 71001ba kept the mark with no checksum.
+        let mut marks = self.list(MARKS)?.objects.into_keys();
+        let meant = marks.find(|it| are_alike(it, &mark)).context(
             "it is not the one that holds this replica's old blocks: mount that one, correct \
-             [settings.store], or copy that one's objects here"
-        );
+             [settings.store], or copy that one's objects here",
+        )?;
+        *self.mark.lock() = Some(meant);
         Ok(())
     }
 }
@@ -97,14 +110,33 @@ fn read_both(data: &Path) -> io::Result<[Option<String>; 2]> {
     let read = |name, check: fn(&[u8]) -> Option<&[u8]>| {
         unless_damaged(|| {
             let bytes = fs::read(data.join(name))?;
-            let mark = check(&bytes).and_then(|it| str::from_utf8(it.trim_ascii()).ok());
-            let mark = mark.filter(|it| u128::from_str_radix(it, 16).is_ok());
-            mark.map(str::to_owned).ok_or_else(|| damaged(name))
+            check(&bytes).and_then(parse).ok_or_else(|| damaged(name))
         })
     };
     Ok([read(MARK_COPY, files::checked)?, read(MARK, |it| Some(it))?])
 }
 
+/// A byte that is no digit any more reads as a wrong digit.
+fn parse(bytes: &[u8]) -> Option<String> {
+    let bytes = Some(bytes)
+        .filter(|it| it.len() == DIGITS)
+        .unwrap_or(bytes.trim_ascii());
+    let digit = |it: &u8| {
+        if it.is_ascii_hexdigit() {
+            char::from(*it)
+        } else {
+            'x'
+        }
+    };
+    let mark: String = bytes.iter().map(digit).collect();
+    (mark.len() == DIGITS && mark.matches('x').count() <= WRONG_DIGITS).then_some(mark)
+}
+
+fn are_alike(one: &str, other: &str) -> bool {
+    let wrong = one.bytes().zip(other.bytes()).filter(|(a, b)| a != b);
+    one.len() == other.len() && wrong.count() <= WRONG_DIGITS
+}
+
 fn name_of(mark: &str) -> String {
-    format!("marks/{mark}")
+    format!("{MARKS}/{mark}")
 }

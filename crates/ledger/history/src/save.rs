@@ -161,7 +161,7 @@ impl Saver {
         }
         store.check_mark()?;
         let manifest = Manifest {
-            mark: store.mark.get().cloned(),
+            mark: store.mark(),
             ..upload.manifest(files)
         };
         // What `tally backup save` made of this very block has the same name, and holds more.

@@ -50,7 +50,7 @@ pub struct Store {
     place: Place,
     /// The data folder of a running replica that uses it.
     pub(crate) beside: OnceLock<PathBuf>,
-    pub(crate) mark: OnceLock<String>,
+    pub(crate) mark: Mutex<Option<String>>,
     /// Its own, so that a store that hangs holds none of the replica's threads. Always `Some`.
     runtime: Option<Runtime>,
     closed: CancellationToken,
@@ -94,7 +94,7 @@ impl Store {
         Ok(Arc::new(Self {
             place,
             beside: OnceLock::new(),
-            mark: mark.map_or_else(OnceLock::new, OnceLock::from),
+            mark: Mutex::new(mark),
             runtime: Some(runtime),
             closed: CancellationToken::new(),
             trouble: Mutex::default(),

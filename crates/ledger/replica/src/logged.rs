@@ -9,11 +9,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use tally_consensus::{Bodies, Location, Position, StoppedIndex};
+use tally_consensus::{Bodies, Location, Position, StoppedIndex, read_served};
 use tally_files::{damaged, is_damage};
-use tally_ledger::{Checkpoint, Checkpoints, Ledger};
+use tally_ledger::{Applied, Checkpoint, Checkpoints, Ledger};
 use tally_proof::Verifier;
-use tally_protocol::{Directive, Entry, Header, decode};
+use tally_protocol::{Directive, Entry, decode};
 
 use crate::storage::{Bookmark, LEDGER, log_dir};
 
@@ -79,6 +79,10 @@ impl LoggedBlocks {
         if is_damaged {
             (logged.damage).get_or_insert("a record of its index fails its checksum".into());
         }
+        let last_close = logged.blocks.last().map(|(_, at)| *at).or(resume_at);
+        if read_served(&log_dir(data))? > last_close.map(|it| it.index) {
+            (logged.damage).get_or_insert("the replica has served later blocks".into());
+        }
         Ok(logged)
     }
 
@@ -90,22 +94,22 @@ impl LoggedBlocks {
         Ok(log.entries.last().map(|(at, _)| *at).max(checkpointed))
     }
 
-    /// Each block's close and header, as a replica would make them from `ledger`, which must be at
-    /// the checkpoint. Blocks.
+    /// Gives `made` each block, as a replica would make it from `ledger`, which must be at the
+    /// checkpoint. Blocks.
     pub fn replay(
         &self,
         bodies: &Bodies,
-        mut ledger: Ledger,
+        ledger: &mut Ledger,
         verifier: &Verifier,
-    ) -> Result<Vec<(Position, Header)>> {
-        let (mut headers, mut entries) = (Vec::new(), Vec::new());
-        for (locations, position) in &self.blocks {
+        mut made: impl FnMut(Applied),
+    ) -> Result<()> {
+        let mut entries = Vec::new();
+        for (locations, _) in &self.blocks {
             for location in locations {
                 let entry = verifier.verify_entry_bytes(bodies.read(*location)?);
                 match entry.map(|it| it.into_inner()) {
                     Ok(Entry::Close(close)) => {
-                        let applied = ledger.apply(&mem::take(&mut entries), &close)?;
-                        headers.push((*position, applied.header));
+                        made(ledger.apply(&mem::take(&mut entries), &close)?)
                     }
                     Ok(entry) => entries.push(entry),
                     // Every replica leaves it out.
@@ -113,7 +117,7 @@ impl LoggedBlocks {
                 }
             }
         }
-        Ok(headers)
+        Ok(())
     }
 
     fn take(&mut self, bodies: &Bodies, entries: &[(Position, Location)]) -> Result<()> {

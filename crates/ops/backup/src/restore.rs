@@ -14,7 +14,11 @@ use tally_ledger::Checkpoints;
 use tally_node::{NodeFolder, files};
 use tally_replica::LOG;
 
-use crate::{source::OpenBackup, stored_segments::StoredSegments, verify::Verdict};
+use crate::{
+    source::OpenBackup,
+    stored_segments::StoredSegments,
+    verify::{LOG_SERVED, Verdict},
+};
 
 /// A file system makes it at the top of a mounted disk.
 pub const LOST_AND_FOUND: &str = "lost+found";
@@ -98,6 +102,8 @@ fn fill(
     if let Some(log) = verdict.log.as_ref().filter(|_| verdict.is_cut) {
         if !log.opens {
             fs::remove_dir_all(data.join(LOG))?;
+        } else if data.join(LOG_SERVED).try_exists()? {
+            fs::remove_file(data.join(LOG_SERVED))?;
         }
         tally_archive::cut_back(&data.join(ARCHIVE), verdict.last_archived)?;
     } else if !manifest.has_log {

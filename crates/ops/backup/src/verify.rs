@@ -20,6 +20,8 @@ use tally_replica::LoggedBlocks;
 use crate::{fetch::scratch_folder, source::OpenBackup};
 
 pub const LOG_INDEX: &str = "log/index";
+/// How far the log should reach.
+pub const LOG_SERVED: &str = "log/served";
 /// Each thread reads this many neighbours at a time.
 const STRETCH_BLOCKS: u64 = 256;
 /// Reads in a row that may fail for the moment: a minute of a store's time-outs.
@@ -61,7 +63,7 @@ impl OpenBackup {
         let scratch = scratch_folder()?;
         self.fetch(scratch.path(), |name| {
             (Blocks::FILES.iter()).any(|file| name == Path::new(ARCHIVE).join(file))
-                || [LEDGER, LOG_INDEX, MARK, MARK_COPY, SEGMENT_LIST]
+                || [LEDGER, LOG_INDEX, LOG_SERVED, MARK, MARK_COPY, SEGMENT_LIST]
                     .iter()
                     .any(|it| name.starts_with(it))
         })?;

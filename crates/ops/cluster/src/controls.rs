@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tally_api::pb::{BlockId, Rules};
+use tally_api::pb::{BlockId, CeilingAt, Rules};
 use tally_protocol::{AccountId, Control, Directive, Hash};
 
 use tally_timing::unix_ms;
@@ -107,15 +107,18 @@ impl ControlRecord {
     /// What a resume orders, by rising serial.
     ///
     /// If the block `seen_in` is lost, another copy of the folder may since have given a later
-    /// serial to a ledger that never had these controls. So those that restrict also get the newest.
-    fn after_loss(&mut self, keeps_block: bool, now_ms: u64) -> Vec<(u64, Control)> {
+    /// serial to a ledger that never had these controls. So those that restrict also get the newest,
+    /// but for a ceiling that would raise the one that the `diverged` ledger has by then.
+    fn after_loss(&mut self, diverged: Option<CeilingAt>, now_ms: u64) -> Vec<(u64, Control)> {
         let mut all = self.controls.clone();
-        if !keeps_block {
+        if let Some(kept) = diverged {
+            let later = kept.ceiling.filter(|_| kept.serial > self.seen_serial());
+            let raises = |it| matches!(it, Control::Ceiling(own) if later.is_some() && own > later);
             let restrictions = self
                 .controls
                 .iter()
                 .map(|it| it.1)
-                .filter(|it| restricts(*it));
+                .filter(|it| restricts(*it) && !raises(*it));
             let restrictions: Vec<_> = restrictions.collect();
             let last = self.draw_serial(0, now_ms);
             all.extend((last + 1 - restrictions.len() as u64..).zip(restrictions));
@@ -207,15 +210,20 @@ impl Operator {
     }
 
     /// `kept` has the blocks at [`Self::height_of_controls`] that the new chain will have.
-    pub(crate) fn controls_after_loss<'a>(
+    pub(crate) fn keeps_block_of_controls<'a>(
         &self,
         mut kept: impl Iterator<Item = &'a BlockId>,
+    ) -> Result<bool> {
+        let seen_in = self.key_record(|record| record.controls.seen_in)?;
+        Ok(seen_in.is_none_or(|(_, hash)| kept.any(|it| *it.hash == hash.0)))
+    }
+
+    /// `diverged` is of the ledger that is kept, if that lacks the block.
+    pub(crate) fn controls_after_loss(
+        &self,
+        diverged: Option<CeilingAt>,
     ) -> Result<Vec<Directive>> {
-        let controls = self.key_record(|KeyRecord { controls, .. }| {
-            let keeps_block =
-                (controls.seen_in).is_none_or(|(_, hash)| kept.any(|it| *it.hash == hash.0));
-            controls.after_loss(keeps_block, unix_ms())
-        })?;
+        let controls = self.key_record(|record| record.controls.after_loss(diverged, unix_ms()))?;
         let directive = |(serial, control)| Directive::Control { serial, control };
         Ok(controls.into_iter().map(directive).collect())
     }
@@ -343,6 +351,40 @@ mod tests {
         record.cover(control);
     }
 
+    fn diverged(kept: &Controls) -> Option<CeilingAt> {
+        Some(CeilingAt {
+            serial: kept.serial,
+            ceiling: kept.ceiling,
+        })
+    }
+
+    /// One folder orders `lost`, another then orders `later` after a rollback, and the first resumes.
+    fn after_conflict(lost: Control, later: Control) -> Controls {
+        let (mut kept, mut first) = <(Controls, ControlRecord)>::default();
+        order(lost, &mut Controls::default(), &mut first, 100);
+        order(later, &mut kept, &mut ControlRecord::default(), 200);
+        for (serial, control) in first.after_loss(diverged(&kept), 300) {
+            kept.obey(serial, control);
+        }
+        kept
+    }
+
+    #[test]
+    fn the_lower_of_two_histories_ceilings_holds() {
+        for (lost, later) in [(5, Some(9)), (9, Some(5)), (5, None)] {
+            let kept = after_conflict(Control::Ceiling(Some(lost)), Control::Ceiling(later));
+            assert_eq!(kept.ceiling, Some(5));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the later unfreeze is undone")]
+    fn a_lost_freeze_yields_to_another_folders_later_unfreeze() {
+        let ada = AccountId([1; 32]);
+        let kept = after_conflict(Control::Freeze(ada), Control::Unfreeze(ada));
+        assert!(kept.frozen.is_empty(), "the later unfreeze is undone");
+    }
+
     #[test]
     fn a_confirmed_unfreeze_lifts_a_freeze_that_no_read_showed() {
         let (ada, mut record) = (AccountId([1; 32]), ControlRecord::default());
@@ -371,7 +413,7 @@ mod tests {
         }
         let (mut kept, mut second) = <(Controls, ControlRecord)>::default();
         order(Control::Freeze(bob), &mut kept, &mut second, 200);
-        for (serial, control) in first.after_loss(false, 300) {
+        for (serial, control) in first.after_loss(diverged(&kept), 300) {
             kept.obey(serial, control);
         }
         assert_eq!(kept.frozen, [ada, bob].into());
@@ -391,7 +433,7 @@ mod tests {
             200,
         );
         order(Control::Freeze(bob), &mut ledger, &mut first, 300);
-        for (serial, control) in first.after_loss(false, 400) {
+        for (serial, control) in first.after_loss(diverged(&later_backup), 400) {
             later_backup.obey(serial, control);
         }
         assert_eq!(later_backup.frozen, [ada, bob].into());

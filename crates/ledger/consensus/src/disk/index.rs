@@ -13,7 +13,7 @@ use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::codeq::{Decode, Encode};
 use raft_log::{RaftLog, chunked_wal};
 
-use super::repair;
+use super::repair::{self, Repairs};
 use crate::log::{OnDurable, Recovered, Vote, next_index};
 use crate::members::Roster;
 use crate::{Location, Position, ReplicaSet, files};
@@ -30,7 +30,7 @@ pub struct Index {
 }
 
 impl Index {
-    pub fn open(folder: &Path, alarms: &mut Vec<String>) -> anyhow::Result<Self> {
+    pub fn open(folder: &Path, repairs: &mut Repairs) -> anyhow::Result<Self> {
         let chunks = folder.join("index");
         files::create_folder(&chunks)?;
         let wal = chunked_wal::Config {
@@ -40,7 +40,7 @@ impl Index {
             flush_batch_wait: Some(Duration::ZERO),
             ..chunked_wal::Config::new(chunks.to_str().context("the path is not UTF-8")?)
         };
-        let cut_bytes = repair::cut_torn_tail(&wal, &folder.join("damaged"), alarms)?;
+        let cut_bytes = repair::cut_torn_tail(&wal, &folder.join("damaged"), repairs)?;
         // `LogState` is the cache.
         let config = raft_log::Config {
             wal,

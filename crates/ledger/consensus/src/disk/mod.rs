@@ -6,6 +6,7 @@
 
 mod index;
 mod repair;
+mod served;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,6 +22,8 @@ use parking_lot::Mutex;
 
 use self::index::{Completion, Index};
 pub use self::repair::LogUnreadable;
+use self::repair::Repairs;
+pub use self::served::{note_served, read_served};
 use crate::config::BATCH_BYTES;
 use crate::log::{Disk, Entry, OnDurable, Recovered, Write};
 use crate::members::Roster;
@@ -44,14 +47,14 @@ impl FileDisk {
         bodies: Bodies,
         checkpoint: Option<Position>,
     ) -> anyhow::Result<(Self, Recovered)> {
-        let mut alarms = Vec::new();
-        let mut index = Index::open(folder, &mut alarms)
+        let mut repairs = Repairs::default();
+        let mut index = Index::open(folder, &mut repairs)
             .with_context(|| format!("cannot open the log in {}", folder.display()))?;
-        repair::drop_damaged_bodies(&mut index, &bodies, checkpoint, &mut alarms)?;
-        let recovered = Recovered {
-            alarms,
-            ..index.recover()?
-        };
+        repair::drop_damaged_bodies(&mut index, &bodies, checkpoint, &mut repairs)?;
+        let mut recovered = index.recover()?;
+        let end = recovered.entries.last().map(|(at, _)| *at).max(checkpoint);
+        let served = read_served(folder)?.zip(end);
+        recovered.alarms = repairs.alarms(served.is_some_and(|(served, end)| served <= end.index));
         let locations = recovered.entries.iter().filter_map(|(_, at)| *at);
         for segment in BTreeSet::from_iter(locations.map(|at| at.segment)) {
             bodies.sync(segment)?;
@@ -81,7 +84,7 @@ pub struct StoppedIndex {
 /// What a start would find in the index of the stopped log in `folder`. It repairs as a start does,
 /// so give it a copy. Blocks.
 pub fn read_index(folder: &Path) -> anyhow::Result<StoppedIndex> {
-    let mut index = Index::open(folder, &mut Vec::new())?;
+    let mut index = Index::open(folder, &mut Repairs::default())?;
     Ok(StoppedIndex {
         is_damaged: index.cut_bytes >= index::ENTRY_BYTES,
         log: index.recover()?,
@@ -92,10 +95,11 @@ pub fn read_index(folder: &Path) -> anyhow::Result<StoppedIndex> {
 /// members become blank entries. Do the same to every log that it will meet. Blocks.
 pub fn reset_voters(folder: &Path, voters: ReplicaSet) -> anyhow::Result<()> {
     anyhow::ensure!(voters.is_valid(), "{voters:?} cannot be a log's voters");
-    let mut alarms = Vec::new();
-    let mut index = Index::open(folder, &mut alarms)
+    let mut repairs = Repairs::default();
+    let mut index = Index::open(folder, &mut repairs)
         .with_context(|| format!("cannot open the log in {}", folder.display()))?;
-    (alarms.iter()).for_each(|alarm| tracing::error!(alarm, "repaired a damaged log"));
+    (repairs.alarms(false).iter())
+        .for_each(|alarm| tracing::error!(alarm, "repaired a damaged log"));
     index.save_roster(&Roster::new(voters))?;
     Ok(index.recover().map(drop)?)
 }

@@ -25,6 +25,42 @@ type Wal = ChunkedWal<RaftWalTypes<Records>>;
 #[error("the log cannot be read: {0}")]
 pub struct LogUnreadable(io::Error);
 
+/// What a start has cut from the log.
+#[derive(Debug, Default)]
+pub struct Repairs {
+    damage: Vec<String>,
+    holes: Vec<String>,
+}
+
+/// What a power cut leaves of a sound disk's last write.
+enum Tear {
+    /// The file lacks its end.
+    Short,
+    /// A disk that loses a sector leaves the same bytes.
+    Hole,
+}
+
+impl Repairs {
+    fn report(&mut self, repair: String, tear: Option<Tear>) {
+        match tear {
+            Some(Tear::Short) => tracing::warn!(repair, "the log's last write was cut short"),
+            Some(Tear::Hole) => self.holes.push(repair),
+            None => self.damage.push(repair),
+        }
+    }
+
+    /// Holes are damage too, unless the log still `has_all_served`.
+    pub fn alarms(mut self, has_all_served: bool) -> Vec<String> {
+        for repair in self.holes {
+            match has_all_served {
+                true => tracing::warn!(repair, "the log's last write has a hole"),
+                false => self.damage.push(repair),
+            }
+        }
+        self.damage
+    }
+}
+
 /// A blackout can leave a hole in the newest records of every replica at once, and raft-log refuses
 /// to open such a chunk. Keeps a copy in `evidence`, cuts the chunk at its last good record, and
 /// returns the bytes cut. It cuts only where a second reading finds a bad record too.
@@ -34,7 +70,7 @@ pub struct LogUnreadable(io::Error);
 pub fn cut_torn_tail(
     config: &Config,
     evidence: &Path,
-    alarms: &mut Vec<String>,
+    repairs: &mut Repairs,
 ) -> anyhow::Result<u64> {
     let lock = Wal::acquire_lock(config).context("another process has it open")?;
     let Scan {
@@ -63,26 +99,18 @@ pub fn cut_torn_tail(
         let file = File::options().write(true).open(&path)?;
         file.set_len(good_bytes)?;
         file.sync_all()?;
-        let copy = copy.display();
         let cut_bytes = all_bytes.saturating_sub(good_bytes);
+        let tear = match error.kind() == ErrorKind::UnexpectedEof && cut_bytes < ENTRY_BYTES {
+            true => Some(Tear::Short),
+            false => files::has_hole(&copy, good_bytes..all_bytes)?.then_some(Tear::Hole),
+        };
+        let copy = copy.display();
         let what =
             format!("cut {path} at a damaged record at byte {good_bytes}; its copy is {copy}");
-        report(
-            what,
-            error.kind() == ErrorKind::UnexpectedEof && cut_bytes < ENTRY_BYTES,
-            alarms,
-        );
+        repairs.report(what, tear);
         Ok(cut_bytes)
     };
     damage.into_iter().map(cut).sum()
-}
-
-/// A file that only lacks the end of its last write is what a power cut leaves of a sound disk.
-fn report(repair: String, is_torn_write: bool, alarms: &mut Vec<String>) {
-    match is_torn_write {
-        true => tracing::warn!(repair, "the log's last write was cut short"),
-        false => alarms.push(repair),
-    }
 }
 
 struct Scan {
@@ -128,7 +156,7 @@ pub fn drop_damaged_bodies(
     index: &mut Index,
     bodies: &Bodies,
     checkpoint: Option<Position>,
-    alarms: &mut Vec<String>,
+    repairs: &mut Repairs,
 ) -> anyhow::Result<()> {
     let entries = index.entries()?;
     let covered = entries
@@ -139,7 +167,7 @@ pub fn drop_damaged_bodies(
     // Read forward, though only the last is wanted: backward, a cold disk reads nothing ahead.
     if let Some((position, error)) = damaged(bodies, before).last().transpose()? {
         index.purge(position)?;
-        alarms.push(format!("dropped the log up to {position}: {error}"));
+        repairs.report(format!("dropped the log up to {position}: {error}"), None);
     }
     if let Some((position, error)) = damaged(bodies, after).next().transpose()? {
         // A power cut leaves one of these, on every replica at once.
@@ -151,15 +179,15 @@ pub fn drop_damaged_bodies(
         ensure!(torn.contains(&error.kind()), LogUnreadable(error));
         index.truncate(position.index)?;
         let dropped = after.iter().filter(|(at, _)| *at >= position);
-        let bytes: usize = dropped
-            .filter_map(|(_, at)| Some(at.as_ref()?.length()))
-            .sum();
-        let is_torn_write = error.kind() == ErrorKind::UnexpectedEof && bytes as u64 <= GROUP_BYTES;
-        report(
-            format!("dropped the log from {position} on: {error}"),
-            is_torn_write,
-            alarms,
-        );
+        let dropped: Vec<_> = dropped.filter_map(|(_, at)| *at).collect();
+        let bytes: usize = dropped.iter().map(Location::length).sum();
+        let has_hole = |it: &Location| bodies.has_hole(*it).unwrap_or(false);
+        let tear = match error.kind() {
+            _ if bytes as u64 > GROUP_BYTES => None,
+            ErrorKind::UnexpectedEof => Some(Tear::Short),
+            _ => dropped.first().is_some_and(has_hole).then_some(Tear::Hole),
+        };
+        repairs.report(format!("dropped the log from {position} on: {error}"), tear);
     }
     Ok(())
 }
@@ -196,7 +224,7 @@ mod tests {
             paths.sort();
             paths
         };
-        let mut index = Index::open(folder.path(), &mut Vec::new()).unwrap();
+        let mut index = Index::open(folder.path(), &mut Repairs::default()).unwrap();
         let mut count = 0;
         while chunks().len() < 2 {
             for index_in_log in count..count + 1000 {
@@ -225,11 +253,14 @@ mod tests {
                 fs::write(&full, &tail).unwrap();
                 fs::write(&successor, unwritten).unwrap();
 
-                let mut alarms = Vec::new();
-                let mut index = Index::open(folder.path(), &mut alarms).unwrap();
+                let mut repairs = Repairs::default();
+                let mut index = Index::open(folder.path(), &mut repairs).unwrap();
                 let kept = index.recover().unwrap().entries.len() as u64;
                 assert!(kept > count - 1020, "{kept} of {count}");
-                assert_eq!(alarms.is_empty(), tail != holed && unwritten.is_empty());
+                assert_eq!(
+                    repairs.alarms(false).is_empty(),
+                    tail != holed && unwritten.is_empty()
+                );
             }
         }
     }
@@ -241,7 +272,7 @@ mod tests {
         file.write_all_at(&[0x5a; 40], 1000).unwrap();
         let length = file.metadata().unwrap().len();
 
-        let refusal = Index::open(folder.path(), &mut Vec::new()).err();
+        let refusal = Index::open(folder.path(), &mut Repairs::default()).err();
         assert!(refusal.unwrap().to_string().contains("is damaged at byte"));
         assert_eq!(file.metadata().unwrap().len(), length);
     }
@@ -250,7 +281,7 @@ mod tests {
     fn a_stopped_index_that_is_short_is_not_damaged_and_one_with_a_wrong_byte_is() {
         let folder = tempfile::tempdir().unwrap();
         let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
-        let mut index = Index::open(folder.path(), &mut Vec::new()).unwrap();
+        let mut index = Index::open(folder.path(), &mut Repairs::default()).unwrap();
         for (number, location) in (0..).zip(bodies.writer().write(&[[7; 9]; 3]).unwrap()) {
             let position = Position {
                 term: 1,
@@ -283,7 +314,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
         let locations = bodies.writer().write(&[[7; 100]; 3]).unwrap();
-        let mut index = Index::open(folder.path(), &mut Vec::new()).unwrap();
+        let mut index = Index::open(folder.path(), &mut Repairs::default()).unwrap();
         for (index_in_log, location) in (0..).zip(&locations) {
             let position = Position {
                 term: 1,
@@ -313,7 +344,7 @@ mod tests {
         let at = |index| Position { term: 1, index };
         let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
         let locations = bodies.writer().write(&[[7; 100]; 10]).unwrap();
-        let mut index = Index::open(folder.path(), &mut Vec::new()).unwrap();
+        let mut index = Index::open(folder.path(), &mut Repairs::default()).unwrap();
         for (number, location) in (0..).zip(&locations) {
             index.append(at(number), Some(*location)).unwrap();
         }
@@ -326,11 +357,58 @@ mod tests {
             segment.write_all_at(&[0], inside).unwrap();
         }
 
-        let mut alarms = Vec::new();
-        drop_damaged_bodies(&mut index, &bodies, Some(at(4)), &mut alarms).unwrap();
+        let mut repairs = Repairs::default();
+        drop_damaged_bodies(&mut index, &bodies, Some(at(4)), &mut repairs).unwrap();
         let kept = index.recover().unwrap().entries;
         let kept: Vec<_> = kept.iter().map(|(position, _)| position.index).collect();
         assert_eq!(kept, [3, 4, 5, 6]);
+        let alarms = repairs.alarms(true);
         assert_eq!(alarms.len(), 2, "{alarms:?}");
+    }
+
+    /// Whether a start raises an alarm if the last of three entries is overwritten with `byte`, in
+    /// the index or in its segment.
+    fn raises_alarm(is_in_index: bool, byte: u8, served: Option<u64>) -> bool {
+        let folder = tempfile::tempdir().unwrap();
+        let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
+        let locations = bodies.writer().write(&[[7; 100]; 3]).unwrap();
+        let mut log = Index::open(folder.path(), &mut Repairs::default()).unwrap();
+        for (index, location) in (0..).zip(&locations) {
+            log.append(Position { term: 1, index }, Some(*location))
+                .unwrap();
+        }
+        log.recover().unwrap();
+        drop(log);
+        let (path, length) = match is_in_index {
+            true => {
+                let name = Config::chunk_file_name(ChunkId(0));
+                (folder.path().join("index").join(name), ENTRY_BYTES as usize)
+            }
+            false => (bodies.segments().unwrap().remove(0).path, 108),
+        };
+        let whole = fs::read(&path).unwrap();
+        fs::write(
+            path,
+            [&whole[..whole.len() - length], &vec![byte; length]].concat(),
+        )
+        .unwrap();
+        served.inspect(|it| crate::note_served(folder.path(), *it).unwrap());
+
+        let (disk, recovered) = FileDisk::open(folder.path(), bodies, None).unwrap();
+        let (queue, thread) = disk.writer.lock().take().unwrap();
+        drop(queue);
+        thread.join().unwrap();
+        assert_eq!(recovered.entries.len(), 2);
+        !recovered.alarms.is_empty()
+    }
+
+    #[test]
+    fn a_hole_is_no_damage_if_all_that_was_served_is_kept() {
+        for is_in_index in [true, false] {
+            assert!(!raises_alarm(is_in_index, 0, Some(1)));
+            assert!(raises_alarm(is_in_index, 0, Some(2)));
+            assert!(raises_alarm(is_in_index, 0, None));
+            assert!(raises_alarm(is_in_index, 0x5a, Some(1)));
+        }
     }
 }

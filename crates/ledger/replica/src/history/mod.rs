@@ -5,13 +5,13 @@ mod clock_note;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use tally_consensus::Consensus;
+use tally_consensus::{Consensus, note_served};
 use tally_history::HighWater;
 use tally_node::NodeFolder;
 use tokio::task::spawn_blocking;
 
 pub use self::clock_note::{note_clock, recall_clock};
-use crate::driver::Driver;
+use crate::{driver::Driver, storage::log_dir};
 
 pub struct Host {
     pub consensus: Consensus,
@@ -43,11 +43,17 @@ pub async fn note_high_water(folder: NodeFolder, driver: Arc<Driver>) -> Result<
     let (folder, mut tips) = (Arc::new(folder), driver.tip.subscribe());
     loop {
         tips.changed().await?;
-        let Ok(reached) = driver.serving_tip().map(|tip| HighWater::of(&tip.header)) else {
+        let served = driver.serving_tip();
+        let Ok((reached, close)) = served.map(|tip| (HighWater::of(&tip.header), tip.position))
+        else {
             continue;
         };
         let folder = folder.clone();
-        if let Err(error) = spawn_blocking(move || reached.note(&folder)).await? {
+        let note = move || {
+            let log = log_dir(&folder.data_dir());
+            (reached.note(&folder)).and(close.map_or(Ok(()), |it| note_served(&log, it.index)))
+        };
+        if let Err(error) = spawn_blocking(note).await? {
             tracing::debug!(%error, "cannot note the high-water mark");
         }
     }

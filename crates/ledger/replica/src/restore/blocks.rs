@@ -3,9 +3,9 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use tally_api::pb::{BlockId, HeldBlocks};
+use tally_api::pb::{BlockId, HeldBlocks, ListedBlock};
 use tally_archive::{Archive, StoredBlock};
-use tally_protocol::{Header, SignedHeader};
+use tally_protocol::{Hash, Header, SignedHeader};
 
 use crate::storage::Storage;
 
@@ -79,6 +79,12 @@ impl Blocks {
         })
     }
 
+    /// `None` unless the archive has it.
+    pub fn listed(&self, height: u64) -> Option<ListedBlock> {
+        let list = |it: &StoredBlock| Ok(listing(it.header(), &it.transaction_ids()?));
+        self.archive.upgrade()?.read(height, list).ok()
+    }
+
     /// A block that turns out to be damaged leaves the archive, and the one before is the newest.
     fn newest(&self) -> Option<Header> {
         loop {
@@ -115,6 +121,14 @@ impl Blocks {
 
     fn read<T>(&self, height: u64, read: impl Fn(&StoredBlock) -> T) -> Option<T> {
         self.archive.upgrade()?.read(height, |it| Ok(read(it))).ok()
+    }
+}
+
+pub fn listing(header: &Header, transactions: &[Hash]) -> ListedBlock {
+    ListedBlock {
+        id: Some(id_of(header)),
+        parent: Bytes::copy_from_slice(&header.parent.0),
+        transactions: transactions.iter().flat_map(|it| it.0).collect(),
     }
 }
 

@@ -1,31 +1,43 @@
 //! Tells a resume of every block on this disk. A killed replica's last ones are only in its log.
 
 use anyhow::{Context, Result};
-use tally_api::pb::HeldBlocks;
+use tally_api::pb::{CeilingAt, GetBlocksRequest, HeldBlocks, ListedBlock};
 use tally_consensus::Position;
 use tally_files::is_damage;
 use tally_ledger::Ledger;
 use tally_proof::Verifier;
 use tally_protocol::Header;
 
-use super::Restore;
+use super::{Restore, blocks::listing};
 use crate::{LoggedBlocks, machine::Tip};
+
+/// What the log makes.
+#[derive(Default)]
+struct Replayed {
+    headers: Vec<Header>,
+    listed: Vec<ListedBlock>,
+    ceiling: Option<CeilingAt>,
+    /// Where it ends.
+    last: Option<Position>,
+}
 
 impl Restore {
     /// Blocks on the disk. It is exact only while the replica waits, with its log closed.
-    pub(super) fn held_blocks(&self, heights: &[u64]) -> Result<HeldBlocks> {
+    pub(super) fn held_blocks(&self, asked: &GetBlocksRequest) -> Result<HeldBlocks> {
         let running = self.driver.get().map(|it| it.tip.borrow().clone());
         let tip = running.clone().or_else(|| self.first_tip.upgrade());
         let tip = tip.context("it is starting: run this again")?;
-        let (mut logged, last, is_damaged) = match self.replay_after(&tip) {
-            Ok((logged, last)) => (logged, last, false),
+        let (replayed, is_damaged) = match self.replay_after(&tip, asked) {
+            Ok(replayed) => (replayed, false),
             // The log may have been purged meanwhile.
-            Err(_) if running.is_some() => (Vec::new(), None, false),
+            Err(_) if running.is_some() => (Replayed::default(), false),
             Err(error) if self.disk().is_damaged || error.downcast_ref().is_some_and(is_damage) => {
-                (Vec::new(), None, true)
+                (Replayed::default(), true)
             }
             Err(error) => return Err(error.context("its log cannot be read")),
         };
+        let (mut logged, mut listed) = (replayed.headers, replayed.listed);
+        listed.extend(asked.listed.iter().filter_map(|it| self.blocks.listed(*it)));
         if is_damaged || self.disk().is_damaged {
             // No replay shows its last blocks, but the last one that it served stands for them.
             let end = logged
@@ -36,24 +48,39 @@ impl Restore {
             logged.extend(served.filter(|it| it.restored_ms == self.chain().0 && it.height > end));
         }
         let blocks = self.blocks.clone().with_logged(logged);
-        let held = blocks.held(heights);
+        let held = blocks.held(&asked.heights);
         Ok(HeldBlocks {
-            last_term: last.max(tip.position).map_or(0, |it| it.term),
+            last_term: replayed.last.max(tip.position).map_or(0, |it| it.term),
             is_damaged,
+            listed,
+            ceiling: replayed.ceiling,
             ..held.context("its newest block cannot be read")?
         })
     }
 
-    /// The blocks that the log makes, and where it ends.
-    fn replay_after(&self, tip: &Tip) -> Result<(Vec<Header>, Option<Position>)> {
+    fn replay_after(&self, tip: &Tip, asked: &GetBlocksRequest) -> Result<Replayed> {
         let (data, bodies) = (self.folder.data_dir(), &self.bodies);
         let logged = LoggedBlocks::after(&data, bodies, tip.header.height, tip.position)?;
-        if logged.height <= self.blocks.height() {
-            return Ok((Vec::new(), logged.last));
+        let mut replayed = Replayed {
+            last: logged.last,
+            ..Replayed::default()
+        };
+        if logged.height <= self.blocks.height() && !asked.wants_ceiling {
+            return Ok(replayed);
         }
         let verifier = Verifier::new(self.folder.genesis().clone());
-        let made = logged.replay(bodies, Ledger::from_view(tip.view.clone()), &verifier)?;
-        let headers = made.into_iter().map(|(_, header)| header);
-        Ok((headers.collect(), logged.last))
+        let mut ledger = Ledger::from_view(tip.view.clone());
+        logged.replay(bodies, &mut ledger, &verifier, |made| {
+            if asked.listed.contains(&made.header.height) {
+                (replayed.listed).push(listing(&made.header, made.transactions.leaves()));
+            }
+            replayed.headers.push(made.header);
+        })?;
+        let controls = ledger.view().controls();
+        replayed.ceiling = asked.wants_ceiling.then_some(CeilingAt {
+            serial: controls.serial,
+            ceiling: controls.ceiling,
+        });
+        Ok(replayed)
     }
 }

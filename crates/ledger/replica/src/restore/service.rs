@@ -119,7 +119,7 @@ impl restore_server::Restore for Service {
 
     async fn get_blocks(&self, request: Request<GetBlocksRequest>) -> Served<HeldBlocks> {
         let read = |restore: &Restore, asked: GetBlocksRequest| {
-            with_remote_reads(|| restore.held_blocks(&asked.heights))
+            with_remote_reads(|| restore.held_blocks(&asked))
         };
         self.for_operator(request, read).await
     }

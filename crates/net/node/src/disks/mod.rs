@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use tally_api::pb::Disk;
 use tally_protocol::MAX_REPLICAS;
 
-pub use self::plan::{Holdings, Misfit, disks_to_replace};
+pub use self::plan::{Holdings, Misfit, disks_to_replace, disputed_heights};
 
 /// Each replica's disk by its index, or `None` if it does not answer.
 #[derive(Clone, Debug, Default)]

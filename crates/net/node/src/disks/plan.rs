@@ -4,11 +4,12 @@
 //! a resume keeps the disks of one, and replaces the others. It does that only if they hold no
 //! transaction that those lack.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
-use tally_api::pb::{BlockId, Disk, HeldBlocks};
+use tally_api::pb::{BlockId, Disk, HeldBlocks, ListedBlock};
 
-/// A disk that has history, with its blocks at every height that another's newest or last paid is.
+/// A disk that has history, with its blocks at every height that another's newest or last paid is,
+/// and its transactions at the [`disputed_heights`].
 #[derive(Clone, Debug)]
 pub struct Holdings {
     pub replica: u32,
@@ -21,8 +22,7 @@ pub struct Holdings {
 #[display(
     "no sound disk of the newest chain holds every payment that the others do, so nothing was \
      done. Restore the right backup on the replicas whose blocks are to be given up, or empty \
-     their data folders, and run this again. A disk that was rolled back may hold a newer \
-     backup's payments in a block of its own, which counts as different.{_0}"
+     their data folders, and run this again.{_0}"
 )]
 pub struct Misfit(String);
 
@@ -46,13 +46,19 @@ pub fn disks_to_replace(disks: &[Holdings]) -> Result<u32, Misfit> {
     let replaced_by = |source: &Holdings| {
         let mut others = disks.iter().filter(|it| !source.goes_on_from(it));
         others.try_fold(0, |replaced, it| {
-            let holds_all = source.holds(&it.blocks.last_paid) == Some(true);
-            holds_all.then_some(replaced | 1 << it.replica)
+            (source.holds_payments_of(it)).then_some(replaced | 1 << it.replica)
         })
     };
     let replaced = sources.into_iter().find_map(replaced_by);
     (replaced.or(disks.is_empty().then_some(0)))
         .ok_or_else(|| Misfit(disks.iter().map(Holdings::describe).collect()))
+}
+
+/// Where one disk has its last payments, and another has a different block.
+pub fn disputed_heights(disks: &[Holdings]) -> Vec<u64> {
+    let last_paid = disks.iter().map(|it| &it.blocks.last_paid);
+    let disputed = last_paid.filter(|block| disks.iter().any(|it| it.holds(block) == Some(false)));
+    Vec::from_iter(BTreeSet::from_iter(disputed.map(height_of)))
 }
 
 impl Holdings {
@@ -65,6 +71,22 @@ impl Holdings {
         let block = block.as_ref()?;
         let own = (self.blocks.found.iter()).find(|it| it.height == block.height)?;
         Some(own == block)
+    }
+
+    /// A snapshot of a busy replica ends in an open block. After a rollback it closes that itself, so
+    /// its last payments are in a sibling of the real block, which has them too.
+    fn holds_payments_of(&self, other: &Self) -> bool {
+        let last_paid = &other.blocks.last_paid;
+        let has_sibling = |theirs: &ListedBlock| {
+            let mut siblings = self
+                .blocks
+                .listed
+                .iter()
+                .filter(|it| it.parent == theirs.parent);
+            siblings.any(|it| transactions(it).is_superset(&transactions(theirs)))
+        };
+        let listed = other.blocks.listed.iter().find(|it| it.id == *last_paid);
+        self.holds(last_paid) == Some(true) || listed.is_some_and(has_sibling)
     }
 
     /// Whether the two logs are of one history, in which this disk has come at least as far, so that
@@ -109,6 +131,51 @@ impl Holdings {
     }
 }
 
+fn transactions(block: &ListedBlock) -> BTreeSet<&[u8; 32]> {
+    block.transactions.as_chunks().0.iter().collect()
+}
+
 fn height_of(block: &Option<BlockId>) -> u64 {
     block.as_ref().map_or(0, |it| it.height)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its last block, 5, has this parent and these transactions.
+    fn disk(replica: u32, parent: u8, transactions: &[u8]) -> Holdings {
+        let id = BlockId {
+            height: 5,
+            hash: vec![replica as u8; 32].into(),
+        };
+        let blocks = HeldBlocks {
+            newest: Some(id.clone()),
+            last_paid: Some(id.clone()),
+            found: vec![id.clone()],
+            listed: vec![ListedBlock {
+                id: Some(id),
+                parent: vec![parent; 32].into(),
+                transactions: transactions.iter().flat_map(|it| [*it; 32]).collect(),
+            }],
+            ..HeldBlocks::default()
+        };
+        Holdings {
+            replica,
+            disk: Disk::default(),
+            blocks,
+        }
+    }
+
+    #[test]
+    fn a_block_is_given_up_only_for_a_sibling_that_has_all_its_transactions() {
+        let beside = |other| disks_to_replace(&[other, disk(1, 0, &[1, 2, 3])]).ok();
+        assert_eq!(beside(disk(0, 0, &[1, 3])), Some(0b01));
+        assert_eq!(beside(disk(0, 0, &[1, 2, 3, 4])), Some(0b10));
+        assert_eq!(beside(disk(0, 0, &[1, 4])), None);
+        assert_eq!(beside(disk(0, 9, &[1, 3])), None);
+        let mut unlisted = disk(0, 0, &[1]);
+        unlisted.blocks.listed.clear();
+        assert_eq!(beside(unlisted), None);
+    }
 }

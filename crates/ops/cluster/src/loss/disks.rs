@@ -4,11 +4,14 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::{join_all, try_join_all};
 use tally_api::{
     charter_bytes,
-    pb::{Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss, restore_client::RestoreClient},
+    pb::{
+        CeilingAt, Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss,
+        restore_client::RestoreClient,
+    },
 };
 use tally_node::{
     NodeFolder, Peer,
-    disks::{Disks, Holdings, named_by},
+    disks::{Disks, Holdings, disputed_heights, named_by},
 };
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::timeout;
@@ -23,7 +26,8 @@ const CALL_TIMEOUT: std::time::Duration = RESTART.saturating_mul(6);
 fn client(folder: &NodeFolder, replica: u32) -> Result<RestoreClient<Channel>> {
     let address = folder.config.replicas.get(replica as usize);
     let channel = (folder.tls).channel(Peer::replica(replica), address.map_or("", String::as_str));
-    channel.map(RestoreClient::new)
+    // A full block's list of transactions is over the usual limit.
+    Ok(RestoreClient::new(channel?).max_decoding_message_size(usize::MAX))
 }
 
 /// Asks each member once.
@@ -116,11 +120,13 @@ fn silence_of(replica: u32) -> anyhow::Error {
 /// Of each disk that has history, with its blocks at the `also` heights too.
 pub async fn holdings(folder: &NodeFolder, disks: &Disks, also: Vec<u64>) -> Result<Vec<Holdings>> {
     let used = || disks.answers().filter(|(_, disk)| disk.has_history);
+    let replicas: Vec<_> = used().map(|(replica, _)| replica).collect();
     let blocks_at = async |heights: Vec<u64>| {
-        let request = GetBlocksRequest { heights };
-        let ask = async |mut it: RestoreClient<_>| it.get_blocks(request.clone()).await;
-        let held = try_join_all(used().map(|(replica, _)| call(folder, replica, &ask))).await;
-        held.context("cannot compare the disks")
+        let request = GetBlocksRequest {
+            heights,
+            ..GetBlocksRequest::default()
+        };
+        get_blocks(folder, &replicas, request).await
     };
     let ends = blocks_at(Vec::new()).await?;
     let marks = ends.iter().flat_map(|it| [&it.newest, &it.last_paid]);
@@ -138,7 +144,39 @@ pub async fn holdings(folder: &NodeFolder, disks: &Disks, also: Vec<u64>) -> Res
         },
         blocks,
     };
-    Ok(used().zip(blocks).map(holdings).collect())
+    let mut holdings: Vec<_> = used().zip(blocks).map(holdings).collect();
+    let request = GetBlocksRequest {
+        listed: disputed_heights(&holdings),
+        ..GetBlocksRequest::default()
+    };
+    if !request.listed.is_empty() {
+        let answers = get_blocks(folder, &replicas, request).await?;
+        for (held, answer) in holdings.iter_mut().zip(answers) {
+            held.blocks.listed = answer.listed;
+        }
+    }
+    Ok(holdings)
+}
+
+/// The newest that any of these stopped replicas' logs leads to.
+pub async fn ceiling(folder: &NodeFolder, replicas: &[u32]) -> Result<CeilingAt> {
+    let request = GetBlocksRequest {
+        wants_ceiling: true,
+        ..GetBlocksRequest::default()
+    };
+    let answers = get_blocks(folder, replicas, request).await?;
+    let ceilings = answers.into_iter().filter_map(|it| it.ceiling);
+    Ok(ceilings.max_by_key(|it| it.serial).unwrap_or_default())
+}
+
+async fn get_blocks(
+    folder: &NodeFolder,
+    replicas: &[u32],
+    request: GetBlocksRequest,
+) -> Result<Vec<HeldBlocks>> {
+    let ask = async |mut it: RestoreClient<_>| it.get_blocks(request.clone()).await;
+    let held = try_join_all(replicas.iter().map(|it| call(folder, *it, &ask))).await;
+    held.context("cannot compare the disks")
 }
 
 /// The chain that a replica's peers are on. `None` if none of them runs on a disk of its own.

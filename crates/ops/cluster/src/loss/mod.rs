@@ -88,7 +88,12 @@ impl Operator {
         let holdings = disks::holdings(folder, &disks, heights).await?;
         let replaced = disks_to_replace(&holdings).context("the replicas have stopped")?;
         let kept = || holdings.iter().filter(|it| replaced & 1 << it.replica == 0);
-        let controls = self.controls_after_loss(kept().flat_map(|it| &it.blocks.found))?;
+        let mut diverged = None;
+        if !self.keeps_block_of_controls(kept().flat_map(|it| &it.blocks.found))? {
+            let replicas: Vec<_> = kept().map(|it| it.replica).collect();
+            diverged = Some(disks::ceiling(folder, &replicas).await?);
+        }
+        let controls = self.controls_after_loss(diverged)?;
 
         self.keep_blocks_proved(kept())?;
         let loss = Loss {

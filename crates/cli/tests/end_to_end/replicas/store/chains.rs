@@ -252,6 +252,25 @@ async fn a_resume_keeps_what_each_folder_ordered_on_either_side_of_a_rollback() 
 }
 
 #[tokio::test]
+async fn a_resume_does_not_raise_a_ceiling_that_another_folder_set_after_the_rollback() {
+    let mut replicas = Replicas::start_with(settings(None)).await;
+    let (first, second) = (replicas.dir().to_owned(), copy_of_operator(replicas.dir()));
+    let cap = async || _ = control(&first, ["ceiling", "9"]).await.success();
+    roll_all_back(&replicas, cap).await;
+    replicas.restart_all().await;
+    replicas.forget_heights();
+    control(second.path(), ["ceiling", "5"]).await.success();
+
+    (control(&first, ["show", "--json"]).await).fails_with("tally backup resume");
+    replicas.kill_all();
+    replicas.resume_restored().await;
+    assert_eq!(
+        control(&first, ["show", "--json"]).await.json()["ceiling"],
+        5
+    );
+}
+
+#[tokio::test]
 async fn a_resume_undoes_nothing_that_another_folder_ordered_later_in_blocks_that_are_kept() {
     let replicas = Replicas::start_with(settings(None)).await;
     let (first, second) = (replicas.dir(), copy_of_operator(replicas.dir()));

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use tally_files::{BODIES, Bodies};
+use tally_files::{BODIES, Bodies, Segment, sound_parts};
 use tally_ledger::Ledger;
 use tally_node::Peer;
 use tally_proof::Verifier;
@@ -18,6 +18,12 @@ use crate::harness::{copy_folder, eventually, text};
 impl Replicas {
     async fn start_with_no_checkpoints() -> Self {
         Self::start_with(toml::toml! { checkpoint_blocks = 1_000_000 }).await
+    }
+
+    async fn note_of_served(&self, replica: Peer) -> Vec<u8> {
+        let path = self.data(replica).join("log/served");
+        let noted = async || fs::read(&path).ok().filter(|it| !it.is_empty());
+        eventually("it notes a block", noted).await
     }
 
     /// Leaves the replica as if it had been killed before its archive's first sync.
@@ -36,6 +42,7 @@ async fn damage_to_blocks_that_only_the_log_holds_is_reported_and_a_torn_write_i
     let mut replicas = Replicas::start_with_no_checkpoints().await;
     let kept = [replicas.pay(1).await];
     replicas.pass_blocks(3).await;
+    let served_earlier = replicas.note_of_served(ALL[0]).await;
     let lost = replicas.pay(1).await;
     replicas.assert_keeps(ALL[0], &kept).await;
     replicas
@@ -49,12 +56,17 @@ async fn damage_to_blocks_that_only_the_log_holds_is_reported_and_a_torn_write_i
     let (whole, genesis) = (logged(&data), folder.genesis());
     let ledger = Ledger::from_genesis(genesis.clone(), folder.funded_accounts().unwrap());
     let bodies = Bodies::open(&data.join(BODIES)).unwrap();
-    let headers = whole.replay(&bodies, ledger.unwrap(), &Verifier::new(genesis.clone()));
-    let (_, header) = &headers.unwrap()[lost.1.height() as usize - 1];
-    assert_eq!(*header, lost.1.block.header);
+    let (verifier, mut headers) = (Verifier::new(genesis.clone()), Vec::new());
+    (whole.replay(&bodies, &mut ledger.unwrap(), &verifier, |it| {
+        headers.push(it.header)
+    }))
+    .unwrap();
+    assert_eq!(headers[lost.1.height() as usize - 1], lost.1.block.header);
 
     let segment = files_under(&data.join(BODIES)).remove(0);
     let entries = fs::read(&segment).unwrap();
+    // A torn write was never served, so the note is of an earlier block.
+    fs::write(data.join("log/served"), served_earlier).unwrap();
     fs::write(&segment, &entries[..entries.len() - 1]).unwrap();
     assert_eq!(logged(&data).damage, None);
     fs::write(&segment, &entries[..entries.len() / 2]).unwrap();
@@ -172,4 +184,75 @@ async fn a_replica_whose_last_block_is_damaged_is_saved_if_damage_is_allowed() {
     replicas.assert_is_not_whole(ALL[0], "is damaged").await;
     let restored = replicas.on_saved("restore", ALL[0], &["--allow-damage"]);
     restored.await.success();
+}
+
+#[tokio::test]
+async fn a_resume_takes_a_backup_that_is_newer_than_snapshots_with_an_open_block() {
+    let mut replicas = Replicas::start_with_no_checkpoints().await;
+    let paid = [replicas.pay(1).await, replicas.pay(1).await];
+    replicas.assert_all_keep(&paid).await;
+    replicas.pass_blocks(3).await;
+    replicas.kill_all();
+    replicas.on_saved("save", ALL[0], &[]).await.success();
+    // Each log then ends with the first payment's batch.
+    for replica in ALL {
+        let data = replicas.data(replica);
+        let segment = files_under(&data.join(BODIES)).remove(0);
+        let (id, entries) = (
+            Segment::id_of(&segment).unwrap(),
+            fs::read(&segment).unwrap(),
+        );
+        let account = paid[0].0.account().0;
+        let inside = entries.windows(32).position(|it| it == account).unwrap();
+        let is_end = |at: &usize| sound_parts(id, &entries[..*at])[0].end == *at;
+        fs::write(&segment, &entries[..(inside..).find(is_end).unwrap()]).unwrap();
+        fs::remove_file(data.join("last-block")).unwrap();
+        replicas.unsync_archive(replica);
+    }
+    ALL.iter().for_each(|node| replicas.start_node(*node));
+    for replica in ALL {
+        replicas.alarm_with(replica, "tally backup resume").await;
+        let height = async || replicas.status(replica).await.ok()?.height;
+        let closed = async || height().await.filter(|it| *it >= paid[0].1.height());
+        eventually("it closes that block itself", closed).await;
+    }
+    replicas.kill_all();
+    replicas.wipe(ALL[0]).unwrap();
+    replicas.on_saved("restore", ALL[0], &[]).await.success();
+    replicas.resume_restored().await;
+    replicas.assert_all_keep(&paid).await;
+    replicas.audit_and_finish().await;
+}
+
+#[tokio::test]
+async fn a_log_that_ends_cleanly_before_a_block_that_was_served_is_not_whole() {
+    let replicas = Replicas::start_with_no_checkpoints().await;
+    let index = newest_index(&replicas.data(ALL[0]));
+    let earlier = fs::read(&index).unwrap();
+    replicas
+        .assert_keeps(ALL[0], &[replicas.pay(1).await])
+        .await;
+    // The first new note may have been on its way already.
+    for _ in 0..2 {
+        let before = replicas.note_of_served(ALL[0]).await;
+        let moved = async || (replicas.note_of_served(ALL[0]).await != before).then_some(());
+        eventually("it notes another block", moved).await;
+    }
+    replicas.kill_all();
+    replicas.unsync_archive(ALL[0]);
+    fs::write(&index, earlier).unwrap();
+    (replicas.assert_is_not_whole(ALL[0], "has served later blocks")).await;
+}
+
+#[tokio::test]
+async fn a_hole_that_a_power_cut_leaves_in_the_log_raises_no_alarm() {
+    let replicas = Replicas::start().await;
+    replicas.note_of_served(ALL[0]).await;
+    replicas.kill(ALL[0]);
+    let index = newest_index(&replicas.data(ALL[0]));
+    fs::write(&index, [fs::read(&index).unwrap(), vec![0; 100]].concat()).unwrap();
+    replicas.start_node(ALL[0]);
+    replicas.wait_ready(&ALL).await.unwrap();
+    let alarm = replicas.status(ALL[0]).await.unwrap().alarm;
+    assert!(!alarm.is_some_and(|it| it.contains("damaged")));
 }
