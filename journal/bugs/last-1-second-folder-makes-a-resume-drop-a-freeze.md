@@ -16,7 +16,11 @@ If they have it, all is as before. If not, the record's restrictions are also or
 - The folder already remembers the last block that it saw. That block is too new for this: it can be lost while another folder's unfreeze, from just before it, is kept.
 - One serial for each account in the ledger would merge any two histories exactly. It needs a new directive and a new checkpoint format, and no freeze could be ordered until every node had them. We did not build it.
 
-**What remains.** If both histories set the same subject, the restriction of the folder that resumes wins, even over a later unfreeze or a lower ceiling. The command cannot read a held ledger's rules to compare.
+**Two ceilings.** At first the resuming folder's ceiling won even over a later and lower one, which loosened a control. The resume now asks the kept disks for the ceiling at their logs' ends, and the lower holds.
+`a_resume_does_not_raise_a_ceiling_that_another_folder_set_after_the_rollback` fails without that. It costs one more replay of each log.
+
+**What remains.** A lost freeze or `permits on` is imposed again even if the other folder lifted it later. The kept ledger's state cannot show that: an account that was unfrozen is like one that never was frozen.
+Only a search of every block since the rollback could, and that has no bound. `a_lost_freeze_yields_to_another_folders_later_unfreeze` is expected to fail.
 
 **Tests.** `a_resume_keeps_what_each_folder_ordered_on_either_side_of_a_rollback` fails without the fix. `a_resume_undoes_nothing_that_another_folder_ordered_later_in_blocks_that_are_kept` guards the other side.
 

@@ -1,4 +1,4 @@
-# revive-2: after a rollback to busy snapshots, the resume refuses a newer backup (open)
+# revive-2: after a rollback to busy snapshots, the resume refuses a newer backup
 
 **Found by** a model that tested the fixes to restoring and histories.
 
@@ -6,14 +6,18 @@
 
 **Cause.** A snapshot that falls between a batch and its close has that batch in its log. The rolled-back leader closes it in a block of its own, which has the real block's payments under another hash. The resume compares the last block with a payment by its hash. So the forks are not always empty, as [backup-10](backup-10-restored-backup-loses-to-held-disks.md) assumed.
 
-**Not fixed.** A wrong rule here drops a payment, while the refusal loses nothing and names a step that works. These were weighed, and none was built:
+**Fix.** The open batch goes into the first block after the snapshot in both histories, so the two blocks have one parent. Where a disk's last block with a payment differs from another's at that height, the resume asks for both blocks' transaction ids.
+[It gives a block up](../../crates/net/node/src/disks/plan.rs) for a sibling that has all of them. Any other difference is refused as before.
+
+**Tried and wrong guesses.** These were weighed, and none was built:
 
 - Taking a held disk's last blocks for unserved is unsound. Rolled-back replicas serve until a witness reaches them.
 - Comparing the accounts' root at that height passes only if the real block took no further batch, which is rare on a busy network.
 - Comparing nonces is unsound, since two histories can spend one nonce on different payments.
 - Having held replicas close no block comes too late, since they may close it before a witness is heard.
-- Looking up each of the fork's transactions in the other disk's blocks is sound. It needs the fork's start, a new call between the operator and the replicas, and the transactions of blocks that are only in a log. That is the fix to try.
+- A search for the fork's start was expected to be needed. The common parent makes it needless.
+- Comparing the root of the real block's first transactions sends no ids, but fails if some of the batch were past their deadlines in the fork.
 
-The refusal and the manual now say that this can happen.
+**Tests.** `a_resume_takes_a_backup_that_is_newer_than_snapshots_with_an_open_block` fails without the fix. `a_block_is_given_up_only_for_a_sibling_that_has_all_its_transactions` guards the refusals.
 
-**Test.** `test_a_resume_takes_a_backup_that_is_newer_than_busy_snapshots` in [test_losses.py](../../tests/known-issues/test_losses.py) is expected to fail. Blocks of 2 s let it take the snapshots inside one.
+**Cost.** One more question to each replica, and one more replay of its log, when the disks differ so.

@@ -13,7 +13,8 @@ With both lost it starts, and raises an alarm. `backup save` no longer refuses a
 
 **Tried and wrong guesses.** Knowing the store by the segments that it holds needs no copy. But one segment written to a bare mount point would make that pass for the store.
 
-**What remains.** A mark in which one digit turned into another before the upgrade is copied only once the store has confirmed it, so it is not mended. Empty that replica.
+**A mark that was damaged before the upgrade** has no copy. Marks are 128 random bits, so the replica takes the one in its store that differs in at most two digits, and writes both files from it.
+`a_mark_that_was_damaged_before_it_had_a_copy_is_mended` fails without that.
 
 **Test.** `a_replica_whose_chains_label_is_unreadable_serves`. The find's script showed the bug before the fix; the test was not run without it.
 `a_damaged_mark_or_list_of_segments_stops_no_start_and_no_backup` covers the mark, and fails on the program before that fix.

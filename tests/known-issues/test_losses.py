@@ -1,12 +1,10 @@
 """Rollbacks, restores and resumes."""
 
 import shutil
-import signal
-import time
 
-from harness.losses import rolled_back, save
+from harness.losses import rolled_back
 from harness.network import Network
-from harness.program import tally, until, within
+from harness.program import until, within
 from harness.verdict import expect, known
 from harness.wallets import issuer
 
@@ -42,32 +40,3 @@ async def test_an_old_copy_of_the_operators_folder_begins_no_second_chain(net: N
     net.start()
     status = net.attempt("status", "--wait=20")
     expect(status.returncode, "the network has begun again from block 0")
-
-
-@known("revive-2")
-async def test_a_resume_takes_a_backup_that_is_newer_than_busy_snapshots(net: Network) -> None:
-    net.init("--block-interval-ms=2000").start().ready()
-    bank, replicas = issuer(net), net.all("replica")
-    minting = bank.spawn("mint", 700)
-    time.sleep(1.5)  # The last mint ended with a block, so this one is now in an open block.
-    net.signal(signal.SIGSTOP, *replicas)
-    for replica in replicas:
-        shutil.copytree(net.folder / replica, net.scratch / replica)
-    net.signal(signal.SIGCONT, *replicas)
-    minting.wait()
-    bank("mint", 1)
-    save(net).check_returncode()
-    net.kill(*net.running)
-    for replica in replicas:
-        shutil.rmtree(net.folder / replica)
-        (net.scratch / replica).rename(net.folder / replica)
-    net.start()
-    until(lambda: all("backup resume" in str(net.status(it).get("alarm")) for it in replicas))
-    time.sleep(5)  # They close that block in their own way.
-    net.kill("replica-0")
-    shutil.rmtree(net.folder / "replica-0/data")
-    tally("backup", "restore", f"--dir={net.folder}/replica-0", f"--store={net.scratch}/saved")
-    net.start()
-    until(lambda: net.status("replica-0").get("alarm"))
-    refusal = net.attempt("backup resume").stderr
-    expect("no sound disk" not in refusal, refusal)
