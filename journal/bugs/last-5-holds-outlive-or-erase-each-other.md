@@ -20,3 +20,11 @@ A job that was sent away with its callers also left its hold behind, and one of 
 
 **Cost.** Accepted claims are announced to every gateway, as payments are, and wait for their answers. This replaces the rule of [surge-2](surge-2-hold-outlives-its-job-and-locks-claims-out.md), so a cancelled job's old hold can last 3 s.
 A standby that needs more than 3 s to take up a backlog leaves the rest without holds meanwhile.
+
+## A standby that is stuck
+
+A model that read this fix saw that it let a hold lapse too soon. If a gateway died just as its standby lost the pool, the standby left the jobs dormant, as they would be no better off there.
+So nobody announced their holds, and after 3 s a claim at a third gateway took an accepted payment's nonce. Nor did that well gateway get the jobs.
+
+A standby now takes up the jobs of a silent gateway whatever its own state. It holds their nonces and passes copies on, and a well gateway takes those up from it.
+`a_hold_and_its_job_outlast_a_gateway_that_dies_as_its_standby_gets_stuck` fails without that. It was not tried on real processes. The cost is that a gateway which is cut off always takes its copies up, and puts them back when the cut heals.

@@ -476,12 +476,14 @@ impl Peers {
         Some((to, bulletin))
     }
 
-    /// Each peer's dormant jobs. A gateway that is stopping takes them up to pass them on.
+    /// Each peer's dormant jobs. A gateway that is stopping or stuck takes up what may be last copies,
+    /// to pass them on and to keep their nonces held.
     pub fn dormant(&mut self) -> impl Iterator<Item = (&mut Dormant, Duty)> {
         let own = self.own;
         self.all.values_mut().map(move |peer| {
             let duty = match peer.is_absent() {
-                _ if own.leaving.is_some() && peer.may_be_gone() => Duty::TakeUp,
+                _ if peer.word.is_none() => Duty::TakeUp,
+                _ if own.leaving.is_some() && peer.is_leaving() => Duty::TakeUp,
                 true if own.can_finish_jobs() => Duty::TakeUp,
                 true => Duty::Keep,
                 false => Duty::PutBack,

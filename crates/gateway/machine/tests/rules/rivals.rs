@@ -267,6 +267,21 @@ fn a_hold_outlasts_its_gateway_while_a_standby_has_the_job_and_any_cut() {
 }
 
 #[test]
+fn a_hold_and_its_job_outlast_a_gateway_that_dies_as_its_standby_gets_stuck() {
+    let mut network = Network::new(&[0, 1, 0]);
+    let payment = network.payments(1);
+    network.accept(&payment);
+    // The standby loses the pool, and has noticed by the time that it would miss the first.
+    network.worlds[1].pool.is_unreachable = true;
+    network.run(600);
+    network.stopped = vec![0];
+    network.run(5000);
+    assert!(!claim_commits(&mut network, 2, &payment[0]));
+    network.run(8000);
+    assert_eq!(network.committed(2, &payment), 1);
+}
+
+#[test]
 fn a_hold_ends_though_the_word_that_it_is_over_was_lost() {
     let mut network = Network::new(&[0, 1, 0]);
     let first = network.payments(1).remove(0);
