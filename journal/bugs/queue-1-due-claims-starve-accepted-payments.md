@@ -17,9 +17,20 @@ One run of record-2's surge lost none of 45,926 accepted payments, with a clean 
 
 **Considered and left.** Serving due jobs by deadline saves only the payments whose deadlines are before the claims', and still stalls those until they are due.
 
-**What remains.** Accepted claims, and the tail of a long accepted chain, can expire if later payments keep the pool full, as on 71001ba. The wallet claims again.
-To promise only what the guaranteed share can prove, the pool would have to quote a second wait, for the worst case. That was not tried.
+**The rest: promises that the guaranteed share cannot keep.** Those claims and chain tails still expired after `accepted`, as on 71001ba.
+A job that later ones may pass is now also quoted its *longest wait*: until its place comes, and then for those ahead at the least share that its class is sure of.
+That is one proof in 100 for either kind of claim, and every other turn for heavy accounts. The gateway promises a job only if that wait fits, for its ancestors too. Any other hears `POOL_FULL` with `is_queued`, and keeps its place.
+A payment lifts the claims below it, so their longest waits do not count against it. Without that, it would be refused in the moment before they are quoted again.
 
-**Tests.** In the dispatcher's [promises.rs](../../crates/pool/dispatch/tests/machine/promises.rs), the three about jobs that fall due fail without the fix. `promised_claims_outlast_a_busy_spell` is expected to fail, and shows what remains.
+| The two cases that showed it, one run each | Heard `accepted` | Of those, expired | Other payments lost |
+|---|---|---|---|
+| 150 claims | 0, where 146 did | **0**, where 129 did | 0 of 337 |
+| A chain of 150 | 13, where 146 did | **0**, where 98 did | 0 of 328 |
 
-**Cost.** While promised payments have no time to spare, a due claim or chain gains nothing by its promise.
+No more of them commit than before: 138 claims and 128 of the chain expire, and their callers were told to stay. A pool that shrinks, or a dispatcher of 71001ba, which quotes no longest wait, can still break such a promise.
+
+**Tests.** In the dispatcher's [promises.rs](../../crates/pool/dispatch/tests/machine/promises.rs), the three about jobs that fall due fail without the first fix.
+`every_job_whose_longest_wait_can_be_promised_outlasts_a_busy_spell` replaces the expected failure, and the gateway's [quotes.rs](../../crates/gateway/machine/tests/rules/quotes.rs) has two about longest waits.
+
+**Cost.** While promised payments have no time to spare, a due claim or chain gains nothing by its promise. A claim with a wallet's 10 minutes is promised only if those ahead would take the whole pool under about 5 s,
+and a chain only as far as an eighteenth of the pool would prove it. The rest have no standby, and wallets of 71001ba send them again every 2 s.

@@ -38,9 +38,25 @@ On an idle virtual AMD EPYC with 32 threads, with timer proofs. Both programs ha
 | 9d405d05 | **0, 0, 0** | 93,000 to 145,000 | 0.005%, 0.004%, 0.004% | 1, 0, 0 |
 
 Every other count of the audit was 0. With the fix, taps from the third second after the first block on had a p99 of under 0.7 s, in the 13 s that we looked at.
-Receipts stood still for 16.9 to 18.1 s, and a payment has 20 s. Nearly all unpaid taps were made from 19 to 22 s. We did not trace the accepted ones that never committed.
+Receipts stood still for 16.9 to 18.1 s, and a payment has 20 s. Nearly all unpaid taps were made from 19 to 22 s.
 
 The command still exits with 1, as the generator is over 100 ms late in 6 to 8 seconds, by up to 1.1 s, while it takes 170,000 receipts and builds their claims. So the runs measure no speed.
+
+## The accepted payments that never committed
+
+We had gateways log each promised job that ended with no commit, and ran the command at a tenth and at 3% of its load, on a machine that other work had overloaded. Payments have 20 s.
+
+| No block for | Heard `accepted` | Never committed |
+|---|---|---|
+| 17.0 s | 4,973 | 0 |
+| 20.0 s | 16,843 | 9,809 |
+
+In the second run the gateways ended 10,241 jobs, copies included. Of those, 10,082 had deadlines before the first block. Another 148 were in batches, and had deadlines within the half second in which four blocks took the backlog.
+The last 11 waited on a parent that had not committed. None was dropped with time left and nothing in its way. We infer that the few at full size were of the second kind, as that backlog is over ten times as long. We did not run it again.
+
+**This stays.** The job ends by its own deadline, which the ledger must keep, or a wallet that has called it failed would pay twice. And no gateway knows how long an outage will last.
+Saying `accepted` to nobody during one would keep every phone online through the short ones, and would still leave the payments that were accepted just before it.
+`a_payment_that_is_accepted_as_an_outage_begins_outlasts_it` in [quotes.rs](../../crates/gateway/machine/tests/rules/quotes.rs) is expected to fail.
 
 ## Tried and wrong guesses
 

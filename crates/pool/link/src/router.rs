@@ -132,11 +132,14 @@ impl Router {
 
     pub fn handle_message(&mut self, now: Time, dispatcher: u32, message: wire::ToGateway) {
         match message.message {
-            Some(Heard::Queued(wire::Queued { job, wait_us })) => {
-                if let Some(tracked) = self.jobs.get_mut(&job) {
+            Some(Heard::Queued(queued)) => {
+                if let Some(tracked) = self.jobs.get_mut(&queued.job) {
                     tracked.was_queued = true;
-                    let wait = Duration::from_micros(wait_us);
-                    self.tell(Event::Queued { job, wait });
+                    self.tell(Event::Queued {
+                        job: queued.job,
+                        wait: Duration::from_micros(queued.wait_us),
+                        longest_wait: Duration::from_micros(queued.longest_wait_us),
+                    });
                 }
             }
             Some(Heard::Checked(job)) => {

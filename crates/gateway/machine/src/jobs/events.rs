@@ -40,12 +40,18 @@ impl<C: Caller> Jobs<C> {
         };
         let is_check = matches!(event, Event::Checked { .. });
         self.proving -= usize::from(job.is_being_proved() && !is_check);
-        let Stage::Pooled { ready_at, .. } = &mut job.stage else {
+        let Stage::Pooled {
+            ready_at, ready_by, ..
+        } = &mut job.stage
+        else {
             return;
         };
         match event {
-            Event::Queued { wait, .. } => {
+            Event::Queued {
+                wait, longest_wait, ..
+            } => {
                 *ready_at = Some(out.now + wait.min(LONGEST_JOB));
+                *ready_by = Some(out.now + longest_wait);
                 self.marked.push_back(id);
             }
             Event::Checked { .. } => self.found_owners(id),

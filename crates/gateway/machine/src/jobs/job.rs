@@ -55,6 +55,8 @@ pub(crate) enum Stage {
         since: Instant,
         /// When the pool said that the proof would be ready.
         ready_at: Option<Instant>,
+        /// The same if later jobs take every turn that they may.
+        ready_by: Option<Instant>,
     },
     Verifying {
         proof: Proof,
@@ -136,6 +138,15 @@ pub(crate) enum Lineage {
     Sent,
 }
 
+/// Whether the pool should have a proof well within its job's time, whatever comes later.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timing {
+    Late,
+    /// Later payments could keep this claim waiting for too long, unless one is built on it.
+    IfLifted,
+    InTime,
+}
+
 /// What a job and its ancestors in the table give a child to stand on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Footing {
@@ -146,8 +157,8 @@ pub(crate) struct Footing {
     /// Each has a checked witness, so can be proved again, and no rival that may win. Only then can
     /// a phone be told that it may leave.
     pub is_sure: bool,
-    /// The pool should have each one's proof well within its time.
-    pub is_in_time: bool,
+    /// The worst of theirs.
+    pub timing: Timing,
 }
 
 impl Footing {
@@ -155,25 +166,24 @@ impl Footing {
         lineage: Lineage::Broken,
         is_moving: false,
         is_sure: false,
-        is_in_time: false,
+        timing: Timing::Late,
     };
     /// The account's state itself.
     pub const FIRM: Self = Self {
         lineage: Lineage::Sent,
         is_moving: true,
         is_sure: true,
-        is_in_time: true,
+        timing: Timing::InTime,
     };
 
     /// Either of two copies of a parent will do, but a promise rests on one of them alone.
     pub fn or(self, other: Self) -> Self {
-        let (is_sure, is_in_time) =
-            (self.is_sure, self.is_in_time).max((other.is_sure, other.is_in_time));
+        let (is_sure, timing) = (self.is_sure, self.timing).max((other.is_sure, other.timing));
         Self {
             lineage: self.lineage.max(other.lineage),
             is_moving: self.is_moving || other.is_moving,
             is_sure,
-            is_in_time,
+            timing,
         }
     }
 }
@@ -333,7 +343,7 @@ impl<C> Job<C> {
     }
 
     /// What its children stand on, given what it stands on itself.
-    pub fn footing_on(&self, parents: Footing, is_contested: bool, is_in_time: bool) -> Footing {
+    pub fn footing_on(&self, parents: Footing, is_contested: bool, timing: Timing) -> Footing {
         let lineage = match self.stage {
             _ if self.is_sent() && !self.was_stopped => Lineage::Sent,
             _ if self.is_owners => Lineage::Owners,
@@ -342,11 +352,15 @@ impl<C> Job<C> {
         };
         // Second proofs keep their early places, so a chain's are made side by side.
         let is_proved = self.proof().is_some() || (self.was_proved && self.has_started());
+        let below = match parents.timing {
+            Timing::IfLifted if !self.intent.is_claim => Timing::InTime,
+            timing => timing,
+        };
         Footing {
             lineage: lineage.min(parents.lineage),
             is_moving: parents.is_moving && is_proved && !self.was_stopped,
             is_sure: parents.is_sure && self.is_owners && self.witness().is_some() && !is_contested,
-            is_in_time: parents.is_in_time && is_in_time,
+            timing: below.min(timing),
         }
     }
 
@@ -366,6 +380,25 @@ impl<C> Job<C> {
             Stage::Pooled { ready_at, .. } => ready_at,
             _ => None,
         }
+    }
+
+    pub fn ready_by(&self) -> Option<Instant> {
+        match self.stage {
+            Stage::Pooled { ready_by, .. } => ready_by,
+            _ => None,
+        }
+    }
+
+    /// This claim now waits as a payment with that place, and the pool will quote it as one.
+    pub fn lift_to(&mut self, place: Instant) {
+        self.lifted_to = Some(place);
+        if let Stage::Pooled { ready_by, .. } = &mut self.stage {
+            *ready_by = None;
+        }
+    }
+
+    pub fn is_unlifted_claim(&self) -> bool {
+        self.intent.is_claim && self.lifted_to.is_none()
     }
 
     /// The pool has only just been asked to prove it, and may yet say that it is far back.
@@ -438,10 +471,7 @@ impl<C> Job<C> {
 
     /// A claim that no payment is built on, which gives way to one that holds its nonce.
     pub fn may_yield(&self) -> bool {
-        self.intent.is_claim
-            && self.lifted_to.is_none()
-            && self.grip() < Some(Grip::Firm)
-            && !self.is_sent()
+        self.is_unlifted_claim() && self.grip() < Some(Grip::Firm) && !self.is_sent()
     }
 
     /// Until its deadline or the end of its patience, whichever is first.

@@ -13,7 +13,7 @@ use tally_timing::RETRY_PAUSE;
 
 use super::{
     Blocks, JobId, Jobs,
-    job::{Account, Job, Lineage, Promise, Waiter},
+    job::{Account, Job, Lineage, Promise, Timing, Waiter},
     look_up, pool_id, refuse,
 };
 use crate::{
@@ -50,7 +50,9 @@ impl<C: Caller> Jobs<C> {
         let is_owners = job.footing.lineage >= Lineage::Owners && is_open;
         let is_checked = is_owners && job.footing.is_sure && !self.is_contested(now, job);
         let is_wait_known = job.is_promised() || !job.may_be_quoted_soon(now);
-        let is_in_time = is_wait_known && job.footing.is_in_time && self.is_in_time(chain, now, id);
+        let is_in_time = is_wait_known
+            && job.footing.timing == Timing::InTime
+            && self.timing(chain, now, id) == Timing::InTime;
         // One that is only held up on its way has no wait to tell of.
         let is_queued = job.ready_at().is_some();
         let is_too_late = is_queued && is_checked && !is_in_time;
@@ -91,16 +93,25 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// Whether its own proof and its parent's should come well within its time.
-    pub(super) fn is_in_time(&self, chain: &Chain, now: Instant, id: JobId) -> bool {
+    pub(super) fn timing(&self, chain: &Chain, now: Instant, id: JobId) -> Timing {
         let job = &self.table[id];
-        let mut wait = job.wait_for_proof(now);
+        let (mut wait, mut ready_by) = (job.wait_for_proof(now), job.ready_by());
         if job.account != Account::Extended
             && let Some(parent) = self.best_parent(id)
         {
-            wait = wait.max(self.table[parent].wait_for_proof(now));
+            let parent = &self.table[parent];
+            wait = wait.max(parent.wait_for_proof(now));
+            if job.is_unlifted_claim() || !parent.is_unlifted_claim() {
+                ready_by = ready_by.max(parent.ready_by());
+            }
         }
         let time_left = job.time_left(chain, now);
-        wait <= longest_promise(time_left.saturating_sub(self.margin.extra()))
+        let most = longest_promise(time_left.saturating_sub(self.margin.extra()));
+        match (wait <= most, ready_by <= Some(now + most)) {
+            (true, true) => Timing::InTime,
+            (true, false) if job.is_unlifted_claim() => Timing::IfLifted,
+            _ => Timing::Late,
+        }
     }
 
     /// It cannot commit without its ancestors, so they are promised with it.

@@ -191,9 +191,9 @@ impl<C: Caller> Jobs<C> {
             return;
         };
         let parents = self.table.parents(&job.intent);
-        let claims = parents.filter(|(_, it)| it.intent.is_claim() && it.lifted_to.is_none());
+        let claims = parents.filter(|(_, it)| it.is_unlifted_claim());
         for claim in Rivals::from_iter(claims.map(|it| it.0)) {
-            self.table[claim].lifted_to = Some(place);
+            self.table[claim].lift_to(place);
             self.tell_of_lift(out, claim);
             self.mark_rivals(claim);
             self.marked.push_back(claim);
@@ -210,9 +210,9 @@ impl<C: Caller> Jobs<C> {
 
     fn set_footing(&mut self, chain: &Chain, now: Instant, id: JobId, parents: Footing) {
         let is_contested = self.is_contested(now, &self.table[id]);
-        let is_in_time = self.is_in_time(chain, now, id);
+        let timing = self.timing(chain, now, id);
         let job = &mut self.table[id];
-        let footing = job.footing_on(parents, is_contested, is_in_time);
+        let footing = job.footing_on(parents, is_contested, timing);
         if std::mem::replace(&mut job.footing, footing) != footing {
             (self.marked).extend(self.table.children(&self.table[id].intent));
         }
@@ -298,6 +298,7 @@ impl<C: Caller> Jobs<C> {
             is_check_asked: is_held,
             since: now,
             ready_at: None,
+            ready_by: None,
         };
         out.commands
             .extend(job.is_promised().then(|| Command::Promise(pool_id(id))));

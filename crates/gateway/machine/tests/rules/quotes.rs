@@ -5,7 +5,10 @@ use std::time::Duration;
 use tally_api::{Call, Cause, Refusal};
 use tally_protocol::Intent;
 
-use crate::world::{GOOD_WITNESS, Phone, World};
+use crate::{
+    standby::claiming,
+    world::{GOOD_WITNESS, Phone, World},
+};
 
 fn queue_of(seconds: u64) -> World {
     let mut world = World::new();
@@ -52,6 +55,40 @@ fn a_job_is_accepted_only_if_its_wait_ends_well_before_its_deadline_and_its_pati
             world.receipt(phone, intent);
         }
     }
+}
+
+#[test]
+fn a_job_that_later_ones_may_pass_is_accepted_only_if_its_longest_wait_fits() {
+    for (left_ms, is_promised) in [(70_000, false), (200_000, true)] {
+        let mut world = queue_of(10);
+        world.pool.longest_waits = [Duration::from_secs(100); 2];
+        let intents = [world.first(1), claiming(&world, &world.first(2), 1)];
+        let intents = intents.map(|it| due_in(&world, &it, left_ms));
+        let phones = intents.each_ref().map(|it| world.prove(it));
+        world.run(100);
+        for phone in &phones {
+            match is_promised {
+                true => assert!(phone.is_accepted()),
+                false => assert!(still_queued(phone).expected_wait_ms < 11_000),
+            }
+        }
+        world.run(11_000);
+        assert!((intents.iter()).all(|it| world.ledger.height_of(it).is_some()));
+    }
+}
+
+#[test]
+fn a_payment_is_accepted_on_claims_that_could_not_be_promised_until_it_lifted_them() {
+    let mut world = queue_of(10);
+    world.pool.longest_waits = [Duration::ZERO, Duration::from_secs(100)];
+    let first = due_in(&world, &claiming(&world, &world.first(1), 1), 70_000);
+    let second = due_in(&world, &claiming(&world, &world.child(&first), 2), 200_000);
+    let phones = [&first, &second].map(|it| world.prove(it));
+    world.run(100);
+    phones.iter().for_each(|it| _ = still_queued(it));
+    let phone = world.prove(&due_in(&world, &world.child(&second), 70_000));
+    world.run(100);
+    assert!(phone.is_accepted() && world.pool.promised == 3);
 }
 
 #[test]
@@ -125,6 +162,24 @@ fn nobody_hears_accepted_after_20_s_with_no_block_even_from_a_gateway_that_has_r
         world.run(3000);
         assert!(phone.is_accepted());
     }
+}
+
+/// A known issue: nothing says how long an outage will last.
+#[test]
+#[should_panic(expected = "an accepted payment expired")]
+fn a_payment_that_is_accepted_as_an_outage_begins_outlasts_it() {
+    let mut world = World::new();
+    world.makes_blocks = false;
+    let intent = due_in(&world, &world.first(1), 16_000);
+    let phone = world.prove(&intent);
+    world.run(17_000);
+    let was_accepted = !phone.waits() && phone.is_accepted();
+    world.makes_blocks = true;
+    world.run(3000);
+    assert!(
+        !was_accepted || world.ledger.height_of(&intent).is_some(),
+        "an accepted payment expired"
+    );
 }
 
 #[test]

@@ -235,9 +235,14 @@ impl Dispatcher {
         unstaffed + Duration::from_secs_f64(ahead / (self.service_rate(class) + lapsing))
     }
 
+    /// Proofs a second. Never zero.
+    pub(super) fn capacity(&self) -> f64 {
+        f64::from(self.slots().max(1)) / self.proof_time.as_secs_f64()
+    }
+
     /// Proofs a second that a class can count on. Never zero.
     pub(super) fn service_rate(&self, class: Class) -> f64 {
-        let capacity = f64::from(self.slots().max(1)) / self.proof_time.as_secs_f64();
+        let capacity = self.capacity();
         let guaranteed = capacity / f64::from(self.config.claim_every);
         let queued = self.queue.counts();
         let rival = match class {

@@ -133,22 +133,23 @@ impl Dispatcher {
     /// Restores the invariant.
     pub(super) fn fill_slots(&mut self, now: Time) {
         while let Some(prover) = self.provers.next_with_room(now, Task::Prove) {
-            let Some(key) = self.next_job(now) else {
+            if let Some(key) = self.next_retry() {
+                self.start_if_in_time(now, prover, key);
+            } else if !self.start_next_queued(now, prover) {
                 self.last_idle = now;
                 break;
-            };
-            self.start_if_in_time(now, prover, key);
+            }
         }
         self.send_checks(now);
     }
 
-    fn next_job(&mut self, now: Time) -> Option<JobKey> {
+    fn next_retry(&mut self) -> Option<JobKey> {
         while let Some(key) = self.retries.pop_front() {
             if self.run_that_needs(key, Need::AnySlot).is_some() {
                 return Some(key);
             }
         }
-        self.next_queued(now)
+        None
     }
 
     fn run_that_needs(&mut self, key: JobKey, need: Need) -> Option<&mut Run> {
@@ -207,9 +208,8 @@ impl Dispatcher {
             && self.retries.is_empty()
             && self.suspects.is_empty()
             && self.provers.has_room_for_spare(prover)
-            && let Some(key) = self.next_queued(now)
         {
-            self.start_if_in_time(now, prover, key);
+            self.start_next_queued(now, prover);
         }
     }
 

@@ -75,8 +75,8 @@ impl Dispatcher {
         if request.held || request.check || entry.check == Check::Passed {
             self.handle_check_wanted(now, key, caller);
         }
-        match self.wait_of(now, key) {
-            Some(wait) => self.tell_gateway(caller.link, queued(caller.job, wait)),
+        match self.waits_of(now, key) {
+            Some(waits) => self.tell_gateway(caller.link, queued(caller.job, waits)),
             None if request.held => {}
             None => self.handle_release(now, key),
         }
@@ -84,9 +84,16 @@ impl Dispatcher {
 
     /// Tells a queued job's callers how long it will wait.
     pub(super) fn quote(&mut self, now: Time, key: JobKey) {
-        if let Some(wait) = self.wait_of(now, key) {
-            self.tell_callers(key, |job| queued(job, wait));
+        if let Some(waits) = self.waits_of(now, key) {
+            self.tell_callers(key, |job| queued(job, waits));
         }
+    }
+
+    /// The expected and the longest, if it is queued.
+    fn waits_of(&self, now: Time, key: JobKey) -> Option<[Duration; 2]> {
+        let (class, rank) = self.jobs.get(&key)?.queued_as()?;
+        let longest = self.longest_wait(now, class, rank).unwrap_or_default();
+        Some([self.expected_wait(now, class, rank.place), longest])
     }
 
     pub(super) fn tell_callers(&mut self, key: JobKey, message: impl Fn(u64) -> Message) {
@@ -126,9 +133,13 @@ impl Dispatcher {
     }
 }
 
-fn queued(job: u64, wait: Duration) -> Message {
-    let wait_us = wait.as_micros() as u64;
-    Message::Queued(wire::Queued { job, wait_us })
+fn queued(job: u64, waits: [Duration; 2]) -> Message {
+    let [wait_us, longest_wait_us] = waits.map(|it| it.as_micros() as u64);
+    Message::Queued(wire::Queued {
+        job,
+        wait_us,
+        longest_wait_us,
+    })
 }
 
 pub(super) fn bad_witness(fault: &str) -> wire::Refused {

@@ -1,18 +1,19 @@
 //! Jobs whose phones may have left on the strength of a quote.
 //!
-//! A quote counts those who are ahead when it is made. Payments pass a claim, light accounts pass a
-//! heavy one, tickets and moved jobs bring earlier places, and the pool may shrink. So a promised job
-//! that has waited for as long as could have been promised is *due*, and leads its class.
+//! A quote counts those who are ahead when it is made. Later payments pass a claim, and light accounts
+//! a heavy one, so those are also quoted their longest wait, and are promised only if that fits.
 //!
-//! No payment's quote counts the claims, or the payments whose places are still to come, and any
-//! number of those may be due. So they get a bounded share, and only what promised payments can spare.
+//! Tickets and moved jobs still bring earlier places, and the pool may shrink. So a promised job that
+//! has waited for as long as could have been promised is *due*, and leads its class. No payment's
+//! quote counts the claims, or the payments whose places are still to come. So when those are due they
+//! get a bounded share, and only what promised payments can spare.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tally_pool_link::longest_promise;
 
 use super::queue::Rank;
-use super::{ByClass, Class, Dispatcher, JobKey, Time};
+use super::{ByClass, Class, Dispatcher, JobKey, LinkId, Time};
 
 /// While a claim is due, one proof in this many may go to a claim.
 const DUE_CLAIM_EVERY: u32 = 8;
@@ -51,6 +52,25 @@ fn first_due(jobs: &ByDue, now: Time) -> Option<JobKey> {
 }
 
 impl Dispatcher {
+    /// The time to a proof if later jobs take every turn that they may. `None` if none may pass it.
+    pub(super) fn longest_wait(&self, now: Time, class: Class, rank: Rank) -> Option<Duration> {
+        let until_its_place = rank.place.saturating_sub(now);
+        let claim_every = f64::from(self.config.claim_every);
+        let share = match class {
+            Class::Payment if !rank.is_heavy && until_its_place.is_zero() => return None,
+            Class::Payment => (claim_every - 1.0).max(1.0) / claim_every,
+            // The two kinds take turns.
+            Class::Claim | Class::BulkClaim => 0.5 / claim_every,
+        };
+        let ahead = self.queue.census(class).ahead_of(rank.place);
+        let turns = match rank.is_heavy {
+            true => ahead.max(2 * ahead.min(self.queue.count_heavy(class))),
+            false => ahead,
+        };
+        let queueing = Duration::from_secs_f64(turns as f64 / (self.capacity() * share));
+        Some(until_its_place + queueing + self.proof_time)
+    }
+
     pub fn handle_promise(&mut self, now: Time, key: JobKey) {
         let Some(entry) = self.jobs.get_mut(&key).filter(|it| it.due.is_none()) else {
             return;
@@ -62,7 +82,8 @@ impl Dispatcher {
         }
     }
 
-    pub(super) fn next_queued(&self, now: Time) -> Option<JobKey> {
+    /// Gives the prover the job whose turn it is. False if the queue is empty.
+    pub(super) fn start_next_queued(&mut self, now: Time, prover: LinkId) -> bool {
         let due_in = |class| first_due(&self.promised.in_line[class], now);
         let is_claim_due = due_in(Class::Claim).or(due_in(Class::BulkClaim)).is_some();
         let claim_every = match is_claim_due && self.can_spare_a_turn(now) {
@@ -76,11 +97,18 @@ impl Dispatcher {
             (is_its_turn && self.can_spare_a_turn(now)).then_some(key)
         };
         let Some(key) = due_in(class).or_else(beyond_share) else {
-            return self.queue.next(class);
+            let next = self.queue.next(class);
+            next.inspect(|key| self.start_if_in_time(now, prover, *key));
+            return next.is_some();
         };
-        // It cannot commit before its ancestors, so they go first with it.
-        let ancestor = self.shares.first_below(self.jobs[&key].applicant);
-        Some(ancestor.unwrap_or(key))
+        // It cannot commit before its ancestors, so they go first, and use up its turns.
+        let entry = &self.jobs[&key];
+        let (ancestor, turn) = (self.shares.first_below(entry.applicant), entry.queued_as());
+        self.start_if_in_time(now, prover, ancestor.unwrap_or(key));
+        if let Some((class, rank)) = ancestor.and(turn) {
+            self.queue.count_turn(class, rank);
+        }
+        true
     }
 
     /// Whether the whole line of payments should have its proofs before any of them is due.

@@ -68,6 +68,11 @@ impl Queue {
         order.into_iter().find(|&it| self.census[it].total() > 0)
     }
 
+    pub fn count_heavy(&self, class: Class) -> u64 {
+        let [_, heavy] = &self.jobs[class];
+        heavy.len() as u64
+    }
+
     pub fn may_take_heavy(&self, class: Class) -> bool {
         let [light, _] = &self.jobs[class];
         light.is_empty() || !self.last_was_heavy[class]

@@ -48,6 +48,8 @@ pub struct Pool {
     /// The waits quoted to callers, and those told of a check.
     pub quotes: Vec<(u64, Duration)>,
     pub checked: Vec<u64>,
+    /// Each caller's latest.
+    pub longest_waits: BTreeMap<u64, Duration>,
     /// Proofs only.
     pub assigned: Vec<(LinkId, u64)>,
     pub dismissed: Vec<(LinkId, Dismissal)>,
@@ -144,6 +146,7 @@ impl Pool {
             answers: Vec::new(),
             quotes: Vec::new(),
             checked: Vec::new(),
+            longest_waits: BTreeMap::new(),
             checks: VecDeque::new(),
             applicants: BTreeMap::new(),
             assigned: Vec::new(),
@@ -305,6 +308,8 @@ impl Pool {
     fn hear(&mut self, message: Message) {
         let answer = match message {
             Message::Queued(it) => {
+                let longest = Duration::from_micros(it.wait_us.max(it.longest_wait_us));
+                self.longest_waits.insert(it.job, longest);
                 return self
                     .quotes
                     .push((it.job, Duration::from_micros(it.wait_us)));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tally_dispatch::machine::*;
+use tally_pool_link::longest_promise;
 
 use crate::pool::*;
 
@@ -105,6 +106,15 @@ fn a_chain_that_falls_due_costs_no_promised_payment_its_deadline() {
 }
 
 #[test]
+fn a_claim_that_falls_due_gives_the_chain_below_it_only_its_own_turns() {
+    let mut pool = Pool::new(1, 1);
+    (0..150).for_each(|number| pool.ask(of_one_chain(number)));
+    (150..160).for_each(|number| pool.ask(claim(number)));
+    promise_for(&mut pool, secs(60), link(claim(160), 7, 151));
+    keep_paying(&mut pool, 12, |pool, it| promise_for(pool, secs(10), it));
+}
+
+#[test]
 fn jobs_that_fall_due_get_a_larger_share_and_leave_the_rest_to_other_payments() {
     for (job, turns) in [(claim as fn(u64) -> Request, 8), (of_one_chain, 32)] {
         let mut pool = pool_with_backlog(job);
@@ -116,12 +126,36 @@ fn jobs_that_fall_due_get_a_larger_share_and_leave_the_rest_to_other_payments() 
     }
 }
 
-/// A known issue: their quotes cannot count the payments that come later.
 #[test]
-#[should_panic(expected = "promised claims were dropped")]
-fn promised_claims_outlast_a_busy_spell() {
-    let mut pool = pool_with_backlog(claim);
-    keep_paying(&mut pool, 12, Pool::ask);
-    let is_proved = |number| pool.answer(number) == Some(Answer::Proved(number));
-    assert!((0..150).all(is_proved), "promised claims were dropped");
+fn every_job_whose_longest_wait_can_be_promised_outlasts_a_busy_spell() {
+    let of_five_chains = |it| link(payment(it), it % 5, it / 5 + 1);
+    let of_both_kinds = |it| [claim, bulk_claim][it as usize % 2](it);
+    let cases = [
+        (claim as fn(u64) -> Request, 2),
+        (of_both_kinds, 4),
+        (of_one_chain, 8),
+        (of_five_chains, 20),
+    ];
+    for (job, fewest) in cases {
+        let (mut pool, time_left) = (Pool::new(1, 1), secs(70));
+        for number in 0..150 {
+            pool.ask(Request {
+                time_left,
+                check: true,
+                ..job(number)
+            });
+        }
+        pool.run(PROOF);
+        assert_eq!(pool.checked.len(), 150);
+        let fits = |(_, wait): &(&u64, &Duration)| **wait <= longest_promise(time_left);
+        let promised = Vec::from_iter(pool.longest_waits.iter().filter(fits).map(|it| *it.0));
+        for &number in &promised {
+            pool.input(|machine, now| machine.handle_promise(now, number.into()));
+        }
+        keep_paying(&mut pool, 12, |pool, it| promise_for(pool, secs(10), it));
+        let is_proved = |number: &u64| pool.answer(*number) == Some(Answer::Proved(*number));
+        let dropped = Vec::from_iter(promised.iter().filter(|it| !is_proved(it)));
+        assert!(dropped.is_empty(), "{dropped:?} of {promised:?}");
+        assert!(promised.len() >= fewest, "{promised:?}");
+    }
 }

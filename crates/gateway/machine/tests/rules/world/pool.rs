@@ -20,6 +20,8 @@ pub struct Pool {
     pub wait: Duration,
     /// What it says of that, if it is wrong.
     pub quote: Option<Duration>,
+    /// What it says of the longest wait of a payment, and of a claim.
+    pub longest_waits: [Duration; 2],
     pub is_unreachable: bool,
     pub is_full: bool,
     /// A dispatcher answers, and has no prover.
@@ -131,9 +133,11 @@ impl World {
     fn queue(&mut self, job: JobId) {
         let wait = self.pool.wait;
         if !wait.is_zero() {
+            let is_claim = (self.pool.jobs.get(&job)).is_some_and(|it| it.intent.is_claim());
             self.tell(Event::Queued {
                 job,
                 wait: self.pool.quote.unwrap_or(wait) + PROOF,
+                longest_wait: self.pool.longest_waits[usize::from(is_claim)],
             });
             self.check(job);
         }
