@@ -128,6 +128,9 @@ async fn renew(dir: &Path, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
 
 async fn issue(dir: &Path, kind: Kind) -> Result<()> {
     let (mut operator, _turn) = Operator::open_in_turn(dir)?;
+    if !matches!(kind, Kind::Device { .. }) {
+        operator.catch_up().await?;
+    }
     let (role, node, prover) = match kind {
         Kind::Prover { node, slots } => (
             Role::Prover,
@@ -201,6 +204,9 @@ async fn revoke(dir: &Path, name_or_key: &str, issued_elsewhere: bool) -> Result
     for (name, key) in keys {
         let height = operator.revoke(key).await?;
         println!("Revoked {name} ({key}) as of block {height}.");
+    }
+    if let Ok(node) = name_or_key.parse() {
+        operator.check_knows_keys_of(node).await?;
     }
     if let Some(node) = lines.iter().find_map(|it| it.name.parse::<Peer>().ok()) {
         let (mut operator, _turn) = Operator::open_in_turn(dir)?;

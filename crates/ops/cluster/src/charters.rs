@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tally_api::{
@@ -10,7 +10,9 @@ use tally_api::{
     pb::{GetRulesRequest, Rules, authority_client::AuthorityClient},
 };
 use tally_node::{ClientFile, NodeFolder, Peer, Role};
-use tally_protocol::{AccountId, Charter, Directive, Grant, ListedGateway, SignedCharter, decode};
+use tally_protocol::{
+    AccountId, Charter, Directive, Grant, ListedGateway, PublicKey, SignedCharter, decode,
+};
 
 use crate::{
     Issued, NodeReport, Operator, Place, controls::ControlRecord, directives::ORDER_TIMEOUT,
@@ -47,6 +49,9 @@ pub(crate) struct KeyRecord {
     /// Every account that has been the issuer when a replacement began.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub issuers: BTreeSet<AccountId>,
+    /// Keys that this folder has revoked, and not just seen revoked.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked_here: BTreeSet<PublicKey>,
     /// To be ordered again after a loss of blocks.
     #[serde(flatten)]
     pub controls: ControlRecord,
@@ -125,14 +130,11 @@ impl Operator {
     }
 
     /// An older program does not take up new files, and a certificate from a folder that has missed
-    /// a charter may be retired already. Nodes may be down, as for an expired certificate.
-    pub(crate) async fn check_can_certify(&self) -> Result<()> {
-        let reports = self.reports().await;
+    /// a charter may be retired already. Returns every node's status.
+    pub(crate) async fn check_can_certify(&self) -> Result<Vec<NodeReport>> {
+        let reports = self.catch_up().await?;
         reports.iter().try_for_each(check_program)?;
-        if (reports.iter()).any(|it| it.status.charter > self.genesis().charter_serial()) {
-            (self.rules(&[]).await).context("a node holds a charter that this folder lacks")?;
-        }
-        Ok(())
+        Ok(reports)
     }
 
     /// Orders a charter that `change` makes from the one in force, and returns once it holds. A
@@ -194,12 +196,22 @@ impl Operator {
                 Some(next) if *next == in_force => return Ok(Vec::new()),
                 Some(next) if next.serial == in_force.serial + 1 => {}
                 _ if must_pass()? => {
-                    let same = Arc::new(Charter {
-                        serial: lowest.max(in_force.serial + 1),
+                    let serial = lowest.max(in_force.serial + 1);
+                    // Its date tells it from one that another command has ordered.
+                    let same = Charter {
+                        serial,
+                        time_ms: tally_timing::unix_ms(),
                         ..Charter::clone(&in_force)
-                    });
-                    *passed = Some(same.clone());
-                    return Ok(vec![Directive::Charter(same)]);
+                    };
+                    let is_own = |it: &Arc<Charter>| {
+                        let time_ms = it.time_ms;
+                        **it == Charter {
+                            time_ms,
+                            ..same.clone()
+                        }
+                    };
+                    let same = passed.take().filter(is_own).unwrap_or_else(|| same.into());
+                    return Ok(vec![Directive::Charter(passed.insert(same).clone())]);
                 }
                 _ => match self.next_charter(&in_force, rules.height, &change) {
                     Ok(next) => *proposed = Some(next.into()),

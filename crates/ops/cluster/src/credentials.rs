@@ -122,6 +122,9 @@ impl Operator {
             matches!(role, Role::Gateway | Role::Prover | Role::Dispatcher),
             "a {role} is not added this way"
         );
+        if role == Role::Prover {
+            self.check_has_pool_key()?;
+        }
         let _lock = self.lock()?;
         let mut layout = Self::open(self.folder().path())?.layout().clone();
         let out = out.map(std::path::absolute).transpose()?;
@@ -184,14 +187,17 @@ impl Operator {
 
     /// Indexes are never used twice, so that a name in the register means one node.
     fn next_node(&self, role: Role, layout: &Layout) -> Result<Peer> {
-        let earlier = self
-            .issued()?
-            .into_iter()
-            .filter_map(|line| line.name.parse::<Peer>().ok());
+        let issued = self.issued()?;
+        let named = issued.iter().filter_map(|it| it.name.parse::<Peer>().ok());
+        let earlier = named.filter(|it| it.role == role);
         let index = match role {
             // It has no key to register, and is never taken out of the layout.
             Role::Dispatcher => layout.of(role).count(),
-            _ => earlier.filter(|peer| peer.role == role).count(),
+            Role::Gateway => {
+                let count = earlier.clone().count() + self.gateways_issued_elsewhere()?;
+                (earlier.map(|it| it.index as usize + 1)).fold(count, usize::max)
+            }
+            _ => earlier.count(),
         };
         ensure!(
             role != Role::Dispatcher || index < MAX_DISPATCHERS as usize,

@@ -40,8 +40,13 @@ impl Operator {
     /// Orders the revocation through the ledger. Returns a height from which it holds.
     pub async fn revoke(&self, key: PublicKey) -> Result<u64> {
         self.record_revoked([key])?;
-        let revocation =
-            |it: &ChainState| (!it.revoked.contains(&key)).then_some(Directive::Revoke(key));
+        let revocation = |it: &ChainState| {
+            if it.revoked.contains(&key) {
+                return Ok(None);
+            }
+            self.key_record(|record| record.revoked_here.insert(key))?;
+            Ok(Some(Directive::Revoke(key)))
+        };
         self.order_for_good("revocation", revocation).await
     }
 
@@ -51,7 +56,7 @@ impl Operator {
             self.check_upgraded(&[]).await?;
         }
         let upgrade =
-            |it: &ChainState| (it.tip.version < VERSION).then(|| upgrade_after(it.tip.height));
+            |it: &ChainState| Ok((it.tip.version < VERSION).then(|| upgrade_after(it.tip.height)));
         self.order_for_good("upgrade", upgrade).await
     }
 
@@ -59,14 +64,14 @@ impl Operator {
     async fn order_for_good(
         &self,
         what: &str,
-        lacking: impl Fn(&ChainState) -> Option<Directive>,
+        lacking: impl Fn(&ChainState) -> Result<Option<Directive>>,
     ) -> Result<u64> {
         let height = Mutex::new(0);
         let needed = async || {
             let chain = self.read_chain().await?;
             self.record_revoked(chain.revoked.iter().copied())?;
             *height.lock() = chain.tip.height;
-            Ok(lacking(&chain))
+            lacking(&chain)
         };
         self.order(what, ORDER_TIMEOUT, needed).await?;
         Ok(height.into_inner())

@@ -14,6 +14,7 @@ mod loss;
 mod node_folders;
 mod operator;
 mod orderer;
+mod other_copies;
 mod ports;
 mod process;
 mod reading;

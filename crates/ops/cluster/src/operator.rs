@@ -130,6 +130,7 @@ impl Operator {
         signing_key: Option<PublicKey>,
         life: Duration,
     ) -> Result<Tls> {
+        self.check_has_newest_authority()?;
         let key = Zeroizing::new(files::read_text(&self.folder.secret_path(CA_KEY))?);
         let ca = CertificateAuthority::from_pem(self.folder.tls.authority_pem(), &key)?;
         let host = self.layout.place(peer).ok().map(|place| place.host.clone());

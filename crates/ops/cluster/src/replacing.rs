@@ -106,7 +106,7 @@ impl Operator {
 
     /// Gives the provers a new pool key beside their old ones. Wallets are not told yet.
     pub async fn prepare_pool_key(&self) -> Result<()> {
-        self.check_can_certify().await?;
+        self.check_has_provers_keys(&self.check_can_certify().await?)?;
         let mut secrets = self.folder().pool_secrets()?;
         secrets.push(Secret::generate());
         // An earlier try may have been cut off, and a prover reads no key after a gap.
@@ -125,6 +125,7 @@ impl Operator {
             "no new pool key has been made: leave out --finish first"
         );
         self.check_upgraded(&[]).await?;
+        self.check_has_provers_keys(&self.catch_up().await?)?;
         self.check_taken_up(|it| {
             it.node.role != Role::Prover || it.status.details["pool_key"] == key.to_string()
         })
@@ -141,6 +142,8 @@ impl Operator {
     pub async fn prepare_prover_key(&self, node: Peer) -> Result<()> {
         self.check_holds_keys(node)?;
         self.check_can_certify().await?;
+        self.check_has_newest_authority()?;
+        self.check_knows_keys_of(node).await?;
         let (key, name, folder) = (
             self.certify(Grant::Prover)?,
             node.to_string(),

@@ -34,7 +34,7 @@ impl Operator {
         .await?;
         // Only certificates of the new authority get this serial, or a higher one.
         self.key_record(|record| {
-            record.serial += 1;
+            record.serial = record.serial.saturating_add(1);
             record.authority_serial = record.serial;
         })?;
         let path = self.folder().path();
@@ -69,7 +69,7 @@ impl Operator {
         self.folder().path().join(PREPARED)
     }
 
-    fn own_authority(&self) -> Result<Vec<u8>> {
+    pub(crate) fn own_authority(&self) -> Result<Vec<u8>> {
         CertificateAuthority::der_of(self.folder().tls.authority_pem())
     }
 

@@ -49,6 +49,8 @@ impl Operator {
         let Some(mut tip) = self.served_tip().await else {
             return Ok(());
         };
+        // `--never-ran` may have been a mistake.
+        _ = self.spend_first_start();
         if seen.is_some_and(|seen| tip.place() < seen.place()) {
             sleep(STALEST_TIP).await;
             let Some(later) = self.served_tip().await else {

@@ -65,7 +65,7 @@ impl Operator {
         self.first_replicas().try_for_each(|it| leave.grant(it))
     }
 
-    pub(super) fn spend_first_start(&self) -> Result<()> {
+    pub(crate) fn spend_first_start(&self) -> Result<()> {
         let leave = FirstStart::of(self.folder());
         self.first_replicas().try_for_each(|it| leave.spend(it))
     }

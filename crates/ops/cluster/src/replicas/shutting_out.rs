@@ -146,6 +146,7 @@ impl Operator {
     async fn check_can_spare(&self, node: Peer) -> Result<()> {
         self.check_upgraded(&[node]).await?;
         self.rules(&[]).await?;
+        self.check_has_newest_authority()?;
         let members = self.genesis().replicas().into_iter();
         let (named, others): (Vec<_>, Vec<_>) = members
             .map(|it| Peer::replica(it.index))

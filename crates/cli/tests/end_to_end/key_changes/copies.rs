@@ -1,0 +1,128 @@
+//! Commands from a copy of the operator's folder that has missed a change of keys.
+
+use std::{fs, path::Path};
+
+use tally_cluster::Operator;
+use tally_node::{FirstStart, Peer, Role};
+use tempfile::TempDir;
+
+use crate::harness::{Network, Ran, copy_of_operator, eventually, free_ports, run, text};
+
+async fn credential(folder: &Path, command: &str) -> Ran {
+    let words = ["credential", "--dir", text(folder)].into_iter();
+    run(words.chain(command.split(' '))).await
+}
+
+/// The copy is from before `commands`.
+async fn copy_that_missed(commands: &[&str]) -> (Network, TempDir) {
+    let network = Network::start().await;
+    let copy = copy_of_operator(network.dir());
+    for command in commands {
+        credential(network.dir(), command).await.success();
+    }
+    every_replica_has_it(&network).await;
+    (network, copy)
+}
+
+/// A command reads from the first majority that answers.
+async fn every_replica_has_it(network: &Network) {
+    let heights = async || {
+        let mut reports = network.operator().reports().await;
+        reports.retain(|it| it.node.role == Role::Replica);
+        Vec::from_iter(reports.iter().map(|it| it.status.height))
+    };
+    let newest = heights().await.into_iter().max().flatten();
+    let have_passed = async || heights().await.iter().all(|it| *it > newest).then_some(());
+    eventually("every replica has the change", have_passed).await;
+}
+
+fn issue(role: &str) -> String {
+    let port = free_ports();
+    format!("issue {role} --host 127.0.0.1 --first-port {port}")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_lacks_the_pools_key_writes_no_other_over_it() {
+    let (network, copy) = copy_that_missed(&["replace pool", "replace pool --finish"]).await;
+    for command in ["replace pool", &issue("prover")] {
+        (credential(copy.path(), command).await).fails_with("lacks a key of the pool");
+    }
+    let key = "operator/secrets/pool-1.key";
+    fs::copy(network.dir().join(key), copy.path().join(key)).unwrap();
+    credential(copy.path(), "replace pool").await.success();
+    let written = fs::read(copy.path().join("prover-0/secrets/pool-1.key")).unwrap();
+    assert_eq!(written, fs::read(network.dir().join(key)).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_lacks_the_newest_tls_authority_writes_no_certificate() {
+    let (_network, copy) = copy_that_missed(&["replace tls-authority"]).await;
+    for command in ["renew", "replace replica-1", &issue("dispatcher")] {
+        (credential(copy.path(), command).await).fails_with("lacks the newest TLS authority");
+    }
+    assert!(!copy.path().join("replica-1").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_missed_a_provers_new_key_does_not_call_the_prover_revoked() {
+    let (network, copy) = copy_that_missed(&["replace prover-0"]).await;
+    let prover = Peer::prover(0);
+    let key = network.folder(prover).unwrap().credential().unwrap().key;
+    let has_it = async || {
+        let status = network.status(prover).await.ok()?;
+        (status.details["signing_key"] == key.to_string()).then_some(())
+    };
+    eventually("it runs on its new key", has_it).await;
+    (credential(copy.path(), "replace prover-0").await).fails_with(&key.to_string());
+
+    let finish = credential(network.dir(), "replace prover-0 --finish").await;
+    finish.success();
+    every_replica_has_it(&network).await;
+    network.kill(prover);
+    for command in ["revoke prover-0", "replace prover-0"] {
+        (credential(copy.path(), command).await).fails_with("may have given it another");
+    }
+}
+
+/// A known issue, seal-3: neither the ledger nor the prover shows the new key.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is called revoked")]
+async fn nor_if_the_prover_is_silent_and_its_old_key_still_holds() {
+    let (network, copy) = copy_that_missed(&["replace prover-0"]).await;
+    network.kill(Peer::prover(0));
+    let revoked = credential(copy.path(), "revoke prover-0").await;
+    assert!(!revoked.0.status.success(), "it is called revoked");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_copies_give_no_two_gateways_one_name() {
+    let (network, copy) = copy_that_missed(&[]).await;
+    for (folder, index) in [(network.dir(), 2), (copy.path(), 3), (network.dir(), 4)] {
+        let said = credential(folder, &issue("gateway")).await.success();
+        assert!(said.contains(&format!("Issued gateway-{index}.")), "{said}");
+        every_replica_has_it(&network).await;
+    }
+}
+
+/// A known issue, seal-5: no charter lists the dispatchers.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the name is taken")]
+async fn nor_two_dispatchers() {
+    let (_network, copy) = copy_that_missed(&[&issue("dispatcher")]).await;
+    let said = credential(copy.path(), &issue("dispatcher")).await.stdout();
+    assert!(!said.contains("Issued dispatcher-2."), "the name is taken");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_sees_a_block_keeps_no_leave_to_begin_the_network() {
+    let (_network, copy) = copy_that_missed(&[]).await;
+    let operator = Operator::open(copy.path()).unwrap();
+    let (leave, replica) = (FirstStart::of(operator.folder()), Peer::replica(0));
+    // As `--never-ran` does by mistake.
+    leave.grant(replica).unwrap();
+    let is_spent = async || {
+        run(["status", "--dir", text(copy.path())]).await;
+        (!leave.is_granted(replica)).then_some(())
+    };
+    eventually("the leave is spent", is_spent).await;
+}

@@ -1,0 +1,108 @@
+//! What another copy of the operator's folder has changed, and this one lacks the secrets or the
+//! records for. A command that went on would undo that change, or miss a key.
+
+use anyhow::{Context, Result, bail, ensure};
+use tally_node::{Peer, Role};
+use tally_protocol::{PublicKey, SealingKey};
+
+use crate::{NodeReport, Operator};
+
+const LACKS_POOL_KEY: &str = "this folder lacks a key of the pool that another copy has made: copy \
+    secrets/pool-*.key into it from that copy, or from a prover. If they are lost, stop every \
+    prover and run `tally credential replace pool`";
+
+impl Operator {
+    /// Learns the newest charter and revocations, and returns every node's status. Any node may be
+    /// down, as for an expired certificate.
+    pub async fn catch_up(&self) -> Result<Vec<NodeReport>> {
+        // A replica's handshake brings the charter even if it then refuses this folder.
+        let (reports, chain) = tokio::join!(self.reports(), self.read_chain());
+        if let Ok(chain) = chain {
+            self.record_revoked(chain.revoked)?;
+        }
+        if (reports.iter()).any(|it| it.status.charter > self.genesis().charter_serial()) {
+            (self.rules(&[]).await).context("a node holds a charter that this folder lacks")?;
+        }
+        self.folder().save_charter()?;
+        Ok(reports)
+    }
+
+    /// A certificate from an earlier authority is refused, now or at the replacement's end.
+    pub(crate) fn check_has_newest_authority(&self) -> Result<()> {
+        let (charter, own) = (self.genesis().keys(), self.own_authority()?);
+        ensure!(
+            charter.tls_authorities.first().is_none_or(|it| *it == own),
+            "this folder lacks the newest TLS authority: use the copy that made it. If `tally \
+             credential replace tls-authority` was cut off, run it again"
+        );
+        Ok(())
+    }
+
+    fn pool_keys(&self) -> Result<Vec<SealingKey>> {
+        let secrets = self.folder().pool_secrets()?;
+        Ok((secrets.iter().map(|it| SealingKey::from_secret(it))).collect())
+    }
+
+    pub(crate) fn check_has_pool_key(&self) -> Result<()> {
+        let in_force = self.genesis().keys().pool;
+        ensure!(self.pool_keys()?.contains(&in_force), LACKS_POOL_KEY);
+        Ok(())
+    }
+
+    /// The pool's keys are filed by number, so this folder's next would take the place of one that it
+    /// lacks. With no prover left, that is how a lost key is replaced.
+    pub(crate) fn check_has_provers_keys(&self, reports: &[NodeReport]) -> Result<()> {
+        let own = Vec::from_iter(self.pool_keys()?.iter().map(SealingKey::to_string));
+        for NodeReport { status, .. } in reports {
+            let newest = status.details["pool_key"].as_str();
+            ensure!(
+                newest.is_none_or(|key| own.iter().any(|it| it == key)),
+                LACKS_POOL_KEY
+            );
+            if newest.is_some() || status.details["provers_serving"].as_u64() > Some(0) {
+                self.check_has_pool_key()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if anything shows that a listed prover has a key which the register lacks. Call it once
+    /// the revocations have been read.
+    pub async fn check_knows_keys_of(&self, node: Peer) -> Result<()> {
+        if node.role != Role::Prover || self.layout().place(node).is_err() {
+            return Ok(());
+        }
+        let (issued, revoked) = (self.issued()?, self.recorded_as_revoked()?);
+        let Some(line) = issued.iter().find(|it| it.name == node.to_string()) else {
+            return Ok(());
+        };
+        let status = self.status(node).await.unwrap_or_default();
+        let shown = status.details["signing_key"].as_str();
+        if let Some(key) = shown.and_then(|it| it.parse::<PublicKey>().ok())
+            && !revoked.contains(&key)
+            && issued.iter().all(|it| it.key != key)
+        {
+            bail!(
+                "{node} says that it has the key {key}, which this folder did not issue and which is \
+                 not revoked: use the copy that issued it, or revoke it with --issued-elsewhere"
+            );
+        }
+        let key = line.key;
+        ensure!(
+            !revoked.contains(&key) || self.key_record(|it| it.revoked_here.contains(&key))?,
+            "another copy of this folder has revoked the key of {node}, and may have given it \
+             another, which still holds: use that copy. To drop {node} from this one, run `tally \
+             credential revoke {key}`"
+        );
+        Ok(())
+    }
+
+    /// How many gateways the charter lists or has listed that the register lacks.
+    pub(crate) fn gateways_issued_elsewhere(&self) -> Result<usize> {
+        let (charter, issued) = (self.genesis().keys(), self.issued()?);
+        let listed = (charter.added_gateways.iter()).chain(&charter.former_gateways);
+        let is_unknown = |key: &SealingKey| issued.iter().all(|it| it.datagram_key != Some(*key));
+        let keys = listed.filter_map(|it| it.datagram_key);
+        Ok(keys.filter(is_unknown).count())
+    }
+}
