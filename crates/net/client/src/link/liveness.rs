@@ -220,6 +220,10 @@ impl Liveness {
         self.unfinished_bytes.saturating_sub(PACKET_BYTES as u64)
     }
 
+    pub fn is_sending(&self) -> bool {
+        self.last_heard == Heard::Filler
+    }
+
     /// A message is on its way, in either direction.
     pub fn is_in_transfer(&self) -> bool {
         self.last_heard != Heard::Message

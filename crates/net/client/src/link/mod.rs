@@ -122,6 +122,17 @@ impl Link {
         self.shared().up.load(Relaxed)
     }
 
+    /// A session is open and late. Until it is given up, a long reply may be held back on the way.
+    pub fn is_overdue(&self) -> bool {
+        let state = self.shared().state.lock();
+        state.is_open && state.liveness.is_late
+    }
+
+    /// The server's last word was that a long call is still coming in.
+    pub fn is_sending(&self) -> bool {
+        self.shared().state.lock().liveness.is_sending()
+    }
+
     pub async fn wait_until_up(&self) {
         self.wait_until(Self::is_up).await;
     }

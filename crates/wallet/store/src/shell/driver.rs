@@ -14,7 +14,7 @@ use std::{
 };
 
 use tally_api::{Refusal, Response};
-use tally_client::Client;
+use tally_client::{Client, Link};
 use tally_proof::Prover;
 use tally_protocol::HeaderChecker;
 use tally_timing::{HICCUP, RETRY_PAUSE};
@@ -310,6 +310,8 @@ impl Driver {
         }
         self.handles.client.expect_money(self.expecting.holds(now));
         let silence = self.handles.client.silence();
+        let is_sending = self.handles.client.links().iter().any(Link::is_sending);
+        self.waiters.stall.look(now, is_sending);
         let is_away = self.ledger_is_away(now);
         self.waiters
             .lose_patience(now, self.patience, silence, is_away);

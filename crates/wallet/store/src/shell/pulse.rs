@@ -4,6 +4,7 @@
 use std::{collections::HashMap, mem, time::Duration};
 
 use tally_api::{Answer, Call};
+use tally_client::Link;
 use tally_protocol::Outcome;
 use tally_timing::{RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP};
 use tokio::{
@@ -132,19 +133,56 @@ impl Driver {
     }
 }
 
+/// A time in which the ledger has answered nothing.
+#[derive(Default)]
+struct Lull {
+    since: Time,
+    /// [`Pulse::answers`] when it began.
+    answers: u64,
+    /// An open session has fallen silent in it, as when a proxy holds back a long reply and the pongs
+    /// behind it. In an outage no session opens, or its pings are answered.
+    may_hide_a_reply: bool,
+}
+
+impl Lull {
+    fn has_lasted(&mut self, time: Duration, now: Time, answers: u64, is_overdue: bool) -> bool {
+        if answers != self.answers {
+            (self.since, self.answers, self.may_hide_a_reply) = (now, answers, false);
+        }
+        self.may_hide_a_reply |= is_overdue;
+        now - self.since >= time.max(SHORTEST_PATIENCE * u32::from(self.may_hide_a_reply))
+    }
+}
+
 impl OpenWallet {
-    /// Returns once the ledger has answered nothing for `time` more than a read takes on this link.
+    /// Returns once the ledger has answered nothing for `time` more than a read takes on this link,
+    /// and no long reply can be on its way.
     pub async fn until_quiet_for(&self, time: Duration) -> Result<(), Error> {
-        let (mut answers, mut since) = (0, Instant::now());
-        while since.elapsed() < time + ROUND_TRIPS_A_READ * self.client().round_trip() {
+        let (mut lull, start) = (Lull::default(), Instant::now());
+        loop {
             sleep(RETRY_PAUSE / 8).await;
-            let latest = self.with(|it| Ok(it.outputs.pulse.answers)).await?;
-            if latest != answers {
-                (answers, since) = (latest, Instant::now());
+            let answers = self.with(|it| Ok(it.outputs.pulse.answers)).await?;
+            let client = self.client();
+            let time = time + ROUND_TRIPS_A_READ * client.round_trip();
+            let is_overdue = client.links().iter().any(Link::is_overdue);
+            if lull.has_lasted(time, start.elapsed(), answers, is_overdue) {
+                return Ok(());
             }
         }
-        Ok(())
     }
+}
+
+#[test]
+fn a_lull_outlasts_a_reply_that_comes_in_bursts() {
+    let at = Duration::from_secs;
+    // Each burst is what the slowest link carries in 8 s.
+    let ends_at = |bursts: u64, is_overdue: fn(u64) -> bool| {
+        let (mut lull, answers) = (Lull::default(), |now: u64| bursts.min(now / 8));
+        (0..100).find(|&now| lull.has_lasted(at(3), at(now), answers(now), is_overdue(now)))
+    };
+    assert_eq!(ends_at(2, |now| now < 16 && now % 8 > 0), Some(19));
+    assert_eq!(ends_at(0, |_| false), Some(3), "in an outage");
+    assert_eq!(ends_at(0, |_| true), Some(13), "if nothing ever comes");
 }
 
 #[test]

@@ -193,7 +193,6 @@ impl Waiters {
     }
 
     fn end_stalled(&mut self, now: Time, patience: Duration) {
-        self.stall.look(now);
         let is_late = |began| self.stall.outlasts(now, began, patience);
         if !is_late(Time::ZERO) {
             return;

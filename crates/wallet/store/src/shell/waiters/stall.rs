@@ -27,10 +27,13 @@ impl Stall {
     }
 
     /// Call it often while callers wait. A process that was suspended has yet to read its receipts,
-    /// so it counts anew.
-    pub fn look(&mut self, now: Time) {
-        if now.saturating_sub(mem::replace(&mut self.looked_at, now)) > STALL {
+    /// so it counts anew. No time counts while it `is_sending`: the pool may have nothing to prove yet.
+    pub fn look(&mut self, now: Time, is_sending: bool) {
+        let passed = now.saturating_sub(mem::replace(&mut self.looked_at, now));
+        if passed > STALL {
             self.since = self.since.and(Some(now));
+        } else if is_sending {
+            self.since = self.since.map(|it| now.min(it + passed));
         }
     }
 
@@ -52,7 +55,7 @@ fn patience_runs_from_the_last_progress_or_the_call_and_allows_for_the_quote() {
                 stall.end();
             }
             stall.queued(at(now), at(quote));
-            stall.look(at(now));
+            stall.look(at(now), false);
             stall.outlasts(at(now), at(began), at(patience))
         })
     };
@@ -69,8 +72,22 @@ fn a_suspended_process_does_not_blame_the_pool() {
     let (at, mut stall) = (Duration::from_secs, Stall::default());
     stall.queued(at(0), at(0));
     let stops_at = (100..1000).find(|&now| {
-        stall.look(at(now));
+        stall.look(at(now), false);
         stall.outlasts(at(now), at(0), at(30))
     });
     assert_eq!(stops_at, Some(130));
+}
+
+#[test]
+fn the_time_of_an_upload_is_not_held_against_the_pool() {
+    let stops_at = |is_sending: fn(u64) -> bool| {
+        let (at, mut stall) = (Duration::from_secs, Stall::default());
+        stall.queued(at(0), at(0));
+        (0..1000).find(|&now| {
+            stall.look(at(now), is_sending(now));
+            stall.outlasts(at(now), at(0), at(30))
+        })
+    };
+    assert_eq!(stops_at(|now| now <= 56), Some(86));
+    assert_eq!(stops_at(|now| now % 10 == 1), Some(34), "sent repeatedly");
 }
