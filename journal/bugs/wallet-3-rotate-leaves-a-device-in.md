@@ -26,6 +26,7 @@ A rotation also goes past the generation of a lost one: of any that its device k
 |---|---|
 | Save the new keys only after the commit | A device that crashes in between is shut out, and copies that exist already stay in |
 | Rotate twice in a row | It keeps the format. But a copy from lost blocks can be any number of generations ahead, and 255 rotations become 127 |
+| The same, only against reading after a cut-off rotation | Built and run. The address of a lost `rotate` then lies two generations on, and a restored wallet no longer saw money sent to it ([wallet-10](wallet-10-lost-rotation-hides-notes.md)). Keeping and skipping both would take six generations for each `rotate` on a restored chain |
 | Skip a generation | A cut-off rotation then saves the one that the next will skip to |
 | Save the new generation locked under the record's nonce, which only a commit publishes | Weighed and not built. A file that cannot read that generation cannot seal a record to it either, so a rotation would no longer resume after a restart. The thief would stay in, able to spend |
 | Make the sealing key random too | Money sent to [a lost rotation's address](wallet-10-lost-rotation-hides-notes.md) could never be found from the phrase |

@@ -124,7 +124,7 @@ impl Step<'_> {
                 // Blocks may have stretched since, so the device goes on too.
                 Device::Proving { until, .. } => {
                     if self.has_reached(until) {
-                        self.fall_back_on_pool(serial);
+                        self.miss_proof(serial);
                     }
                 }
                 Device::Proved {
@@ -142,8 +142,15 @@ impl Step<'_> {
                     };
                     self.ask(Lane::Attempt(serial), call);
                 }
-                Device::Failed => self.fall_back_on_pool(serial),
+                Device::Failed => self.miss_proof(serial),
             }
+        }
+    }
+
+    fn miss_proof(&mut self, serial: Serial) {
+        if !self.is_asking(Lane::Attempt(serial)) {
+            self.tell(Event::ProofMissed);
+            self.send_to_pool(serial);
         }
     }
 

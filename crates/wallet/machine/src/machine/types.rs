@@ -85,6 +85,8 @@ pub enum Event {
     },
     /// Another device of the account keeps winning the nonce, so the pool gets the attempt.
     Outrun,
+    /// The device's proof has outlasted its window or has failed, so the pool gets the attempt.
+    ProofMissed,
     /// The device's proof was refused, so the pool gets the attempt.
     ProofRefused(Cause),
     /// A call went wrong. The wallet keeps trying: this is never an outcome.

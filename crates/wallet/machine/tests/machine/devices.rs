@@ -263,3 +263,34 @@ fn a_device_that_proves_alone_shows_the_pool_no_witness_for_a_few_lost_races() {
     }
     assert!(matches!(phone.outcome("rent"), Some(Ok(_))));
 }
+
+#[test]
+fn a_device_whose_proof_outlasts_its_window_says_that_it_asks_the_pool() {
+    let mut world = World::new();
+    let mut phone = world.device(0);
+    phone.set_proving(Proving::Device(SECOND));
+    phone.proof_time = 600 * SECOND;
+    world.tap(&mut phone, "rent", world.keys(1).address(), 5);
+    world.run(400, &mut [&mut phone]);
+    assert!(matches!(phone.outcome("rent"), Some(Ok(_))));
+    assert_eq!(phone.count(|it| matches!(it, Event::ProofMissed)), 1);
+}
+
+/// A known issue: with the phrase alone, nothing shows how far a lost rotation went.
+#[test]
+#[should_panic(expected = "it is used again")]
+fn a_rotation_after_a_second_loss_moves_to_a_new_address() {
+    let mut world = World::new();
+    world.close(20);
+    let addresses = ["lost", "new"].map(|name| {
+        world.close(10);
+        world.lose_blocks(15, (true, 50));
+        let mut owner = world.restore(0);
+        owner.lend_seed(&seed(0)).unwrap();
+        world.order(&mut owner, name, Action::Rotate);
+        world.finish(&mut [&mut owner]);
+        assert_eq!(owner.progress().state.unwrap().nonce, 1);
+        owner.address()
+    });
+    assert_ne!(addresses[0], addresses[1], "it is used again");
+}

@@ -71,6 +71,7 @@ impl Driver {
             Event::LockedOut => return Err(Error::LockedOut),
             Event::TooSlow { .. }
             | Event::Outrun
+            | Event::ProofMissed
             | Event::ProofRefused(_)
             | Event::Committed { .. } => {}
         }
