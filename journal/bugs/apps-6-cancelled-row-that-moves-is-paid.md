@@ -19,7 +19,7 @@ If a cancelled order's payment is not in its place, an unpaid row with that paym
 
 ## Tried and wrong guesses
 
-A void holds only its key, so a device that never had the order cannot know whose row it was. The device that cancelled it always can.
+A void holds only its key, so a device that never had the order cannot know whose row it was. The device that cancelled it always can, and [now tells the others](phone-4-other-device-pays-a-cancelled-row.md).
 
 ## Test
 

@@ -21,10 +21,12 @@ An earlier release's file is checked before it gets its checksums. An index that
 The header marks the file as read-only for any SQLite without that layer. Otherwise an earlier release's `watch`, which had seen version 5 and waited for the lock, would write pages with no checksum into the migrated file.
 
 A page whose write the disk lost has a sound checksum. So the file counts its voids, paid requests and open notes beside its committed keys, and each opening holds those counts against the tables (`store/counts.rs`).
+A row that changes in place leaves a count as it was, so a saved cancel could still be undone. For unfinished and failed orders, voids and settings, which hold the keys, the file keeps a sum of the rows' digests instead. Its own requests are counted too.
 
 A power cut can tear a free page, since SQLite does not journal one that it reuses. Changing the passphrase then called a sound file damaged. It now checks the pages that are in use, and rewrites the file without checking the others.
 
-Not caught: an older page that differs in none of those counts (`a_page_whose_write_the_disk_lost_undoes_no_saved_cancel` is expected to fail), and damage to a journal between a crash and the next opening.
+**What is left:** if the disk loses every page of a write, the file is its own backup, byte for byte, and a backup must open. No fix is possible for that (`a_write_of_which_the_disk_lost_every_page_is_missed` is expected to fail).
+Also not caught: an older page of the tables that only list the history, which each opening would have to read whole, and damage to a journal between a crash and the next opening.
 
 ## Tried and wrong guesses
 
@@ -34,6 +36,7 @@ Not caught: an older page that differs in none of those counts (`a_page_whose_wr
 | `PRAGMA integrity_check` at each opening | It reads the whole file, and passes a changed `open_notes` |
 | Switching the checks on by the header's reserved bytes, as SQLite's `cksumvfs` does | One flipped bit there switches them off. The file's version decides instead |
 | One sum of all pages' checksums, against a lost write | Each opening would read the whole file. And a rollback does not restore free pages, so a crash would leave the sum wrong and the wallet refused |
+| A CRC-32 of a whole row as its digest | A body ends in its own CRC-32, so all bodies would give the same. The digest takes those four bytes |
 | Making room and writing checksums in one `VACUUM` | Undoing it after a crash would put checksums over the last bytes of old pages |
 
 SQLite reads long rows in parts of pages unless the layer says that it cannot, and its online backup changes counters in the header, so the checksum leaves those out.
@@ -42,8 +45,10 @@ SQLite reads long rows in parts of pages unless the layer says that it cannot, a
 
 `a_page_whose_write_the_disk_lost_is_refused_or_hides_no_note` and `a_torn_free_page_is_no_damage` each failed without its fix. The second passed at first, since its torn page lay past the rewritten file's end.
 
+`a_page_whose_write_the_disk_lost_undoes_no_saved_cancel` was expected to fail, and now passes. `a_page_whose_write_the_disk_lost_forgets_no_request` failed without its count.
+
 The first three tests in [damage.rs](../../crates/wallet/store/tests/damage.rs), which all failed before the fix. One changes about 2,000 bits, one at a time, across every page. Besides, a migration of 71001ba's file of 30,000 payments was killed at 16 moments, 5 of them inside a write, and the history was whole each time.
 
 ## Cost
 
-A CRC-32 for each page that is read or written, on a payment's path too, and about 100 lines of unsafe code. Each opening counts three more tables. Migrating that file of 15.6 MB took 0.5 s, and needs twice its size in free room. Other SQLite programs cannot change a wallet, and a copy made by `VACUUM INTO` is refused.
+A CRC-32 for each page that is read or written, on a payment's path too, and about 100 lines of unsafe code. Each write changes the page of sums, and each opening sums seven tables. Migrating that file of 15.6 MB took 0.5 s, and needs twice its size in free room. Other SQLite programs cannot change a wallet, and a copy made by `VACUUM INTO` is refused.

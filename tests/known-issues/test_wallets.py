@@ -76,32 +76,13 @@ async def test_a_payment_gets_its_turn_beside_a_device_that_claims(net: Network)
 async def test_a_tills_key_is_not_taken_for_a_payrolls_row(net: Network) -> None:
     net.init().start().ready()
     bank, supplier = issuer(net), Device(net, "supplier").new().address
-    bank("pay", supplier, 1, "--key=order:17")
+    till = Device(net, "till").new()
+    bank("pay", till.address, 1000)
+    till("pay", supplier, 1, "--key=order:17")
     sheet = net.scratch / "payroll.csv"
     sheet.write_text(f"address,amount\n{supplier},777\n")
-    paid = bank.attempt("payout", sheet)
+    paid = till.twin("office").attempt("payout", sheet)
     expect(paid.returncode == 0, paid.stdout + paid.stderr)
-
-
-@known("till-4")
-async def test_watch_prints_a_slow_page_while_other_commands_keep_coming(net: Network) -> None:
-    net.init(gateways=1).start().ready()
-    bank = issuer(net)
-
-    def slowly(piece: bytes, is_reply: bool) -> bytes:
-        time.sleep(len(piece) / 8000 if is_reply else 0)
-        return piece
-
-    link = client_file(net, [relay(net, "gateway-0", lambda near, far: copy(near, far, slowly))])
-    till = Device(net, "till").new(client=link)
-    sheet = net.scratch / "payroll.csv"
-    sheet.write_text("address,amount\n" + f"{till.address},1\n" * 300)
-    bank("payout", sheet)
-    till.spawn("watch")
-    end = time.monotonic() + 45
-    while time.monotonic() < end and '"cursor"' not in till.log.read_text():
-        till("network", link)
-    expect('"cursor"' in till.log.read_text(), "it has printed nothing")
 
 
 @known("shop-10")

@@ -141,7 +141,7 @@ impl WalletArgs {
     pub async fn open(&self, options: Options) -> Result<OpenWallet> {
         self.check_not_served()?;
         let open = OpenWallet::open(&self.path, options).await?;
-        tokio::spawn(report_delays(open.events()));
+        tokio::spawn(report_delays(open.events(), self.device_key.is_some()));
         Ok(open)
     }
 
@@ -232,19 +232,26 @@ pub async fn report_loss(open: &OpenWallet) -> Option<Loss> {
         "and that another device has since paid",
         &loss.paid_after_all,
     );
-    name("and that the wallet now voids again", &loss.unvoided);
+    let unvoided = match loss.can_void {
+        true => "and that the wallet now voids again",
+        false => {
+            "and that another device can pay until this one has been online with money in the account"
+        }
+    };
+    name(unvoided, &loss.unvoided);
     Some(loss)
 }
 
-async fn report_delays(mut events: Receiver<Event>) {
+async fn report_delays(mut events: Receiver<Event>, may_prove: bool) {
     let mut last = String::new();
     loop {
         let message = match events.recv().await {
             Ok(Event::Waiting { expected }) if expected.as_secs() > 0 => {
-                format!(
-                    "the proving pool is busy: about {} s to wait",
-                    expected.as_secs()
-                )
+                let why = match may_prove {
+                    true => "the proof is being made",
+                    false => "the proving pool is busy",
+                };
+                format!("{why}: about {} s to wait", expected.as_secs())
             }
             Ok(Event::Accepted { expected, .. }) => format!(
                 "accepted: about {} s to wait, and it goes on if this device leaves",
@@ -258,6 +265,9 @@ async fn report_delays(mut events: Receiver<Event>) {
             Ok(Event::Outrun) => {
                 "another device of this account keeps paying first, so the pool makes the proof"
                     .to_owned()
+            }
+            Ok(Event::ProofMissed) => {
+                "this device's proof is late or has failed, so the pool makes it".to_owned()
             }
             Ok(Event::ProofRefused(cause)) => {
                 format!("this device's proof was refused ({cause:?}), so the pool makes it")

@@ -4,7 +4,8 @@ use std::{fs, path::Path, time::Duration};
 
 use rusqlite::Connection;
 use tally_wallet::{
-    Action, Book, Change, Error, Failure, HeldNote, Key, Limit, OpenOrder, Order, Store,
+    Action, Book, Change, Error, Failure, HeldNote, Key, Limit, OpenOrder, Order, PaymentRequest,
+    Store,
 };
 
 const PAGE: usize = 4096;
@@ -196,9 +197,8 @@ fn a_torn_free_page_is_no_damage() {
     assert_eq!(answers(&path, Some("sesame")).unwrap(), expected);
 }
 
-/// A known issue: such a page has a sound checksum, and as many rows.
+/// Such a page has a sound checksum, and as many rows.
 #[test]
-#[should_panic(expected = "the cancel is undone")]
 fn a_page_whose_write_the_disk_lost_undoes_no_saved_cancel() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("wallet");
@@ -228,4 +228,44 @@ fn a_page_whose_write_the_disk_lost_undoes_no_saved_cancel() {
             assert!(limit == Limit::Cancelled, "the cancel is undone");
         }
     }
+}
+
+#[test]
+fn a_page_whose_write_the_disk_lost_forgets_no_request() {
+    assert!(!is_request_forgotten(|before, after| {
+        let pages = before.chunks(PAGE).enumerate();
+        Vec::from_iter(pages.map(|(index, old)| {
+            let mut bytes = after.to_vec();
+            bytes[index * PAGE..][..PAGE].copy_from_slice(old);
+            bytes
+        }))
+    }));
+}
+
+/// A known issue: the file is then its own backup, byte for byte.
+#[test]
+#[should_panic(expected = "the write is undone")]
+fn a_write_of_which_the_disk_lost_every_page_is_missed() {
+    let is_undone = is_request_forgotten(|before, _| vec![before.to_vec()]);
+    assert!(!is_undone, "the write is undone");
+}
+
+/// `spoil` makes files out of the one before a request was saved and the one after.
+fn is_request_forgotten(spoil: impl Fn(&[u8], &[u8]) -> Vec<Vec<u8>>) -> bool {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    copy_released("voids/wallet-5", &path);
+    let (book, before) = (Book::open(&path).unwrap(), fs::read(&path).unwrap());
+    let request = PaymentRequest {
+        id: Some("sofa".to_owned()),
+        ..book.address().unwrap().to_string().parse().unwrap()
+    };
+    book.remember_request(&request).unwrap();
+    drop(book);
+    let files = spoil(&before, &fs::read(&path).unwrap());
+    files.into_iter().any(|bytes| {
+        fs::write(&path, bytes).unwrap();
+        let found = Store::open(&path, None).and_then(|it| it.book().requested("sofa"));
+        matches!(found, Ok(None))
+    })
 }

@@ -74,7 +74,11 @@ impl Fixture {
 /// One that keeps the pages' checksums. Opening any wallet has made that layer known to SQLite.
 fn connect(wallet: &Fixture) -> rusqlite::Connection {
     let (path, layer) = (&wallet.path, "tally-checking");
-    rusqlite::Connection::open_with_flags_and_vfs(path, Default::default(), layer).unwrap()
+    let db =
+        rusqlite::Connection::open_with_flags_and_vfs(path, Default::default(), layer).unwrap();
+    // It leaves the sums of rows as they are.
+    (db.create_scalar_function("digest", -1, Default::default(), |_| Ok(0))).unwrap();
+    db
 }
 
 fn find(bytes: &[u8], part: &[u8]) -> Option<usize> {
@@ -188,7 +192,9 @@ fn a_file_whose_committed_keys_do_not_add_up_is_refused() {
     store.apply(&[Change::Ordered(wallet.order())]).unwrap();
     drop(store);
     connect(&wallet)
-        .execute("UPDATE orders SET committed = 1", [])
+        .execute_batch(
+            "UPDATE orders SET committed = 1; UPDATE counts SET count = 0 WHERE name = 'orders'",
+        )
         .unwrap();
     assert!(matches!(
         Store::open(&wallet.path, None),

@@ -40,7 +40,7 @@ pub struct Pay {
 }
 
 impl Api {
-    async fn pay(&self, pay: Pay) -> Result<Value> {
+    fn order_of(&self, pay: Pay) -> Result<(Terms, Key, Action)> {
         let mut request = pay.to.parse::<PaymentRequest>()?.with_memo(pay.memo)?;
         request.refundable |= pay.return_address;
         let blocks = |it| Payment::reclaim_blocks(self.wallet.genesis(), Duration::from_secs(it));
@@ -62,18 +62,31 @@ impl Api {
             Some(key) => Key::new(&key)?,
             None => request.key().context("give a key")?,
         };
-        let _place = self.places.acquire().await?;
-        let commit = self
-            .wallet
-            .order_on(terms, key.clone(), action.clone())
-            .await;
-        count_order(commit.as_ref());
-        Ok(commit_json(&self.wallet, &key, &action, &commit?))
+        Ok((terms, key, action))
+    }
+
+    /// An answer for each payment, in their order.
+    async fn pay_each(&self, payments: Vec<Pay>) -> Result<Vec<Result<Value>>> {
+        let orders = Vec::from_iter(payments.into_iter().map(|it| self.order_of(it)));
+        let valid = Vec::from_iter(orders.iter().flatten().cloned());
+        let mut places = self.places.acquire_many(valid.len().try_into()?).await?;
+        let mut commits = self.wallet.order_each(valid).await.into_iter();
+        let answers = orders.into_iter().map(|order| {
+            let taken = order.map(|it| (it, commits.next().zip(places.split(1))));
+            async move {
+                let ((_, key, action), taken) = taken?;
+                let (commit, _place) = taken.expect("each valid order has both");
+                let commit = commit.await;
+                count_order(commit.as_ref());
+                Ok(commit_json(&self.wallet, &key, &action, &commit?))
+            }
+        });
+        Ok(join_all(Vec::from_iter(answers)).await)
     }
 }
 
 pub async fn pay(State(api): Shared, Body(pay): Body<Pay>) -> JsonResult {
-    Ok(Json(api.pay(pay).await?))
+    Ok(Json(api.pay_each(vec![pay]).await?.remove(0)?))
 }
 
 pub async fn pay_each(State(api): Shared, Body(payments): Body<Vec<Pay>>) -> JsonResult {
@@ -83,7 +96,7 @@ pub async fn pay_each(State(api): Shared, Body(payments): Body<Vec<Pay>>) -> Jso
             format_args!("a batch has at most {MAX_BATCH} payments"),
         ));
     }
-    let answers = join_all(payments.into_iter().map(|it| api.pay(it))).await;
+    let answers = api.pay_each(payments).await?;
     let answer = |it: Result<Value>| it.unwrap_or_else(|error| json!(ErrorReport::of(&error)));
     Ok(Json(answers.into_iter().map(answer).collect()))
 }

@@ -282,6 +282,26 @@ async fn a_lost_void_is_made_again_as_soon_as_a_new_account_can_be_opened() {
 }
 
 #[tokio::test]
+async fn a_failure_is_not_called_final_while_its_lost_void_cannot_be_made_again() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.person("phone").await;
+    town.back_up().await;
+    issuer.pay(&phone, 100, &[]).await;
+    let rent = ["pay", &issuer.address, "500", "--key", "rent"];
+    assert_eq!(phone.refusal(&rent).await.0, 4);
+    town.lose_every_disk().await;
+    let told = phone.run(&["balance"]).await.0.stderr;
+    for command in [&rent[..], &["cancel", "rent"], &rent] {
+        assert_eq!(phone.refusal(command).await.1["status"], "unknown");
+    }
+    assert!(String::from_utf8_lossy(&told).contains("another device can pay"));
+    issuer.pay(&phone, 1000, &[]).await;
+    assert_eq!(phone.refusal(&rent).await.0, 4);
+    let tablet = town.restore("tablet", &phone).await;
+    assert_eq!(tablet.refusal(&rent).await.1["code"], "voided");
+}
+
+#[tokio::test]
 async fn a_claim_or_a_reclaim_of_all_notes_outlasts_a_loss() {
     let (town, issuer) = Town::start().await;
     let (ann, shop) = (

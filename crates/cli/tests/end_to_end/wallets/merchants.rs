@@ -244,6 +244,20 @@ async fn watch_steps_aside_while_nobody_reads_its_output() {
 }
 
 #[tokio::test]
+async fn a_tills_own_key_is_not_taken_for_a_payrolls_row_and_its_own_row_is() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.person("ann").await;
+    issuer.pay(&ann, 1, &["--key", "order:1"]).await;
+    let [first, edited] = [777, 778].map(|amount| {
+        let sheet = format!("address,amount\n{},{amount}\n", ann.address);
+        town.write(&format!("{amount}.csv"), sheet)
+    });
+    issuer.json(&["payout", &first]).await;
+    issuer.refusal(&["payout", &edited]).await;
+    assert_eq!(ann.money().await, [0, 778, 0]);
+}
+
+#[tokio::test]
 async fn watch_steps_aside_in_an_outage() {
     let (town, issuer) = Town::start().await;
     let shop = town.funded(&issuer, "shop", 5).await;

@@ -48,7 +48,9 @@ async fn a_row_that_is_cancelled_in_an_outage_stays_cancelled_wherever_it_moves(
     town.go_online();
     assert_eq!(firm.refusal(&payout).await.1["code"], "cancelled");
     town.payroll(&ann, &[1, 300, 20]);
-    assert_eq!(firm.refusal(&payout).await.1["code"], "cancelled");
+    for device in [&firm, &town.restore("laptop", &firm).await] {
+        assert_eq!(device.refusal(&payout).await.1["code"], "cancelled");
+    }
     assert_eq!(ann.money().await, [0, 1, 0]);
     town.network.finish().await;
 }

@@ -75,6 +75,20 @@ impl Server {
 }
 
 #[tokio::test]
+async fn a_long_batch_is_paid_in_its_order_while_the_money_lasts() {
+    let (town, issuer) = Town::start().await;
+    let server = Server::start(&town.funded(&issuer, "shop", 400).await).await;
+    let payment = |key: usize| json!({"to": issuer.address, "amount": 1, "key": key.to_string()});
+    let batch = (0..800).map(payment).collect();
+    let answers = server.ok("POST /v1/batches", batch).await;
+    let is_paid = |at: &usize| answers[at]["status"] == "committed";
+    assert_eq!(
+        Vec::from_iter((0..800).filter(is_paid)),
+        Vec::from_iter(0..400)
+    );
+}
+
+#[tokio::test]
 async fn workers_pay_through_one_server_and_only_with_its_token() {
     let (town, issuer) = Town::start().await;
     let ann = town.person("ann").await;

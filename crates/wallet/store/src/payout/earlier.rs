@@ -1,6 +1,9 @@
 //! Finds out whether an earlier payout has paid a row under another name.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use tally_protocol::Genesis;
 
@@ -79,11 +82,15 @@ pub(super) fn find_earlier_form(
     let first_rows: HashMap<_, _> = (rows.iter().rev())
         .map(|(_, row)| (row.payment.to.account, row.number))
         .collect();
-    book.find_newest_order(|order| {
+    let mut looked_up = HashSet::new();
+    let found = book.find_newest_order(|order| {
         let (name, payment) = rival(order, name)?;
         let (row, name) = (*first_rows.get(&payment.to.account)?, name.to_owned());
-        Some(Objection::Repeats { row, name })
-    })
+        let may_be_payout = (looked_up.insert(name.clone())).then(|| book.may_be_payout(&name))?;
+        let objection = may_be_payout.map(|it| it.then_some(Objection::Repeats { row, name }));
+        objection.transpose()
+    });
+    found?.transpose()
 }
 
 /// A name that is mistyped, or given only the second time, would pay every row again.

@@ -5,6 +5,7 @@ mod cells;
 mod currency;
 mod earlier;
 mod error;
+mod marks;
 mod sheet;
 mod standing;
 #[cfg(test)]
@@ -15,11 +16,14 @@ use std::{collections::VecDeque, sync::Arc};
 use tally_protocol::{MAX_NOTES, Namespace, encode};
 use tally_timing::unix_time;
 
-pub(crate) use self::earlier::payout_of;
 pub use self::{
     amount::{AmountError, parse_amount},
     error::{Objection, PayoutError},
     sheet::{Problems, Row, SheetError, read_sheet},
+};
+pub(crate) use self::{
+    earlier::payout_of,
+    marks::{is_mark, mark_of},
 };
 use self::{
     earlier::{Recent, find_earlier_form, find_other_spelling, find_recent_copy},

@@ -1,6 +1,12 @@
 //! Holds a file's rows against what has become of the payout's keys.
 
-use super::{Objection, Problems, Row, earlier::split_row_key};
+use std::collections::{BTreeSet, HashMap};
+
+use super::{
+    Objection, Problems, Row,
+    earlier::split_row_key,
+    marks::{digest, stem},
+};
 use crate::{Action, Book, Error, Failure, Fate, Key, OrderError, StoredOrder, shell::Prepared};
 
 #[derive(Default)]
@@ -20,8 +26,6 @@ impl Standing {
         prepared: Prepared,
     ) -> Result<Self, Error> {
         let (mut standing, mut changed) = (Self::default(), Problems::default());
-        // Cancelled payments whose place another has taken.
-        let mut displaced = Vec::new();
         for (key, row) in rows {
             let action = Action::Pay(row.payment.clone());
             match book.order(key)? {
@@ -38,7 +42,6 @@ impl Standing {
                         .cancelled
                         .0
                         .push((row.number, format!("key {key:?}")));
-                    displaced.extend(order.filter(|it| it.action != action));
                 }
                 _ => standing.unpaid.push((key.clone(), row.clone())),
             }
@@ -49,21 +52,14 @@ impl Standing {
                 (standing.paid, last_paid) = (standing.paid + 1, last_paid.max(index));
             }
         })?;
-        for order in book.failures()? {
-            let row = split_row_key(order.key.as_str());
-            if row.is_some_and(|(it, index)| it == name && index > rows.len())
-                && is_cancelled(book, &order.key, Some(&order), prepared)?
-            {
-                displaced.push(order);
-            }
-        }
-        for order in displaced {
-            let is_it = |(_, row): &(Key, Row)| Action::Pay(row.payment.clone()) == order.action;
-            if let Some(place) = standing.unpaid.iter().position(is_it) {
-                let (_, row) = standing.unpaid.remove(place);
-                let why = format!("it had the key {:?}", order.key);
-                standing.cancelled.0.push((row.number, why));
-            }
+        let mut displaced = displaced(book, name, rows, prepared)?;
+        if !displaced.is_empty() {
+            standing.unpaid.retain(|(_, row)| {
+                let key = displaced.get_mut(&digest(&row.payment)).and_then(Vec::pop);
+                let why = key.as_ref().map(|it| format!("it had the key {it:?}"));
+                standing.cancelled.0.extend(why.map(|it| (row.number, it)));
+                key.is_none()
+            });
         }
         let is_all_paid = standing.unpaid.is_empty() && standing.cancelled.0.is_empty();
         if !changed.0.is_empty() {
@@ -76,6 +72,42 @@ impl Standing {
         }
         Ok(standing)
     }
+}
+
+/// The cancelled payments that are no longer in their places: the keys that each had, by its digest.
+fn displaced(
+    book: &Book,
+    name: &str,
+    rows: &[(Key, Row)],
+    prepared: Prepared,
+) -> Result<HashMap<String, Vec<Key>>, Error> {
+    let mut keys = BTreeSet::from_iter(book.voided_under(&format!("{name}:"))?);
+    keys.extend(book.failures()?.into_iter().map(|it| it.key));
+    let mut displaced = HashMap::<_, Vec<_>>::new();
+    for key in keys {
+        let Some((_, index)) = split_row_key(key.as_str()).filter(|(it, _)| *it == name) else {
+            continue;
+        };
+        let order = book.order(&key)?;
+        let stands = order.as_ref().is_some_and(|it| !it.fate.has_failed());
+        if stands || !is_cancelled(book, &key, order.as_ref(), prepared)? {
+            continue;
+        }
+        let stem = stem(&key);
+        let marks = book.voided_under(&stem)?;
+        let mut digests =
+            BTreeSet::from_iter(marks.iter().map(|it| it.as_str().replace(&stem, "")));
+        if let Some(Action::Pay(payment)) = order.map(|it| it.action) {
+            digests.insert(digest(&payment));
+        }
+        if let Some((_, row)) = rows.get(index.wrapping_sub(1)) {
+            digests.remove(&digest(&row.payment));
+        }
+        for digest in digests {
+            displaced.entry(digest).or_default().push(key.clone());
+        }
+    }
+    Ok(displaced)
 }
 
 /// `failed` is what the file has under `key`. A wallet that is alone cancels with no void.

@@ -75,3 +75,24 @@ fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients(
         [true, true, false, false]
     );
 }
+
+/// A known issue: 71001ba voids no mark, so nothing says which payment the key stood for.
+#[test]
+#[should_panic(expected = "it is to be paid")]
+fn a_row_that_an_earlier_release_cancelled_elsewhere_is_found_wherever_it_moves() {
+    let network = crate::store::tests::network();
+    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.genesis.network());
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    Store::create(&path, &network, &keys, None).unwrap();
+    let mut store = Store::open(&path, None).unwrap();
+    let rows = [1, 2].map(|number| {
+        let payment = Payment::new(keys.address(), number as u64);
+        let key = Key::new(&format!("may:{number}")).unwrap();
+        (key, Row { number, payment })
+    });
+    // The second row was the first when it was cancelled.
+    store.put_cancel(&rows[0].0).unwrap();
+    let standing = Standing::of(store.book(), "may", &rows, Prepared::default());
+    assert!(standing.unwrap().unpaid.is_empty(), "it is to be paid");
+}

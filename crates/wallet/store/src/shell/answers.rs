@@ -5,7 +5,7 @@
 //! of its own, and a new try passes over only the voids that are older than it.
 
 use super::{OpenWallet, Placed, Prepared, Terms, driver::Driver, tries::NewTry};
-use crate::{Error, Failure, Fate, Key};
+use crate::{Error, Failure, Fate, Key, payout::mark_of};
 
 /// The voids that the file has and the ledger lacks.
 #[derive(Default)]
@@ -51,6 +51,10 @@ impl OpenWallet {
         match outcome {
             Ok(commit) => Err(Error::TooLate(key, commit.into())),
             Err(Error::Failed(..)) => Ok(()),
+            Err(Error::Unfunded) => {
+                self.with(move |driver| driver.check_backed(&key)).await?;
+                Err(Error::Unfunded)
+            }
             Err(error) => Err(error),
         }
     }
@@ -91,8 +95,12 @@ impl OpenWallet {
                 {
                     return Err(Error::Unknown(key.clone(), why.clone()));
                 }
-                let unvoided = driver.store.book().unvoided_failure(key)?;
-                if let Some(why) = unvoided.filter(|_| !terms.retry_failed && driver.can_void()) {
+                if terms.retry_failed {
+                    continue;
+                }
+                if !driver.can_void() {
+                    driver.check_backed(key)?;
+                } else if let Some(why) = driver.store.book().unvoided_failure(key)? {
                     driver.wallet.void(key, why);
                 }
             }
@@ -120,12 +128,27 @@ impl Driver {
             if self.wallet.is_alone() || !fate.is_some_and(|it| it.has_failed()) {
                 return Ok(None);
             }
-            self.store.put_cancel(&key)?;
-            self.wallet.void(&key, Failure::Cancelled);
+            self.cancel_with_no_order(&key)?;
+        }
+        let action = match self.wallet.pending(&key) {
+            Some(order) => Some(order.action.clone()),
+            None => self.store.book().order(&key)?.map(|it| it.action),
+        };
+        if let Some(mark) = action.and_then(|it| mark_of(&key, &it))
+            && !self.wallet.is_alone()
+        {
+            self.cancel_with_no_order(&mark)?;
         }
         self.wallet.cancel(&key);
         let now = self.now();
         Ok(Some(self.wait_for(now, key)))
+    }
+
+    fn cancel_with_no_order(&mut self, key: &Key) -> Result<(), Error> {
+        self.store.put_cancel(key)?;
+        self.wallet.void(key, Failure::Cancelled);
+        self.wallet.cancel(key);
+        Ok(())
     }
 
     /// Whether another device may have undone the answer that the file has for `key`, if it has one.
@@ -143,6 +166,15 @@ impl Driver {
                 _ => false,
             }),
         })
+    }
+
+    /// For an account that can make no void: a failure that the ledger lacks binds no other device.
+    fn check_backed(&self, key: &Key) -> Result<(), Error> {
+        if self.wallet.is_alone() || !self.store.book().lacks_void(key)? {
+            return Ok(());
+        }
+        let why = "it has failed on this device, but another device can pay it until this one has voided it, which takes money in the account";
+        Err(Error::Unknown(key.clone(), why.to_owned()))
     }
 
     pub(super) fn wait_for_stopped(&mut self, mut keys: Vec<Key>) -> Vec<Placed> {

@@ -5,7 +5,7 @@ use std::mem;
 use tally_protocol::Hash;
 
 use super::{OpenWallet, answers::wait_for_all, claims::Wanted, driver::Driver};
-use crate::{Entry, Error, Key};
+use crate::{Entry, Error, Key, payout::is_mark};
 
 /// What went with the blocks that the network has lost.
 #[derive(Debug, Clone)]
@@ -14,6 +14,8 @@ pub struct Loss {
     pub payments: Vec<Entry>,
     /// Keys that had failed or were cancelled, and that any device can pay until they are voided again.
     pub unvoided: Vec<Key>,
+    /// If not, they stay so until the account has money and this device is online.
+    pub can_void: bool,
     /// Such keys that another device has paid meanwhile.
     pub paid_after_all: Vec<Key>,
 }
@@ -21,16 +23,20 @@ pub struct Loss {
 impl OpenWallet {
     /// Once for each time that the wallet finds the network to have lost blocks.
     pub async fn take_news_of_loss(&self) -> Result<Option<Loss>, Error> {
-        self.with(|Driver { store, wallet, .. }| {
+        self.with(|driver| {
+            let can_void = driver.can_void();
+            let Driver { store, wallet, .. } = driver;
             if !store.memory.has_news_of_loss || wallet.progress().rereading {
                 return Ok(None);
             }
             store.memory.has_news_of_loss = false;
             store.apply(&[])?;
             let book = store.book();
+            let owed = book.owed_voids()?.into_iter().map(|it| it.key);
             Ok(Some(Loss {
                 payments: book.lost()?,
-                unvoided: book.owed_voids()?.into_iter().map(|it| it.key).collect(),
+                unvoided: owed.filter(|it| !is_mark(it)).collect(),
+                can_void,
                 paid_after_all: book.paid_after_lost_voids()?,
             }))
         })

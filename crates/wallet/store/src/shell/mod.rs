@@ -1,6 +1,7 @@
 //! A wallet file, opened and connected to its network.
 
 mod answers;
+mod call;
 mod claims;
 mod clock;
 mod cores;
@@ -251,6 +252,9 @@ impl OpenWallet {
     }
 
     async fn sync_with(&self, seed: Option<Seed>) -> Result<(), Error> {
+        if let Some(why) = call::unreached() {
+            return Err(Error::Unreachable(why));
+        }
         let (answer, synced) = oneshot::channel();
         self.with(move |driver| {
             // The keys are forgotten at the end of the sync that is under way.
@@ -262,7 +266,11 @@ impl OpenWallet {
             Ok(())
         })
         .await?;
-        synced.await.map_err(|_| Error::Closed)??;
+        let synced = synced.await.map_err(|_| Error::Closed)?;
+        if let Err(Error::Unreachable(why)) = &synced {
+            call::note_unreached(why);
+        }
+        synced?;
         self.has_caught_up.store(true, Ordering::Relaxed);
         self.with(|driver| driver.store.book().check_whole()).await
     }
@@ -290,17 +298,20 @@ impl OpenWallet {
 
     /// [`Book::incoming`], after catching up the first time, and if the file cannot answer.
     pub async fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
-        if !self.has_caught_up.load(Ordering::Relaxed) {
-            self.catch_up().await?;
-            self.has_caught_up.store(true, Ordering::Relaxed);
-        }
-        let read = || self.checked_incoming(cursor, limit);
-        match read().await {
-            Err(Error::UnknownCursor { .. } | Error::Rereading) => {
-                self.sync().await.and(read().await)
+        call::as_one(async {
+            if !self.has_caught_up.load(Ordering::Relaxed) {
+                self.catch_up().await?;
+                self.has_caught_up.store(true, Ordering::Relaxed);
             }
-            page => page,
-        }
+            let read = || self.checked_incoming(cursor, limit);
+            match read().await {
+                Err(Error::UnknownCursor { .. } | Error::Rereading) => {
+                    self.sync().await.and(read().await)
+                }
+                page => page,
+            }
+        })
+        .await
     }
 
     /// Runs `job` on the wallet's thread.

@@ -4,23 +4,30 @@ use std::{collections::HashMap, mem, slice, time::Duration};
 
 use tokio::sync::{broadcast::error::RecvError, oneshot};
 
-use super::{OpenWallet, driver::Driver, request_of, saving::LONG_WRITE, tries::NewTry};
+use super::{OpenWallet, call, driver::Driver, request_of, saving::LONG_WRITE, tries::NewTry};
 use crate::{
     Action, Commit, Error, Event, Failure, Fate, Key, Order, OrderError, Payment, Seed, Time,
 };
 
 /// An order that the wallet has taken. Dropping this does not cancel it.
-pub struct Placed(oneshot::Receiver<Result<Commit, Error>>);
+pub struct Placed(Standing);
+
+enum Standing {
+    Ended(Box<Result<Commit, Error>>),
+    UnderWay(Key, oneshot::Receiver<Result<Commit, Error>>),
+}
 
 impl Placed {
     fn ended(outcome: Result<Commit, Error>) -> Self {
-        let (answer, answered) = oneshot::channel();
-        _ = answer.send(outcome);
-        Self(answered)
+        Self(Standing::Ended(outcome.into()))
     }
 
     pub async fn outcome(self) -> Result<Commit, Error> {
-        self.0.await.map_err(|_| Error::Closed)?
+        match (self.0, call::unreached()) {
+            (Standing::Ended(outcome), _) => *outcome,
+            (Standing::UnderWay(key, _), Some(why)) => Err(Error::Unknown(key, why)),
+            (Standing::UnderWay(_, answered), None) => answered.await.map_err(|_| Error::Closed)?,
+        }
     }
 }
 
@@ -108,8 +115,42 @@ impl OpenWallet {
     }
 
     pub async fn order_on(&self, terms: Terms, key: Key, action: Action) -> Result<Commit, Error> {
-        let new_try = self.begin_try(terms, [&key]).await?;
-        self.carry_out(terms, new_try, key, action, |_, _| {}).await
+        call::as_one(async {
+            let new_try = self.begin_try(terms, [&key]).await?;
+            self.carry_out(terms, new_try, key, action, |_, _| {}).await
+        })
+        .await
+    }
+
+    /// Like [`order_on`](Self::order_on) for each, and the wallet takes them in this order. Only one
+    /// that must first ask the network loses its place, so as not to hold up the rest.
+    pub async fn order_each(
+        &self,
+        orders: Vec<(Terms, Key, Action)>,
+    ) -> Vec<impl Future<Output = Result<Commit, Error>>> {
+        let given = orders.clone();
+        let placed = self.with(move |driver| {
+            let given_at = driver.now();
+            let place = |(terms, key, action)| driver.place_at_once(terms, given_at, key, action);
+            Ok(Vec::from_iter(given.into_iter().map(place)))
+        });
+        // A wallet that has stopped says so again for each.
+        let mut placed = placed.await.unwrap_or_default().into_iter();
+        let finish = |(terms, key, action): (Terms, Key, Action)| {
+            let placed = placed.next().unwrap_or(Ok(None));
+            async move {
+                let Some((placed, prepared)) = placed? else {
+                    return Box::pin(self.order_on(terms, key, action)).await;
+                };
+                match only_outcome(placed).await {
+                    Err(Error::Failed(_, Failure::Withdrawn)) => {
+                        Box::pin(self.see_through((key, action), prepared, |_, _| {})).await
+                    }
+                    outcome => outcome,
+                }
+            }
+        };
+        orders.into_iter().map(finish).collect()
     }
 
     /// Sees one order to its end. `note` runs in the job that places it.
@@ -125,6 +166,16 @@ impl OpenWallet {
         let prepared = self
             .prepare(slice::from_ref(&order), terms, new_try)
             .await?;
+        self.see_through(order, prepared, note).await
+    }
+
+    async fn see_through(
+        &self,
+        order: (Key, Action),
+        prepared: Prepared,
+        note: fn(&mut Driver, &Key),
+    ) -> Result<Commit, Error> {
+        let terms = prepared.terms;
         let (checks_spelling, mut has_caught_up) = (terms.is_typed && !terms.again, false);
         loop {
             let (key, action) = order.clone();
@@ -233,6 +284,26 @@ impl OpenWallet {
 }
 
 impl Driver {
+    /// `None` if the order needs a look at the network or at other spellings first.
+    fn place_at_once(
+        &mut self,
+        terms: Terms,
+        given_at: Time,
+        key: Key,
+        action: Action,
+    ) -> Result<Option<(Vec<Placed>, Prepared)>, Error> {
+        let keys = Vec::from_iter(request_of(&action).into_iter().chain([key.clone()]));
+        let is_plain = !terms.retry_failed && !terms.is_typed && terms.expires.is_none();
+        if !is_plain || self.store.book().has_ended_any(&keys)? {
+            return Ok(None);
+        }
+        let prepared = Prepared {
+            given_at: Some(given_at),
+            ..terms.into()
+        };
+        Ok(Some((self.place(vec![(key, action)], prepared)?, prepared)))
+    }
+
     /// Checks every order before it takes any.
     pub(super) fn place(
         &mut self,
@@ -292,8 +363,8 @@ impl Driver {
         let give_up_at = self.wallet.pending(&key).map_or(now, |it| it.give_up_at);
         let until = give_up_at.max(now).saturating_add(self.patience);
         let (answer, answered) = oneshot::channel();
-        self.waiters.wait_for(now, key, until, answer);
-        Placed(answered)
+        self.waiters.wait_for(now, key.clone(), until, answer);
+        Placed(Standing::UnderWay(key, answered))
     }
 
     /// The answer for a key that had ended before this call.

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use tally_protocol::Hash;
 
-use super::{OpenWallet, Terms, driver::Driver, orders::only_outcome};
+use super::{OpenWallet, Terms, call, driver::Driver, orders::only_outcome};
 use crate::{
     Action, Commit, Error, Failure, Fate, Key, OrderError, Payment, PaymentRequest, Settled, Wallet,
 };
@@ -61,6 +61,10 @@ impl RefundGuard {
 impl OpenWallet {
     /// Pays a claimed payment back to its return address.
     pub async fn refund(&self, refund: Refund) -> Result<(Key, Action, Commit), Error> {
+        call::as_one(self.carry_out_refund(refund)).await
+    }
+
+    async fn carry_out_refund(&self, refund: Refund) -> Result<(Key, Action, Commit), Error> {
         let (key, mut has_synced) = (refund.key(refund.part), false);
         let new_try = self.begin_try(refund.terms(), [&key]).await?;
         let prepared =

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::oneshot;
 
 use super::{
-    OpenWallet, Terms,
+    OpenWallet, Terms, call,
     driver::{Driver, Input},
     tries::NewTry,
 };
@@ -33,6 +33,14 @@ impl OpenWallet {
     /// Until then the same order finishes this one, if it comes at once. If it comes later, or
     /// after other orders, it gives [`Error::Repeat`] unless `terms` say to make it again.
     pub async fn order_unnamed(
+        &self,
+        terms: Terms,
+        action: Action,
+    ) -> Result<(Key, Commit), Error> {
+        call::as_one(self.carry_out_unnamed(terms, action)).await
+    }
+
+    async fn carry_out_unnamed(
         &self,
         terms: Terms,
         action: Action,
@@ -81,6 +89,15 @@ impl OpenWallet {
     /// then on, and if another device has paid it, the same request gives [`Error::Repeat`], or with
     /// `again` is paid under a new key.
     pub async fn order_requested(
+        &self,
+        terms: Terms,
+        key: Key,
+        action: Action,
+    ) -> Result<(Key, Commit), Error> {
+        call::as_one(self.carry_out_requested(terms, key, action)).await
+    }
+
+    async fn carry_out_requested(
         &self,
         terms: Terms,
         key: Key,

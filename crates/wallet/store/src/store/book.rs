@@ -16,7 +16,7 @@ use tally_kernel::{Address, Note};
 use tally_protocol::Hash;
 
 use super::{
-    APPLICATION_ID, Commit, Fate, StoredOrder, VERSION,
+    APPLICATION_ID, Commit, Fate, StoredOrder, VERSION, counts,
     forks::AtWork,
     lock::{LONGEST_WAIT, Lock},
     migrate::{OLDEST_VERSION, migrate},
@@ -81,6 +81,9 @@ impl Book {
             None => Connection::open_with_flags(path, flags),
         }?;
         connection.busy_timeout(LONGEST_WAIT)?;
+        if layer.is_some() {
+            counts::prepare(&connection)?;
+        }
         Ok(Self {
             connection,
             at_work,
@@ -283,10 +286,6 @@ impl Book {
         let mut query = self.connection.prepare_cached(&sql)?;
         let rows = query.query_map([range.start, range.end], |row| row.get(0))?;
         Ok(rows.collect::<Result<_, _>>()?)
-    }
-
-    pub(crate) fn unfinished_payout(&self) -> Result<Option<String>, Error> {
-        Ok(self.optional_setting("payout")?.flatten())
     }
 
     pub(crate) fn failures(&self) -> Result<Vec<StoredOrder>, Error> {

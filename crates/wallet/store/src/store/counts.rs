@@ -1,42 +1,98 @@
-//! How many rows the tables have in which a missing row would pay twice or hide money.
+//! Sums over the rows whose loss, or whose older form, would pay twice or hide money.
 //!
-//! A disk that loses a write leaves a page as it was, with a sound checksum. The count is on another.
+//! A disk that loses a write leaves a page as it was, with a sound checksum. The sum is on another.
 
-use rusqlite::Connection;
+use rusqlite::{
+    Connection,
+    functions::{Context, FunctionFlags},
+    types::ValueRef,
+};
 
 use super::Book;
 use crate::Error;
 
-/// Each with the rows that are counted. The committed keys are counted in the file's mark.
-const COUNTED: [(&str, &str); 3] = [
-    ("voided", "voided"),
-    ("paid_requests", "paid_requests"),
-    ("open_notes", "open_notes CROSS JOIN notes USING (position)"),
+/// Each table with what `ROW` adds to its sum. Rows that change in place add a digest, and others
+/// are counted. The committed keys are counted in the file's mark.
+const SUMMED: [(&str, &str); 7] = [
+    ("settings", "digest(ROW.name, ROW.body)"),
+    (
+        "orders",
+        "iif(ROW.committed, 0, digest(ROW.body, ROW.list))",
+    ),
+    (
+        "voided",
+        "digest(ROW.key, ROW.clock_ms, ROW.owed, ROW.cancel_ms)",
+    ),
+    ("made_requests", "1"),
+    ("payouts", "1"),
+    ("paid_requests", "1"),
+    ("open_notes", "1"),
 ];
 
-/// From now on SQLite keeps them. A row that `REPLACE` deletes counts only with `recursive_triggers`.
+/// Every connection needs this before it writes. A row that `REPLACE` deletes counts only with
+/// `recursive_triggers`.
+pub(super) fn prepare(db: &Connection) -> Result<(), Error> {
+    let flags = FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
+    db.create_scalar_function("digest", -1, flags, |row| Ok(digest(row)))?;
+    Ok(db.execute_batch("PRAGMA recursive_triggers = ON")?)
+}
+
+/// A blob ends in its own CRC-32, which stands for it. Over the whole blob, all would have the same.
+fn digest(row: &Context) -> u32 {
+    let mut sum = crc32fast::Hasher::new();
+    for column in 0..row.len() {
+        match row.get_raw(column) {
+            ValueRef::Integer(number) => sum.update(&number.to_le_bytes()),
+            ValueRef::Text(text) => sum.update(text),
+            ValueRef::Blob(body) => sum.update(&body[body.len().saturating_sub(4)..]),
+            ValueRef::Null | ValueRef::Real(_) => {}
+        }
+    }
+    sum.finalize()
+}
+
+/// The query for a table's sum. It reads no committed order.
+fn sum_of(table: &str, part: &str) -> String {
+    let sum = match part {
+        "1" => "count(*)".to_owned(),
+        _ => format!("coalesce(sum({}), 0)", part.replace("ROW", table)),
+    };
+    let rows = match table {
+        "orders" => "WHERE NOT committed",
+        "open_notes" => "CROSS JOIN notes USING (position)",
+        _ => "",
+    };
+    format!("(SELECT {sum} FROM {table} {rows})")
+}
+
+/// From now on SQLite keeps them.
 pub(super) fn begin(db: &Connection) -> Result<(), Error> {
     db.execute_batch(
         "CREATE TABLE counts (name TEXT PRIMARY KEY, count INTEGER NOT NULL) STRICT, WITHOUT ROWID",
     )?;
-    for (table, rows) in COUNTED {
-        db.execute_batch(&format!(
-            "INSERT INTO counts SELECT '{table}', count(*) FROM {rows};
-            CREATE TRIGGER {table}_grows AFTER INSERT ON {table}
-            BEGIN UPDATE counts SET count = count + 1 WHERE name = '{table}'; END;
-            CREATE TRIGGER {table}_shrinks AFTER DELETE ON {table}
-            BEGIN UPDATE counts SET count = count - 1 WHERE name = '{table}'; END;"
-        ))?;
+    for (table, part) in SUMMED {
+        let sum = sum_of(table, part);
+        db.execute_batch(&format!("INSERT INTO counts SELECT '{table}', {sum}"))?;
+        let [old, new] = ["old", "new"].map(|row| part.replace("ROW", row));
+        for (event, change) in [
+            ("INSERT", new.clone()),
+            ("DELETE", format!("-{old}")),
+            ("UPDATE", format!("{new} - {old}")),
+        ] {
+            db.execute_batch(&format!(
+                "CREATE TRIGGER {table}_{event} AFTER {event} ON {table}
+                BEGIN UPDATE counts SET count = count + {change} WHERE name = '{table}'; END"
+            ))?;
+        }
     }
     Ok(())
 }
 
 impl Book {
     pub(super) fn check_counts(&self) -> Result<(), Error> {
-        for (table, rows) in COUNTED {
-            let sql = format!(
-                "SELECT 1 FROM counts WHERE name = ? AND count = (SELECT count(*) FROM {rows})"
-            );
+        for (table, part) in SUMMED {
+            let sum = sum_of(table, part);
+            let sql = format!("SELECT 1 FROM counts WHERE name = ? AND count = {sum}");
             if !self.exists(&sql, [table])? {
                 return Err(Error::Damaged);
             }

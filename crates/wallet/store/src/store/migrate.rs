@@ -17,7 +17,7 @@ use super::{
     lock::Lock,
     lost,
     mend::UNCHECKED,
-    outbox,
+    outbox, payouts,
     rows::{Mark, Memory, pack},
     vault::Vault,
     write::{SAFE_WRITES, index_note, put, run},
@@ -49,6 +49,7 @@ pub(super) const ADDED_IN_6: &str = "
     ALTER TABLE voided ADD COLUMN cancel_ms INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE orders ADD COLUMN open_place INTEGER;
     ALTER TABLE orders ADD COLUMN list BLOB;
+    CREATE TABLE payouts (name TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
     CREATE TABLE numbering (id INTEGER NOT NULL) STRICT;
     INSERT INTO numbering VALUES (random());
 ";
@@ -91,6 +92,7 @@ pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(
     }
     db.execute_batch(ADDED_IN_6)?;
     look_ups::index_notes(book)?;
+    payouts::name_earlier_ones(book)?;
     counts::begin(db)?;
     put(db, UNCHECKED, &())?;
     db.pragma_update(None, "user_version", VERSION)?;

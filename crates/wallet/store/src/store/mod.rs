@@ -12,6 +12,7 @@ mod lost;
 mod mend;
 mod migrate;
 mod outbox;
+mod payouts;
 mod rows;
 mod statement;
 mod told;
@@ -163,10 +164,6 @@ impl Store {
             return Err(Error::Setup(why.to_owned()));
         }
         put_network(&self.book.connection, network)
-    }
-
-    pub(crate) fn set_unfinished_payout(&mut self, name: Option<&str>) -> Result<(), Error> {
-        put(&self.book.connection, "payout", &name)
     }
 
     /// False if nothing says how long the wallet was closed.

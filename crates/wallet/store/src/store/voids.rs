@@ -63,6 +63,15 @@ impl Book {
         self.value(sql, [key.as_str()])
     }
 
+    /// The voided keys that start with `prefix`.
+    pub(crate) fn voided_under(&self, prefix: &str) -> Result<Vec<Key>, Error> {
+        let sql = "SELECT key FROM voided WHERE key BETWEEN ?1 AND ?1 || char(0x10ffff)";
+        let mut query = self.connection.prepare_cached(sql)?;
+        let keys = query.query_map([prefix], |row| row.get::<_, String>(0))?;
+        keys.map(|it| Key::new(&it?).or(Err(Error::Damaged)))
+            .collect()
+    }
+
     /// The keys that `settled` voids, but for this device's own failures. Call it before that is saved.
     pub(super) fn possible_cancels<'a>(&self, settled: &'a Settled) -> Result<Vec<&'a Key>, Error> {
         let (sql, mut keys) = (
@@ -107,6 +116,13 @@ impl Book {
             true => Ok(None),
             false => Ok(self.order(key)?.as_ref().and_then(failure_of)),
         }
+    }
+
+    /// Whether the file calls `key` failed, and the ledger has yet to void it.
+    pub(crate) fn lacks_void(&self, key: &Key) -> Result<bool, Error> {
+        let sql = "SELECT 1 FROM voided WHERE key = ? AND owed = 0";
+        Ok(self.fate(key)?.is_some_and(|it| it.has_failed())
+            && !self.exists(sql, [key.as_str()])?)
     }
 
     /// The keys whose void went with lost blocks, and that another device has paid since.

@@ -18,7 +18,7 @@ use crate::{Action, Error, HeldNote, Key, Keys, List, PaymentRequest, Settled, s
 /// cache may grow to 32 MiB, since a write that outgrows it syncs its journal again.
 pub(super) const SAFE_WRITES: &str = "
     PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
-    PRAGMA secure_delete = ON; PRAGMA cache_size = -32768; PRAGMA recursive_triggers = ON;
+    PRAGMA secure_delete = ON; PRAGMA cache_size = -32768;
 ";
 
 pub(super) fn run(db: &Connection, sql: &str, values: impl rusqlite::Params) -> Result<(), Error> {

@@ -1,0 +1,31 @@
+# Another device paid a cancelled row that had moved
+
+## Found by
+
+A model that tested the wallet on slow links and with no signal, on real processes.
+
+## How it showed
+
+Zoe's row was cancelled, and Bob's was put in above it. The account's second device ran the file, and paid Zoe.
+
+## Cause
+
+A void holds only its key, so only the device that had the order knew whose row it was. [apps-6](apps-6-cancelled-row-that-moves-is-paid.md) took that for final.
+
+## Fix
+
+The cancel of a key of the form `NAME:n` also voids [a mark](../../crates/wallet/store/src/payout/marks.rs): a second key, made from hashes of the first and of its payment. Any device holds its unpaid rows against the marks of the voided keys. To an earlier release a mark is one more void.
+
+A row that 71001ba cancelled has no mark, and the ledger has nothing else to tell its payment by. `a_row_that_an_earlier_release_cancelled_elsewhere_is_found_wherever_it_moves` is expected to fail.
+
+## Tried and wrong guesses
+
+Weighed and left: refusing every unpaid row on such a device. A restored wallet could then finish an unchanged payout only with `--again`, which pays the cancelled row.
+
+## Test
+
+The end of `a_row_that_is_cancelled_in_an_outage_stays_cancelled_wherever_it_moves`, on a restored wallet. It was seen to fail without the marks.
+
+## Cost
+
+Such a cancel takes one more write, and 48 more bytes of its record.
