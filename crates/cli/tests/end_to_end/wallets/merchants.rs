@@ -4,7 +4,8 @@ use serde_json::{Value, json};
 use tally_node::testing::Conditions;
 use tally_timing::{SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP};
 use tokio::{
-    io::{AsyncBufReadExt, BufReader, Lines},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines},
+    net::TcpStream,
     process::{Child, ChildStdout},
     time::timeout,
 };
@@ -297,6 +298,43 @@ async fn watch_waits_for_a_page_that_is_coming_in_while_others_keep_wanting_the_
     };
     let _link = town.link(&shop, conditions).await;
     assert_eq!(first_line_beside_other_commands(&shop).await["amount"], 5);
+}
+
+#[tokio::test]
+async fn watch_waits_for_a_page_that_comes_in_bursts_while_others_keep_wanting_the_wallet() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let rows = format!("{},1\n", shop.address).repeat(300);
+    let payroll = town.write("payroll.csv", format!("address,amount\n{rows}"));
+    issuer.json(&["payout", &payroll]).await;
+    let (listener, address) = tally_node::testing::loopback_listener();
+    let gateway = town.network.client_file().gateways.remove(0);
+    town.reach_at(&shop, address).await;
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            tokio::spawn(relay_in_bursts(near, gateway.clone()));
+        }
+    });
+    assert_eq!(first_line_beside_other_commands(&shop).await["amount"], 1);
+}
+
+/// Holds back each piece of a reply for as long as it takes to cross the slowest link.
+async fn relay_in_bursts(mut near: TcpStream, gateway: String) -> std::io::Result<()> {
+    let mut far = TcpStream::connect(gateway).await?;
+    let ((mut calls, mut back), (mut replies, mut forth)) = (near.split(), far.split());
+    let down = async {
+        let mut piece = vec![0; 1 << 16];
+        while let length @ 1.. = replies.read(&mut piece).await? {
+            let ms = 1000 * length as u64 / SLOWEST_BYTES_PER_SECOND;
+            tokio::time::sleep(std::time::Duration::from_millis(ms)).await;
+            back.write_all(&piece[..length]).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        sent = tokio::io::copy(&mut calls, &mut forth) => sent.map(drop),
+        ended = down => ended,
+    }
 }
 
 async fn first_line_beside_other_commands(shop: &Person) -> Value {

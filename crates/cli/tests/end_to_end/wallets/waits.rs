@@ -15,14 +15,19 @@ use crate::harness::{PATIENCE, eventually, text};
 impl Town {
     /// From now on the person reaches one gateway, through this link.
     pub(super) async fn link(&self, person: &Person, conditions: Conditions) -> Proxy {
+        let proxy = Proxy::to(&self.network.client_file().gateways[0], conditions);
+        self.reach_at(person, proxy.address.clone()).await;
+        proxy
+    }
+
+    /// From now on the person looks for the first gateway there, and for no other.
+    pub(super) async fn reach_at(&self, person: &Person, address: String) {
         let mut network = self.network.client_file();
-        let proxy = Proxy::to(&network.gateways[0], conditions);
-        network.gateways = vec![proxy.address.clone()];
+        network.gateways = vec![address];
         network.gateway_keys.truncate(1);
         let file = self.path("linked.json");
         network.write(&file).unwrap();
         person.json(&["network", text(&file)]).await;
-        proxy
     }
 }
 
