@@ -34,10 +34,15 @@ One that was cut off from the ledger too sends no claim until a second after its
 ## What remains
 
 A claim that had left for the log as its gateway was cut off from everything can still land when the cut heals, and take the nonce of a payment that was accepted meanwhile. The wallet's own wait of three blocks remains.
-`a_claim_that_was_leaving_for_the_log_as_a_cut_began_yields_to_a_payment` shows it, and is expected to fail. No fix has been tried. Two were weighed:
+`a_claim_that_was_leaving_for_the_log_as_a_cut_began_yields_to_a_payment` shows it, and is expected to fail. One fix was built and taken out again.
+
+A stray claim is stale 60 blocks after its gateway vanished, so nobody heard `accepted` until then. That closed the test's race. But no gateway can tell which accounts have one, so every caller in the network
+stayed for 7.5 s after any gateway was lost, for up to a minute in a surge, when blocks stretch, and through the whole of an outage. Seven of the gateway's tests failed, each because it expects the word within about 2 s of such a loss.
+A surge that loses a gateway is far commoner than the race, and is when phones most need to leave. Three others were weighed:
 
 - The gateway could take the claim out of the batches that it offers again. That misses one which is in the network, or in a replica's socket.
 - Every claim could hold its nonce at all running gateways before it is sent. That costs each claim a round trip and a message to every peer. The hold would have to outlast its gateway until the claim's proof is stale, so after a kill the account's payments would not be accepted for that long.
+- Replicas could end a stream of batches that has been silent for a second, which with the first would cover the network and the sockets. But a large batch on a narrow link looks the same, and would never be stored.
 
 ## Test
 

@@ -47,3 +47,21 @@ def test_a_background_listener_leaves_a_silent_gateway(tmp_path: Path) -> None:
     assert paid
     unheard = sum(not it["noticed_ms"] for it in paid)
     expect(not unheard, f"{unheard} of {len(paid)} payments were unheard of 20 s later")
+
+
+@known("record-10")
+@pytest.mark.skipif(CORES < 8, reason="needs 8 cores")
+def test_outcomes_come_in_time_when_the_gateways_links_are_full(tmp_path: Path) -> None:
+    run = Run(
+        tmp_path,
+        wallets=30_000,
+        rate="[[0, 2000], [8, 2000]]",
+        reads_per_payment=6,
+        payer_skew=[],
+        payee_skew=[],
+        give_up_s=4,
+        provers="[200, 200, 200]",
+        fault=['{ at_s = 1, role = "front_door", action = "slow_link" }'] * 2,
+    )
+    late = len(run.rows("unresolved"))
+    expect(not late, f"{late} outcomes came late")
