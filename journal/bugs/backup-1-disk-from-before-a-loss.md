@@ -39,6 +39,8 @@ Lost blocks that end over an hour before the loss was recorded are left to `back
 `no_block_is_taken_until_the_one_above_can_be_read` in [backfill.rs](../../crates/ledger/replica/src/backfill.rs) covers the hash that a fetched block must have. It was written after the fix, for a function that the older program lacks.
 `a_replica_whose_archive_has_lost_blocks_stops_serving_until_it_is_emptied` makes a spoilt archive from two disks, and fails on the program before that search.
 
+Two tests are expected to fail, for what remains: `an_archive_that_has_lost_blocks_is_mended_from_the_peers`, and `lost_blocks_are_found_however_long_the_resume_took`.
+
 ## Cost
 
 One header to compare on each call between replicas; entries and attestations go on long streams. A resume loads each running replica's checkpoint again.

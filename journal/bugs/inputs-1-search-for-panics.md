@@ -32,7 +32,13 @@ On real processes, with overflow checks. Nothing panicked.
 | A till that is paid | 80 notes with such reclaim times and odd return addresses, then refunds, history and statement |
 | Settings | A replica's eight numbers all at 0, 1 and 2^63 - 1, through a restart. A huge index, and empty, malformed and long lists of addresses, for four roles. Extreme block intervals, era sizes and `--timeout` |
 
+## Consensus, backups and the replica's shell
+
+A later reading listed their unwraps, indexing, slicing, subtractions and divisions by a search of the text, and followed most of those whose operand comes from a file or a peer. It found no panic that damage or an ordinary message can reach: the lengths and positions that are used as indexes have passed a checksum or a hash, or are clamped to the log. Nothing was run for it, and additions were not listed.
+
+Two leads were not followed. `data/loss` has no checksum, and one that does not decode stops each start with an error. A stray object in a segment's folder of the store, named as a very high piece, would size a buffer.
+
 ## Not covered
 
-- The lists for consensus, backups, the client's links and the operator's commands were not read. The scaler's settings were read, and not run.
+- The lists for the client's links and the operator's commands were not read. The scaler's settings were read, and not run.
 - Some numbers from certified replicas are trusted, such as a peer's attested height. A replica that lies can do worse than abort another ([security.md](../../docs/security.md#what-is-trusted)).

@@ -5,8 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tally_cluster::{NodeReport, Operator, Survey};
+use tally_node::{Peer, Role, disks::is_removed};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -63,8 +64,33 @@ async fn survey_and_tell_date(operator: &Operator) -> Survey {
     survey
 }
 
+/// Such replicas have the charter of their snapshots. They are not sent this folder's, which may be
+/// a drill's.
+fn awaited_after_its_removal(operator: &Operator, survey: &Survey) -> Option<Peer> {
+    let charter = operator.genesis().keys();
+    let replicas = survey
+        .reports
+        .iter()
+        .filter(|it| it.node.role == Role::Replica);
+    let mut awaited = replicas
+        .clone()
+        .flat_map(|it| it.status.waiting_for.clone());
+    let none_serves = replicas.clone().all(|it| !it.status.ready);
+    awaited
+        .find(|it| is_removed(&charter, *it))
+        .filter(|_| none_serves)
+        .map(Peer::replica)
+}
+
 fn check(operator: &Operator, survey: &Survey) -> Result<()> {
     let (verdict, nodes) = (survey.verdict(), survey.reports.len());
+    if let Some(removed) = awaited_after_its_removal(operator, survey) {
+        bail!(
+            "no replica serves, and they wait for {removed}, which this folder has seen removed. \
+             If that lasts, they were rolled back to before the removal: restore a backup if a \
+             newer one exists, and run `tally backup resume`"
+        );
+    }
     let unwell = survey.reports.iter().filter(|it| !it.is_well()).count();
     ensure!(
         unwell == 0,

@@ -99,6 +99,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "they are not found")]
+    fn lost_blocks_are_found_however_long_the_resume_took() {
+        let genesis = vec![TestNetwork::default().genesis.header().clone()];
+        let lost = grow(genesis.clone(), 1, ".p");
+        let real = grow(genesis, 2, &(".".repeat(IDLE_BLOCKS + 9) + "r"));
+        let archive = [&lost[..], &real[lost.len()..]].concat();
+        let read = |height: u64| archive.get(height as usize).cloned().ok_or(());
+        let found = last_lost_block(archive.last().unwrap().clone(), read);
+        assert!(found == Ok(Some(2)), "they are not found");
+    }
+
+    #[test]
     fn lost_blocks_are_found_wherever_they_end_and_a_sound_archive_passes() {
         let genesis = TestNetwork::default().genesis.header().clone();
         let shared = grow(vec![genesis], 1, ".p..");

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tally_cluster::Operator;
-use tally_history::Backup;
+use tally_history::{Backup, HighWater};
 use tally_node::{NodeFolder, Role};
 use tally_protocol::PublicKey;
 
@@ -136,17 +136,20 @@ pub async fn run(args: Args) -> Result<()> {
                 Some(store) => BackupSource::open(store, Some(folder.genesis().network()))?,
                 None => BackupSource::of_replica(&folder)?,
             };
-            let running = match chain {
+            let peers = match chain {
                 None => tally_cluster::running_chain(&folder).await?,
                 Some(_) => None,
             };
+            // If this replica has served a later chain, they may have been rolled back.
+            let served = HighWater::noted(&folder).chain;
+            let running = peers.and_then(|(it, runs)| (runs && it >= served).then_some(it));
             let is_several = !source.backups()?.is_sorted_by(|a, b| a.chain == b.chain);
             let chain = chain.or(running.filter(|_| is_several));
             let mut found = source.choose(chain, backup, &folder.data_dir())?;
-            if let Some((Backup { chain, .. }, running)) = found.backup.zip(running) {
+            if let Some((Backup { chain, .. }, (theirs, runs))) = found.backup.zip(peers) {
                 ensure!(
-                    chain == running,
-                    "backup {found} cannot join the running replicas, which are on chain {running}: \
+                    chain == theirs || chain > theirs && !runs,
+                    "backup {found} cannot join the running replicas, which are on chain {theirs}: \
                      start this one empty, or insist with --chain {chain}"
                 );
             }

@@ -214,8 +214,11 @@ impl Operator {
         &self,
         mut kept: impl Iterator<Item = &'a BlockId>,
     ) -> Result<bool> {
-        let seen_in = self.key_record(|record| record.controls.seen_in)?;
-        Ok(seen_in.is_none_or(|(_, hash)| kept.any(|it| *it.hash == hash.0)))
+        self.key_record(|KeyRecord { controls, .. }| match controls.seen_in {
+            Some((_, hash)) => kept.any(|it| *it.hash == hash.0),
+            // 71001ba recorded no block.
+            None => controls.controls.is_empty(),
+        })
     }
 
     /// `diverged` is of the ledger that is kept, if that lacks the block.

@@ -345,6 +345,20 @@ async fn replicas_from_before_a_removal_say_what_ends_their_wait() {
 }
 
 #[tokio::test]
+async fn the_status_names_the_resume_for_whole_folders_from_before_a_removal() {
+    let network = Network::start().await;
+    let paid = pay(&network).await;
+    let roll_back = snapshot(&network);
+    network.start_all().await.unwrap();
+    remove(&network, &[2]).await;
+    roll_back("");
+    start(&network, &[0, 1]);
+    status_shows(&network, &[0, 1], |it| it.waiting_for == [2]).await;
+    (network.tally(&["status"]).await).fails_with("tally backup resume");
+    assert_resume_keeps(&network, &[0, 1], &paid).await;
+}
+
+#[tokio::test]
 async fn a_whole_folder_from_before_an_addition_and_a_removal_rejoins() {
     let network = Network::start().await;
     let roll_back = snapshot(&network);
@@ -392,12 +406,24 @@ async fn a_gateway_shows_a_rollback_of_the_replicas_whole_folders() {
 
 #[tokio::test]
 async fn replicas_that_wait_for_the_date_serve_no_tip_below_a_block_that_they_were_shown() {
+    assert_serves_no_rollback_while_it_waits_for_the_date(false).await;
+}
+
+#[tokio::test]
+async fn replicas_that_wait_for_the_date_serve_no_tip_from_before_a_resume_that_they_were_shown() {
+    assert_serves_no_rollback_while_it_waits_for_the_date(true).await;
+}
+
+async fn assert_serves_no_rollback_while_it_waits_for_the_date(is_past_a_resume: bool) {
     let settings = toml::toml! { trusted_outage_seconds = 0 };
     let network =
         Network::start_with(|_, spec| spec.settings.push((Role::Replica, settings))).await;
     let (kept, gateway) = (pay(&network).await, Peer::gateway(0));
     let roll_back = snapshot(&network);
     network.start_all().await.unwrap();
+    if is_past_a_resume {
+        resume_unnoticed(&network).await;
+    }
     let lost = pay(&network).await;
     let has_noted = async || {
         let noted = LastBlock::open(&network.folder_path(gateway), network.genesis());
@@ -422,21 +448,17 @@ async fn replicas_that_wait_for_the_date_serve_no_tip_below_a_block_that_they_we
     assert_resume_keeps(&network, &[0, 1, 2], &kept).await;
 }
 
+async fn resume_unnoticed(network: &Network) {
+    (network.tally(&["backup", "resume", "--unnoticed"]).await).success();
+    let tip = async || network.reader.tip().await.ok();
+    let has_moved_on = async || tip().await.filter(|it| it.restored_ms > 0);
+    eventually("the gateways are on the new chain", has_moved_on).await;
+}
+
 #[tokio::test]
 async fn a_dispatcher_shows_a_rollback_to_before_a_resume() {
     let network = Network::start().await;
-    let resume = async || {
-        (network.tally(&["backup", "resume", "--unnoticed"]).await).success();
-        let has_moved_on = async || {
-            network
-                .reader
-                .tip()
-                .await
-                .ok()
-                .filter(|it| it.restored_ms > 0)
-        };
-        eventually("the gateways are on the new chain", has_moved_on).await;
-    };
+    let resume = async || resume_unnoticed(&network).await;
     assert_shows_a_rollback(&network, Peer::new(Role::Dispatcher, 0), resume).await;
 }
 

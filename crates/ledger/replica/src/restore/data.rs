@@ -8,12 +8,12 @@ use std::{
 use anyhow::{Context, Result};
 use prost::Message;
 use tally_api::pb::{Disk, Loss};
-use tally_consensus::ReplicaSet;
+use tally_consensus::{Bodies, ReplicaSet};
 use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK, create_folder, sync_folder, unless_damaged};
 use tally_node::files;
 
 use super::{blocks::Blocks, show_loss};
-use crate::storage;
+use crate::{LoggedBlocks, machine::Tip, storage};
 
 /// The chain that the log is of. The ledger and the archive show that only some blocks later.
 const LABEL: &str = "chain";
@@ -55,6 +55,19 @@ impl Data {
         };
         show_loss(&mut disk, &loss, loss.time_ms > 0);
         Ok((disk, loss))
+    }
+
+    /// An earlier release labelled no disk, and after a kill only the log may show the last resume.
+    /// A log that cannot be read is left to the start, which says why.
+    pub fn label_by_log(&self, blocks: &Blocks, bodies: &Bodies, tip: &Tip) -> Result<()> {
+        if self.read_label()?.is_none()
+            && self.has_entries()?
+            && let Ok(log) = LoggedBlocks::after(&self.0, bodies, tip.header.height, tip.position)
+            && log.restored_ms > blocks.newest_restored_ms()
+        {
+            self.label(log.restored_ms)?;
+        }
+        Ok(())
     }
 
     /// Whether the folder is empty or restored, and its replica has yet to join the others.

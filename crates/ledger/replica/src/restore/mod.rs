@@ -68,6 +68,8 @@ pub struct Restore {
     archived: Option<SignedHeader>,
     /// Of the blocks that other nodes have shown.
     highest_shown: Mutex<Option<CheckedHeader>>,
+    /// A later chain's block that a gateway or dispatcher has shown, until it is judged.
+    of_later_chain: Mutex<Option<CheckedHeader>>,
     /// The peers that this process has found not to be rolled back.
     cleared: Mutex<ReplicaSet>,
     /// Once the replica has joined.
@@ -95,6 +97,7 @@ impl Restore {
         is_log_unusable: bool,
     ) -> Result<Self> {
         let (data, blocks) = (Data::new(folder.data_dir()), Blocks::new(storage));
+        data.label_by_log(&blocks, &storage.bodies, tip)?;
         let disk = data.read(&blocks, is_log_unusable)?;
         Ok(Self {
             folder: folder.clone(),
@@ -108,6 +111,7 @@ impl Restore {
             may_begin: false.into(),
             alarm: Mutex::default(),
             highest_shown: Mutex::default(),
+            of_later_chain: Mutex::default(),
             cleared: Mutex::default(),
             driver: OnceLock::new(),
         })
@@ -141,6 +145,7 @@ impl Restore {
             }
             let tip = tips.borrow().header.clone();
             self.compare_with_shown(&tip)?;
+            self.compare_with_later_chain(&driver).await?;
             if let Ok(served) = driver.serving_tip() {
                 self.last_block.note(&served.header);
             }

@@ -12,7 +12,7 @@ use tally_api::{
 };
 use tally_consensus::ReplicaSet;
 use tally_files::with_remote_reads;
-use tally_node::{Peer, Role, last_block};
+use tally_node::{Peer, Role, disks::is_removed, last_block};
 use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 
@@ -39,14 +39,15 @@ impl Restore {
             self.driver.get().map(|it| it.ask(set)).unwrap_or_default()
         };
         let charter = self.folder.genesis().keys();
-        let is_removed = |voter| {
-            let mut known = charter.replicas.iter().chain(&charter.leaving);
-            known.all(|it| it.index != voter)
-                && charter.has_retired(&Peer::replica(voter).to_string(), 0)
-        };
         Disk {
             voters: ask(Replica::possible_voters).bits(),
-            names_the_removed: ask(Replica::needed_voters).iter().any(is_removed),
+            has_caught_up: self
+                .driver
+                .get()
+                .is_some_and(|it| it.ask(Replica::is_caught_up)),
+            names_the_removed: ask(Replica::needed_voters)
+                .iter()
+                .any(|it| is_removed(&charter, it)),
             ..disk
         }
     }

@@ -49,17 +49,18 @@ impl Restore {
         self.hear_of(seen.clone()).await.map_err(failed)?;
         let starting = || Refusal::new(Cause::Behind, "this replica is starting");
         let driver = self.driver.get().ok_or_else(starting)?;
+        if seen.restored_ms > self.chain().0 {
+            *self.of_later_chain.lock() = Some(seen.clone());
+            self.compare_with_later_chain(driver)
+                .await
+                .map_err(failed)?;
+        }
         let tip = driver.serving_tip()?.header.clone();
         if seen.restored_ms > self.chain().0 {
             // A replica serves before its first new block, which alone shows the outage.
             reach(driver, tip.height + 1).await?;
-            let (restore, tip) = (self.clone(), driver.serving_tip()?.header.clone());
-            let judge = move || match was_down_for(&seen, &tip, |it| restore.blocks.header(it)) {
-                true => restore.lose(&seen),
-                false => Ok(()),
-            };
-            let judged = spawn_blocking(judge).await.map_err(Into::into);
-            return judged.flatten().map_err(failed);
+            let tip = driver.serving_tip()?.header.clone();
+            return self.judge_outage(seen, tip).await.map_err(failed);
         }
         if seen.restored_ms == tip.restored_ms && seen.height > tip.height {
             reach(driver, seen.height).await?;
@@ -77,6 +78,32 @@ impl Restore {
             driver.tell(|machine, now| machine.handle_shown(now, shown.height));
         }
         (shown.filter(|it| is_overtaken(it, tip))).map_or(Ok(()), |it| self.lose(&it))
+    }
+
+    /// Only a block from after that chain's resume shows whether this one was rolled back. A replica
+    /// that has just started serves nobody until it has a new one.
+    pub(super) async fn compare_with_later_chain(self: &Arc<Self>, driver: &Driver) -> Result<()> {
+        let seen = self.of_later_chain.lock().clone();
+        let Some(seen) = seen.filter(|_| !self.disk().is_held) else {
+            return Ok(());
+        };
+        let tip = driver.tip.borrow().header.clone();
+        if tip.time_ms >= seen.restored_ms && driver.ask(Replica::is_caught_up) {
+            self.judge_outage(seen.clone(), tip).await?;
+            self.of_later_chain.lock().take_if(|it| **it == *seen);
+        } else if tip.time_ms < seen.restored_ms && tip.version > FIRST_VERSION {
+            driver.tell(|machine, now| machine.handle_shown(now, tip.height + 1));
+        }
+        Ok(())
+    }
+
+    async fn judge_outage(self: &Arc<Self>, seen: CheckedHeader, tip: CheckedHeader) -> Result<()> {
+        let restore = self.clone();
+        let judge = move || match was_down_for(&seen, &tip, |it| restore.blocks.header(it)) {
+            true => restore.lose(&seen),
+            false => Ok(()),
+        };
+        spawn_blocking(judge).await?
     }
 
     fn lose(&self, seen: &Header) -> Result<()> {

@@ -8,9 +8,10 @@ mod tests;
 use std::collections::BTreeMap;
 
 use tally_api::pb::Disk;
-use tally_protocol::MAX_REPLICAS;
+use tally_protocol::{Charter, MAX_REPLICAS};
 
 pub use self::plan::{Holdings, Misfit, disks_to_replace, disputed_heights};
+use crate::Peer;
 
 /// Each replica's disk by its index, or `None` if it does not answer.
 #[derive(Clone, Debug, Default)]
@@ -41,6 +42,13 @@ pub enum Leave {
 /// The replicas that a field of bits names.
 pub fn named_by(bits: u32) -> impl Iterator<Item = u32> {
     (0..MAX_REPLICAS as u32).filter(move |index| bits >> index & 1 == 1)
+}
+
+/// Whether that replica's removal was finished.
+pub fn is_removed(charter: &Charter, replica: u32) -> bool {
+    let mut known = charter.replicas.iter().chain(&charter.leaving);
+    known.all(|it| it.index != replica)
+        && charter.has_retired(&Peer::replica(replica).to_string(), 0)
 }
 
 /// An earlier release names no chain, and its header may lag behind the one that it is on.

@@ -7,6 +7,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use tally_api::pb::{BlockId, Disk, HeldBlocks, ListedBlock};
+use tally_protocol::LIFETIME_BLOCKS;
 
 /// A disk that has history, with its blocks at every height that another's newest or last paid is,
 /// and its transactions at the [`disputed_heights`].
@@ -54,11 +55,15 @@ pub fn disks_to_replace(disks: &[Holdings]) -> Result<u32, Misfit> {
         .ok_or_else(|| Misfit(disks.iter().map(Holdings::describe).collect()))
 }
 
-/// Where one disk has its last payments, and another has a different block.
+/// Where one disk has its last payments, and another has a different block. Also the later ones at
+/// which those payments could still commit.
 pub fn disputed_heights(disks: &[Holdings]) -> Vec<u64> {
     let last_paid = disks.iter().map(|it| &it.blocks.last_paid);
     let disputed = last_paid.filter(|block| disks.iter().any(|it| it.holds(block) == Some(false)));
-    Vec::from_iter(BTreeSet::from_iter(disputed.map(height_of)))
+    let heights = disputed
+        .map(height_of)
+        .flat_map(|it| it..=it.saturating_add(LIFETIME_BLOCKS));
+    Vec::from_iter(BTreeSet::from_iter(heights))
 }
 
 impl Holdings {
@@ -74,16 +79,15 @@ impl Holdings {
     }
 
     /// A snapshot of a busy replica ends in an open block. After a rollback it closes that itself, so
-    /// its last payments are in a sibling of the real block, which has them too.
+    /// its last payments are in a sibling of the real block. That or a later one has them too.
     fn holds_payments_of(&self, other: &Self) -> bool {
         let last_paid = &other.blocks.last_paid;
         let has_sibling = |theirs: &ListedBlock| {
-            let mut siblings = self
-                .blocks
-                .listed
-                .iter()
-                .filter(|it| it.parent == theirs.parent);
-            siblings.any(|it| transactions(it).is_superset(&transactions(theirs)))
+            let mut lacking = BTreeSet::from_iter(transactions(theirs));
+            for own in self.blocks.listed.iter().flat_map(transactions) {
+                lacking.remove(own);
+            }
+            lacking.is_empty() && (self.blocks.listed.iter()).any(|it| it.parent == theirs.parent)
         };
         let listed = other.blocks.listed.iter().find(|it| it.id == *last_paid);
         self.holds(last_paid) == Some(true) || listed.is_some_and(has_sibling)
@@ -131,8 +135,8 @@ impl Holdings {
     }
 }
 
-fn transactions(block: &ListedBlock) -> BTreeSet<&[u8; 32]> {
-    block.transactions.as_chunks().0.iter().collect()
+fn transactions(block: &ListedBlock) -> &[[u8; 32]] {
+    block.transactions.as_chunks().0
 }
 
 fn height_of(block: &Option<BlockId>) -> u64 {
@@ -177,5 +181,13 @@ mod tests {
         let mut unlisted = disk(0, 0, &[1]);
         unlisted.blocks.listed.clear();
         assert_eq!(beside(unlisted), None);
+
+        let mut longer = disk(1, 0, &[1]);
+        longer.blocks.last_paid.as_mut().unwrap().height += 1;
+        longer.blocks.listed.extend(disk(2, 7, &[2]).blocks.listed);
+        assert_eq!(
+            disks_to_replace(&[disk(0, 0, &[1, 2]), longer]).ok(),
+            Some(0b01)
+        );
     }
 }

@@ -179,10 +179,15 @@ async fn get_blocks(
     held.context("cannot compare the disks")
 }
 
-/// The chain that a replica's peers are on. `None` if none of them runs on a disk of its own.
-pub async fn running_chain(replica: &NodeFolder) -> Result<Option<u64>> {
+/// The newest chain that a replica's peers are on with disks of their own, and whether they run it.
+/// A disk from before a loss answers too, but never catches up.
+pub async fn running_chain(replica: &NodeFolder) -> Result<Option<(u64, bool)>> {
     let disks = ask_members(replica).await;
-    let running = (disks.answers().map(|(_, disk)| disk))
+    let kept = (disks.answers().map(|(_, disk)| disk))
         .filter(|disk| disk.has_history && !disk.is_lost && !disk.is_held);
-    Ok(running.map(|it| it.chain.unwrap_or(it.restored_ms)).max())
+    // An earlier release does not say.
+    let runs = |it: &Disk| it.has_caught_up || it.chain.is_none();
+    Ok(kept
+        .map(|it| (it.chain.unwrap_or(it.restored_ms), runs(it)))
+        .max())
 }

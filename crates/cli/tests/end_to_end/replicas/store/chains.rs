@@ -69,6 +69,25 @@ async fn a_drill_from_the_real_store_harms_no_backup_and_is_never_restored_unask
 }
 
 #[tokio::test]
+async fn a_silent_disk_from_before_a_loss_does_not_choose_the_chain_of_a_restore() {
+    let store = tempfile::tempdir().unwrap();
+    let mut replicas = Replicas::start_with(settings(Some(text(store.path())))).await;
+    replicas.pay_and_back_up().await;
+    let roll_back = replicas.snapshot();
+    replicas.restore_all(&[]).await;
+    replicas.pay_and_back_up().await;
+    replicas.kill_all();
+    roll_back("");
+    replicas.start_node(ALL[2]);
+    let waits =
+        async || (replicas.status(ALL[2]).await.ok()).filter(|it| !it.waiting_for.is_empty());
+    crate::harness::eventually("it waits at its gate", waits).await;
+    replicas.wipe(ALL[0]).unwrap();
+    let refused = replicas.backup("restore", ALL[0], &[]).await;
+    refused.fails_with("several chains");
+}
+
+#[tokio::test]
 async fn a_folder_from_a_drill_does_not_stop_production() {
     let mut replicas = Replicas::start_with(settings(None)).await;
     replicas.pay_and_back_up().await;
@@ -249,6 +268,26 @@ async fn a_resume_keeps_what_each_folder_ordered_on_either_side_of_a_rollback() 
     let rules = control(&first, ["show", "--json"]).await.json();
     assert_eq!(rules["ceiling"], 5);
     assert_eq!(rules["requires_permits"], true);
+}
+
+#[tokio::test]
+async fn a_resume_keeps_a_lost_control_whose_block_an_earlier_release_did_not_record() {
+    let mut replicas = Replicas::start_with(settings(None)).await;
+    let (first, second) = (replicas.dir().to_owned(), copy_of_operator(replicas.dir()));
+    let cap = async || _ = control(&first, ["ceiling", "5"]).await.success();
+    roll_all_back(&replicas, cap).await;
+    let path = first.join("operator/keys.json");
+    let mut record: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    record.as_object_mut().unwrap().remove("seen_in").unwrap();
+    fs::write(path, record.to_string()).unwrap();
+    replicas.restart_all().await;
+    replicas.forget_heights();
+    control(second.path(), ["permits", "on"]).await.success();
+
+    let resume = ["backup", "resume", "--unnoticed", "--dir", text(&first)];
+    run(resume).await.success();
+    let rules = control(&first, ["show", "--json"]).await.json();
+    assert_eq!(rules["ceiling"], 5);
 }
 
 #[tokio::test]

@@ -2,11 +2,11 @@
 
 use std::{fs, os::unix::fs::FileExt};
 
-use super::{ALL, Replicas, segments};
+use super::{ALL, Paid, Replicas, segments};
 use crate::harness::{copy_folder, text};
 
-#[tokio::test]
-async fn a_replica_whose_archive_has_lost_blocks_stops_serving_until_it_is_emptied() {
+/// The first replica has found them, and the payment is in the blocks that were kept.
+async fn with_lost_blocks() -> (Replicas, [Paid; 1]) {
     let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 10 }).await;
     let (data, old) = (replicas.data(ALL[0]), replicas.dir().join("old-disk"));
     let kept = [replicas.pay(1).await];
@@ -37,6 +37,12 @@ async fn a_replica_whose_archive_has_lost_blocks_stops_serving_until_it_is_empti
     catalog.unwrap().write_all_at(&slots, 0).unwrap();
     replicas.start_node(ALL[0]);
     replicas.alarm_with(ALL[0], "is of a lost chain").await;
+    (replicas, kept)
+}
+
+#[tokio::test]
+async fn a_replica_whose_archive_has_lost_blocks_stops_serving_until_it_is_emptied() {
+    let (replicas, kept) = with_lost_blocks().await;
     assert!(replicas.only(ALL[0]).tip().await.is_err());
 
     replicas.kill(ALL[0]);
@@ -44,4 +50,15 @@ async fn a_replica_whose_archive_has_lost_blocks_stops_serving_until_it_is_empti
     replicas.start_node(ALL[0]);
     replicas.assert_all_keep(&kept).await;
     replicas.finish().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is not mended")]
+async fn an_archive_that_has_lost_blocks_is_mended_from_the_peers() {
+    let (replicas, _) = with_lost_blocks().await;
+    replicas.pass_blocks(30).await;
+    assert!(
+        replicas.only(ALL[0]).tip().await.is_ok(),
+        "it is not mended"
+    );
 }

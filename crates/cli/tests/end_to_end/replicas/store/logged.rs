@@ -13,7 +13,7 @@ use super::{
     saved::number,
     verified::{check, newest_index},
 };
-use crate::harness::{copy_folder, eventually, text};
+use crate::harness::{copy_folder, eventually, run, text};
 
 impl Replicas {
     async fn start_with_no_checkpoints() -> Self {
@@ -255,4 +255,27 @@ async fn a_hole_that_a_power_cut_leaves_in_the_log_raises_no_alarm() {
     replicas.wait_ready(&ALL).await.unwrap();
     let alarm = replicas.status(ALL[0]).await.unwrap().alarm;
     assert!(!alarm.is_some_and(|it| it.contains("damaged")));
+}
+
+#[tokio::test]
+async fn an_unlabelled_disk_is_on_the_chain_that_only_its_log_shows() {
+    let replicas = Replicas::start_with_no_checkpoints().await;
+    let resume = [
+        "backup",
+        "resume",
+        "--unnoticed",
+        "--dir",
+        text(replicas.dir()),
+    ];
+    run(resume).await.success();
+    let paid = [replicas.pay(1).await];
+    replicas.assert_all_keep(&paid).await;
+    replicas.kill_all();
+    for replica in &ALL[1..] {
+        fs::remove_file(replicas.data(*replica).join("chain")).unwrap();
+        replicas.unsync_archive(*replica);
+    }
+    replicas.restart_all().await;
+    replicas.assert_all_keep(&paid).await;
+    replicas.finish().await;
 }
