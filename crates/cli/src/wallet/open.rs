@@ -246,17 +246,19 @@ async fn report_delays(mut events: Receiver<Event>, may_prove: bool) {
     let mut last = String::new();
     loop {
         let message = match events.recv().await {
-            Ok(Event::Waiting { expected }) if expected.as_secs() > 0 => {
+            Ok(Event::Accepted { keys, expected }) if !keys.is_empty() => format!(
+                "accepted: about {} s to wait, and it goes on if this device leaves",
+                expected.as_secs().max(1)
+            ),
+            Ok(Event::Waiting { expected } | Event::Accepted { expected, .. })
+                if expected.as_secs() > 0 =>
+            {
                 let why = match may_prove {
                     true => "the proof is being made",
                     false => "the proving pool is busy",
                 };
                 format!("{why}: about {} s to wait", expected.as_secs())
             }
-            Ok(Event::Accepted { expected, .. }) => format!(
-                "accepted: about {} s to wait, and it goes on if this device leaves",
-                expected.as_secs().max(1)
-            ),
             Ok(Event::TooSlow { needs, window }) => format!(
                 "this device needs {} s for a proof and has {} s, so the pool makes it",
                 needs.as_secs(),

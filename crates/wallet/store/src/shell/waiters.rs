@@ -22,6 +22,8 @@ struct Callers {
     /// When the last of them came.
     began: Time,
     until: Time,
+    /// `until` has been put off for the pool's queue.
+    has_allowance: bool,
     answers: Vec<Answer<Commit>>,
 }
 
@@ -67,6 +69,7 @@ impl Waiters {
     pub fn wait_for(&mut self, now: Time, key: Key, until: Time, answer: Answer<Commit>) {
         let callers = self.orders.entry(key).or_default();
         (callers.began, callers.until) = (now, until.max(callers.until));
+        callers.has_allowance = false;
         callers.answers.push(answer);
         self.next_overdue = until.min(self.next_overdue);
     }
@@ -210,6 +213,11 @@ impl Waiters {
         if now < self.next_overdue {
             return;
         }
+        for callers in self.orders.values_mut().filter(|it| it.until <= now) {
+            if !mem::replace(&mut callers.has_allowance, true) {
+                callers.until = callers.until.saturating_add(self.stall.allowance());
+            }
+        }
         let overdue = self.orders.iter().filter(|(_, it)| it.until <= now);
         for key in overdue.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
             let why = "this device sends it no more, and it can be called failed once the network has proved the transaction that voids its key";
@@ -236,4 +244,19 @@ impl Waiters {
             _ = claim.answer.send(Err(error(None)));
         }
     }
+}
+
+#[test]
+fn a_void_that_waits_for_its_proof_gets_twice_the_quote_on_top() {
+    let at = Duration::from_secs;
+    let stops_at = |quote| {
+        let (mut waiters, (answer, mut answered)) = (Waiters::default(), oneshot::channel());
+        waiters.wait_for(at(0), Key::from(1), at(14), answer);
+        (0..1000).find(|&now| {
+            waiters.quoted(at(now), at(quote));
+            waiters.end_overdue(at(now));
+            answered.try_recv().is_ok()
+        })
+    };
+    assert_eq!([0, 20].map(stops_at), [14, 54].map(Some));
 }

@@ -37,10 +37,14 @@ impl Stall {
         }
     }
 
-    /// Whether a caller who has waited since `began` is to stop. A quote is only an estimate, so it
-    /// counts twice.
+    /// What the pool's queue adds to a time-out. A quote is only an estimate, so it counts twice.
+    pub fn allowance(&self) -> Duration {
+        self.quoted.saturating_mul(2)
+    }
+
+    /// Whether a caller who has waited since `began` is to stop.
     pub fn outlasts(&self, now: Time, began: Time, patience: Duration) -> bool {
-        let limit = (patience.max(SHORTEST_PATIENCE)).saturating_add(self.quoted.saturating_mul(2));
+        let limit = (patience.max(SHORTEST_PATIENCE)).saturating_add(self.allowance());
         (self.since).is_some_and(|since| now.saturating_sub(since.max(began)) >= limit)
     }
 }
