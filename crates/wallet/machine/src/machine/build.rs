@@ -64,7 +64,10 @@ impl Step<'_> {
             let generation = self.core.next_generation().expect("it can rotate");
             self.save(Change::Keys(self.core.keys.through(generation)));
         }
-        if matches!(plan.goal, Goal::Orders | Goal::Funds | Goal::Race) {
+        if matches!(plan.goal, Goal::Orders | Goal::Funds | Goal::Race)
+            && self.work.orders.to_void().next().is_some()
+            && !self.overtakes_a_sent_order(&plan.orders)
+        {
             plan.voids = self.keys_to_void(&plan);
         }
         self.hurry(&mut plan);

@@ -263,7 +263,14 @@ impl Step<'_> {
                 && claim.positions().len() < BULK_CLAIM_NOTES
                 && taken + due >= BULK_CLAIM_NOTES
         };
-        if held_up || self.wants_to_void() || self.race_deadline().is_some() {
+        // A void would wait for such an order, and that for the claim.
+        let may_go_first = || {
+            let keys = from_it().flat_map(|it| &it.keys);
+            let mut riding = keys.filter_map(|key| self.work.orders.get(key));
+            !riding.any(|it| it.may_be_accepted()) && !self.overtakes_a_sent_order(&[])
+        };
+        let wants_to_race = self.wants_to_void() || self.race_deadline().is_some();
+        if held_up || (wants_to_race && may_go_first()) {
             self.drop_attempts(claim.serial);
             self.work.chain.order_is_next = true;
             self.work.chain.raced_nonce = before.nonce + 1;

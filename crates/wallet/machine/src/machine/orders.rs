@@ -61,6 +61,11 @@ pub(super) struct Pending {
 type Listing = (Stage, Voiding, Time, Option<(List, u64)>);
 
 impl Pending {
+    /// It has been sent, and is no row of a payout or a list, whose callers wait for the receipt.
+    pub fn may_be_accepted(&self) -> bool {
+        self.exposure.nonce > 0 && self.voiding != Voiding::Needless && self.list.is_none()
+    }
+
     pub fn new(order: Order, since: CallId, voiding: Voiding) -> Self {
         Self {
             order,

@@ -296,6 +296,9 @@ impl Step<'_> {
             true => latest_ms,
             false => self.race_deadline()?.min(latest_ms),
         };
+        if self.overtakes_a_sent_order(&[]) {
+            return None;
+        }
         let mut inputs = None;
         if state.is_unopened() {
             let note = self.core.notes.largest_first().next()?.held.position;

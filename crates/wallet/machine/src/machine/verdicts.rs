@@ -9,7 +9,7 @@ use super::{
     orders::{Pending, Stage, Voiding},
     work::{Step, Work},
 };
-use crate::{Failure, Key, Time};
+use crate::{Failure, Key, Order, Time};
 
 /// A deadline that is no further off than this is waited for. It is about what a cancel takes on a
 /// bad day, and more than a phone's clock drifts between two payments.
@@ -168,6 +168,13 @@ impl Step<'_> {
     pub fn wants_to_void(&self) -> bool {
         let first = self.work.orders.to_void().next();
         first.is_some_and(|it| it.since <= self.work.account.checked)
+    }
+
+    /// Whether a transaction of `orders` would leave behind a payment that may have been accepted, and
+    /// waits to be built again. A void that took its nonce would let the user leave with it undone.
+    pub fn overtakes_a_sent_order(&self, orders: &[Order]) -> bool {
+        let behind = self.work.orders.waiting().skip(orders.len());
+        (behind.take_while(|it| it.sent_in > 0)).any(Pending::may_be_accepted)
     }
 
     /// The account is not open, and the wallet holds no note to open it with. If the mailbox has

@@ -335,3 +335,44 @@ fn a_long_reclaim_window_ends_within_five_seconds_of_what_was_asked() {
         "{window_ms}"
     );
 }
+
+/// Its user leaves when the cancel returns, and has been told that the payment needs no more of it.
+#[test]
+fn a_void_does_not_overtake_a_payment_that_was_accepted_before_a_restart() {
+    for has_a_small_one_first in [false, true] {
+        let mut world = World::new();
+        let (mut phone, mut friend) = (world.device(0), world.device(1));
+        match has_a_small_one_first {
+            true => world.tap(&mut friend, "gift", phone.address(), 10),
+            false => world.tap_reclaimable(&mut friend, "gift", phone.address(), 100),
+        }
+        world.finish(&mut [&mut friend]);
+        world.chain.pool_wait = Some(9 * SECOND);
+        if has_a_small_one_first {
+            world.tap(&mut phone, "tea", friend.address(), 1);
+        }
+        world.tap(&mut phone, "rent", friend.address(), OPENING_BALANCE + 5);
+        world.run(8, &mut [&mut phone]);
+        let rent = key("rent");
+        let may_leave =
+            |it: &Event| matches!(it, Event::Accepted { keys, .. } if keys.contains(&rent));
+        assert_eq!(phone.count(may_leave), 1);
+
+        let mut phone = phone.restarted();
+        phone.void(&key("other"), Failure::Cancelled);
+        phone.cancel(&key("other"));
+        // The new attempts win, after a while in the queue.
+        world.chain.held.clear();
+        world.run(8, &mut [&mut phone]);
+        world.chain.pool_wait = None;
+        world.finish(&mut [&mut phone]);
+        let mut is_paid = false;
+        for event in &phone.events {
+            if let Event::Settled(it) = event {
+                is_paid |= it.orders.iter().any(|it| it.key == rent);
+                assert!(is_paid || it.voided.is_empty(), "{has_a_small_one_first}");
+            }
+        }
+        assert!(is_paid && phone.outcome("other").is_some());
+    }
+}
