@@ -61,10 +61,15 @@ impl Step<'_> {
     }
 
     /// When to ask again for a header that has reached `clock_ms`. While the chain stands still
-    /// the questions grow rarer.
+    /// the questions grow rarer. The tip may be the last before an outage that is about to end.
     pub fn time_to_look_for(&self, clock_ms: u64, last_asked: Time) -> Time {
-        let ahead = clock_ms.saturating_sub(self.core.progress.seen_clock_ms);
-        let overdue = self.chain_ms(self.core.tip_at).saturating_sub(clock_ms);
+        let latest_at = |time| {
+            self.chain_ms(time)
+                .saturating_add(self.core.tip_set_back_ms)
+        };
+        let ahead =
+            clock_ms.saturating_sub(latest_at(last_asked).max(self.core.progress.seen_clock_ms));
+        let overdue = latest_at(self.core.tip_at).saturating_sub(clock_ms);
         let interval = self.genesis().shortest_interval();
         let least = Duration::from_millis(overdue)
             .min(RETRY_PAUSE)
@@ -103,8 +108,18 @@ impl Step<'_> {
         let holds = progress
             .clock_offset_ms
             .is_some_and(|it| possible.contains(&it));
-        if first || (header.height > progress.seen.height && !holds) {
+        let (is_new, before) = (
+            first || header.height > progress.seen.height,
+            progress.clock_offset_ms,
+        );
+        if first || (is_new && !holds) {
             progress.clock_offset_ms = Some(*possible.start());
+        }
+        if is_new {
+            let set_back = before
+                .zip(progress.clock_offset_ms)
+                .filter(|(old, new)| old > new);
+            core.tip_set_back_ms = set_back.map_or(0, |(old, new)| old.abs_diff(new));
         }
         (progress.seen, progress.seen_clock_ms) = (BlockMark::of(header), clock_ms);
         progress.restored_ms = header.restored_ms;

@@ -70,6 +70,8 @@ struct Core {
     /// The newest header since the wallet was loaded, and when it last came.
     tip: Option<CheckedHeader>,
     tip_at: Time,
+    /// How far that header set the reckoning of the chain clock back. It may be so old.
+    tip_set_back_ms: u64,
     /// How long the device takes over a proof, if it can make one.
     proof_time: Option<Time>,
     always_proves: bool,
@@ -86,6 +88,7 @@ impl Wallet {
             notes: Notes::default(),
             tip: None,
             tip_at: Time::ZERO,
+            tip_set_back_ms: 0,
             proof_time: None,
             always_proves: false,
             is_alone: false,

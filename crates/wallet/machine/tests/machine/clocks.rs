@@ -129,6 +129,36 @@ fn a_tap_late_in_an_outage_keeps_its_whole_patience() {
 }
 
 #[test]
+fn the_last_block_before_an_outage_does_not_put_off_a_verdict_after_it() {
+    for unseen_blocks in [0, 1] {
+        let mut world = World::new();
+        let mut phone = world.device(0);
+        phone.wallet.set_alone();
+        world.pay(&mut phone, "first", world.keys(1).address(), 1);
+        phone.network = Box::new(offline);
+        order(&world, &mut phone);
+        world.exchange(&mut phone);
+        world.close(unseen_blocks);
+        // Replicas that return answer from where they stopped, just before they make a block.
+        for second in 1..=30 {
+            if second == 25 {
+                phone.network = Box::new(|_| Fate::Deliver);
+            }
+            world.now += SECOND;
+            world.exchange(&mut phone);
+        }
+        assert_eq!(phone.outcome("k"), None);
+        world.chain.close(30 * SECOND, None);
+        world.run(20, &mut [&mut phone]);
+        assert_eq!(
+            phone.outcome("k"),
+            Some(Err(Failure::GaveUp)),
+            "{unseen_blocks}"
+        );
+    }
+}
+
+#[test]
 fn over_a_round_trip_of_many_seconds_nothing_is_asked_twice() {
     let mut world = World::new();
     let (mut payer, mut payee) = (world.device(0), world.device(50));
