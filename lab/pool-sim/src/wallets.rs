@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use tally_bench::draws::{Purpose, Stream, Traits, stream};
 use tally_bench::workload::{Ms, WalletId, Workload, ms};
 use tally_dispatch::machine::{Applicant, Call, Class, Job, JobKey, LinkId, Request};
-use tally_pool_link::{Cause, Refusal};
+use tally_pool_link::{Cause, Refusal, wire};
 use tally_protocol::{BULK_CLAIM_NOTES, Parameters};
 
 use crate::agenda::{Agenda, Event};
@@ -193,7 +193,10 @@ impl<'a> Wallets<'a> {
         let request = Request {
             job: Job {
                 key: attempt.key(),
-                sealed: Default::default(),
+                sealed: wire::Sealed {
+                    intent: attempt.key().to_le_bytes().to_vec().into(),
+                    ..Default::default()
+                },
                 anchor_height: None,
                 bytes: JOB_BYTES,
             },

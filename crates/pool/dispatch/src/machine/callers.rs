@@ -66,19 +66,54 @@ impl Dispatcher {
             return self.refuse(caller, &Cause::Full.refusal(self.config.min_come_back));
         }
         entry.callers.push(caller);
-        // Whoever sent it first must not be able to cut short the patience of its owner.
-        let deadline = entry.deadline.max(now.saturating_add(request.time_left));
-        if (self.deadlines.remove(&(entry.deadline, entry.arrival))).is_some() {
-            self.deadlines.insert((deadline, entry.arrival), key);
-        }
-        entry.deadline = deadline;
-        if request.held || request.check || entry.check == Check::Passed {
+        let is_checked = entry.check == Check::Passed;
+        self.extend_deadline(key, now.saturating_add(request.time_left));
+        if request.held || request.check || is_checked {
             self.handle_check_wanted(now, key, caller);
         }
         match self.waits_of(now, key) {
             Some(waits) => self.tell_gateway(caller.link, queued(caller.job, waits)),
             None if request.held => {}
             None => self.handle_release(now, key),
+        }
+    }
+
+    /// Whoever sent it first must not be able to cut short the patience of its owner.
+    fn extend_deadline(&mut self, key: JobKey, deadline: Time) {
+        let entry = self.jobs.get_mut(&key).expect("the caller found the job");
+        let deadline = deadline.max(entry.deadline);
+        if (self.deadlines.remove(&(entry.deadline, entry.arrival))).is_some() {
+            self.deadlines.insert((deadline, entry.arrival), key);
+        }
+        entry.deadline = deadline;
+    }
+
+    /// Of two checked jobs: whether they are one intent sealed twice, and the callers of `key` would
+    /// lose nothing by waiting for `twin`.
+    pub(super) fn can_stand_for(&self, twin: JobKey, key: JobKey) -> bool {
+        let (twin, entry) = (&self.jobs[&twin], &self.jobs[&key]);
+        let is_ahead = match twin.applicant.class == entry.applicant.class {
+            true => twin.asked <= entry.asked,
+            false => twin.applicant.class == Class::Payment,
+        };
+        twin.job.sealed.intent == entry.job.sealed.intent
+            && is_ahead
+            && entry.due.is_none()
+            && twin.callers.len() + entry.callers.len() <= self.config.max_copies
+    }
+
+    /// One proof will do for both, and their account is charged for one.
+    pub(super) fn join_twin(&mut self, now: Time, key: JobKey, twin: JobKey) {
+        let entry = self.remove_job(now, key).expect("the caller found the job");
+        self.extend_deadline(twin, entry.deadline);
+        let waits = self.waits_of(now, twin).expect("it has a share");
+        for caller in entry.callers {
+            self.note_call(caller, twin);
+            self.jobs
+                .entry(twin)
+                .and_modify(|it| it.callers.push(caller));
+            self.tell_gateway(caller.link, queued(caller.job, waits));
+            self.tell_gateway(caller.link, Message::Checked(caller.job));
         }
     }
 

@@ -117,6 +117,10 @@ impl Dispatcher {
         let Applicant { account, nonce, .. } = entry.applicant;
         let (class, asked) = (entry.applicant.class, entry.asked);
         let others = self.shares.jobs_of(account);
+        let mut rivals = others.iter().filter(|other| other.nonce == nonce);
+        if let Some(twin) = rivals.find(|other| self.can_stand_for(other.key, key)) {
+            return self.join_twin(now, key, twin.key);
+        }
         match others.get(self.config.max_queued_per_account - 1) {
             Some(last) if last.nonce > nonce => self.evict(now, last.key),
             Some(_) => return self.evict(now, key),

@@ -312,3 +312,43 @@ fn a_payment_on_several_claims_keeps_its_place_when_its_chain_is_sent_twice() {
         }
     }
 }
+
+#[test]
+fn a_chain_that_is_sealed_anew_shares_the_first_ones_places_and_proofs() {
+    let proved_after = |copies: u64| {
+        let mut pool = Pool::new(1, 2);
+        (3000..3020).for_each(|number| pool.ask(claim(number)));
+        (0..50).for_each(|number| pool.ask(payment(number)));
+        let firsts = (0..copies).map(|copy| 1000 + 10 * copy);
+        for first in firsts.clone() {
+            for nonce in 0..4 {
+                let mut request = [claim, payment][usize::from(nonce == 3)](first + nonce);
+                request.job.sealed.intent = payment(1000 + nonce).job.sealed.intent;
+                (request.held, request.check) = (nonce > 0, true);
+                pool.ask(link(request, PAYER, nonce));
+            }
+            pool.run(STEP);
+            for id in first + 1..first + 4 {
+                pool.input(|machine, now| machine.handle_release(now, id.into()));
+            }
+            for id in (first..first + 3).rev() {
+                pool.input(|machine, now| machine.handle_lift(now, id.into(), STEP));
+            }
+            pool.run(STEP);
+        }
+        // Others keep the queue as long as it was.
+        for number in 100..400 {
+            pool.ask(payment(number));
+            pool.run(PROOF / 2);
+        }
+        for (first, nonce) in firsts.flat_map(|it| (0..4).map(move |nonce| (it, nonce))) {
+            assert!(pool.checked.contains(&(first + nonce)));
+            assert_eq!(
+                pool.answer(first + nonce),
+                Some(Answer::Proved(1000 + nonce))
+            );
+        }
+        pool.turn_of(1003).unwrap()
+    };
+    assert!(proved_after(3) <= proved_after(1));
+}

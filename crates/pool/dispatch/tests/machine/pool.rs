@@ -73,12 +73,15 @@ pub fn signed(ticket: Option<Ticket>) -> Bytes {
     ticket.map(sign).unwrap_or_default()
 }
 
-/// Job, caller and account are all `number`.
+/// Job, intent, caller and account are all `number`.
 pub fn payment(number: u64) -> Request {
     Request {
         job: Job {
             key: number.into(),
-            sealed: wire::Sealed::default(),
+            sealed: wire::Sealed {
+                intent: number.to_le_bytes().to_vec().into(),
+                ..wire::Sealed::default()
+            },
             anchor_height: None,
             bytes: BYTES,
         },
