@@ -164,10 +164,11 @@ impl Trust {
     }
 
     fn date(&self, now: UnixTime) -> UnixTime {
-        match self.genesis().filter(|_| !self.0.has_clock) {
+        let date = match self.genesis().filter(|_| !self.0.has_clock) {
             Some(it) => UnixTime::since_unix_epoch(Duration::from_millis(it.keys().time_ms)),
-            None => now.max(UnixTime::since_unix_epoch(CERTIFICATES_BEGIN)),
-        }
+            None => now,
+        };
+        date.max(UnixTime::since_unix_epoch(CERTIFICATES_BEGIN))
     }
 
     fn check_not_retired(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {

@@ -11,11 +11,13 @@ use tally_api::{
 };
 use tally_node::{ClientFile, NodeFolder, Peer, Role};
 use tally_protocol::{
-    AccountId, Charter, Directive, Grant, ListedGateway, PublicKey, SignedCharter, decode,
+    AccountId, Charter, CheckedHeader, Directive, Grant, ListedGateway, PublicKey, SignedCharter,
+    decode,
 };
 
 use crate::{
-    Issued, NodeReport, Operator, Place, controls::ControlRecord, directives::ORDER_TIMEOUT,
+    Issued, NodeReport, Operator, Place, controls::ControlRecord, date::date_of_next_charter,
+    directives::ORDER_TIMEOUT,
 };
 
 const RECORD: &str = "keys.json";
@@ -169,7 +171,9 @@ impl Operator {
         let refusal = Mutex::new(None);
         let needed = async || {
             // First, so that the charter of the resume is known before any leap.
-            let lowest = self.lowest_serial().await?;
+            let tip = self.read_chain().await?.tip;
+            self.note_date_lag(&tip)?;
+            let lowest = self.lowest_serial(&tip)?;
             let rules = self.read_rules(&[]).await?;
             if proposed.lock().is_none() {
                 self.learn_from_gateways().await?;
@@ -183,6 +187,7 @@ impl Operator {
                 in_force.serial == newest,
                 "the ledger lacks charter {newest}: if its block was lost, run `tally backup resume --unnoticed`"
             );
+            let time_ms = date_of_next_charter(&in_force, &tip);
             let (mut proposed, mut passed) = (proposed.lock(), passed.lock());
             let must_pass = || -> Result<bool> {
                 let mut listed = Charter::clone(&in_force);
@@ -200,7 +205,7 @@ impl Operator {
                     // Its date tells it from one that another command has ordered.
                     let same = Charter {
                         serial,
-                        time_ms: tally_timing::unix_ms(),
+                        time_ms,
                         ..Charter::clone(&in_force)
                     };
                     let is_own = |it: &Arc<Charter>| {
@@ -213,7 +218,7 @@ impl Operator {
                     let same = passed.take().filter(is_own).unwrap_or_else(|| same.into());
                     return Ok(vec![Directive::Charter(passed.insert(same).clone())]);
                 }
-                _ => match self.next_charter(&in_force, rules.height, &change) {
+                _ => match self.next_charter(&in_force, rules.height, time_ms, &change) {
                     Ok(next) => *proposed = Some(next.into()),
                     Err(error) => *refusal.lock() = Some(error),
                 },
@@ -230,11 +235,11 @@ impl Operator {
     /// Wallets may hold charters of lost blocks, and ignore any other up to those serials. So after a
     /// loss the serials go on from its date in seconds, which every copy of the folder reads alike.
     /// The resume itself makes no leap, so that a folder which knows a lost charter can still order it.
-    async fn lowest_serial(&self) -> Result<u32> {
+    fn lowest_serial(&self, tip: &CheckedHeader) -> Result<u32> {
         if self.has_unfinished_resume()? {
             return Ok(0);
         }
-        let seconds = self.read_chain().await?.tip.restored_ms / 1000;
+        let seconds = tip.restored_ms / 1000;
         Ok(seconds.min(HIGHEST_LEAP.into()) as u32)
     }
 
@@ -243,13 +248,14 @@ impl Operator {
         &self,
         in_force: &Charter,
         height: u64,
+        time_ms: u64,
         change: impl Fn(&mut Charter) -> Result<()>,
     ) -> Result<Charter> {
         let serial = in_force.serial + 1;
         self.key_record(|record| record.serial = serial)?;
         let mut next = Charter {
             serial,
-            time_ms: tally_timing::unix_ms(),
+            time_ms,
             ..in_force.clone()
         };
         next.end_broken_sets(height);

@@ -135,7 +135,7 @@ impl Operator {
         let ca = CertificateAuthority::from_pem(self.folder.tls.authority_pem(), &key)?;
         let host = self.layout.place(peer).ok().map(|place| place.host.clone());
         let terms = Terms {
-            life: host.is_some().then_some(life),
+            life: host.is_some().then_some(life + self.date_lag()?),
             host,
             signing_key,
             serial: self.latest_serial()?,

@@ -18,6 +18,7 @@ impl Operator {
         // A replica's handshake brings the charter even if it then refuses this folder.
         let (reports, chain) = tokio::join!(self.reports(), self.read_chain());
         if let Ok(chain) = chain {
+            self.note_date_lag(&chain.tip)?;
             self.record_revoked(chain.revoked)?;
         }
         if (reports.iter()).any(|it| it.status.charter > self.genesis().charter_serial()) {

@@ -5,7 +5,7 @@ use std::{io, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use tally_node::{NodeFolder, Peer, Role, Secret, SecretName};
+use tally_node::{NodeFolder, Peer, Role, Scraper, Secret, SecretName};
 use tally_protocol::{AccountId, Charter, Grant, PublicKey, SealingKey};
 
 use crate::{NodeReport, Operator, accounts_in, credentials::OLD, tls_authority::move_durably};
@@ -130,6 +130,7 @@ impl Operator {
             it.node.role != Role::Prover || it.status.details["pool_key"] == key.to_string()
         })
         .await?;
+        self.check_enough_answer(&[Role::Prover]).await?;
         self.amend_charter(|charter| {
             charter.pool = key;
             Ok(())
@@ -242,6 +243,28 @@ impl Operator {
             }
             None => Ok(()),
         }
+    }
+
+    /// A silent node may be dead, which must not keep a stolen key alive. But it may also run on its
+    /// old keys, so payments must not depend on it.
+    pub(crate) async fn check_enough_answer(&self, roles: &[Role]) -> Result<()> {
+        let reports = self.reports().await;
+        for &role in roles {
+            let of_role = || reports.iter().filter(|it| it.node.role == role);
+            let needed = match role {
+                Role::Replica => self.genesis().majority(),
+                _ => 1,
+            };
+            if let Some(silent) = of_role().find(|it| it.remarks == Scraper::NO_ANSWER) {
+                ensure!(
+                    of_role().filter(|it| it.has_answered()).count() >= needed,
+                    "{} does not answer on its status port, and may run on its old keys. Payments \
+                     could stop, so this must first see {needed} of the {role}s on the new ones",
+                    silent.node
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Waits a little for every node that runs to be on its new files.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tally_node::{CertificateAuthority, NodeFolder, files};
+use tally_node::{CertificateAuthority, NodeFolder, Role, files};
 
 use crate::{Operator, operator::CA_KEY, turn::lock};
 
@@ -56,6 +56,8 @@ impl Operator {
         );
         self.check_taken_up(|it| it.status.certificate >= serial)
             .await?;
+        let roles = [Role::Replica, Role::Gateway, Role::Dispatcher, Role::Prover];
+        self.check_enough_answer(&roles).await?;
         let own = self.own_authority()?;
         self.amend_charter(|charter| {
             ensure!(charter.tls_authorities.first() == Some(&own), UNFINISHED);

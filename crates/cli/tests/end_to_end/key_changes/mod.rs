@@ -1,5 +1,6 @@
 //! The operator's commands when they are cut off, run side by side, or told something old.
 
+mod blind;
 mod copies;
 mod moves;
 mod reach;

@@ -1,0 +1,62 @@
+//! An operator's machine whose date is wrong, or that cannot reach the status ports.
+
+use tally_cluster::Operator;
+use tally_node::{Peer, Role};
+use tokio::process::Command;
+
+use crate::{
+    harness::{Network, Ran, TALLY, text},
+    replicas::faults::Faults,
+};
+
+const YEAR_S: i64 = 365 * 86_400;
+
+async fn credential_with_date_off_by(seconds: i64, network: &Network, command: &[&str]) {
+    let (faults, mut tally) = (Faults::new().await, Command::new(TALLY));
+    (tally.args(["credential", "--dir", text(network.dir())]))
+        .args(command)
+        .env("LD_PRELOAD", faults.library())
+        .env("DATE_OFF_BY", seconds.to_string());
+    Ran(tally.output().await.unwrap()).success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_charter_does_not_take_the_operators_wrong_date() {
+    let (network, now_ms) = (Network::start().await, tally_timing::unix_ms());
+    credential_with_date_off_by(1000 - now_ms as i64 / 1000, &network, &["publish"]).await;
+    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    assert!(charter.serial > 0 && charter.time_ms >= network.genesis().parameters().time_ms);
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_lasts_its_time_though_the_operators_date_is_behind() {
+    let network = Network::start().await;
+    credential_with_date_off_by(-2 * YEAR_S, &network, &["renew", "gateway-0"]).await;
+    let folder = network.folder(Peer::gateway(0)).unwrap();
+    assert!((YEAR_S..2 * YEAR_S).contains(&folder.tls.certificate().seconds_left()));
+}
+
+/// Pauses that many provers before they get the pool's new key, and tries to end the old one.
+async fn finish_with_silent_provers(count: usize) -> Ran {
+    let network = Network::start().await;
+    for prover in &network.nodes_of(Role::Prover)[..count] {
+        network.pause(*prover).unwrap();
+    }
+    (network.tally(&["credential", "replace", "pool"]).await).success();
+    let finish = ["credential", "replace", "pool", "--finish"];
+    network.tally(&finish).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_key_is_not_ended_while_every_prover_is_silent() {
+    (finish_with_silent_provers(2).await).fails_with("prover-0 does not answer");
+}
+
+/// A known issue, seal-7: it looks like a dead machine, which must not keep a stolen key alive.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is passed over")]
+async fn nor_while_one_is() {
+    let finished = finish_with_silent_provers(1).await;
+    assert!(!finished.0.status.success(), "it is passed over");
+}
