@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tally_api::{
@@ -61,7 +61,9 @@ pub(crate) struct KeyRecord {
 
 impl Operator {
     pub(crate) fn key_record<T>(&self, change: impl FnOnce(&mut KeyRecord) -> T) -> Result<T> {
-        self.amend_file(RECORD, change)
+        let checked = |record: &mut KeyRecord| record.controls.is_sound().then(|| change(record));
+        (self.amend_file(RECORD, checked)?)
+            .with_context(|| format!("{RECORD} is damaged: a control's serial is too high"))
     }
 
     /// The same without the folder's lock, for a caller that holds it.

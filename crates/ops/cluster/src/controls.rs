@@ -126,6 +126,11 @@ impl ControlRecord {
         all
     }
 
+    /// No date and no count of controls comes near the last quarter of the serials.
+    pub fn is_sound(&self) -> bool {
+        self.signed_control.max(self.seen_serial()) < u64::MAX / 4 * 3
+    }
+
     pub fn seen_serial(&self) -> u64 {
         let last = self.controls.last().map_or(0, |it| it.0);
         self.seen_control.unwrap_or(last)

@@ -126,3 +126,24 @@ async fn a_folder_that_sees_a_block_keeps_no_leave_to_begin_the_network() {
     };
     eventually("the leave is spent", is_spent).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_whose_numbers_are_damaged_is_refused() {
+    let network = Network::start().await;
+    let nodes = fs::read_to_string(network.dir().join("operator/nodes.json")).unwrap();
+    let nodes = nodes.replace("gateway-1", "gateway-4000000000");
+    let loss = format!(r#"{{"revoked": [], "restored_ms": {}}}"#, u64::MAX);
+    let control = format!(r#"{{"signed_control": {}}}"#, u64::MAX);
+    for (file, damaged, command) in [
+        ("nodes.json", &*nodes, "status"),
+        ("keys.json", r#"{"serial": 4000000000}"#, "credential renew"),
+        ("keys.json", &control, "control ceiling 5"),
+        ("directives.json", &loss, "backup resume --unnoticed"),
+    ] {
+        let copy = copy_of_operator(network.dir());
+        fs::write(copy.path().join("operator").join(file), damaged).unwrap();
+        let refused = run(command.split(' ').chain(["--dir", text(copy.path())])).await;
+        refused.fails_with(file);
+    }
+    network.finish().await;
+}

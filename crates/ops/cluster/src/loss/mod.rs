@@ -164,6 +164,11 @@ impl Operator {
 
     /// Later than any that the disks or this folder know of.
     fn next_loss(&self, disks: &Disks, others: &[PublicKey]) -> Result<Loss> {
+        let last = self.read_file::<Record>(RECORD)?.restored_ms;
+        ensure!(
+            last < u64::MAX / 2,
+            "{RECORD} is damaged: {last} is no date"
+        );
         let record = self.amend(|record| {
             record.revoked.extend(others);
             let earliest = disks.next_loss_ms().max(record.restored_ms + 1);

@@ -1,6 +1,6 @@
-# What a move left behind, and another network's status page
+# seal-8 and seal-9: what a move left behind, and another network's status page
 
-**Found by** models that tested and reviewed the operator's commands, as leads. Each was then shown on real processes.
+**Found by** models that tested and reviewed the operator's commands, as leads. Another that tested the fixes to keys and controls then showed the first row as seal-8 and the last as seal-9. 71001ba has the first.
 
 | How it showed | Cause | Fix | Test, which fails without it |
 |---|---|---|---|
