@@ -30,7 +30,7 @@ The cure is a storm that starves the pool more often, or a scenario for that eve
 
 ## All other tests
 
-This covers the rest, up to dce0a8ab. The reviewer wrote the mends in the last column, and nobody else has checked those.
+This covers the rest, up to dce0a8ab. The reviewer wrote the mends in the last column, and [another checked those](#the-last-changes-up-to-f36c083a).
 
 | Test | What had changed | Verdict | Now |
 |---|---|---|---|
@@ -91,3 +91,21 @@ That process shares the new folder, so it took up the new certificate and went o
 Meanwhile the test had been cut short before those steps, which was **looser**. [The command is mended](bugs/admin-8-cut-off-issue-cannot-be-repeated.md), and the test kills it at every step of a repeat too.
 
 The other 48 new or changed end-to-end tests up to 85606716 passed three runs, one of them on two cores. `a_phone_calls_one_gateway_only` now waits for its probe's answer, and is as strict.
+
+## The last changes, up to f36c083a
+
+A model that wrote none of them read each against what it replaced. It ran only what the table says.
+
+| Commit | Test | Verdict |
+|---|---|---|
+| 699f5522 | `a_forged_copy_of_an_accepted_payment…` | **Stricter.** With the guard for twins taken out, the old test passed and the new one failed |
+| f36c083a, 270cc699 | till-4's and record-11's cases | **As strict.** They are back word for word |
+| 0326e3a4 | `an_issue_that_is_killed_at_each_step…` | **Stricter** than the one that d1d8c599 had cut short. Its least count of steps is 3 where it was once 5, but only a repeat's are counted, and it checks the gateways after each |
+| 2ec5e508 | `an_issue_does_not_go_on…` | **Stricter.** The old one revoked a prover from genesis, and not the one that was cut off |
+| 85606716 | `a_move_that_took_hold_unconfirmed…` | **Looser.** Stopping the old process hid [a bug](bugs/seal-8-what-a-move-left-behind.md). That is fixed, and `a_moved_leader_that_runs_on…` moves a running leader twice |
+| 85606716 | `a_payment_that_every_gateway_holds…` | **Stricter.** The same 10 s, on a clock that never runs faster than the machine's |
+| 78f0db13 | `a_passphrase_that_is_stopped_half_way…` | **Stricter.** It also checks which fault stopped the rewrite |
+| b4dd2d4e | `a_phone_calls_one_gateway_only` | **As strict.** It still demands exactly 32 bytes |
+| ad944fa9 | `up_says_how_to_go_on…` | **Stricter.** The advice must be the first command that is printed |
+| 921a36c7 | `watch_prints_on_a_slow_link…` | **As strict.** It uses a shared function |
+| 9d8d9cc8 | The pool's `promise` | **As strict.** Its callers still get 12 s |

@@ -38,6 +38,19 @@ A later reading listed their unwraps, indexing, slicing, subtractions and divisi
 
 Two leads were not followed. `data/loss` has no checksum, and one that does not decode stops each start with an error. A stray object in a segment's folder of the store, named as a very high piece, would size a buffer.
 
+## The operator's folder
+
+Another model set the numbers in the folder's records to 0, 2^32 - 1 and 2^64 - 1, emptied and cut its files, and ran nine commands on each of 79 such copies. That found the last row. The others came from reading the commands for keys and replicas, and were then shown.
+
+| Damage | What happened |
+|---|---|
+| A huge index in `nodes.json` | `tally status` aborted for want of memory |
+| A huge `serial` in `keys.json` | `renew` wrote certificates that no charter would retire |
+| `restored_ms` at 2^64 - 1 in `directives.json` | A resume panicked |
+| `signed_control` at 2^64 - 1 in `keys.json` | A control panicked |
+
+Each is now refused with the file's name, at no cost. The test is `a_copy_whose_numbers_are_damaged_is_refused`.
+
 ## Not covered
 
 - The lists for the client's links and the operator's commands were not read. The scaler's settings were read, and not run.
