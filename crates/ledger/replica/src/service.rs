@@ -101,7 +101,7 @@ impl Replica for Service {
         request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
         let genesis = self.driver.tip.borrow().view.genesis().clone();
-        if let Some(seen) = last_block::shown(&request, &genesis) {
+        if let Some(seen) = last_block::shown_by_follower(&request, &genesis) {
             self.restore.hear_follower(seen).await?;
         }
         self.driver.serving_tip()?;

@@ -1,7 +1,8 @@
 //! The last block that a node has seen, by which it is a witness of a rollback.
 //!
 //! Replicas whose whole folders are rolled back cannot tell. So each node shows them that block's
-//! signed header when it calls, and they find whether their chain still has it.
+//! signed header when it calls, and they find whether their chain still has it. The header comes
+//! with a charter, since the keys that signed it may be among what they have lost.
 
 use std::{
     fs::{self, File},
@@ -14,6 +15,7 @@ use std::{
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use tally_api::{adopt_charter, charter_bytes, pb::FollowRequest};
 use tally_protocol::{CheckedHeader, Genesis, SignedHeader, decode, encode};
 use tonic::{Request, metadata::MetadataValue};
 
@@ -26,7 +28,8 @@ const METADATA: &str = "tally-last-block-bin";
 #[derive(Clone, Default)]
 pub struct LastBlock {
     /// From before this start. It may be a drill's, so any block that is served takes its place.
-    stored: Option<Arc<SignedHeader>>,
+    stored: Option<Arc<(SignedHeader, Vec<u8>)>>,
+    genesis: Option<Genesis>,
     served: Arc<Mutex<Option<CheckedHeader>>>,
     changed: Option<mpsc::SyncSender<()>>,
 }
@@ -38,13 +41,14 @@ impl LastBlock {
         let (changed, changes) = mpsc::sync_channel(1);
         let last = Self {
             stored: read(dir, genesis).map(Arc::new),
+            genesis: Some(genesis.clone()),
             served: Arc::default(),
             changed: Some(changed),
         };
-        let (path, served) = (dir.join(FILE), last.served.clone());
+        let (path, served, genesis) = (dir.join(FILE), last.served.clone(), genesis.clone());
         let keep_writing = move || {
             for header in changes.iter().filter_map(|()| served.lock().clone()) {
-                if let Err(error) = write(&path, header.signed()) {
+                if let Err(error) = write(&path, header.signed(), &charter_bytes(&genesis)) {
                     tracing::debug!(%error, "cannot note the last block");
                 }
             }
@@ -68,13 +72,21 @@ impl LastBlock {
     }
 
     pub fn header(&self) -> Option<SignedHeader> {
-        let served = self.served.lock();
-        let served = served.as_ref().map(CheckedHeader::signed);
-        served.or(self.stored.as_deref()).cloned()
+        self.with_charter().map(|(header, _)| header)
     }
 
-    pub fn shown_in<T>(&self, message: T) -> Request<T> {
-        show(self.header().as_ref(), message)
+    pub fn shown_in(&self, request: FollowRequest) -> Request<FollowRequest> {
+        let (header, charter) = self.with_charter().unzip();
+        let charter = charter.unwrap_or_default().into();
+        show(header.as_ref(), FollowRequest { charter, ..request })
+    }
+
+    fn with_charter(&self) -> Option<(SignedHeader, Vec<u8>)> {
+        let Some(served) = self.served.lock().clone() else {
+            return self.stored.as_deref().cloned();
+        };
+        let charter = self.genesis.as_ref().map(charter_bytes).unwrap_or_default();
+        Some((served.signed().clone(), charter.into()))
     }
 }
 
@@ -95,18 +107,38 @@ pub fn shown<T>(request: &Request<T>, genesis: &Genesis) -> Option<CheckedHeader
     signed.check(genesis).ok()
 }
 
+/// The same, if it holds under the follower's charter. An older one than that of `genesis` does not
+/// count, as it would give replaced keys their power back. A newer one may be a drill's, so
+/// `genesis` does not follow it.
+pub fn shown_by_follower(
+    request: &Request<FollowRequest>,
+    genesis: &Genesis,
+) -> Option<CheckedHeader> {
+    shown(request, genesis).or_else(|| {
+        let theirs = genesis.afresh();
+        adopt_charter(&theirs, &request.get_ref().charter).ok()?;
+        shown(request, &theirs).filter(|_| theirs.charter_serial() >= genesis.charter_serial())
+    })
+}
+
 /// A volume may have served another network.
-fn read(dir: &Path, genesis: &Genesis) -> Option<SignedHeader> {
+fn read(dir: &Path, genesis: &Genesis) -> Option<(SignedHeader, Vec<u8>)> {
     let bytes = fs::read(dir.join(FILE)).ok()?;
-    let (length, rest) = bytes.split_first_chunk()?;
-    let header = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    let (header, rest) = split_field(&bytes)?;
     let signed: SignedHeader = decode("header", header).ok()?;
-    (signed.header.network == genesis.network()).then_some(signed)
+    let (charter, _) = split_field(rest).unwrap_or_default();
+    (signed.header.network == genesis.network()).then(|| (signed, charter.to_vec()))
+}
+
+fn split_field(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    rest.split_at_checked(u32::from_le_bytes(*length) as usize)
 }
 
 /// In place and at once, so that a killed process leaves it whole. The proof is its checksum.
-fn write(path: &Path, header: &SignedHeader) -> io::Result<()> {
+/// The folder's own charter is saved later, and may lack the header's keys after a kill.
+fn write(path: &Path, header: &SignedHeader, charter: &[u8]) -> io::Result<()> {
     let mut options = File::options();
     let file = (options.write(true).create(true).truncate(false)).open(path)?;
-    file.write_all_at(&encode(&encode(header)), 0)
+    file.write_all_at(&encode(&(encode(header), charter)), 0)
 }

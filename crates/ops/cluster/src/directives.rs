@@ -124,16 +124,7 @@ impl Operator {
 
     pub(crate) async fn read_chain(&self) -> Result<ChainState> {
         let ask = async |channel| {
-            let mut replica =
-                ReplicaClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-            let request = FollowRequest {
-                headers_only: true,
-                ..FollowRequest::default()
-            };
-            let mut feed = replica.follow(request).await?.into_inner();
-            let summary = feed.message().await?.context("the feed ended")?;
-            adopt_charter(self.genesis(), &summary.charter)?;
-            let summary = BlockSummary::try_from(summary)?;
+            let summary = self.newest_summary(channel).await?;
             let tip = summary.header.check(self.genesis())?;
             anyhow::Ok(ChainState {
                 tip,
@@ -143,12 +134,25 @@ impl Operator {
         self.ask_replicas(ask, |chain| chain.tip.height).await
     }
 
+    /// Its header is not checked yet.
+    pub(crate) async fn newest_summary(&self, replica: Channel) -> Result<BlockSummary> {
+        let mut replica = ReplicaClient::new(replica).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let request = FollowRequest {
+            headers_only: true,
+            ..FollowRequest::default()
+        };
+        let mut feed = replica.follow(request).await?.into_inner();
+        let summary = feed.message().await?.context("the feed ended")?;
+        adopt_charter(self.genesis(), &summary.charter)?;
+        Ok(summary.try_into()?)
+    }
+
     /// Takes the highest answer of a majority, since a replica that is cut off serves its last block
     /// for a moment longer. It does not wait long for that many, so the answer can still be old.
-    pub(crate) async fn ask_replicas<T, F: Future<Output = Result<T>>>(
+    pub(crate) async fn ask_replicas<T, H: Ord, F: Future<Output = Result<T>>>(
         &self,
         ask: impl Fn(Channel) -> F,
-        height: impl Fn(&T) -> u64,
+        height: impl Fn(&T) -> H,
     ) -> Result<T> {
         let replicas = self.folder().replica_channels()?.into_iter();
         let mut asked: FuturesUnordered<_> = replicas.map(ask).collect();

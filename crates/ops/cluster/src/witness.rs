@@ -5,7 +5,7 @@ use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tally_api::{
-    BlockPage, Call,
+    BlockPage, Call, adopt_charter,
     pb::{ReportLossRequest, restore_client::RestoreClient},
 };
 use tally_protocol::{CheckedHeader, Hash};
@@ -46,7 +46,7 @@ impl Operator {
     /// nothing while they cannot show which.
     pub async fn check_for_loss(&self) -> Result<()> {
         let seen: Option<Seen> = self.read_file(RECORD)?;
-        let Some(mut tip) = self.served_tip().await else {
+        let Some((mut tip, mut is_proved)) = self.served_tip().await else {
             return Ok(());
         };
         // `--never-ran` may have been a mistake.
@@ -56,7 +56,7 @@ impl Operator {
             let Some(later) = self.served_tip().await else {
                 return Ok(());
             };
-            tip = later;
+            (tip, is_proved) = later;
         }
         if let Some(seen) = seen {
             ensure!(
@@ -74,7 +74,7 @@ impl Operator {
             }
         }
         let remember = |seen: &mut Option<Seen>| {
-            if seen.is_none_or(|seen| seen.place() < tip.place()) {
+            if is_proved && seen.is_none_or(|seen| seen.place() < tip.place()) {
                 *seen = Some(tip);
             }
         };
@@ -87,8 +87,20 @@ impl Operator {
         Ok(self.read_file::<Option<Seen>>(RECORD)?.is_some())
     }
 
-    async fn served_tip(&self) -> Option<Seen> {
-        Some(Seen::of(&self.read_chain().await.ok()?.tip))
+    /// Also says whether this folder's charter proves it. Replicas that have lost a change of keys go
+    /// on with the old ones, so a tip that only their own charter proves is taken if there is no other.
+    async fn served_tip(&self) -> Option<(Seen, bool)> {
+        let ask = async |replica| {
+            let summary = self.newest_summary(replica).await?;
+            if let Ok(tip) = summary.header.clone().check(self.genesis()) {
+                return Ok((Seen::of(&tip), true));
+            }
+            let theirs = self.genesis().afresh();
+            adopt_charter(&theirs, &summary.charter)?;
+            Ok((Seen::of(&summary.header.check(&theirs)?), false))
+        };
+        let rank = |(tip, is_proved): &(Seen, bool)| (*is_proved, tip.height);
+        self.ask_replicas(ask, rank).await.ok()
     }
 
     /// Whether the chain of `tip` holds that block, or has recorded a loss since.

@@ -491,6 +491,64 @@ fn last_height_of_the_first_keys(network: &Network) -> u64 {
     operator.genesis().keys().key_sets[0].last_height.unwrap()
 }
 
+/// Rolls the replicas' whole folders back to before replica 1 got new keys, which signed a
+/// gateway's last block. Only the replicas run afterwards, and `show` must have them held.
+async fn assert_shows_a_lost_change_of_keys(show: impl AsyncFnOnce(&Network)) {
+    let (network, all) = (Network::start().await, [0, 1, 2]);
+    let kept = pay(&network).await;
+    let roll_back = snapshot(&network);
+    network.start_all().await.unwrap();
+    (network.tally(&["credential", "replace", "replica-1"]).await).success();
+    settles_on(&network, &all).await;
+    network.kill(Peer::replica(0));
+    let ended_at = last_height_of_the_first_keys(&network);
+    let has_noted = async || {
+        let noted = LastBlock::open(&network.folder_path(Peer::gateway(0)), network.genesis());
+        let noted = noted.unwrap().header()?;
+        let is_by_new_key = noted.attestations.iter().any(|it| it.replica == 3);
+        (is_by_new_key && noted.header.height > ended_at).then_some(())
+    };
+    eventually("it has noted a block of the new key", has_noted).await;
+    network.kill_all();
+    let (rekeyed, new_folder) = (
+        network.folder_path(Peer::replica(1)),
+        network.dir().join("new"),
+    );
+    copy_folder(&rekeyed, &new_folder);
+    roll_back("");
+    start(&network, &all);
+    show(&network).await;
+    wait_for_resume(&network, &all).await;
+
+    network.kill(Peer::replica(1));
+    for name in ["cert.pem", "secrets/tls.key", "secrets/signing.key"] {
+        fs::copy(new_folder.join(name), rekeyed.join(name)).unwrap();
+    }
+    start(&network, &[1]);
+    assert_resume_keeps(&network, &all, &kept).await;
+}
+
+#[tokio::test]
+async fn a_gateway_shows_a_lost_change_of_keys() {
+    assert_shows_a_lost_change_of_keys(async |it| it.start(Peer::gateway(0)).unwrap()).await;
+}
+
+#[tokio::test]
+async fn the_operators_folder_shows_a_lost_change_of_keys_once_the_old_ones_have_ended() {
+    let list = async |network: &Network| {
+        status_shows(network, &[0, 1, 2], |it| it.ready).await;
+        // With replica 0 it is a majority of the new keys too.
+        network.kill(Peer::replica(2));
+        let height = async || network.status(Peer::replica(0)).await.ok()?.height;
+        let unsigned = eventually("it has a tip", height).await + 10;
+        let passed = unsigned.max(last_height_of_the_first_keys(network));
+        status_shows(network, &[0], |it| it.ready && it.height > Some(passed)).await;
+        (network.tally(&["credential", "list"]).await).fails_with("they were rolled back");
+        start(network, &[2]);
+    };
+    assert_shows_a_lost_change_of_keys(list).await;
+}
+
 #[tokio::test]
 async fn blocks_that_rolled_back_replicas_proved_with_replaced_keys_stay_proved() {
     let settings = toml::toml! { checkpoint_blocks = 5 };
