@@ -6,7 +6,7 @@ Models that did not write the changes reviewed them. [The review before](changed
 
 This covers every edit to the gateway machine's tests and to the simulation up to 7d8b7ece.
 
-Since [that fix](bugs/record-2-accepted-too-late.md), a job is promised only if its wait, a quarter more and 2 s fit in its time. Tests that needed a promise on less were given a pool that understates its wait.
+Since [that fix](bugs/record-2-accepted-payments-miss-their-deadline.md), a job is promised only if its wait, a quarter more and 2 s fit in its time. Tests that needed a promise on less were given a pool that understates its wait.
 
 | Test | What had changed | Verdict | Now |
 |---|---|---|---|
