@@ -8,6 +8,7 @@ from pathlib import Path
 from tally.v1 import public_pb2 as api
 
 from client.servers import Network, Server
+from client.tasks import is_wanted
 from record import Copy, Recorder, block_digest
 
 READERS_PER_REPLICA = 4
@@ -34,7 +35,7 @@ class Copier:
     async def follow(self) -> None:
         """Takes each block from a gateway as soon as one serves it."""
         gateway = self._network.gateways[0]
-        while True:
+        while is_wanted():
             if block := await fetch_block(gateway, self.copied):
                 self._recorder.add_block(block)
                 self.copied += 1
@@ -44,7 +45,7 @@ class Copier:
 
     async def sample(self, replica: Server) -> None:
         """Reads old blocks during the faults, when a rebuilt replica may still lack them."""
-        while True:
+        while is_wanted():
             await asyncio.sleep(2)
             height = self._rng.randrange(max(self.copied, 1))
             if block := await fetch_block(replica, height):

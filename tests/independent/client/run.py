@@ -15,6 +15,7 @@ from client.caller import Caller
 from client.copier import Copier, reread
 from client.household import Household
 from client.servers import Network
+from client.tasks import stop
 from client.wallet import Plan, Wallet
 from protocol.crypto import Signer
 from protocol.encoding import Invalid
@@ -153,8 +154,7 @@ class Run:
             for home, habit in zip(self.payers, self.habits, strict=True)
         ]
         await asyncio.gather(*(self.within(limit, "a household", each) for each in paying))
-        for task in tasks:
-            task.cancel()
+        await self.within(options.patience, "a watcher", stop(tasks))
 
     async def copy_to_the_tip(self, copier: Copier) -> None:
         """Goes past the highest height in any answer, which also shows that blocks still come."""

@@ -9,6 +9,7 @@ from tally.v1 import public_pb2 as api
 from client.caller import Caller
 from client.household import LONG_PATIENCE_MS, Household, is_final, pool_job, status_poll
 from client.servers import Gateway, Server
+from client.tasks import is_wanted
 from client.wallet import Plan, Transaction, Wallet, build
 from protocol.encoding import decode
 from protocol.headers import Receipt
@@ -22,14 +23,14 @@ HEDGE_SECONDS, PING_SECONDS = 1.2, 2
 
 async def probe(caller: Caller, server: Server, every: float) -> None:
     """Asks as a client that has seen nothing, so only the server keeps the answer fresh."""
-    while True:
+    while is_wanted():
         await caller.ask(api.Call(get_header=api.GetHeaderRequest()), server, forgetful=True)
         await asyncio.sleep(every)
 
 
 async def listen(caller: Caller, wallet: Wallet) -> None:
     request = api.GetNotesRequest(tag=wallet.address.mailbox(), wait_ms=LISTEN_MS)
-    while True:
+    while is_wanted():
         reply = await caller.ask(api.Call(get_notes=request), seconds=LISTEN_MS / 1000 + 2)
         if reply.HasField("notes"):
             request.from_position = reply.notes.next_position
