@@ -4,6 +4,7 @@
 //! one process may not be allowed as many sockets as a workload needs. This is the parent's side.
 
 mod network;
+mod news;
 mod process;
 mod visit;
 
@@ -81,7 +82,8 @@ impl Phones {
                 .spawn()
                 .context("cannot start a process for the phones' connections")?;
             let orders = write_to(child.stdin.take().expect("it is piped"));
-            let mut news = read_from(child.stdout.take().expect("it is piped"));
+            let from_child = child.stdout.take().expect("it is piped");
+            let mut news = news::hear(from_child, network.genesis.clone());
             let hear = hear.clone();
             tokio::spawn(async move {
                 while let Some(news) = news.next().await {

@@ -11,13 +11,12 @@ use tally_client::{Client, Gateways, Learned};
 use tally_node::ClientFile;
 use tokio::{
     net::unix::pipe,
-    sync::mpsc::UnboundedSender,
     task::JoinSet,
     time::{Instant, sleep_until},
 };
 
 use super::{
-    Connection, News, PhoneCommand, network::PhoneNetwork, read_from, visit::Visit, write_to,
+    Connection, News, PhoneCommand, network::PhoneNetwork, news::Teller, read_from, visit::Visit,
 };
 use crate::workload::Ms;
 
@@ -26,20 +25,19 @@ const LATENESS_PROBE: Duration = Duration::from_millis(10);
 /// Returns when the standard input ends.
 pub async fn run() -> Result<()> {
     let orders = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
-    let news = write_to(pipe::Sender::from_owned_fd(
-        io::stdout().as_fd().try_clone_to_owned()?,
-    )?);
-    tokio::spawn(report_lateness(news.clone()));
+    let news = pipe::Sender::from_owned_fd(io::stdout().as_fd().try_clone_to_owned()?)?;
     // As a task, it shares a thread with the clients and wakes no other.
     tokio::spawn(obey(orders, news)).await?
 }
 
-async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()> {
+async fn obey(orders: pipe::Receiver, news: pipe::Sender) -> Result<()> {
     let mut orders = read_from(orders);
     let Some(PhoneCommand::Join { network, block_udp }) = orders.next().await else {
         bail!("only `tally bench` starts this command");
     };
     let file: ClientFile = serde_json::from_str(&network)?;
+    let news = Arc::new(Teller::new(news, file.genesis.clone()));
+    tokio::spawn(report_lateness(news.clone()));
     let gateways = Gateways::of(&file)?;
     let visit = Visit::make(&gateways).await?;
     // What each device's client has left in its storage.
@@ -78,7 +76,7 @@ async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()>
                         Ok(response) => response.into(),
                         Err(refusal) => ReplyBody::Refusal(refusal),
                     });
-                    _ = news.send(News::Reply(
+                    news.tell(News::Reply(
                         pb::Reply {
                             id,
                             body,
@@ -94,12 +92,12 @@ async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()>
     Ok(())
 }
 
-async fn report_lateness(news: UnboundedSender<News>) {
+async fn report_lateness(news: Arc<Teller>) {
     loop {
         let due = Instant::now() + LATENESS_PROBE;
         sleep_until(due).await;
         if due.elapsed() > LATENESS_PROBE {
-            _ = news.send(News::Late(due.elapsed().as_millis() as Ms));
+            news.tell(News::Late(due.elapsed().as_millis() as Ms));
         }
     }
 }
