@@ -1,9 +1,11 @@
 # The independent check on one machine
 
-**No run has passed whole.** Under `tally bench`, commit aabca79f gave no wrong answer, but broke the limits on time on a machine that was starved by other work. With only the client's load, on a quieter machine, it had no violation.
-A run aimed at `JOB_GOES_ON` found a bug in it.
+**None of the five runs has passed whole.** The only one with no violation had just the client's load, on aabca79f. No run found money lost or spent twice.
+Three broke the limits on time on a machine that was starved by other work. The last, on f36c083a at a third of the load, kept the client's limits on time, but had 64 late outcomes,
+270 headers past the end of the client's copy of the chain, and one receipt that the benchmark could not check. [Those led to changes](#runs-4-and-5-on-f36c083a) in the product and the harness, and **the check has not been run since**.
+A separate run aimed at `JOB_GOES_ON` found a bug in the product.
 
-A model that did not write the product ran it. No check, limit or seed was changed. This time it also read the gateway's code for rivals, to trace `JOB_GOES_ON`.
+Models that did not write the product ran it, and changed no check, limit or seed. The first also read the gateway's code for rivals, to trace `JOB_GOES_ON`.
 
 ## Two findings of [the last round](independent-check-5.md)
 
@@ -41,7 +43,7 @@ Its scripts were not kept, so **the same seed gives another order and other targ
 - Each replica has an ext4 image, which a loss of power shuts down with no flush. The images were in memory, so syncs were fast.
 - A step waits until every replica is ready. No node has cores of its own.
 
-## The runs
+## Runs 1 to 3
 
 Both networks ran side by side on 16 cores of 32. **Builds and other tests used the same cores**, and the load average was mostly 150 to 260.
 
@@ -73,6 +75,41 @@ The load average reached 630, and the client made half as many calls as in the f
 
 **The second run's violations of timing are very likely the machine's.** During each, the load generator's own timers were at least 1.9 s late. The two networks had different faults,
 and their violations came at the same times: mostly 20 to 40, 250 to 320, and 570 to 650 s. A slowness of the product could hide among them, and they stand.
+
+## Runs 4 and 5, on f36c083a
+
+**Neither passes.** Run 4 filled its 13 cores, 90 to 98%, while builds kept the other 19 busy. So run 5 repeated it with a third of the load, on 12 cores that were 80 to 93% busy. That is a lighter test, and clears nothing in run 4.
+No process crashed, and no alarm was left.
+
+| | 4, `--scale 0.15`: five | Changing | 5, `--scale 0.05`: five | Changing |
+|---|---|---|---|---|
+| Transactions replayed | 1,823,470 | 1,802,136 | 732,905 | 730,038 |
+| The client's calls | 320,024 | 313,109 | 488,307 | 472,049 |
+| `PAYMENTS_GO_ON`; the longest gap, s | **1**; 5.26 | 0; 4.99 | 0; 2.47 | 0; 2.49 |
+| `GATEWAY_SERVES`; the longest hold, s | **1**; 4.64 | **2**; 5.33 | 0; 2.07 | 0; 1.98 |
+| `ONE_HISTORY` | 0 | 0 | **270** | 0 |
+| Every other check | 0 | 0 | 0 | 0 |
+| `backward_or_forked_reads` | 0 | 0 | 0 | **1** |
+| `unresolved_payments`. The audit's other counts were 0 | **99,318** | **93,399** | 0 | **64** |
+| Taps unpaid | 6.7% | 8.2% | 8 | 893 of 361,749 |
+| Those that had heard "accepted" | 3,592 | 156 | 1 | 881 |
+| Longest stall of blocks, s | 22.4 | 19.0 | 17.9 | 21.7 |
+| Seconds of 740 in which the generator was over 100 ms late | 702 | 701 | 142 | 151 |
+
+**Run 4's violations stand.** Both networks fell to 800 to 2,300 commits a second, of 2,800 offered, from 200 to 380 s and under different faults, as the rest of the machine filled up. They recovered by themselves.
+The gap, the hold and 85 to 87% of the late outcomes fell in or near that time, and one gateway in each network kept a wallet away for 33.7 and 22.6 s as "much slower than another". Want of CPU is likely, but a slowness of the product could hide in it.
+Of the accepted and unpaid taps, 3,337 and 66 were made in the outage, and 255 and 89 could not be placed.
+
+In run 5:
+
+- **`ONE_HISTORY` was the client's mistake.** One probe of gateway-0 outlived its cancellation by 31 s, and recorded heights 6049 to 6294 after the copy of the chain had ended at 6048. The tester found that all 270 headers verify, and that all 218 neighbouring pairs link.
+  Python 3.11's `wait_for` drops a cancellation that comes with its result, which we repeated on the client's own session.
+- **The receipt was of the first block proved under a new charter**, during `replicas remove`, and was not backward. The generator could check a cold phone's header before it had the charter that the phone had fetched.
+  But **the product had a bug with the same sign**: [a gateway passed on a header that needs a newer charter than it named](bugs/peak-4-reply-names-too-old-a-charter.md). The log is cut before the attestations and lacks the serial, so we cannot say which it was. Both are mended.
+- **63 late outcomes were the product's** (peak-3): after an outage, a wallet that had given up slept about as long again. The other was 0.8 s late, while the generator was up to 1.0 s late.
+- **Every unpaid tap was made around the start of the outage** of all replicas, which stopped blocks for 17.9 and 21.7 s. A payment has 20 s.
+
+[The two changes to the harness](changed-tests-3.md#the-harness-of-the-independent-check) have not been checked by another model.
 
 ## What the runs do not show
 

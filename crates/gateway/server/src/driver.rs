@@ -258,7 +258,7 @@ impl Driver {
             }) => {
                 let inbox = self.inbox.clone();
                 let done = move |reply| _ = inbox.send(Input::Read(id, reply));
-                self.reads[lane as usize][replica].send(request.into(), done);
+                self.reads[lane as usize][replica].relay(request.into(), done);
             }
             Output::Probe { replica } => {
                 let (inbox, link) = (self.inbox.clone(), self.probes[replica].clone());

@@ -4,13 +4,14 @@ use std::path::Path;
 
 use futures::FutureExt;
 use serde_json::Value;
+use tally_api::{Call, ReplyBody};
 use tally_cluster::Operator;
 use tally_dispatch::{PoolAdmin, dial::Dialer, frames::exchange};
 use tally_node::{ClientFile, InternalServer, NodeFolder, Peer, Role, files};
 use tally_pool_link::wire::{FromProver, Hello, ToProver, from_prover::Message};
 use tally_protocol::encode;
 use tokio::{
-    sync::{Notify, mpsc::unbounded_channel},
+    sync::{Notify, mpsc::unbounded_channel, oneshot},
     time::timeout,
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -64,6 +65,32 @@ async fn a_link_to_a_dispatcher_ends_when_its_key_is_replaced() {
     let (ended, ()) = tokio::join!(timeout(PATIENCE, link), replace);
     let why = format!("{:#}", ended.expect("the link stays open").unwrap_err());
     assert!(why.contains("no longer trusted"), "{why}");
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_has_a_replicas_charter_before_it_passes_on_the_reply() {
+    let network = Network::start().await;
+    let (folder, _dir) = on_its_machine(network.folder(Peer::gateway(0)).unwrap().path());
+    let link = (folder.tls.replica_link(0, &folder.replica_places()[0])).unwrap();
+    link.wait_until_up().await;
+    let replace = ["credential", "replace", "monitor"];
+    network.tally(&replace).await.success();
+    eventually("the replica has a charter", async || {
+        let told = link.call_raw(Call::Genesis.at_least(0).into()).await;
+        matches!(told, ReplyBody::Genesis(it) if !it.charter.is_empty()).then_some(())
+    })
+    .await;
+    let named = eventually("it serves a header", async || {
+        let ((sender, passed_on), genesis) = (oneshot::channel(), folder.genesis().clone());
+        link.relay(Call::TIP.at_least(0).into(), move |reply| {
+            let is_header = matches!(reply, ReplyBody::Header(_));
+            _ = sender.send(is_header.then(|| genesis.charter_serial()));
+        });
+        passed_on.await.unwrap()
+    })
+    .await;
+    assert!(named > 0, "the reply would have named no charter");
     network.finish().await;
 }
 

@@ -4,6 +4,7 @@
 mod exchange;
 mod liveness;
 mod probe;
+mod relay;
 mod session;
 mod state;
 mod watch;

@@ -1,0 +1,35 @@
+//! Calls whose replies a gateway passes on. It names its own charter beside each, and its callers
+//! fetch only that, so it must first have the one under which the replica answered.
+
+use tally_api::{Call, CallBody, ReplyBody, adopt_charter};
+
+use super::Link;
+
+impl Link {
+    /// As [`send`](Self::send), but a reply that names an unknown charter waits until this server
+    /// has been asked for it.
+    pub fn relay(&self, body: CallBody, done: impl FnOnce(ReplyBody) + Send + 'static) {
+        let link = self.clone();
+        self.send(body, move |reply| {
+            let shared = link.shared().clone();
+            if matches!(reply, ReplyBody::Refusal(_)) || !shared.dialer.trust.is_behind() {
+                return done(reply);
+            }
+            shared.runtime.spawn(async move {
+                link.fetch_charter().await;
+                done(reply);
+            });
+        });
+    }
+
+    async fn fetch_charter(&self) {
+        let trust = &self.shared().dialer.trust;
+        let told = self.call_raw(Call::Genesis.at_least(0).into()).await;
+        if let (ReplyBody::Genesis(told), Some(genesis)) = (told, trust.genesis()) {
+            _ = adopt_charter(genesis, &told.charter);
+        }
+        if trust.is_behind() {
+            trust.forget_claims();
+        }
+    }
+}
