@@ -109,3 +109,12 @@ A model that wrote none of them read each against what it replaced. It ran only 
 | ad944fa9 | `up_says_how_to_go_on…` | **Stricter.** The advice must be the first command that is printed |
 | 921a36c7 | `watch_prints_on_a_slow_link…` | **As strict.** It uses a shared function |
 | 9d8d9cc8 | The pool's `promise` | **As strict.** Its callers still get 12 s |
+
+## The harness of the independent check
+
+Two changes followed [run 5](independent-check-6.md#runs-4-and-5-on-f36c083a). **No other model has checked them yet**, so the last column is their author's view. No limit, timing, workload or seed changed.
+
+| Where | What was wrong | The change | What still counts |
+|---|---|---|---|
+| tests/independent's client | A watcher could outlive its cancellation, and record headers after the copy of the chain had ended | It ends even if a call drops the cancellation, and the run waits for it before it copies to the tip. Test: `a_stopped_probe_has_ended…` | `ONE_HISTORY` is untouched, and judges every recorded header. A watcher that does not end is now recorded as trouble |
+| The benchmark's generator | It could judge a cold phone's header by an older charter than that phone had fetched | The phones' process sends each charter that it learns ahead of the next reply. Test: `the_generator_judges_a_phones_header…` | The check is untouched, and only a charter that the authority signed is taken. Too few, removed or false signers still fail, and so does a header whose charter the client has not fetched |

@@ -106,7 +106,7 @@ In run 5:
   Python 3.11's `wait_for` drops a cancellation that comes with its result, which we repeated on the client's own session.
 - **The receipt was of the first block proved under a new charter**, during `replicas remove`, and was not backward. The generator could check a cold phone's header before it had the charter that the phone had fetched.
   But **the product had a bug with the same sign**: [a gateway passed on a header that needs a newer charter than it named](bugs/peak-4-reply-names-too-old-a-charter.md). The log is cut before the attestations and lacks the serial, so we cannot say which it was. Both are mended.
-- **63 late outcomes were the product's** (peak-3): after an outage, a wallet that had given up slept about as long again. The other was 0.8 s late, while the generator was up to 1.0 s late.
+- **63 late outcomes were the product's**: after an outage, [a wallet that had given up slept about as long again](bugs/peak-3-wallet-sleeps-after-an-outage.md). The other was 0.8 s late, while the generator was up to 1.0 s late.
 - **Every unpaid tap was made around the start of the outage** of all replicas, which stopped blocks for 17.9 and 21.7 s. A payment has 20 s.
 
 [The two changes to the harness](changed-tests-3.md#the-harness-of-the-independent-check) have not been checked by another model.
