@@ -26,7 +26,7 @@ Doubling the time after each fruitless turn was weighed and left: in an outage i
 ## Test
 
 `watch_prints_on_a_slow_link_while_others_keep_wanting_the_wallet` and `watch_waits_for_a_page_that_is_coming_in_while_others_keep_wanting_the_wallet` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs). Each was seen to fail without its part of the fix.
-So was `a_lull_outlasts_a_reply_that_comes_in_bursts`, in virtual time. The case on real processes, which passed now and then by chance, is now `watch_waits_for_a_page_that_comes_in_bursts_while_others_keep_wanting_the_wallet`.
+So was `a_lull_outlasts_a_reply_that_comes_in_bursts`, in virtual time. The case on real processes, which passed now and then by chance, is now `watch_waits_for_a_page_that_comes_in_bursts_while_others_keep_wanting_the_wallet`, which failed without the fix too.
 
 ## Cost
 

@@ -51,4 +51,4 @@ The first three tests in [damage.rs](../../crates/wallet/store/tests/damage.rs),
 
 ## Cost
 
-A CRC-32 for each page that is read or written, on a payment's path too, and about 100 lines of unsafe code. Each write changes the page of sums, and each opening sums seven tables. Migrating that file of 15.6 MB took 0.5 s, and needs twice its size in free room. Other SQLite programs cannot change a wallet, and a copy made by `VACUUM INTO` is refused.
+A CRC-32 for each page that is read or written, on a payment's path too, and about 100 lines of unsafe code. Each write changes the page of sums, and each opening sums seven tables. With the digests, a payout of 30,000 rows took 2.3 to 2.7 s of CPU, and 2.4 s before (three runs each, test builds on a shared machine). Migrating that file of 15.6 MB took 0.5 s, and needs twice its size in free room. Other SQLite programs cannot change a wallet, and a copy made by `VACUUM INTO` is refused.

@@ -93,6 +93,6 @@ fn a_row_that_an_earlier_release_cancelled_elsewhere_is_found_wherever_it_moves(
     });
     // The second row was the first when it was cancelled.
     store.put_cancel(&rows[0].0).unwrap();
-    let standing = Standing::of(store.book(), "may", &rows, Prepared::default());
+    let standing = Standing::of(store.book(), "may", &rows, Terms::RETRY.into());
     assert!(standing.unwrap().unpaid.is_empty(), "it is to be paid");
 }
