@@ -186,6 +186,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - backup-15: [`backup check` passed a backup that lacked a file of its checkpoint](bugs/backup-15-check-passes-a-backup-that-cannot-start.md)
 - backup-16: [A resume with a slow date recorded nothing](bugs/backup-16-resume-with-a-slow-date-records-nothing.md)
 - backup-17: [Block 0 was never mended](bugs/backup-17-block-0-is-never-mended.md)
+- batch-1: [A long batch was paid out of its order](bugs/batch-1-long-batch-is-paid-out-of-order.md)
 - chain-1: [A control that meets a rollback erases the folder's freezes](bugs/chain-1-order-after-a-rollback-erases-the-freezes.md)
 - chain-2: [A resume from a second folder lifts a freeze that the backup holds](bugs/chain-2-resume-from-a-second-folder-undoes-a-kept-freeze.md)
 - chain-3: [A cut-off `credential replace pool` can never be finished](bugs/chain-3-cut-off-pool-key-change-cannot-be-repeated.md)
@@ -217,6 +218,13 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - core-5: [One damaged checkpoint kept a restarted network down for good](bugs/core-5-one-damaged-checkpoint-stops-a-restart.md)
 - core-6: [Sound replicas declared a loss of blocks that never happened](bugs/core-6-false-loss-of-blocks.md)
 - core-7: [A passing read error at a start cut a sound log](bugs/core-7-passing-read-error-cuts-the-log.md)
+- drill-1: [A rollback to before a resume is served while the leader waits for the date](bugs/drill-1-rollback-before-a-resume-is-served.md)
+- drill-2: [A silent disk from before a loss chooses the chain of a restore](bugs/drill-2-stale-disk-chooses-the-chain-of-a-restore.md)
+- drill-3: [After whole folders go back to before a removal, nothing names the resume](bugs/drill-3-rollback-before-a-removal-names-no-way-out.md)
+- drill-4: [A resume drops a freeze that 71001ba recorded](bugs/drill-4-last-1-on-a-record-of-71001ba.md)
+- drill-5: [An upgrade just after an old resume splits the replicas into two chains](bugs/drill-5-upgrade-just-after-an-old-resume.md)
+- drill-6: [`replicas move` is refused while the others wait for that replica (open)](bugs/drill-6-move-is-refused-at-the-gate.md)
+- drill-7: [No witness was heard after a rollback to before a change of replicas' keys](bugs/drill-7-witness-is-deaf-across-a-change-of-keys.md)
 - gateway-1: [Any account holder could abort a quiet gateway](bugs/gateway-1-late-jobs-abort-the-gateway.md)
 - gateway-2: [A longer patience was accepted and ignored](bugs/gateway-2-longer-patience-is-accepted-and-ignored.md)
 - gateway-3: [An accepted child was dropped while a control held its parent](bugs/gateway-3-accepted-child-dropped-under-a-control.md)
@@ -300,6 +308,16 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - operator-15: [A replaced dispatcher keeps its links](bugs/operator-15-replaced-dispatcher-keeps-its-links.md)
 - payer-1: [After the upgrade, a cut-off payout's rows were called cancelled](bugs/payer-1-upgrade-cancels-withdrawn-rows.md)
 - payer-2: [A payroll was refused for a month in its memo](bugs/payer-2-month-in-the-memo.md)
+- peak-1: [A claim that falls due gives the whole pool to the chain below it](bugs/peak-1-due-claim-lets-its-chain-starve-payments.md)
+- peak-2: [Twins of a short chain make its accepted payment expire](bugs/peak-2-twins-expire-an-accepted-payment.md)
+- peak-3: [After an outage, a wallet sleeps about as long again before it learns its outcome](bugs/peak-3-wallet-sleeps-after-an-outage.md)
+- peak-4: [A reply names an older charter than its header needs](bugs/peak-4-reply-names-too-old-a-charter.md)
+- phone-1: [`--timeout` cut off a transaction that was still being sent](bugs/phone-1-timeout-cuts-a-slow-upload.md)
+- phone-2: [With no signal, some commands waited two or three time-outs](bugs/phone-2-timeout-counts-several-times.md)
+- phone-3: [`--on-device` asked the pool in silence when its proof was late](bugs/phone-3-on-device-asks-the-pool-in-silence.md)
+- phone-4: [Another device paid a cancelled row that had moved](bugs/phone-4-other-device-pays-a-cancelled-row.md)
+- phone-5: [The cancel of another key dropped an accepted payment](bugs/phone-5-cancel-drops-an-accepted-payment.md)
+- phone-6: [A void got no time for the pool's quote](bugs/phone-6-cancel-ignores-the-quote.md)
 - purse-1: [`cancel` missed a new try that waited before it was dated](bugs/purse-1-cancel-misses-a-try-that-waits-first.md)
 - purse-1: [Commands outlasted `--timeout` while the provers or the replicas were down](bugs/purse-1-time-outs-overrun.md)
 - purse-2: [A lost cancel hid behind an older void](bugs/purse-2-lost-cancel-hides-behind-an-older-void.md)
@@ -335,8 +353,13 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - reports-10: [A replica whose date was 1970 never rejoined](bugs/reports-10-replica-dated-1970-never-rejoins.md)
 - reports-11: [A gRPC connection was held to 1,024 calls, and closed when 30 timed out](bugs/reports-11-grpc-limits-are-not-the-documented-ones.md)
 - revive-1: [Rolled-back replicas serve while the leader waits for the operator's date](bugs/revive-1-rollback-served-during-the-wait-for-the-date.md)
-- revive-2: [After a rollback to busy snapshots, the resume refuses a newer backup (open)](bugs/revive-2-resume-refuses-a-backup-after-busy-snapshots.md)
+- revive-2: [After a rollback to busy snapshots, the resume refuses a newer backup](bugs/revive-2-resume-refuses-a-backup-after-busy-snapshots.md)
 - revive-3: [A replica that was rolled back across an add and a removal waited for good](bugs/revive-3-rollback-across-an-add-and-a-removal.md)
+- seal-1: [A copy of the operator's folder that missed a change of keys](bugs/seal-1-a-copy-that-missed-a-change.md)
+- seal-4: [`--never-ran` on a running network leaves a leave to begin it](bugs/seal-4-never-ran-leaves-a-leave.md)
+- seal-6: [The operator's wrong date locks wallets out, or expires certificates](bugs/seal-6-operators-wrong-date.md)
+- seal-7: [`--finish` passes over nodes whose status port is silent](bugs/seal-7-finish-passes-over-a-silent-node.md)
+- seal-8: [What a move left behind, and another network's status page](bugs/seal-8-what-a-move-left-behind.md)
 - shop-1: [A child that was forked during a write could never load the wallet](bugs/shop-1-child-forked-during-a-write.md)
 - shop-2: [A new account did not void a lost cancel again](bugs/shop-2-lost-cancel-is-not-voided-on-a-new-account.md)
 - shop-3: [Overlapping `request` commands gave one id two amounts](bugs/shop-3-overlapping-requests.md)

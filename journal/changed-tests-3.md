@@ -112,7 +112,7 @@ A model that wrote none of them read each against what it replaced. It ran only 
 
 ## The harness of the independent check
 
-Two changes followed [run 5](independent-check-6.md#runs-4-and-5-on-f36c083a). **No other model has checked them yet**, so the last column is their author's view. No limit, timing, workload or seed changed.
+Two changes followed [run 5](independent-check-6.md#runs-4-and-5-on-f36c083a). A model that wrote neither read both, and agrees with the last column. No limit, timing, workload or seed changed.
 
 | Where | What was wrong | The change | What still counts |
 |---|---|---|---|
