@@ -118,3 +118,16 @@ Two changes followed [run 5](independent-check-6.md#runs-4-and-5-on-f36c083a). A
 |---|---|---|---|
 | tests/independent's client | A watcher could outlive its cancellation, and record headers after the copy of the chain had ended | It ends even if a call drops the cancellation, and the run waits for it before it copies to the tip. Test: `a_stopped_probe_has_ended…` | `ONE_HISTORY` is untouched, and judges every recorded header. A watcher that does not end is now recorded as trouble |
 | The benchmark's generator | It could judge a cold phone's header by an older charter than that phone had fetched | The phones' process sends each charter that it learns ahead of the next reply. Test: `the_generator_judges_a_phones_header…` | The check is untouched, and only a charter that the authority signed is taken. Too few, removed or false signers still fail, and so does a header whose charter the client has not fetched |
+
+## Tests that changed with the fixes after f36c083a
+
+A model that wrote none of them read each against what it replaced, and ran none by itself.
+
+| Test | Verdict |
+|---|---|
+| `damage_to_blocks_that_only_the_log_holds…` | **As strict for a real torn write.** It used to cut a block that had been served, which no power cut can do and which is now rightly damage. It now puts the earlier `log/served` back first |
+| `promised_claims_outlast_a_busy_spell`, an expected failure | **Replaced by a narrower demand**, since the promise is narrower: it asked that all 150 claims be proved, and its successor asks that of those that can still hear "accepted", with a floor on their number |
+| wallet-4's lost page | **Stricter.** It is no longer expected to fail |
+| `a_file_whose_committed_keys_do_not_add_up…` | **As strict.** Its own connection must now get past the sums of rows to make the same damage |
+| merchant-12's case | Still an expected failure, for what remains on a second device |
+| The cases of revive-2, record-12, vault-1 and till-4 | Deleted as fixed. Each has an end-to-end test in its place |
