@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use tally_api::{Cause, Refusal};
 use tally_protocol::{CheckedHeader, FIRST_VERSION, Header};
-use tally_timing::SLOWEST_ANSWER;
+use tally_timing::{HICCUP, SLOWEST_ANSWER};
 use tokio::{task::spawn_blocking, time::timeout};
 
 use super::Restore;
@@ -88,10 +88,10 @@ impl Restore {
             return Ok(());
         };
         let tip = driver.tip.borrow().header.clone();
-        if tip.time_ms >= seen.restored_ms && driver.ask(Replica::is_caught_up) {
+        if tip.time_ms >= resumed_ms(&seen) && driver.ask(Replica::is_caught_up) {
             self.judge_outage(seen.clone(), tip).await?;
             self.of_later_chain.lock().take_if(|it| **it == *seen);
-        } else if tip.time_ms < seen.restored_ms && tip.version > FIRST_VERSION {
+        } else if tip.time_ms < resumed_ms(&seen) && tip.version > FIRST_VERSION {
             driver.tell(|machine, now| machine.handle_shown(now, tip.height + 1));
         }
         Ok(())
@@ -99,10 +99,12 @@ impl Restore {
 
     async fn judge_outage(self: &Arc<Self>, seen: CheckedHeader, tip: CheckedHeader) -> Result<()> {
         let restore = self.clone();
-        let judge = move || match was_down_for(&seen, &tip, |it| restore.blocks.header(it)) {
-            true => restore.lose(&seen),
-            false => Ok(()),
-        };
+        let usual_ms = (self.folder.genesis().longest_interval() + HICCUP).as_millis() as u64;
+        let judge =
+            move || match was_down_for(&seen, &tip, usual_ms, |it| restore.blocks.header(it)) {
+                true => restore.lose(&seen),
+                false => Ok(()),
+            };
         spawn_blocking(judge).await?
     }
 
@@ -133,20 +135,34 @@ fn is_replaced(seen: &Header, tip: &Header, own: impl Fn(u64) -> Option<Header>)
         && own(seen.height).is_some_and(|it| it != *seen)
 }
 
+/// When the chain of `seen` began. The operator's machine dated that, and may have been ahead.
+fn resumed_ms(seen: &Header) -> u64 {
+    seen.restored_ms.min(seen.time_ms)
+}
+
 /// Whether the chain of `tip` stood still from the resume that began the chain of `seen` until that
 /// block. So it does if it was rolled back to before the resume, whereas it runs beside a drill.
-fn was_down_for(seen: &Header, tip: &Header, own: impl Fn(u64) -> Option<Header>) -> bool {
+/// A gap of `usual_ms` between two blocks shows nothing: any chain has one around a short span.
+fn was_down_for(
+    seen: &Header,
+    tip: &Header,
+    usual_ms: u64,
+    own: impl Fn(u64) -> Option<Header>,
+) -> bool {
     // The first block after the resume. Those that are missing here are the oldest.
     let (mut low, mut high) = (1, tip.height);
     while low < high {
         let middle = low.midpoint(high);
-        match own(middle).is_some_and(|it| it.time_ms >= seen.restored_ms) {
+        match own(middle).is_some_and(|it| it.time_ms >= resumed_ms(seen)) {
             true => high = middle,
             false => low = middle + 1,
         }
     }
-    own(low - 1).is_some_and(|it| it.time_ms < seen.restored_ms)
-        && own(low).is_some_and(|it| it.time_ms > seen.time_ms.max(seen.restored_ms))
+    own(low - 1).zip(own(low)).is_some_and(|(before, after)| {
+        before.time_ms < resumed_ms(seen)
+            && after.time_ms > seen.time_ms
+            && after.time_ms - before.time_ms > usual_ms
+    })
 }
 
 #[cfg(test)]
@@ -200,11 +216,19 @@ mod tests {
     #[test]
     fn a_later_chain_is_a_drills_if_this_one_ran_beside_it() {
         let tip = own(29).unwrap();
-        let is_lost = |resumed_ms, ms| was_down_for(&block(5, ms, resumed_ms), &tip, own);
+        let is_lost = |resumed_ms, ms| was_down_for(&block(5, ms, resumed_ms), &tip, 10, own);
         assert!(is_lost(200, 400));
         assert!(!is_lost(50, 400) && !is_lost(200, 520) && !is_lost(550, 600));
-        assert!(!is_lost(900, 950) && !is_lost(900, 200));
+        assert!(!is_lost(900, 950) && !is_lost(900, 50));
         let newest = |height| own(height).filter(|_| height > 15);
-        assert!(!was_down_for(&block(5, 400, 200), &tip, newest));
+        assert!(!was_down_for(&block(5, 400, 200), &tip, 10, newest));
+    }
+
+    #[test]
+    fn a_wrong_date_or_a_short_drill_neither_feigns_an_outage_nor_hides_one() {
+        let tip = own(29).unwrap();
+        let is_lost = |resumed_ms, ms| was_down_for(&block(5, ms, resumed_ms), &tip, 10, own);
+        assert!(!is_lost(555, 55) && !is_lost(555, 525) && !is_lost(552, 557));
+        assert!(is_lost(555, 200) && is_lost(900, 200) && is_lost(200, 201));
     }
 }
