@@ -21,7 +21,7 @@ use tonic::{Request, metadata::MetadataValue};
 
 use crate::NodeFolder;
 
-const FILE: &str = "last-block";
+pub const FILE: &str = "last-block";
 const METADATA: &str = "tally-last-block-bin";
 
 /// Clones share it, and the default is kept in no file.

@@ -15,7 +15,7 @@ use tally_history::{
     Backup, Listed, MARK, MARK_COPY, Manifest, OUTGOING, SEGMENT_LIST, SavedFile, Settings, Store,
     UNLISTED, Upload, Uploaded, Writer, read_mark,
 };
-use tally_node::NodeFolder;
+use tally_node::{NodeFolder, last_block};
 use tally_replica::LOG;
 use tally_timing::unix_time;
 use walkdir::WalkDir;
@@ -35,7 +35,7 @@ const REPLACED: &str = "replaced";
 /// The extension of a file that a stop cut off, and that the next start deletes.
 const UNFINISHED: &str = "unfinished";
 /// A replica does without these, or makes them again, if they are damaged.
-const DISPENSABLE: [&str; 4] = [MARK, MARK_COPY, SEGMENT_LIST, "chain"];
+const DISPENSABLE: [&str; 5] = [MARK, MARK_COPY, SEGMENT_LIST, "chain", last_block::FILE];
 /// File times are coarse, so a file that changed this close to a copy may change again without a
 /// new stamp.
 const STAMP_MARGIN_SECONDS: i64 = 2;

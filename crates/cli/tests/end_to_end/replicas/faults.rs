@@ -139,6 +139,23 @@ async fn a_replica_whose_chains_label_is_unreadable_serves() {
 }
 
 #[tokio::test]
+async fn a_replica_whose_note_of_its_last_block_is_unreadable_is_saved() {
+    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
+    let (victim, store) = (ALL[0], replicas.dir().join("saved"));
+    let note = replicas.data(victim).join("last-block");
+    let noted = async || note.metadata().ok().filter(|it| it.len() > 0);
+    eventually("it notes a block", noted).await;
+    replicas.kill(victim);
+    let replica = faults.failing_reads(&replicas, victim, "data/last-block", Errno::IO);
+    let fault = replica.as_std().get_envs();
+    let mut save = Command::new(TALLY);
+    (save.args(["backup", "save", "--store", text(&store), "--dir"]))
+        .arg(replicas.folder_path(victim))
+        .envs(fault.map(|(name, value)| (name, value.unwrap())));
+    Ran(save.output().await.unwrap()).success();
+}
+
+#[tokio::test]
 async fn replicas_that_all_cannot_read_for_a_while_lose_nothing_and_go_on_by_themselves() {
     let (replicas, faults) = (Replicas::start().await, Faults::new().await);
     let paid = [replicas.pay(30).await];
