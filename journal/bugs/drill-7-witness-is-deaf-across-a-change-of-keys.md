@@ -24,5 +24,6 @@ A replica that shows a block to its peers already sent its charter.
 
 **Tests.** `a_gateway_shows_a_lost_change_of_keys` and `the_operators_folder_shows_a_lost_change_of_keys_once_the_old_ones_have_ended` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs) fail without the fix.
 [last_block.rs](../../crates/net/node/tests/last_block.rs) has the kill before the charter is saved, forged charters and replaced keys.
+Its first test fails when the replica ignores the shown charter, and when the file lacks it. Its second fails when an older charter counts.
 
 **Cost.** A new field in the request for the feed, which 71001ba ignores. After a change of keys, the unsynced write for each block also holds the charter.

@@ -14,7 +14,7 @@
 **A hole.** A power cut can also leave zeros, and so can a disk that loses a sector. The bytes cannot tell which, so the replica [notes the last close that it served](../../crates/ledger/consensus/src/disk/served.rs).
 A hole after that raises no alarm. Other wrong bytes still do, and so does any hole if there is no note. The note is not synced, so after a power cut a zeroed sector among the last seconds' blocks is only logged. It is repaired all the same.
 Noting what was *synced* was weighed and dropped: it adds a write to the path of payments, and must be taken back before each truncation.
-`a_hole_that_a_power_cut_leaves_in_the_log_raises_no_alarm` was the known issue's case, and `a_hole_is_no_damage_if_all_that_was_served_is_kept` covers both kinds of file.
+`a_hole_that_a_power_cut_leaves_in_the_log_raises_no_alarm` was the known issue's case, and fails when every hole counts as damage again. `a_hole_is_no_damage_if_all_that_was_served_is_kept` covers both kinds of file.
 
 **Test.** `a_file_arrives_though_every_transfer_breaks_after_one_part_of_it`, written with the fix. The known issue's case failed before it, and passed afterwards.
 `a_power_cut_that_spares_a_location_but_not_its_payload_drops_that_entry` now demands no alarm. So does `a_power_cut_while_the_index_rotates_loses_only_the_unsynced_tail` of a short file, where it demanded one.

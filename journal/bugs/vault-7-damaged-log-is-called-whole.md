@@ -18,4 +18,4 @@ Wrong bytes in a payload at or before the last close are damage, and so is a who
 **Cost.** A power cut that leaves a hole in the log, or tears several closes, cannot be told from damage. Such a replica must run once before it is saved, and an older backup of it needs `--allow-damage`.
 
 **A log that only ends early.** A file that had lost exactly its last block, or an index that had lost whole records, still passed for a torn write. The verifier now compares the log's end with [the note of the last close that was served](record-12-rebuild-over-breaking-links.md), which goes back in time with the log.
-`a_log_that_ends_cleanly_before_a_block_that_was_served_is_not_whole` shows it. The first test above cut a byte off a block that had been served, and called that a torn write. It now puts an earlier note back first.
+`a_log_that_ends_cleanly_before_a_block_that_was_served_is_not_whole` fails with that comparison taken out: the save succeeds. The first test above cut a byte off a block that had been served, and called that a torn write. It now puts an earlier note back first.
