@@ -59,7 +59,32 @@ pub(crate) struct KeyRecord {
     pub controls: ControlRecord,
 }
 
+/// Which certificates an operator's folder knows to be refused.
+pub(crate) struct Retirements {
+    pub charter: Arc<Charter>,
+    pub authority_serial: u32,
+}
+
+impl Retirements {
+    /// Whether that node runs with such a certificate.
+    pub fn shut_out(&self, report: &NodeReport) -> bool {
+        let (node, serial) = (report.node.to_string(), report.status.certificate);
+        let has_one_authority = self.charter.tls_authorities.len() == 1;
+        let is_of_another = has_one_authority && serial < self.authority_serial;
+        report.has_answered() && (is_of_another || self.charter.has_retired(&node, serial))
+    }
+}
+
 impl Operator {
+    /// Without a readable record, only those that the charter names.
+    pub(crate) fn retirements(&self) -> Retirements {
+        let record: KeyRecord = self.read_file(RECORD).unwrap_or_default();
+        Retirements {
+            charter: self.genesis().keys(),
+            authority_serial: record.authority_serial,
+        }
+    }
+
     pub(crate) fn key_record<T>(&self, change: impl FnOnce(&mut KeyRecord) -> T) -> Result<T> {
         let checked = |record: &mut KeyRecord| record.controls.is_sound().then(|| change(record));
         (self.amend_file(RECORD, checked)?)

@@ -184,12 +184,11 @@ impl Operator {
 
     /// Payments would stop unless those of `staying` that serve are a majority of `count` replicas.
     async fn check_enough(&self, staying: &[Peer], count: usize) -> Result<()> {
-        let charter = self.genesis().keys();
+        let retirements = self.retirements();
         // One that has just been shut out calls itself ready until it misses its leader.
-        let is_shut_out =
-            |it: &NodeReport| charter.has_retired(&it.node.to_string(), it.status.certificate);
-        let serves =
-            |it: &&NodeReport| it.status.ready && staying.contains(&it.node) && !is_shut_out(it);
+        let serves = |it: &&NodeReport| {
+            it.status.ready && staying.contains(&it.node) && !retirements.shut_out(it)
+        };
         let look = async || {
             let serving = self.reports().await.iter().filter(serves).count();
             ensure!(

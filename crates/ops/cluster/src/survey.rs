@@ -7,7 +7,7 @@ use serde::Serialize;
 use tally_node::{Peer, Role};
 use tally_timing::STALL;
 
-use crate::{NodeReport, Operator, Reading};
+use crate::{NodeReport, Operator, Reading, charters::Retirements};
 
 /// A checkpoint comes every minute, or every eight while blocks are stretched.
 const OLD_BACKUP: Duration = Duration::from_secs(30 * 60);
@@ -16,6 +16,7 @@ pub struct Survey {
     pub reports: Vec<NodeReport>,
     /// Of the nodes that answered.
     pub readings: BTreeMap<Peer, Reading>,
+    retirements: Retirements,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -55,6 +56,7 @@ impl Operator {
         Survey {
             reports,
             readings: readings.into_iter().flatten().collect(),
+            retirements: self.retirements(),
         }
     }
 }
@@ -87,6 +89,14 @@ impl Survey {
         if ready <= replicas / 2 || !leads {
             let detail = format!(", with {ready} of {replicas} replicas ready");
             return Some(Reason::new("the chain has stalled", detail));
+        }
+        // No witness of their rollback would talk to them.
+        if (self.ready(Role::Replica)).all(|it| self.retirements.shut_out(it)) {
+            return Some(Reason::new(
+                "the replicas serve with retired certificates",
+                ". Unless this folder is a drill's, they were rolled back: give them their newest \
+                 keys and certificates again, and run `tally backup resume`",
+            ));
         }
         if self.ready(Role::Gateway).next().is_none() {
             return Some(Reason::new("no gateway serves wallets", ""));
@@ -223,7 +233,10 @@ impl fmt::Display for Verdict {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use tally_node::NodeStatus;
+    use tally_protocol::{Retired, testing::TestNetwork};
 
     use super::*;
 
@@ -246,6 +259,31 @@ mod tests {
                 .map(|node| NodeReport::new(node, Ok(status(node))))
                 .into(),
             readings: nodes.map(|node| (node, Reading::parse(&metrics))).into(),
+            retirements: Retirements {
+                charter: TestNetwork::default().genesis.keys(),
+                authority_serial: 0,
+            },
+        }
+    }
+
+    #[test]
+    fn replicas_that_all_serve_with_retired_certificates_are_an_outage() {
+        let mut survey = survey(&[], "tally_pool_slots 4");
+        for replica in [0, 1, 2].map(Peer::replica) {
+            assert!(survey.verdict().payments_work);
+            let (node, serial) = (replica.to_string(), 1);
+            (Arc::make_mut(&mut survey.retirements.charter).retired).push(Retired { node, serial });
+        }
+        assert!(!survey.verdict().payments_work);
+        assert!(survey.verdict().to_string().contains("rolled back"));
+        (survey.reports.iter_mut()).for_each(|it| it.status.certificate = 1);
+        assert!(survey.verdict().payments_work);
+
+        survey.retirements.authority_serial = 2;
+        for (authorities, is_old_trusted) in [(2, true), (1, false)] {
+            let charter = Arc::make_mut(&mut survey.retirements.charter);
+            charter.tls_authorities = vec![Vec::new(); authorities];
+            assert_eq!(survey.verdict().payments_work, is_old_trusted);
         }
     }
 

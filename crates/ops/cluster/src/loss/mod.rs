@@ -49,6 +49,25 @@ impl Operator {
         self.amend(|record| record.revoked.extend(keys)).map(drop)
     }
 
+    /// A replica whose folder went back to before its new keys runs, and yet cannot be asked.
+    async fn ask_every_replica(&self) -> Result<Disks> {
+        let asked = disks::ask_every_member(self.folder()).await;
+        if asked.is_err() {
+            let (reports, retirements) = (self.reports().await, self.retirements());
+            let is_member = |node| {
+                (retirements.charter.replicas.iter()).any(|it| Peer::replica(it.index) == node)
+            };
+            let mut shut_out = reports.iter().filter(|it| retirements.shut_out(it));
+            if let Some(replica) = shut_out.find_map(|it| is_member(it.node).then_some(it.node)) {
+                bail!(
+                    "{replica} runs with a retired certificate: leave its data as it is, give it \
+                     its newest keys and certificate, and run this again"
+                );
+            }
+        }
+        asked
+    }
+
     /// Has the replicas go on to a new chain, which records the loss and revokes again every key that
     /// this folder knows to be revoked, and `others`. Returns once they serve. Unless the loss
     /// `is_unnoticed`, they must be waiting for this.
@@ -61,7 +80,7 @@ impl Operator {
         if !is_unnoticed {
             self.let_replicas_judge().await;
         }
-        let disks = disks::ask_every_member(folder).await?;
+        let disks = self.ask_every_replica().await?;
         if let Some((replica, _)) = disks.answers().find(|(_, disk)| disk.chain.is_none()) {
             bail!("replica-{replica} runs an older program: restart it with this one first");
         }
