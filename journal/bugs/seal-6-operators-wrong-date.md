@@ -10,6 +10,6 @@
 
 **Tried and wrong guesses.** Refusing a date that differs from the tip's was ruled out: replicas with a wrong date would then block the replacement of a stolen key.
 
-**Tests.** `a_charter_does_not_take_the_operators_wrong_date` and `a_certificate_lasts_its_time_though_the_operators_date_is_behind` fail without it. The wallet's floor has no test of its own.
+**Tests.** `a_charter_does_not_take_the_operators_wrong_date` and `a_certificate_lasts_its_time_though_the_operators_date_is_behind` fail without it. `a_charter_dated_1970_locks_no_wallet_out` fails without the wallet's floor.
 
 **Cost.** One more read of the tip for each charter. With no replica in reach, a renewal has only the lag that was last noted.

@@ -1,7 +1,11 @@
-//! Sessions that are open while the network's keys change.
+//! Whom a wallet trusts as the network's charter changes.
 
+use rustls::{
+    client::danger::ServerCertVerifier,
+    pki_types::{CertificateDer, UnixTime, pem::PemObject},
+};
 use tally_api::Call;
-use tally_client::Client;
+use tally_client::{Client, Trust};
 use tally_node::{
     Certificate, CertificateAuthority, ClientFile, Peer, serve_public,
     testing::{TestAuthority, loopback_listener},
@@ -12,6 +16,27 @@ use crate::{
     clock,
     servers::{Script, Server, eventually, tip},
 };
+
+fn amend(network: &TestNetwork, change: impl FnOnce(&mut Charter)) {
+    let (genesis, mut charter) = (&network.genesis, Charter::clone(&network.genesis.keys()));
+    charter.serial += 1;
+    change(&mut charter);
+    let signed = Directive::Charter(charter.into()).sign(&genesis.network(), &network.authority);
+    assert!(genesis.adopt(&signed.to_charter().unwrap()).unwrap());
+}
+
+#[test]
+fn a_charter_dated_1970_locks_no_wallet_out() {
+    let (network, authority) = (TestNetwork::default(), TestAuthority::new());
+    let trust = Trust::of_wallet(authority.certificate_pem()).unwrap();
+    trust.follow(&network.genesis);
+    amend(&network, |it| it.time_ms = 1000);
+
+    let shown = authority.identity(Peer::gateway(0)).certificate();
+    let shown = CertificateDer::from_pem_slice(shown.pem.as_bytes()).unwrap();
+    let name = "gateway-0.tally.internal".try_into().unwrap();
+    (trust.verify_server_cert(&shown, &[], &name, &[], UnixTime::now())).unwrap();
+}
 
 #[tokio::test]
 async fn calls_under_way_outlive_the_authority_of_their_session() {
@@ -45,15 +70,8 @@ async fn calls_under_way_outlive_the_authority_of_their_session() {
     let renewed = new.identity(Peer::gateway(0)).certificate();
     tls.renew(Certificate::from_pem(&renewed.pem, &renewed.key_pem).unwrap())
         .unwrap();
-    let mut charter = Charter::clone(&network.genesis.keys());
-    charter.serial += 1;
-    charter.tls_authorities = vec![CertificateAuthority::der_of(new.certificate_pem()).unwrap()];
-    let signed =
-        Directive::Charter(charter.into()).sign(&network.genesis.network(), &network.authority);
-    network
-        .genesis
-        .adopt(&signed.to_charter().unwrap())
-        .unwrap();
+    let authority = CertificateAuthority::der_of(new.certificate_pem()).unwrap();
+    amend(&network, |it| it.tls_authorities = vec![authority]);
 
     // What comes on the old session is not believed.
     server.held.lock().pop().unwrap().respond(Ok(tip(1)));
