@@ -35,10 +35,9 @@ impl<C: Caller> Jobs<C> {
                 .have_rival(now, &slot, job.intent.short_id(), least)
     }
 
-    /// An earlier job that is still being checked may be the owner's too.
+    /// A job that is still being checked may be the owner's too.
     pub(super) fn is_contested(&self, now: Instant, job: &Job<C>) -> bool {
-        let may_be_owners =
-            |it: &Job<C>| it.is_owners || (!it.is_waiting() && it.arrived <= job.arrived);
+        let may_be_owners = |it: &Job<C>| it.is_owners || !it.is_waiting();
         let least = if job.may_yield() {
             Grip::Loose
         } else {

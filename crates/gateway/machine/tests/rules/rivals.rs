@@ -46,6 +46,33 @@ fn an_earlier_rival_that_is_unchecked_at_a_peer_stands_until_it_proves_a_forgery
 }
 
 #[test]
+fn a_later_rival_that_is_unchecked_at_the_same_gateway_stands_until_it_proves_a_forgery() {
+    for is_owners in [true, false] {
+        let mut world = World::new();
+        (world.pool.wait, world.pool.paused_checks) = (Duration::from_secs(10), Some(Vec::new()));
+        let payment = world.first(1);
+        let phone = world.prove(&payment);
+        world.run(1000);
+        let first_checks = world.pool.paused_checks.replace(Vec::new());
+        let witness = if is_owners { GOOD_WITNESS } else { b"made up" };
+        world.prove_with(&world.rival(&payment, 0), witness, 0);
+        world.run(1000);
+        // The payment's check ends before its rival's.
+        let later_checks = std::mem::replace(&mut world.pool.paused_checks, first_checks);
+        world.resume_checks();
+        world.pool.paused_checks = later_checks;
+        world.run(1000);
+        assert!(phone.waits(), "{is_owners}");
+        world.resume_checks();
+        world.run(200);
+        match is_owners {
+            true => assert!(phone.waits()),
+            false => assert!(phone.is_accepted()),
+        }
+    }
+}
+
+#[test]
 fn no_claim_yields_to_a_forgery_that_a_peer_has_named_as_its_rival() {
     let mut network = Network::new(&[0, 1]);
     let (payment, world) = (network.payments(1).remove(0), &mut network.worlds[1]);
