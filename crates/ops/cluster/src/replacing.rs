@@ -5,8 +5,10 @@ use std::{io, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
+use tally_dispatch::PoolAdmin;
 use tally_node::{NodeFolder, Peer, Role, Scraper, Secret, SecretName};
 use tally_protocol::{AccountId, Charter, Grant, PublicKey, SealingKey};
+use tally_timing::SLOWEST_ANSWER;
 
 use crate::{NodeReport, Operator, accounts_in, credentials::OLD, tls_authority::move_durably};
 
@@ -255,16 +257,30 @@ impl Operator {
                 Role::Replica => self.genesis().majority(),
                 _ => 1,
             };
-            if let Some(silent) = of_role().find(|it| it.remarks == Scraper::NO_ANSWER) {
-                ensure!(
-                    of_role().filter(|it| it.has_answered()).count() >= needed,
-                    "{} does not answer on its status port, and may run on its old keys. Payments \
-                     could stop, so this must first see {needed} of the {role}s on the new ones",
-                    silent.node
-                );
-            }
+            let Some(silent) = of_role().find(|it| it.remarks == Scraper::NO_ANSWER) else {
+                continue;
+            };
+            ensure!(
+                of_role().filter(|it| it.has_answered()).count() >= needed
+                    || role == Role::Prover && self.has_unlisted_prover().await?,
+                "{} does not answer on its status port, and may run on its old keys. Payments \
+                 could stop, so this must first see {needed} of the {role}s on the new ones",
+                silent.node
+            );
         }
         Ok(())
+    }
+
+    /// Whether a prover serves under a name of its own. Nothing shows which keys such a one has.
+    async fn has_unlisted_prover(&self) -> Result<bool> {
+        let admin = PoolAdmin::connect(self.folder())?;
+        let is_listed = |name: &str| name.parse().is_ok_and(|it| self.layout().place(it).is_ok());
+        let find = async || {
+            let reports = admin.figures().await;
+            let mut provers = reports.into_iter().flatten().flat_map(|it| it.provers);
+            (provers.find(|it| !it.draining && !is_listed(&it.name))).context("none serves")
+        };
+        Ok(self.keep_trying(2 * SLOWEST_ANSWER, find).await.is_ok())
     }
 
     /// Waits a little for every node that runs to be on its new files.

@@ -1,11 +1,15 @@
 //! An operator's machine whose date is wrong, or that cannot reach the status ports.
 
+use std::process::Stdio;
+
 use tally_cluster::Operator;
+use tally_dispatch::PoolAdmin;
 use tally_node::{Peer, Role};
+use tally_prover::Host;
 use tokio::process::Command;
 
 use crate::{
-    harness::{Network, Ran, TALLY, text},
+    harness::{Network, Ran, TALLY, eventually, text},
     replicas::faults::Faults,
 };
 
@@ -51,6 +55,29 @@ async fn finish_with_silent_provers(count: usize) -> Ran {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_key_is_not_ended_while_every_prover_is_silent() {
     (finish_with_silent_provers(2).await).fails_with("prover-0 does not answer");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_key_is_ended_if_only_unlisted_provers_are_left_to_serve() {
+    let network = Network::start_with(|shape, _| (shape.dispatchers, shape.provers) = (1, 1)).await;
+    let (listed, replace) = (Peer::prover(0), ["credential", "replace", "pool"]);
+    network.tally(&replace).await.success();
+    network.pause(listed).unwrap();
+    let host = Host::spawn(
+        TALLY.as_ref(),
+        &network.folder_path(listed),
+        Stdio::inherit(),
+    )
+    .unwrap();
+    host.start("prover-17").unwrap();
+    let admin = PoolAdmin::connect(network.operator().folder()).unwrap();
+    let serves = async || {
+        let provers = admin.figures().await.remove(0)?.provers;
+        provers.into_iter().find(|it| it.name == "prover-17")
+    };
+    eventually("the unlisted prover serves", serves).await;
+    let finish = [&replace[..], &["--finish"]].concat();
+    network.tally(&finish).await.success();
 }
 
 /// A known issue, seal-7: it looks like a dead machine, which must not keep a stolen key alive.
