@@ -129,7 +129,10 @@ async fn renew(dir: &Path, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
 async fn issue(dir: &Path, kind: Kind) -> Result<()> {
     let (mut operator, _turn) = Operator::open_in_turn(dir)?;
     if !matches!(kind, Kind::Device { .. }) {
-        operator.catch_up().await?;
+        let reports = operator.catch_up().await?;
+        if matches!(kind, Kind::Prover { .. }) {
+            operator.check_has_provers_keys(&reports)?;
+        }
     }
     let (role, node, prover) = match kind {
         Kind::Prover { node, slots } => (

@@ -11,8 +11,8 @@ use tally_api::{
 };
 use tally_node::{ClientFile, NodeFolder, Peer, Role};
 use tally_protocol::{
-    AccountId, Charter, CheckedHeader, Directive, Grant, ListedGateway, PublicKey, SignedCharter,
-    decode,
+    AccountId, Charter, CheckedHeader, Directive, Grant, ListedGateway, PublicKey, SealingKey,
+    SignedCharter, decode,
 };
 
 use crate::{
@@ -54,6 +54,9 @@ pub(crate) struct KeyRecord {
     /// Keys that this folder has revoked, and not just seen revoked.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked_here: BTreeSet<PublicKey>,
+    /// The pool's key that was in force, and not in this folder, when it last made a new one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost_pool_key: Option<SealingKey>,
     /// To be ordered again after a loss of blocks.
     #[serde(flatten)]
     pub controls: ControlRecord,
@@ -92,8 +95,12 @@ impl Operator {
     }
 
     /// The same without the folder's lock, for a caller that holds it.
+    pub(crate) fn read_key_record(&self) -> Result<KeyRecord> {
+        self.read_file(RECORD)
+    }
+
     pub(crate) fn latest_serial(&self) -> Result<u32> {
-        let record: KeyRecord = self.read_file(RECORD)?;
+        let record = self.read_key_record()?;
         let known = self.genesis().charter_serial();
         ensure!(
             record.serial.saturating_sub(known) <= MOST_SPENT_SERIALS,

@@ -31,10 +31,16 @@ impl Operator {
     /// A certificate from an earlier authority is refused, now or at the replacement's end.
     pub(crate) fn check_has_newest_authority(&self) -> Result<()> {
         let (charter, own) = (self.genesis().keys(), self.own_authority()?);
+        let has_it = match charter.tls_authorities.first() {
+            Some(newest) => *newest == own,
+            // The first is in force, even after a replacement whose block was lost.
+            None => self.read_key_record()?.authority_serial == 0,
+        };
         ensure!(
-            charter.tls_authorities.first().is_none_or(|it| *it == own),
-            "this folder lacks the newest TLS authority: use the copy that made it. If `tally \
-             credential replace tls-authority` was cut off, run it again"
+            has_it,
+            "this folder lacks the newest TLS authority: use the copy that made it, or that has \
+             resumed the network since. If `tally credential replace tls-authority` was cut off, \
+             run it again"
         );
         Ok(())
     }
@@ -50,17 +56,26 @@ impl Operator {
         Ok(())
     }
 
+    /// Called once a new key is made. If the one in force is not here, it has been given up as lost.
+    pub(crate) fn note_lost_pool_key(&self) -> Result<()> {
+        let (in_force, own) = (self.genesis().keys().pool, self.pool_keys()?);
+        self.key_record(|it| it.lost_pool_key = Some(in_force).filter(|key| !own.contains(key)))
+    }
+
     /// The pool's keys are filed by number, so this folder's next would take the place of one that it
     /// lacks. With no prover left, that is how a lost key is replaced.
-    pub(crate) fn check_has_provers_keys(&self, reports: &[NodeReport]) -> Result<()> {
+    pub fn check_has_provers_keys(&self, reports: &[NodeReport]) -> Result<()> {
         let own = Vec::from_iter(self.pool_keys()?.iter().map(SealingKey::to_string));
+        let is_lost = self.read_key_record()?.lost_pool_key == Some(self.genesis().keys().pool);
         for NodeReport { status, .. } in reports {
             let newest = status.details["pool_key"].as_str();
             ensure!(
                 newest.is_none_or(|key| own.iter().any(|it| it == key)),
                 LACKS_POOL_KEY
             );
-            if newest.is_some() || status.details["provers_serving"].as_u64() > Some(0) {
+            // A prover serves only if it has the key in force.
+            if newest.is_some() && !is_lost || status.details["provers_serving"].as_u64() > Some(0)
+            {
                 self.check_has_pool_key()?;
             }
         }
@@ -91,9 +106,9 @@ impl Operator {
         let key = line.key;
         ensure!(
             !revoked.contains(&key) || self.key_record(|it| it.revoked_here.contains(&key))?,
-            "another copy of this folder has revoked the key of {node}, and may have given it \
-             another, which still holds: use that copy. To drop {node} from this one, run `tally \
-             credential revoke {key}`"
+            "the key of {node} is revoked already, by a resume or by another copy of this folder. \
+             Such a copy may have given it another, which still holds: use that copy. If none has, \
+             drop {node} from this one with `tally credential revoke {key}`"
         );
         Ok(())
     }

@@ -115,7 +115,7 @@ impl Operator {
         for (number, secret) in secrets.iter().enumerate().skip(1) {
             self.share_secret(Role::Prover, &NodeFolder::pool_key_name(number), secret)?;
         }
-        Ok(())
+        self.note_lost_pool_key()
     }
 
     /// Has wallets seal their witnesses to the newest pool key.

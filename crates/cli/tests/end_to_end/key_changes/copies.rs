@@ -4,6 +4,7 @@ use std::{fs, path::Path};
 
 use tally_cluster::Operator;
 use tally_node::{FirstStart, Peer, Role};
+use tally_protocol::Directive;
 use tempfile::TempDir;
 
 use crate::harness::{Network, Ran, copy_of_operator, eventually, free_ports, run, text};
@@ -55,6 +56,64 @@ async fn a_copy_that_lacks_the_pools_key_writes_no_other_over_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_lacks_the_pools_next_key_issues_no_prover() {
+    let (network, copy) = copy_that_missed(&[]).await;
+    let key =
+        async || Some(network.status(Peer::prover(0)).await.ok()?.details["pool_key"].clone());
+    let first = eventually("it shows its key", key).await;
+    credential(network.dir(), "replace pool").await.success();
+    eventually("it has the next", async || {
+        key().await.filter(|it| *it != first)
+    })
+    .await;
+    (credential(copy.path(), &issue("prover")).await).fails_with("lacks a key of the pool");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_pool_key_is_replaced_though_a_prover_starts_before_the_finish() {
+    let (network, copy) = copy_that_missed(&["replace pool", "replace pool --finish"]).await;
+    (network.nodes_of(Role::Prover).into_iter()).for_each(|it| network.kill(it));
+    for dispatcher in network.nodes_of(Role::Dispatcher) {
+        let has_none = async || {
+            let status = network.status(dispatcher).await.ok()?;
+            (status.details["provers_serving"] == 0).then_some(())
+        };
+        eventually("no prover serves", has_none).await;
+    }
+    credential(copy.path(), "replace pool").await.success();
+    let (prover, key) = (Peer::prover(0), "prover-0/secrets/pool-1.key");
+    fs::copy(copy.path().join(key), network.dir().join(key)).unwrap();
+    network.start(prover).unwrap();
+    let shows_key = async || {
+        let status = network.status(prover).await.ok()?;
+        status.details["pool_key"].as_str().map(str::to_owned)
+    };
+    let shown = eventually("it shows its key", shows_key).await;
+
+    (credential(copy.path(), "replace pool --finish").await).success();
+    let charter = Operator::open(copy.path()).unwrap().genesis().keys();
+    assert_eq!(charter.pool.to_string(), shown);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_whose_tls_authority_was_lost_with_its_block_writes_no_certificate() {
+    let (network, _) = copy_that_missed(&["replace tls-authority"]).await;
+    // As a copy that never knew of that authority orders after a loss.
+    let operator = Operator::open(network.dir()).unwrap();
+    let mut leap = operator.genesis().first_charter();
+    leap.serial = 99;
+    let leap = operator.sign(Directive::Charter(leap.into())).unwrap();
+    assert!(
+        operator
+            .genesis()
+            .adopt(&leap.to_charter().unwrap())
+            .unwrap()
+    );
+    operator.folder().save_charter().unwrap();
+    (credential(network.dir(), "renew").await).fails_with("lacks the newest TLS authority");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_copy_that_lacks_the_newest_tls_authority_writes_no_certificate() {
     let (_network, copy) = copy_that_missed(&["replace tls-authority"]).await;
     for command in ["renew", "replace replica-1", &issue("dispatcher")] {
@@ -92,6 +151,22 @@ async fn nor_if_the_prover_is_silent_and_its_old_key_still_holds() {
     network.kill(Peer::prover(0));
     let revoked = credential(copy.path(), "revoke prover-0").await;
     assert!(!revoked.0.status.success(), "it is called revoked");
+}
+
+/// A known issue, serial-3: a resume does not learn which of its revocations the chain had before.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it takes its own revocation for another copy's")]
+async fn a_prover_that_a_resume_has_revoked_can_be_revoked_by_name() {
+    let network = Network::start().await;
+    let credential_of = |it| network.folder(it).unwrap().credential().unwrap();
+    let key = credential_of(Peer::prover(1)).key.to_string();
+    let resume = ["backup", "resume", "--unnoticed", "--also-revoke", &key];
+    network.tally(&resume).await.success();
+    let revoked = credential(network.dir(), "revoke prover-1").await;
+    assert!(
+        revoked.0.status.success(),
+        "it takes its own revocation for another copy's"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
