@@ -1,0 +1,18 @@
+# serial-1 to serial-5: the new checks on changes of keys refuse too much, or too little
+
+**Found by** a model that tested the fixes to keys and copies of the operator's folder. The fix of [seal-7](seal-7-finish-passes-over-a-silent-node.md) caused the first, and those of seal-1 and seal-3 the next two.
+
+| Bug | How it showed | Cause | Fix | Test, which fails without it |
+|---|---|---|---|---|
+| serial-1 | With the one listed prover's machine off, `--finish` was refused although unlisted provers served | Only listed provers counted | It asks the dispatchers whether a prover serves under an unlisted name | `an_old_key_is_ended_if_only_unlisted_provers_are_left_to_serve` |
+| serial-2 | The replacement of a lost pool key could not be finished once a prover ran | Any prover that showed a key counted as a holder of the lost one | The folder notes which key it gave up as lost. Then only a prover that serves stands in the way | `a_lost_pool_key_is_replaced_though_a_prover_starts_before_the_finish` |
+| serial-4 | A second copy issued a prover without the pool's next key | `issue` compared only the charter's key | It compares the provers' keys too | `a_copy_that_lacks_the_pools_next_key_issues_no_prover` |
+| serial-5 | A copy whose TLS authority was lost with its block wrote certificates that nobody trusted | A charter with no list of authorities passed for any folder | Such a charter passes only for a folder that has made none | `a_copy_whose_tls_authority_was_lost_with_its_block_writes_no_certificate` |
+
+**What remains of serial-1.** Nothing shows which keys an unlisted prover has, and a listed one that runs under another `--name` counts as unlisted.
+
+**serial-3 is open.** After a resume has ordered a prover's revocation, `revoke prover-N` fails and says to give the key. It used to blame another copy of the folder, and now names both causes.
+A resume orders every recorded revocation without learning which the chain had. To count those as this folder's own would let a stale copy say "Revoked" while the prover's newer key holds, which is worse. That was reasoned, and not built.
+`a_prover_that_a_resume_has_revoked_can_be_revoked_by_name` is expected to fail.
+
+**Cost.** A `--finish` that is refused for silent provers takes about 4 s longer. `keys.json` has one more field.
