@@ -1,13 +1,10 @@
 //! A phone that sleeps between payments, leaves early, and changes its mind.
 
-use std::{collections::BTreeSet, time::Duration};
-
 use futures::future::try_join_all;
-use tally_api::datagram::Packet;
-use tally_node::{Peer, ProveMode, testing::Conditions};
+use tally_node::{Peer, ProveMode};
 use tally_wallet::{Change, Status, Store};
 
-use super::{Person, Town};
+use super::{Person, Town, waits::CountingLink};
 use crate::harness::eventually;
 
 impl Person {
@@ -48,29 +45,16 @@ impl Town {
 async fn after_an_hour_a_payment_is_one_call_in_one_packet_even_if_its_gateway_has_restarted() {
     let (town, issuer) = Town::start().await;
     let (ann, gateway) = (town.person("ann").await, Peer::gateway(0));
-    let conditions = Conditions {
-        round_trip: Duration::from_secs(1),
-        ..Conditions::default()
-    };
-    let link = town.link(&issuer, conditions).await;
-    issuer.json(&["balance"]).await;
+    let link = CountingLink::of(&town, &issuer).await;
     for restarts in [false, true] {
+        link.learn(&issuer).await;
         if restarts {
             town.network.kill(gateway);
             town.network.start(gateway).unwrap();
             town.network.wait_ready(&[gateway]).await.unwrap();
         }
         issuer.sleep_an_hour();
-        let before = link.traffic();
-        issuer.pay(&ann, 5, &[]).await;
-        let after = link.traffic();
-        let sent = after.datagrams_up[before.datagrams_up.len()..].iter();
-        let packets = sent.map(|it| Packet::decode(it).unwrap());
-        let distinct: BTreeSet<_> = packets.map(|it| (it.call, it.index)).collect();
-        assert_eq!(distinct.len(), 1);
-        // Only the hello of a handshake, which starts in case datagrams are blocked.
-        assert!(after.tcp_bytes - before.tcp_bytes < 1500);
-        assert!(after.bytes() - before.bytes() < 5000);
+        link.assert_pays_in_one_datagram(&issuer, &ann).await;
     }
     assert_eq!(ann.money().await, [0, 10, 0]);
     town.network.finish().await;

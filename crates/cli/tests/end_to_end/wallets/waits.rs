@@ -7,10 +7,13 @@ use tally_node::{
     testing::{Conditions, Proxy},
 };
 use tally_wallet::{Key, Payment, Status};
-use tokio::time::timeout;
+use tokio::{process::Command, time::timeout};
 
 use super::{Person, Town, serving::Server};
-use crate::harness::{PATIENCE, eventually, text};
+use crate::{
+    harness::{PATIENCE, Ran, TALLY, eventually, text},
+    replicas::faults::Faults,
+};
 
 impl Town {
     /// From now on the person reaches one gateway, through this link.
@@ -31,25 +34,61 @@ impl Town {
     }
 }
 
+/// A link on which a payment's packets can be counted, however busy the machine is.
+pub(super) struct CountingLink {
+    proxy: Proxy,
+    faults: Faults,
+}
+
+impl CountingLink {
+    const ROUND_TRIP: Duration = Duration::from_secs(1);
+    /// A gateway that is kept waiting for a core looks like a lost packet. So the payer's timers stop
+    /// just before a repeat, a probe or a handshake can rightly be due.
+    const TIMERS_STOP_MS: &str = "900";
+
+    pub async fn of(town: &Town, person: &Person) -> Self {
+        let conditions = Conditions {
+            round_trip: Self::ROUND_TRIP,
+            ..Conditions::default()
+        };
+        Self {
+            proxy: town.link(person, conditions).await,
+            faults: Faults::new().await,
+        }
+    }
+
+    /// Afterwards the wallet knows the round trip and trusts datagrams, and no session is ending.
+    pub async fn learn(&self, person: &Person) {
+        let needs_no_session = async || {
+            let before = self.proxy.traffic().tcp_bytes;
+            person.json(&["balance"]).await;
+            (self.proxy.traffic().tcp_bytes == before).then_some(())
+        };
+        eventually("a command needs no session", needs_no_session).await;
+    }
+
+    pub async fn assert_pays_in_one_datagram(&self, payer: &Person, to: &Person) {
+        let mut pay = Command::new(TALLY);
+        pay.args(["wallet", "-w", text(&payer.file), "pay", &to.address, "5"])
+            .env("LD_PRELOAD", self.faults.library())
+            .env("TIMERS_STOP", Self::TIMERS_STOP_MS)
+            .kill_on_drop(true);
+        let before = self.proxy.traffic();
+        Ran(timeout(PATIENCE, pay.output()).await.unwrap().unwrap()).success();
+        let after = self.proxy.traffic();
+        assert_eq!(after.datagrams_up.len() - before.datagrams_up.len(), 1);
+        assert_eq!(after.tcp_bytes, before.tcp_bytes);
+        assert!(after.bytes() - before.bytes() < 5000);
+    }
+}
+
 #[tokio::test]
 async fn a_payment_from_a_new_process_is_one_datagram_and_its_answer() {
     let (town, issuer) = Town::start().await;
     let ann = town.person("ann").await;
-    let conditions = Conditions {
-        round_trip: Duration::from_secs(1),
-        ..Conditions::default()
-    };
-    let link = town.link(&issuer, conditions).await;
-    issuer.json(&["balance"]).await;
-    let before = link.traffic();
-    issuer.pay(&ann, 5, &[]).await;
-    let after = link.traffic();
-    let sent = &after.datagrams_up[before.datagrams_up.len()..];
-    let is_the_call = |it: &Vec<u8>| it.len() == sent[0].len();
-    assert!(!sent.is_empty() && sent.iter().all(is_the_call));
-    // A handshake starts beside it, in case datagrams are blocked, and is never answered.
-    assert!(after.tcp_bytes - before.tcp_bytes < 1500);
-    assert!(after.bytes() - before.bytes() <= 5000);
+    let link = CountingLink::of(&town, &issuer).await;
+    link.learn(&issuer).await;
+    link.assert_pays_in_one_datagram(&issuer, &ann).await;
     town.network.finish().await;
 }
 
