@@ -386,6 +386,11 @@ fn a_payroll_in_two_currencies_is_refused() {
         ("memo", "PHP", "", false),
         ("currency", "", "PHP", true),
         ("unit", "USD", "PHP", true),
+        ("unit", "", "PHP", true),
+        ("货币", "", "PHP", true),
+        ("Para birimi", "TRY", "", true),
+        ("Team", "", "ALL", false),
+        ("memo", "", "USD", true),
         ("country", "DEU", "JPN", false),
         ("team", "ALL", "OPS", false),
     ] {

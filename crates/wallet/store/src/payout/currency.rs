@@ -8,7 +8,19 @@ const HEADERS: [&str; 12] = [
     "waluta", "通貨", "币种",
 ];
 const SHORT_HEADERS: [&str; 2] = ["cur", "curr"];
-/// Codes that a column of memos, teams or initials is as likely to hold.
+/// Headers of free text. Any other may name the currency, in a language that is not listed.
+const TEXT_HEADERS: [&str; 9] = [
+    "memo",
+    "note",
+    "notes",
+    "comment",
+    "reference",
+    "name",
+    "initials",
+    "team",
+    "department",
+];
+/// Codes that a column of free text is as likely to hold.
 const WORDS: [&str; 12] = [
     "ALL", "AMD", "BOB", "CUP", "GEL", "MAD", "MOP", "PEN", "PHP", "SOS", "TOP", "TRY",
 ];
@@ -20,8 +32,9 @@ pub(super) fn find_second_currency(header: &Cells, rows: &[Cells]) -> Option<(us
         let name = header.get(column).to_lowercase();
         let name = name.trim_matches(|it: char| !it.is_alphabetic());
         let cells = rows.iter().map(|row| (row.number, row.get(column)));
+        let is_word = |cell: &str| TEXT_HEADERS.contains(&name) && WORDS.contains(&cell);
         // In small letters, a code may be a name such as Bob.
-        let is_plain = |cell: &str| is_currency(cell) && !cell.contains(char::is_lowercase) && !WORDS.contains(&cell);
+        let is_plain = |cell: &str| is_currency(cell) && !cell.contains(char::is_lowercase) && !is_word(cell);
         let is_named = HEADERS.iter().any(|it| name.contains(it))
             || SHORT_HEADERS.contains(&name)
             || cells.clone().all(|(_, it)| it.is_empty() || is_plain(it));
