@@ -77,6 +77,25 @@ async fn a_row_that_is_cancelled_after_the_check_is_not_paid() {
 }
 
 #[tokio::test]
+async fn a_row_that_is_cancelled_under_its_old_key_after_the_check_is_not_paid() {
+    let (town, issuer) = Town::start().await;
+    let (office, ann) = (
+        town.funded(&issuer, "office", 1000).await,
+        town.person("ann").await,
+    );
+    let laptop = town.restore("laptop", &office).await.open().await;
+    // It is the second row of the laptop's file.
+    let row = ["pay", &ann.address, "20", "--key", "may:3"];
+    town.cut_off(&office, &row).await;
+    let payout = check(&laptop, &ann, Name::Given("may".into())).await;
+    office.json(&["cancel", "may:3"]).await;
+    let paid = payout.pay(|_| {}).await;
+    assert!(matches!(paid, Err(PayoutError::Cancelled(_))), "{paid:?}");
+    assert_eq!(ann.money().await, [0, 1, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
 async fn a_paid_row_that_moves_into_an_unpaid_rows_place_is_refused() {
     let (town, issuer) = Town::start().await;
     let (office, ann) = (

@@ -3,7 +3,8 @@
 //! A payout checks its rows against the account's history, and they may only be built on the state
 //! that it checked. Whoever wins the next nonce makes the other device read that transaction first.
 //! If it holds rows under the same name or for the same people, that device's own rows are stopped
-//! until it has checked them again. So they are when the network has lost blocks.
+//! until it has checked them again. So they are when it voids a key under that name, whose row may
+//! have moved, and when the network has lost blocks.
 
 use std::collections::HashSet;
 
@@ -27,6 +28,8 @@ pub(super) struct PayoutGuard {
 pub(crate) struct CheckedHistory {
     /// How many transactions from elsewhere have held rows that its check would have looked at.
     pub rivals: u64,
+    /// How many have voided a key under its name.
+    pub voids: u64,
     pub losses: u64,
 }
 
@@ -55,16 +58,24 @@ impl PayoutGuard {
     }
 
     pub fn inspect(&mut self, settled: &Settled, wallet: &mut Wallet) {
+        if settled.own || self.names.is_empty() {
+            return;
+        }
+        let has_our_name =
+            |key: &Key| payout_of(key).is_some_and(|it| self.names.contains(&folded(it)));
         let is_rival = |done: &Done| {
             let is_for_ours =
                 recipient(&done.action).is_some_and(|it| self.recipients.contains(&it));
-            payout_of(&done.key)
-                .is_some_and(|name| is_for_ours || self.names.contains(&folded(name)))
+            (is_for_ours && payout_of(&done.key).is_some()) || has_our_name(&done.key)
         };
-        if !settled.own && !self.names.is_empty() && settled.orders.iter().any(is_rival) {
+        if settled.orders.iter().any(is_rival) {
             self.history.rivals += 1;
-            self.withdraw_rows(wallet);
+        } else if settled.voided.iter().any(has_our_name) {
+            self.history.voids += 1;
+        } else {
+            return;
         }
+        self.withdraw_rows(wallet);
     }
 
     pub fn blocks_were_lost(&mut self, wallet: &mut Wallet) {
