@@ -4,8 +4,10 @@ use tally_wallet::{
     Event, OpenWallet, Payment,
     payout::{Name, Payout, PayoutError, Row},
 };
+use tokio::time::timeout;
 
 use super::{Person, Town};
+use crate::harness::PATIENCE;
 
 impl Town {
     fn payroll(&self, to: &Person, amounts: &[u64]) -> String {
@@ -92,6 +94,34 @@ async fn a_row_that_is_cancelled_under_its_old_key_after_the_check_is_not_paid()
     let paid = payout.pay(|_| {}).await;
     assert!(matches!(paid, Err(PayoutError::Cancelled(_))), "{paid:?}");
     assert_eq!(ann.money().await, [0, 1, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn no_cancelled_row_is_voided_before_its_mark() {
+    let (town, issuer) = Town::start().await;
+    let firm = town.funded(&issuer, "firm", 1000).await;
+    // Three such keys fill a transaction.
+    let name = "m".repeat(60);
+    let file = town.payroll(&issuer, &[1, 20, 300]);
+    town.cut_off(&firm, &["payout", &file, "--key", &name])
+        .await;
+    town.go_offline();
+    for row in 1..=3 {
+        assert_eq!(firm.hurried(&["cancel", &format!("{name}:{row}")]).await, 3);
+    }
+    let open = firm.open().await;
+    let (mut events, mut rows, mut marks) = (open.events(), 0, 0);
+    town.go_online();
+    while rows < 3 {
+        if let Event::Settled(settled) = timeout(PATIENCE, events.recv()).await.unwrap().unwrap() {
+            let keys = settled.voided.iter();
+            let voided_rows = keys.filter(|it| it.as_str().starts_with(&name)).count();
+            rows += voided_rows;
+            marks += settled.voided.len() - voided_rows;
+            assert!(marks >= rows, "{marks} marks for {rows} rows");
+        }
+    }
     town.network.finish().await;
 }
 

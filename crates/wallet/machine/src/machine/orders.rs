@@ -8,6 +8,9 @@ use std::{
 use super::{CallId, Exposure, Limit, List, OpenOrder, chain::Serial, lists::Lists};
 use crate::{Action, Failure, Key, Order, Time};
 
+/// The places before this one are for the voids that go first.
+const AFTER_THE_FRONT: u64 = 1 << 63;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
     Waiting,
@@ -132,7 +135,7 @@ pub(super) struct Orders {
     to_void: BTreeSet<u64>,
     /// Of those that are not doomed.
     give_up_times: BTreeSet<(Time, u64)>,
-    next_place: u64,
+    arrivals: u64,
     ties: Vec<Tie>,
     pub lists: Lists,
     /// Those that the store lacks, or has another limit for.
@@ -225,8 +228,17 @@ impl Orders {
     }
 
     pub fn push(&mut self, pending: Pending) {
-        let place = self.next_place;
-        self.next_place += 1;
+        self.push_from(AFTER_THE_FRONT, pending);
+    }
+
+    /// Ahead of all that [`push`](Self::push) has taken or will take.
+    pub fn push_to_front(&mut self, pending: Pending) {
+        self.push_from(0, pending);
+    }
+
+    fn push_from(&mut self, first_place: u64, pending: Pending) {
+        let place = first_place + self.arrivals;
+        self.arrivals += 1;
         self.places.insert(pending.order.key.clone(), place);
         self.list(place, pending.listing());
         self.all.insert(place, pending);

@@ -2,7 +2,7 @@
 
 use super::{
     Limit, Wallet,
-    orders::{Pending, Stage, Voiding},
+    orders::{Orders, Pending, Stage, Voiding},
 };
 use crate::{Failure, Key};
 
@@ -68,10 +68,20 @@ impl Wallet {
     /// Voids a key that has failed before, unless it is unfinished. That ends in a `Failed` event, or
     /// in `Committed` if a new try has paid it. Nothing is saved of it but its transaction.
     pub fn void(&mut self, key: &Key, failure: Failure) {
+        self.line_up_void(key, failure, Orders::push);
+    }
+
+    /// Like [`void`](Self::void), but no void that is built from now on commits before this one,
+    /// unless it too was given here.
+    pub fn void_first(&mut self, key: &Key, failure: Failure) {
+        self.line_up_void(key, failure, Orders::push_to_front);
+    }
+
+    fn line_up_void(&mut self, key: &Key, failure: Failure, push: fn(&mut Orders, Pending)) {
         let work = self.work.get_or_insert_default();
         if work.orders.get(key).is_none() {
             let bare = Pending::bare(key.clone(), self.core.next_call);
-            work.orders.push(bare);
+            push(&mut work.orders, bare);
             work.doom(&mut self.core, key, failure);
         }
     }

@@ -5,7 +5,10 @@
 //! of its own, and a new try passes over only the voids that are older than it.
 
 use super::{OpenWallet, Placed, Prepared, Terms, driver::Driver, tries::NewTry};
-use crate::{Error, Failure, Fate, Key, payout::mark_of};
+use crate::{
+    Error, Failure, Fate, Key,
+    payout::{is_mark, mark_of},
+};
 
 /// The voids that the file has and the ledger lacks.
 #[derive(Default)]
@@ -146,9 +149,17 @@ impl Driver {
 
     fn cancel_with_no_order(&mut self, key: &Key) -> Result<(), Error> {
         self.store.put_cancel(key)?;
-        self.wallet.void(key, Failure::Cancelled);
+        self.void(key, Failure::Cancelled);
         self.wallet.cancel(key);
         Ok(())
+    }
+
+    /// A device that reads a row's void must have its mark by then.
+    fn void(&mut self, key: &Key, failure: Failure) {
+        match is_mark(key) {
+            true => self.wallet.void_first(key, failure),
+            false => self.wallet.void(key, failure),
+        }
     }
 
     /// Whether another device may have undone the answer that the file has for `key`, if it has one.
@@ -199,7 +210,7 @@ impl Driver {
         }
         for owed in self.store.book().owed_voids()? {
             if self.wallet.pending(&owed.key).is_none() {
-                self.wallet.void(&owed.key, owed.failure);
+                self.void(&owed.key, owed.failure);
                 if owed.is_cancel {
                     self.wallet.cancel(&owed.key);
                 } else {
