@@ -187,6 +187,8 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - backup-16: [A resume with a slow date recorded nothing](bugs/backup-16-resume-with-a-slow-date-records-nothing.md)
 - backup-17: [Block 0 was never mended](bugs/backup-17-block-0-is-never-mended.md)
 - batch-1: [A long batch was paid out of its order](bugs/batch-1-long-batch-is-paid-out-of-order.md)
+- cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](bugs/cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
+- cancel-2: [A cancel was answered before its mark was in the ledger](bugs/cancel-2-cancel-answers-before-its-mark.md)
 - chain-1: [A control that meets a rollback erases the folder's freezes](bugs/chain-1-order-after-a-rollback-erases-the-freezes.md)
 - chain-2: [A resume from a second folder lifts a freeze that the backup holds](bugs/chain-2-resume-from-a-second-folder-undoes-a-kept-freeze.md)
 - chain-3: [A cut-off `credential replace pool` can never be finished](bugs/chain-3-cut-off-pool-key-change-cannot-be-repeated.md)
@@ -385,6 +387,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - surge-5: [A stopping gateway stays long after its jobs' deadlines](bugs/surge-5-gateway-outstays-a-stopped-network.md)
 - tests-1: [A moment's lag had a change of replicas refused](bugs/tests-1-a-moments-lag-refuses-a-change.md)
 - tests-2: [The links' tests failed when the machine paused](bugs/tests-2-links-tests-depend-on-the-machine.md)
+- tests-3: [Two tests that count a payment's packets depended on the machine](bugs/tests-3-packet-counts-depend-on-the-machine.md)
 - till-1: [A request read `expired`, and then `paid`](bugs/till-1-expired-request-turns-paid.md)
 - till-2: [A reclaim that waited across a loss of blocks was told that the payment is final](bugs/till-2-waiting-reclaim-is-called-final-after-a-loss.md)
 - till-4: [`watch` never printed beside steady commands on a slow link](bugs/till-4-watch-never-prints-beside-steady-commands.md)
