@@ -10,20 +10,28 @@ A run of the tests on a machine that was short of cores.
 
 ## Cause
 
-The payer is a real process with real timers, and to it a server that waits for a core looks like a lost packet. Which timer fired in that run is not known. Two were staged, each with a pause of 1.4 s. Paused dispatchers drew a probe, which is due 0.5 s after the acknowledgement. Paused gateways drew a handshake of 1,957 bytes, which is due when the acknowledgement is 0.25 s late. The second would also fail `after_an_hour_a_payment_is_one_call_in_one_packet_even_if_its_gateway_has_restarted`. The wallet did right in both.
+The payer is a real process with real timers, and to it a process that waits for a core looks like a lost packet. Which timer fired in that run is not known. Three were staged, and the wallet did right in each:
+
+| Stall | Drew | Because |
+|---|---|---|
+| The dispatchers, 1.4 s | A probe | It is due 0.5 s after the acknowledgement |
+| The gateways, 1.4 s | A handshake of 1,957 bytes | It is due when the acknowledgement is 0.25 s late |
+| The payer, 40 ms in `connect` | A repeat and that handshake | From 31 ms, the proxy's accept counts as the round trip |
+
+The last two would also fail `after_an_hour_a_payment_is_one_call_in_one_packet_even_if_its_gateway_has_restarted`.
 
 ## Fix
 
-The payer's monotonic clock stops 900 ms after its start, before either can rightly be due. First the wallet learns the link, until a command needs no session. Both tests now demand exactly one datagram and no TCP, where they allowed repeats and a hello.
+The wallet learns the link until a command needs no session. It then pays with its monotonic clock standing still. Both tests now demand exactly one datagram and no TCP, where they allowed repeats and a hello. One more payment, with the timers running, must make no second call.
 
 ## Tried and wrong guesses
 
-Weighed and left: a clock that stands still from the start, which would hide a timer that fires too early. One that is due after 900 ms is still hidden here. `a_cold_payment_is_one_packet_out_and_under_5_kb_in_all` runs the link's timers to the end.
+The clock first ran for 900 ms, to catch a timer that fires too early. That sent two datagrams in one of four runs on two busy cores, which led to the third stall. The link's timers are left to `a_cold_payment_is_one_packet_out_and_under_5_kb_in_all`, whose clock runs in step with its server.
 
 ## Test
 
-`CountingLink` in [waits.rs](../../crates/cli/tests/end_to_end/wallets/waits.rs). With the clock stopped, both staged pauses left one datagram and no TCP.
+`CountingLink` in [waits.rs](../../crates/cli/tests/end_to_end/wallets/waits.rs). It passed with all three stalls staged, and in eight of eight runs on two busy cores.
 
 ## Cost
 
-The tests take 2 to 5 s longer. They still need the gateway to read a request within the 9 s for which it is good.
+The tests take up to 6 s longer. They still need a payment to commit before its deadline, and the gateway to read it within 9 s.

@@ -1,7 +1,7 @@
 /* Faults of one process's machine, for LD_PRELOAD.
  *
  * DATE_OFF_BY   Seconds to add to the date. Monotonic clocks are left alone.
- * TIMERS_STOP   The monotonic clock stands still from this many ms after the start.
+ * TIMERS_STOP   If set, the monotonic clock stands still, at a time that the kernel's will not reach.
  * FAIL_READS    Reads of files whose path contains this fail with errno FAIL_WITH, for as long as
  *               the file FAIL_WHILE exists.
  * FAIL_ONCE     If set, the first such failure removes that file.
@@ -18,23 +18,11 @@
 #include <time.h>
 #include <unistd.h>
 
-#define NS 1000000000LL
-
-static long long stops_at;
-
-__attribute__((constructor)) static void start(void) {
-    struct timespec now;
-    const char *after_ms = getenv("TIMERS_STOP");
-    if (after_ms && !syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &now))
-        stops_at = now.tv_sec * NS + now.tv_nsec + atoll(after_ms) * (NS / 1000);
-}
-
 int clock_gettime(clockid_t clock, struct timespec *now) {
     int result = syscall(SYS_clock_gettime, clock, now);
     const char *off_by = getenv("DATE_OFF_BY");
     if (!result && off_by && clock == CLOCK_REALTIME) now->tv_sec += atoll(off_by);
-    if (!result && stops_at && clock == CLOCK_MONOTONIC && now->tv_sec * NS + now->tv_nsec > stops_at)
-        *now = (struct timespec){stops_at / NS, stops_at % NS};
+    if (clock == CLOCK_MONOTONIC && getenv("TIMERS_STOP")) *now = (struct timespec){1 << 30, 0};
     return result;
 }
 

@@ -46,8 +46,8 @@ async fn after_an_hour_a_payment_is_one_call_in_one_packet_even_if_its_gateway_h
     let (town, issuer) = Town::start().await;
     let (ann, gateway) = (town.person("ann").await, Peer::gateway(0));
     let link = CountingLink::of(&town, &issuer).await;
+    link.learn(&issuer).await;
     for restarts in [false, true] {
-        link.learn(&issuer).await;
         if restarts {
             town.network.kill(gateway);
             town.network.start(gateway).unwrap();

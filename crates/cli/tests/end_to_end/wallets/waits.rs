@@ -1,7 +1,8 @@
 //! Payments that have to wait: accepted, cancelled, and over a slow link.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use tally_api::datagram::Packet;
 use tally_node::{
     Role,
     testing::{Conditions, Proxy},
@@ -41,14 +42,9 @@ pub(super) struct CountingLink {
 }
 
 impl CountingLink {
-    const ROUND_TRIP: Duration = Duration::from_secs(1);
-    /// A gateway that is kept waiting for a core looks like a lost packet. So the payer's timers stop
-    /// just before a repeat, a probe or a handshake can rightly be due.
-    const TIMERS_STOP_MS: &str = "900";
-
     pub async fn of(town: &Town, person: &Person) -> Self {
         let conditions = Conditions {
-            round_trip: Self::ROUND_TRIP,
+            round_trip: Duration::from_secs(1),
             ..Conditions::default()
         };
         Self {
@@ -57,7 +53,7 @@ impl CountingLink {
         }
     }
 
-    /// Afterwards the wallet knows the round trip and trusts datagrams, and no session is ending.
+    /// Afterwards the wallet trusts datagrams, and no session is ending.
     pub async fn learn(&self, person: &Person) {
         let needs_no_session = async || {
             let before = self.proxy.traffic().tcp_bytes;
@@ -67,11 +63,12 @@ impl CountingLink {
         eventually("a command needs no session", needs_no_session).await;
     }
 
+    /// A process that waits for a core looks like a lost packet, so the payer's timers stand still.
     pub async fn assert_pays_in_one_datagram(&self, payer: &Person, to: &Person) {
         let mut pay = Command::new(TALLY);
         pay.args(["wallet", "-w", text(&payer.file), "pay", &to.address, "5"])
             .env("LD_PRELOAD", self.faults.library())
-            .env("TIMERS_STOP", Self::TIMERS_STOP_MS)
+            .env("TIMERS_STOP", "1")
             .kill_on_drop(true);
         let before = self.proxy.traffic();
         Ran(timeout(PATIENCE, pay.output()).await.unwrap().unwrap()).success();
@@ -89,6 +86,15 @@ async fn a_payment_from_a_new_process_is_one_datagram_and_its_answer() {
     let link = CountingLink::of(&town, &issuer).await;
     link.learn(&issuer).await;
     link.assert_pays_in_one_datagram(&issuer, &ann).await;
+
+    // With its timers running it may repeat the call, or probe for it, but it makes no other.
+    link.learn(&issuer).await;
+    let before = link.proxy.traffic().datagrams_up.len();
+    issuer.pay(&ann, 5, &[]).await;
+    let sent = link.proxy.traffic().datagrams_up.split_off(before);
+    let packets = sent.iter().map(|it| Packet::decode(it).unwrap());
+    let distinct: BTreeSet<_> = packets.map(|it| (it.call, it.index)).collect();
+    assert_eq!(distinct.len(), 1);
     town.network.finish().await;
 }
 
