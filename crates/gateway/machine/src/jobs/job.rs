@@ -239,6 +239,8 @@ pub(crate) struct Job<C> {
     pub queued_since: Instant,
     /// A payment is built on this claim, and this is the payment's place.
     pub lifted_to: Option<Instant>,
+    /// This payment has lifted a long chain of claims, whose new quotes may take until then.
+    pub awaits_quotes_until: Option<Instant>,
     pub patience_ends: Instant,
     /// Any copy or hold that a peer was given lasts at least for the patience that ends then.
     pub word_ends: Instant,
@@ -278,6 +280,7 @@ impl<C> Job<C> {
             arrived,
             queued_since: arrived,
             lifted_to: None,
+            awaits_quotes_until: None,
             promise: Promise::None,
             hold: None,
             patience_ends,

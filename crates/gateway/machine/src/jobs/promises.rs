@@ -95,6 +95,9 @@ impl<C: Caller> Jobs<C> {
     /// Whether its own proof and its parent's should come well within its time.
     pub(super) fn timing(&self, chain: &Chain, now: Instant, id: JobId) -> Timing {
         let job = &self.table[id];
+        if job.awaits_quotes_until > Some(now) {
+            return Timing::Late;
+        }
         let (mut wait, mut ready_by) = (job.wait_for_proof(now), job.ready_by());
         if job.account != Account::Extended
             && let Some(parent) = self.best_parent(id)

@@ -21,10 +21,13 @@ use crate::{
     Caller,
     accounts::State,
     chain::Chain,
-    limits::{ATTEMPTS, ORPHAN_WAIT, SMALLEST_FULL_BATCH_BYTES},
+    limits::{ACCEPT_AFTER, ATTEMPTS, ORPHAN_WAIT, SMALLEST_FULL_BATCH_BYTES},
     outbox::{Outbox, Purpose},
     reads::too_many_reads,
 };
+
+/// With more below a payment, the pool counts their account as heavy, and may put them far back.
+const FEW_CLAIMS: usize = 3;
 
 enum Ground {
     /// The account's state itself.
@@ -192,12 +195,24 @@ impl<C: Caller> Jobs<C> {
         };
         let parents = self.table.parents(&job.intent);
         let claims = parents.filter(|(_, it)| it.is_unlifted_claim());
-        for claim in Rivals::from_iter(claims.map(|it| it.0)) {
+        let claims = Rivals::from_iter(claims.map(|it| it.0));
+        if own_place.is_some() && !claims.is_empty() && self.tops_many_queued_claims(id) {
+            self.table[id].awaits_quotes_until = Some(out.now + ACCEPT_AFTER);
+            self.marked.push_back(id);
+        }
+        for claim in claims {
             self.table[claim].lift_to(place);
             self.tell_of_lift(out, claim);
             self.mark_rivals(claim);
             self.marked.push_back(claim);
         }
+    }
+
+    fn tops_many_queued_claims(&self, id: JobId) -> bool {
+        let line = std::iter::successors(self.best_parent(id), |id| self.best_parent(*id));
+        let is_queued_claim = |it: &&Job<C>| it.intent.is_claim && it.ready_at().is_some();
+        let mut claims = line.map(|id| &self.table[id]).take_while(is_queued_claim);
+        !self.table[id].is_promised() && claims.nth(FEW_CLAIMS).is_some()
     }
 
     fn tell_of_lift(&self, out: &mut Outbox<C>, id: JobId) {

@@ -92,6 +92,31 @@ fn a_payment_is_accepted_on_claims_that_could_not_be_promised_until_it_lifted_th
 }
 
 #[test]
+fn a_payment_on_many_claims_is_not_accepted_before_the_pool_has_spaced_them_out() {
+    for (lifted_wait, is_promised) in [(100, false), (10, true)] {
+        let mut world = queue_of(10);
+        world.pool.lifted_quote = Some(Duration::from_secs(lifted_wait));
+        let mut next = world.first(1);
+        for note in 1..=8 {
+            let claim = due_in(&world, &claiming(&world, &next, note), 200_000);
+            world.prove(&claim);
+            next = world.child(&claim);
+        }
+        world.run(100);
+        let payment = due_in(&world, &next, 70_000);
+        let phone = world.prove(&payment);
+        world.run(2000);
+        still_queued(&phone);
+        let again = world.prove(&payment);
+        world.run(100);
+        match is_promised {
+            true => assert!(again.is_accepted()),
+            false => _ = still_queued(&again),
+        }
+    }
+}
+
+#[test]
 fn a_job_is_not_accepted_if_one_below_it_may_be_too_late() {
     let mut world = queue_of(10);
     let first = due_in(&world, &world.first(1), 8000);

@@ -22,6 +22,8 @@ pub struct Pool {
     pub quote: Option<Duration>,
     /// What it says of the longest wait of a payment, and of a claim.
     pub longest_waits: [Duration; 2],
+    /// What it says of a lifted claim's wait, once it has spaced out the chain.
+    pub lifted_quote: Option<Duration>,
     pub is_unreachable: bool,
     pub is_full: bool,
     /// A dispatcher answers, and has no prover.
@@ -74,6 +76,14 @@ impl World {
             Command::Lift { job, waited } => {
                 let nonce = self.pool.jobs.get(&job).map(|it| it.intent.nonce());
                 self.pool.lifted.extend(nonce.map(|it| (it, waited)));
+                if let Some(wait) = self.pool.lifted_quote {
+                    let quote = Event::Queued {
+                        job,
+                        wait,
+                        longest_wait: wait,
+                    };
+                    self.after(50 * MS, move |it| it.tell(quote));
+                }
             }
             Command::Promise(id) => {
                 self.pool.promised += usize::from(self.pool.jobs.contains_key(&id))
