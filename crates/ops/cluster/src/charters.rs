@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tally_api::{
@@ -201,7 +201,7 @@ impl Operator {
         retires: bool,
         change: impl Fn(&mut Charter) -> Result<()>,
     ) -> Result<()> {
-        let [proposed, passed]: [Mutex<Option<Arc<Charter>>>; 2] = Default::default();
+        let [proposed, passed, ordered]: [Mutex<Option<Arc<Charter>>>; 3] = Default::default();
         let refusal = Mutex::new(None);
         let needed = async || {
             // First, so that the charter of the resume is known before any leap.
@@ -221,6 +221,11 @@ impl Operator {
                 in_force.serial == newest,
                 "the ledger lacks charter {newest}: if its block was lost, run `tally backup resume --unnoticed`"
             );
+            let settled = ordered.lock().take_if(|it| it.serial <= in_force.serial);
+            if settled.is_some_and(|it| it != in_force) {
+                self.stand_back().await;
+                bail!("another command is changing the charter");
+            }
             let time_ms = date_of_next_charter(&in_force, &tip);
             let (mut proposed, mut passed) = (proposed.lock(), passed.lock());
             let must_pass = || -> Result<bool> {
@@ -250,6 +255,7 @@ impl Operator {
                         }
                     };
                     let same = passed.take().filter(is_own).unwrap_or_else(|| same.into());
+                    *ordered.lock() = Some(same.clone());
                     return Ok(vec![Directive::Charter(passed.insert(same).clone())]);
                 }
                 _ => match self.next_charter(&in_force, rules.height, time_ms, &change) {
@@ -257,6 +263,7 @@ impl Operator {
                     Err(error) => *refusal.lock() = Some(error),
                 },
             }
+            ordered.lock().clone_from(&proposed);
             let next = proposed.iter().filter(|_| refusal.lock().is_none());
             Ok(next.map(|it| Directive::Charter(it.clone())).collect())
         };
@@ -264,6 +271,15 @@ impl Operator {
         refusal.into_inner().map_or(Ok(()), Err)?;
         self.share_charter()?;
         self.write_client_file()
+    }
+
+    /// A retirement needs two serials in a row, so two commands could take each other's for ever.
+    async fn stand_back(&self) {
+        anstream::eprintln!(
+            "Another command's change came first. This one waits, and tries again."
+        );
+        let tries = rand::random_range(1.0..3.0);
+        tokio::time::sleep(self.pause_between_tries().mul_f64(tries)).await;
     }
 
     /// Wallets may hold charters of lost blocks, and ignore any other up to those serials. So after a

@@ -118,8 +118,11 @@ impl Operator {
         limit: Duration,
         attempt: impl AsyncFn() -> Result<T>,
     ) -> Result<T> {
-        let pause = self.genesis().shortest_interval() * UPGRADE_LEAD_BLOCKS as u32;
-        retry(limit, pause, || attempt()).await
+        retry(limit, self.pause_between_tries(), || attempt()).await
+    }
+
+    pub(crate) fn pause_between_tries(&self) -> Duration {
+        self.genesis().shortest_interval() * UPGRADE_LEAD_BLOCKS as u32
     }
 
     pub(crate) async fn read_chain(&self) -> Result<ChainState> {

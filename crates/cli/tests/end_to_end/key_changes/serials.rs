@@ -1,11 +1,12 @@
 //! Serials that were given out where the operator's folder cannot see them.
 
+use rustix::process::Signal;
 use tally_cluster::Operator;
 use tally_node::{Peer, Role};
 use tally_protocol::Directive;
 
 use super::Cutter;
-use crate::harness::{Network, copy_of_operator, run, text};
+use crate::harness::{Network, copy_of_operator, eventually, run, text};
 
 /// Makes a certificate for `node` with a serial that no charter has, and that no node shows. Then a
 /// second copy of the folder runs `command`.
@@ -33,6 +34,27 @@ async fn a_replacement_retires_a_monitor_that_another_folder_issued_on_a_spent_s
 async fn a_revocation_retires_such_a_certificate_of_a_gateway() {
     let revoke = ["credential", "revoke", "gateway-1"];
     assert_retires_an_unseen_certificate(Peer::gateway(1), &revoke).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_whose_serial_another_copy_has_taken_stands_back_and_then_holds() {
+    let network = Network::start().await;
+    let (cutter, second) = (Cutter::new(&network).await, copy_of_operator(network.dir()));
+    let replace = ["credential", "replace", "dispatcher-1"];
+    let first = cutter.spawn(&replace, Signal::STOP, "dispatcher-1", 1);
+    let has_chosen = async || first.is_stopped().then_some(());
+    eventually("it has chosen its serial", has_chosen).await;
+    (run(["credential", "publish", "--dir", text(second.path())]).await).success();
+
+    let errors = first.errors.clone();
+    first.go_on().await;
+    let said = std::fs::read_to_string(errors).unwrap();
+    assert!(
+        said.contains("Another command's change came first"),
+        "{said}"
+    );
+    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    assert!(charter.has_retired("dispatcher-1", 0));
 }
 
 #[tokio::test(flavor = "multi_thread")]
