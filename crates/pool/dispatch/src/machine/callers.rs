@@ -92,13 +92,8 @@ impl Dispatcher {
     /// lose nothing by waiting for `twin`.
     pub(super) fn can_stand_for(&self, twin: JobKey, key: JobKey) -> bool {
         let (twin, entry) = (&self.jobs[&twin], &self.jobs[&key]);
-        let is_ahead = match twin.applicant.class == entry.applicant.class {
-            true => twin.asked <= entry.asked,
-            false => twin.applicant.class == Class::Payment,
-        };
         twin.job.sealed.intent == entry.job.sealed.intent
-            && is_ahead
-            && entry.due.is_none()
+            && [entry.applicant.class, Class::Payment].contains(&twin.applicant.class)
             && twin.callers.len() + entry.callers.len() <= self.config.max_copies
     }
 
@@ -106,6 +101,12 @@ impl Dispatcher {
     pub(super) fn join_twin(&mut self, now: Time, key: JobKey, twin: JobKey) {
         let entry = self.remove_job(now, key).expect("the caller found the job");
         self.extend_deadline(twin, entry.deadline);
+        if let Some(due) = entry.due {
+            self.make_due_by(twin, due);
+        }
+        if self.jobs[&twin].applicant.class == entry.applicant.class {
+            self.backdate(twin, entry.asked);
+        }
         let waits = self.waits_of(now, twin).expect("it has a share");
         for caller in entry.callers {
             self.note_call(caller, twin);

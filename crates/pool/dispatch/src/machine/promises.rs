@@ -72,12 +72,22 @@ impl Dispatcher {
     }
 
     pub fn handle_promise(&mut self, now: Time, key: JobKey) {
-        let Some(entry) = self.jobs.get_mut(&key).filter(|it| it.due.is_none()) else {
-            return;
-        };
-        let due = now + longest_promise(entry.deadline.saturating_sub(now));
-        entry.due = Some(due);
+        if let Some(entry) = self.jobs.get(&key).filter(|it| it.due.is_none()) {
+            self.make_due_by(
+                key,
+                now + longest_promise(entry.deadline.saturating_sub(now)),
+            );
+        }
+    }
+
+    pub(super) fn make_due_by(&mut self, key: JobKey, due: Time) {
+        let entry = self.jobs.get_mut(&key).expect("the caller found the job");
+        let due = entry.due.map_or(due, |it| it.min(due));
+        let before = entry.due.replace(due);
         if let Some((class, rank)) = entry.queued_as() {
+            if let Some(before) = before {
+                self.promised.remove(class, rank, before);
+            }
             self.promised.insert(class, rank, due, key);
         }
     }

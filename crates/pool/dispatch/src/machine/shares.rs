@@ -137,6 +137,17 @@ impl Dispatcher {
         self.quote_if_put_back(now, key, asked);
     }
 
+    /// Gives a job that has a share the place of an earlier twin, unless that share has put it back.
+    pub(super) fn backdate(&mut self, key: JobKey, asked: Time) {
+        let rank = self.rank_of(key);
+        let entry = &self.jobs[&key];
+        if asked < entry.asked && rank.place <= entry.asked {
+            let Applicant { account, class, .. } = entry.applicant;
+            self.shares.disordered.insert(account);
+            self.queue_at(key, class, asked.min(rank.place), rank.is_heavy);
+        }
+    }
+
     fn quote_if_put_back(&mut self, now: Time, key: JobKey, from: Time) {
         if self.rank_of(key).place > from + self.config.min_come_back {
             self.quote(now, key);

@@ -1,5 +1,7 @@
 //! Checks, chains, rivals and each account's share.
 
+use std::time::Duration;
+
 use tally_dispatch::machine::*;
 
 use crate::pool::*;
@@ -351,4 +353,31 @@ fn a_chain_that_is_sealed_anew_shares_the_first_ones_places_and_proofs() {
         pool.turn_of(1003).unwrap()
     };
     assert!(proved_after(3) <= proved_after(1));
+}
+
+#[test]
+fn promised_twins_that_come_from_a_dead_dispatcher_share_proofs_in_any_order() {
+    for waited_ms in [[0, 200, 400], [400, 200, 0]] {
+        let mut pool = Pool::new(1, 2);
+        (0..50).for_each(|number| pool.ask(payment(number)));
+        let firsts = [1000, 1010, 1020];
+        for (first, waited_ms) in firsts.into_iter().zip(waited_ms) {
+            for nonce in 0..4 {
+                let mut request = payment(first + nonce);
+                request.job.sealed.intent = payment(1000 + nonce).job.sealed.intent;
+                request.waited = Duration::from_millis(waited_ms);
+                (request.moved, request.check) = (true, true);
+                pool.ask(link(request, PAYER, nonce));
+                pool.input(|machine, now| machine.handle_promise(now, (first + nonce).into()));
+            }
+        }
+        pool.run(60 * PROOF);
+        for nonce in 0..4 {
+            let [a, b, c] = firsts.map(|first| pool.answer(first + nonce));
+            assert!(
+                matches!(a, Some(Answer::Proved(_))) && a == b && b == c,
+                "{a:?} {b:?} {c:?}"
+            );
+        }
+    }
 }
