@@ -7,7 +7,7 @@
 **Cause.** A job is an intent with its sealed bytes, so that a stranger's witness never stands in for the owner's. Each twin was therefore charged to the account's share, which put the payment's place past its deadline.
 
 **Fix.** Once both have passed their checks, either witness will do. A twin's callers then join the queued job for that intent ([callers.rs](../../crates/pool/dispatch/src/machine/callers.rs)), and the account is charged once.
-A twin stays apart if joining would cost it a better place or a promise, or if the first has left the queue. It is then a rival, as before.
+A twin stays apart, as a rival, if the first has left the queue or waits in a worse class. At first so did one with a better place or a promise, which left [twins-3](twins-3-twins-part-again-when-their-dispatcher-dies.md).
 
 **Result.** In the case that showed it all 8 payments commit in 10.5 to 11 s, of which 4 heard `accepted`. With 25 s to live all 8 hear it, and commit as soon. One run each.
 
