@@ -363,6 +363,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - seal-7: [`--finish` passes over nodes whose status port is silent](bugs/seal-7-finish-passes-over-a-silent-node.md)
 - seal-8: [What a move left behind, and another network's status page](bugs/seal-8-what-a-move-left-behind.md)
 - serial-1: [The new checks on changes of keys refuse too much, or too little](bugs/serial-1-checks-on-keys-refuse-too-much-or-too-little.md)
+- serial-6: [Two copies of the operator's folder outbid each other until both time out](bugs/serial-6-two-copies-starve-each-other.md)
 - served-1: [A drill's gateway that is long gone makes production declare a loss](bugs/served-1-stray-gateway-holds-production-later.md)
 - served-2: [A drill's gateway gives production's gateways and wallets the drill's charter](bugs/served-2-drills-charter-ends-productions-gateways.md)
 - served-3: [No witness of a rollback is heard after every replica got new keys](bugs/served-3-no-witness-after-every-replica-was-rekeyed.md)
@@ -402,6 +403,8 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - tools-3: [A resume voided the proofs of blocks that rolled-back replicas had made](bugs/tools-3-resume-voids-the-proofs-of-held-blocks.md)
 - tools-4: [`tally status` calls a working chain stalled](bugs/tools-4-status-calls-a-working-chain-stalled.md)
 - twins-1: [A job hears `accepted` while its own gateway holds the rival that beats it](bugs/twins-1-accepted-beside-a-later-unchecked-rival.md)
+- twins-2: [A payment on many claims hears `accepted` before the pool has spaced them out](bugs/twins-2-payment-on-claims-is-accepted-before-their-quotes.md)
+- twins-3: [Accepted twins are charged apart again after their dispatcher is killed](bugs/twins-3-twins-part-again-when-their-dispatcher-dies.md)
 - vault-1: [An unreadable sector in `data/chain` keeps a replica from starting](bugs/vault-1-unreadable-chain-label-crash-loop.md)
 - vault-2: [A save of an emptied replica deletes the only backup](bugs/vault-2-save-of-an-emptied-replica-prunes-the-backup.md)
 - vault-3: [Damage in `data/store-segments` ends a replica's backups](bugs/vault-3-damaged-list-of-segments.md)
