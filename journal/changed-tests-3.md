@@ -131,3 +131,5 @@ A model that wrote none of them read each against what it replaced, and ran none
 | `a_file_whose_committed_keys_do_not_add_up…` | **As strict.** Its own connection must now get past the sums of rows to make the same damage |
 | merchant-12's case | Still an expected failure, for what remains on a second device |
 | The cases of revive-2, record-12, vault-1 and till-4 | Deleted as fixed. Each has an end-to-end test in its place |
+| The two tests that count a payment's packets | **Stricter in their counts**: one datagram, and no TCP. But the payer's timers stand still, so the limit on bytes no longer covers repeats |
+| `a_later_chain_is_a_drills_if_this_one_ran_beside_it` | **One answer is reversed**: `is_lost(900, 200)` must now hold, and five cases are new. Its author says that the old case is a real rollback under a wrong date. No other model has confirmed that |

@@ -135,3 +135,33 @@ The same kind of machine, and the same commands for the evening peak and the com
 | New 3 | 343; 504; 617; 961 | 509 | **107** | 232 | 293.5; 349 | 289.5; 348 |
 
 Every percentile is within 4 ms of the old program's range, and the CPU is above it in one run. **The longest stall is again longer in every new run**, by about 45 ms at the median. We did not trace it.
+
+### 48f671c6
+
+The same kind of machine, and the same commands for the surge and the command line. The payrolls were
+`tally bench workloads/payrolls.toml --out payrolls --scale 0.25 --set wallets=200000 --until 40`. Every run was valid with a clean audit, no payroll had an unpaid tap,
+and every balance was right. The evening peak was not run. **The later fixes to twins, and to when a gateway says "accepted", were not timed.**
+
+| Surge | Heard "accepted" | Of those, never committed | Taps unpaid | Ordinary taps | Their p50; p99; p99.9; longest, ms | Servers' CPU, µs |
+|---|---|---|---|---|---|---|
+| Old 1 | 49,484 | 35 | 1.443% | 21,177 | 398; 1,107; 1,604; 4,814 | 764 |
+| New 1 | 45,708 | 0 | 1.418% | 21,595 | 398; **2,091; 7,493; 10,029** | 797 |
+| Old 2 | 49,434 | 38 | 1.442% | 21,224 | 399; 1,097; 1,716; 4,646 | 805 |
+| New 2 | 45,713 | 0 | 1.417% | 21,616 | 399; **2,217; 9,694; 10,478** | 753 |
+| Old 3 | 49,448 | 30 | 1.431% | 21,218 | 396; 1,106; 1,676; 7,573 | 859 |
+| New 3 | 45,784 | 0 | 1.427% | 21,547 | 391; **1,668; 6,099; 9,774** | 837 |
+
+| Run | Payrolls: ordinary p50; p99; p99.9; longest, ms | Claim lag p99 | Servers' CPU, µs | `pay`: median; worst, ms | `pay --key` |
+|---|---|---|---|---|---|
+| Old 1 | 337; 500; 647; 1,048 | 5,852 | 423 | 300.5; 350 | 285.5; 340 |
+| New 1 | 336; 499; 645; 1,136 | 5,831 | 430 | 291; 344 | 290.5; 351 |
+| Old 2 | 337; 498; 638; 1,083 | 5,850 | 418 | 294; 348 | 289; 348 |
+| New 2 | 339; 503; 653; 1,083 | 5,872 | 488 | 298; 354 | 288; 348 |
+| Old 3 | 340; 504; 656; 1,176 | 5,900 | 498 | 302; 359 | 294; 347 |
+| New 3 | 338; 501; 641; 1,270 | 5,856 | 432 | 308; 362 | 296.5; 348 |
+
+- **No accepted payment was lost in the surge**, against 30 to 38. About 7.5% fewer hear "accepted".
+- **The surge's ordinary p99 is 1.7 to 2.2 s against 1.1**, and its p99.9 is 6.1 to 9.7 s against 1.6 to 1.7. About 380 more taps count as ordinary, since their phones stay online. That is enough to explain it, but we did not trace these runs.
+- Payrolls and the command line show no clear change.
+
+A model that tested the pool saw one more cost of queue-1's fix. Of payments with 20 s to live that rested on 20 queued claims, 10 of 12 heard `POOL_FULL` and expired. On f36c083a all 6 committed.
