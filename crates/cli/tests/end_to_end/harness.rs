@@ -42,7 +42,7 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 /// Each network is nine processes, which mostly wait.
 static NETWORKS_AT_ONCE: LazyLock<Semaphore> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new((cores / 4).max(4))
+    Semaphore::new((cores / 3).max(4))
 });
 
 pub async fn turn() -> SemaphorePermit<'static> {
