@@ -168,6 +168,13 @@ async fn issue(dir: &Path, kind: Kind) -> Result<()> {
     if role == Role::Gateway {
         announce_gateways(&operator).await?;
     }
+    if role == Role::Dispatcher
+        && let Err(why) = operator.note_dispatchers().await
+    {
+        println!(
+            "Other copies of the operator's folder have not been told ({why:#}): refresh them."
+        );
+    }
     operator.finish_issue()
 }
 

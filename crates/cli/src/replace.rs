@@ -12,6 +12,9 @@ pub struct Args {
     /// End the old key, once every node has the new one. For pool, tls-authority and a prover.
     #[arg(long)]
     finish: bool,
+    /// End it although this node does not answer. If it runs on the old key, it is shut out.
+    #[arg(long, value_name = "NODE", requires = "finish")]
+    without: Vec<Peer>,
     /// For issuer: the first owner key of the account that takes over, in place of a new issuer.key.
     #[arg(long, value_name = "PUBLIC_KEY")]
     owner: Option<PublicKey>,
@@ -22,6 +25,7 @@ pub async fn run(
     Args {
         what,
         finish,
+        without,
         owner,
     }: Args,
 ) -> Result<()> {
@@ -47,7 +51,7 @@ pub async fn run(
             .await
             .map(|()| copy("the provers' folders"))?,
         ("pool", _, true) => {
-            operator.finish_pool_key().await?;
+            operator.finish_pool_key(&without).await?;
             "Wallets now seal their witnesses to the new key.".to_owned()
         }
         ("tls-authority", _, false) => {
@@ -55,7 +59,7 @@ pub async fn run(
             copy("the nodes' folders") + " Issue monitors' folders again."
         }
         ("tls-authority", _, true) => {
-            operator.finish_tls_authority().await?;
+            operator.finish_tls_authority(&without).await?;
             "Only the new TLS authority is trusted.".to_owned()
         }
         ("ticket", ..) => operator
@@ -68,7 +72,7 @@ pub async fn run(
             copy(&format!("the files of {node}"))
         }
         (_, Some(node), true) => {
-            operator.finish_prover_key(node).await?;
+            operator.finish_prover_key(node, &without).await?;
             format!("The old keys of {node} are revoked.")
         }
         (_, Some(node), false) => {

@@ -178,6 +178,26 @@ async fn a_stopping_gateway_stays_until_another_has_its_accepted_payments() {
     network.finish().await;
 }
 
+#[tokio::test]
+async fn a_revoked_gateway_does_not_stay_for_payments_that_nobody_will_take_from_it() {
+    let network = Network::start().await;
+    let payments = chain(&network, &mut network.account(), 3).await;
+    detail_becomes(&network, "lacks_standby", |it| it == false).await;
+    network
+        .commit(&chain(&network, &mut network.account(), 1).await[0])
+        .await;
+    accept_in_an_outage(&network, &payments).await;
+    let [revoked, standby] = [0, 1].map(Peer::gateway);
+    network.kill(standby);
+    detail_becomes(&network, "holds_last_copies", |it| it == true).await;
+    network.pause(revoked).unwrap();
+    let replicas = network.nodes_of(Role::Replica);
+    replicas.iter().for_each(|it| network.start(*it).unwrap());
+    let revoke = ["credential", "revoke", "gateway-0"];
+    network.tally(&revoke).await.success();
+    network.stop(revoked).await.unwrap();
+}
+
 /// Kills the replicas, and has gateway 0 accept the payments.
 async fn accept_in_an_outage(network: &Network, payments: &[SignedIntent]) {
     let replicas = network.nodes_of(Role::Replica);

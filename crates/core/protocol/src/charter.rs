@@ -73,6 +73,7 @@ pub struct ListedGateway {
 }
 
 /// The certificates of `node`, such as `gateway-2`, that were issued before charter `serial`.
+/// With a serial of 0 it retires nothing, and `node` is a note between the operator's tools.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Retired {
     pub node: String,
@@ -263,7 +264,7 @@ impl Charter {
         let retired = self
             .retired
             .iter()
-            .filter(|it| !earlier.retired.contains(it));
+            .filter(|it| it.serial > 0 && !earlier.retired.contains(it));
         (changed.chain(retired.map(|it| format!("certificates of {}", it.node)))).collect()
     }
 

@@ -48,8 +48,9 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let mut tasks = JoinSet::new();
     tasks.spawn_on(driver.run(calls, gate, shutdown.clone()), &threads::home());
     tasks.spawn(report_health(figures.clone(), health.clone()));
-    tasks.spawn(drain(figures.clone(), shutdown, drained.clone()));
-    status::publish(move || node_status(&figures.borrow()));
+    let (own, shown) = (folder.clone(), folder.clone());
+    tasks.spawn(drain(own, figures.clone(), shutdown, drained.clone()));
+    status::publish(move || node_status(&figures.borrow(), is_retired(&shown)));
 
     let reflection = || {
         tonic_reflection::server::Builder::configure()
@@ -85,14 +86,25 @@ async fn report_health(mut figures: watch::Receiver<Figures>, health: HealthRepo
     }
 }
 
+/// The replicas refuse a revoked gateway before it gets the block that says so. Their handshakes still
+/// bring it the charter.
+fn is_retired(folder: &NodeFolder) -> bool {
+    let serial = folder.tls.certificate().serial;
+    (folder.genesis().keys()).has_retired(&folder.peer().to_string(), serial)
+}
+
 async fn drain(
+    folder: NodeFolder,
     mut figures: watch::Receiver<Figures>,
     shutdown: CancellationToken,
     drained: CancellationToken,
 ) {
     shutdown.cancelled().await;
-    let may_stop = |it: &Figures| it.unfit == Some(Unfit::Draining) && !it.holds_last_copies;
-    let is_done = |it: &Figures| may_stop(it) && it.jobs + it.reads == 0;
+    // Nobody takes a revoked gateway's jobs or copies.
+    let is_shut_out = || is_retired(&folder);
+    let has_copied = |it: &Figures| it.unfit == Some(Unfit::Draining) && !it.holds_last_copies;
+    let may_stop = |it: &Figures| has_copied(it) || is_shut_out();
+    let is_done = |it: &Figures| has_copied(it) && it.jobs + it.reads == 0 || is_shut_out();
     let period = DRAIN_ANSWERS * SLOWEST_ANSWER;
     if timeout(period, figures.wait_for(is_done)).await.is_err() {
         while timeout(period, figures.wait_for(may_stop)).await.is_err() {
@@ -115,13 +127,14 @@ fn state(figures: &Figures) -> &'static str {
     }
 }
 
-fn node_status(figures: &Figures) -> NodeStatus {
+fn node_status(figures: &Figures, is_retired: bool) -> NodeStatus {
+    let is_revoked = is_retired || figures.unfit == Some(Unfit::Revoked);
     let state = state(figures);
     NodeStatus {
         ready: state == SERVING && figures.usable_replicas > 0,
         state: state.to_owned(),
         height: figures.height,
-        alarm: (figures.unfit == Some(Unfit::Revoked)).then(|| "its key is revoked".to_owned()),
+        alarm: is_revoked.then(|| "its key is revoked".to_owned()),
         details: serde_json::json!({
             "refusing_because": figures.unfit.map(|why| why.to_string()),
             "trouble": figures.trouble.map(|(why, _)| why.to_string()),

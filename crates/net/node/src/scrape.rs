@@ -21,9 +21,6 @@ const MAX_ANSWER_BYTES: usize = 4 << 20;
 pub struct Scraper(TlsConnector);
 
 impl Scraper {
-    /// The error when the time runs out. A stopped node's port refuses at once.
-    pub const NO_ANSWER: &str = "no answer";
-
     /// `tls` is an operator's or a monitor's identity.
     pub fn new(tls: &Tls) -> Result<Self> {
         Ok(Self(Arc::new(tls.client_config()?).into()))
@@ -51,7 +48,7 @@ impl Scraper {
         tokio::time::timeout(TIMEOUT, exchange)
             .await
             .ok()
-            .context(Self::NO_ANSWER)?
+            .context("no answer")?
     }
 }
 

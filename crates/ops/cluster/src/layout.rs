@@ -11,6 +11,8 @@ use smart_default::SmartDefault;
 use tally_node::{Peer, Role};
 use tally_protocol::{Charter, Member};
 
+use crate::notes::noted_dispatchers;
+
 /// Phones are told every gateway's zone.
 const MAX_ZONE_BYTES: usize = 32;
 /// Lists of addresses have a place for each index up to the highest.
@@ -192,14 +194,16 @@ impl Layout {
         Ok(())
     }
 
-    /// Lists each replica where `charter` has it. A move that was cut off, or that another copy of the
-    /// operator's folder made, has not changed this list.
+    /// Lists each replica where `charter` has it, and each dispatcher that it notes. A move that was cut
+    /// off, or a command from another copy of the operator's folder, has not changed this list.
     pub(crate) fn follow(&mut self, charter: &Charter) {
         for member in &charter.replicas {
             if let Some(moved) = self.with_moved(member) {
                 *self = moved;
             }
         }
+        let known = self.of(Role::Dispatcher).count();
+        self.0.extend(noted_dispatchers(charter).skip(known));
     }
 
     /// Its ports are chosen as the move chose them.

@@ -12,6 +12,7 @@ mod layout;
 mod local;
 mod loss;
 mod node_folders;
+mod notes;
 mod operator;
 mod orderer;
 mod other_copies;

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tally_node::{Peer, Role};
 use tally_protocol::{PublicKey, SealingKey};
 
-use crate::{NodeReport, Operator};
+use crate::{NodeReport, Operator, notes::noted_keys};
 
 const LACKS_POOL_KEY: &str = "this folder lacks a key of the pool that another copy has made: copy \
     secrets/pool-*.key into it from that copy, or from a prover. If they are lost, stop every \
@@ -82,30 +82,38 @@ impl Operator {
         Ok(())
     }
 
-    /// Fails if anything shows that a listed prover has a key which the register lacks. Call it once
-    /// the revocations have been read.
+    /// Fails if anything shows that a prover has a key which the register lacks. Call it once the
+    /// revocations have been read.
     pub async fn check_knows_keys_of(&self, node: Peer) -> Result<()> {
-        if node.role != Role::Prover || self.layout().place(node).is_err() {
-            return Ok(());
-        }
         let (issued, revoked) = (self.issued()?, self.recorded_as_revoked()?);
-        let Some(line) = issued.iter().find(|it| it.name == node.to_string()) else {
+        let name = node.to_string();
+        let own = Vec::from_iter(issued.iter().filter(|it| it.goes_by(&name)));
+        let Some(newest) = own.last().filter(|_| node.role == Role::Prover) else {
             return Ok(());
         };
         let status = self.status(node).await.unwrap_or_default();
-        let shown = status.details["signing_key"].as_str();
-        if let Some(key) = shown.and_then(|it| it.parse::<PublicKey>().ok())
-            && !revoked.contains(&key)
-            && issued.iter().all(|it| it.key != key)
-        {
+        let shown = (status.details["signing_key"].as_str()).and_then(|it| it.parse().ok());
+        let charter = self.genesis().keys();
+        let is_unknown =
+            |key: &PublicKey| !revoked.contains(key) && issued.iter().all(|it| it.key != *key);
+        if let Some(key) = noted_keys(&charter, own[0].key).find(is_unknown) {
+            bail!(
+                "another copy of this folder has given {node} the key {key}, which still holds: use that \
+                 copy, or revoke the key with --issued-elsewhere"
+            );
+        }
+        if let Some(key) = shown.filter(is_unknown) {
             bail!(
                 "{node} says that it has the key {key}, which this folder did not issue and which is \
                  not revoked: use the copy that issued it, or revoke it with --issued-elsewhere"
             );
         }
-        let key = line.key;
+        // 71001ba noted no new key.
+        let key = newest.key;
         ensure!(
-            !revoked.contains(&key) || self.key_record(|it| it.revoked_here.contains(&key))?,
+            self.layout().place(node).is_err()
+                || !revoked.contains(&key)
+                || self.key_record(|it| it.revoked_here.contains(&key))?,
             "the key of {node} is revoked already, by a resume or by another copy of this folder. \
              Such a copy may have given it another, which still holds: use that copy. If none has, \
              drop {node} from this one with `tally credential revoke {key}`"

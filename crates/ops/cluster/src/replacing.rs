@@ -5,10 +5,8 @@ use std::{io, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use tally_dispatch::PoolAdmin;
-use tally_node::{NodeFolder, Peer, Role, Scraper, Secret, SecretName};
+use tally_node::{NodeFolder, Peer, Role, Secret, SecretName};
 use tally_protocol::{AccountId, Charter, Grant, PublicKey, SealingKey};
-use tally_timing::SLOWEST_ANSWER;
 
 use crate::{NodeReport, Operator, accounts_in, credentials::OLD, tls_authority::move_durably};
 
@@ -119,7 +117,7 @@ impl Operator {
     }
 
     /// Has wallets seal their witnesses to the newest pool key.
-    pub async fn finish_pool_key(&self) -> Result<()> {
+    pub async fn finish_pool_key(&self, dead: &[Peer]) -> Result<()> {
         let secrets = self.folder().pool_secrets()?;
         let key = SealingKey::from_secret(secrets.last().context("there is a first key")?);
         ensure!(
@@ -128,11 +126,8 @@ impl Operator {
         );
         self.check_upgraded(&[]).await?;
         self.check_has_provers_keys(&self.catch_up().await?)?;
-        self.check_taken_up(|it| {
-            it.node.role != Role::Prover || it.status.details["pool_key"] == key.to_string()
-        })
-        .await?;
-        self.check_enough_answer(&[Role::Prover]).await?;
+        let has_it = |it: &NodeReport| it.status.details["pool_key"] == key.to_string();
+        (self.check_taken_up(|it| it.role == Role::Prover, dead, has_it)).await?;
         self.amend_charter(|charter| {
             charter.pool = key;
             Ok(())
@@ -147,21 +142,27 @@ impl Operator {
         self.check_can_certify().await?;
         self.check_has_newest_authority()?;
         self.check_knows_keys_of(node).await?;
+        self.check_upgraded(&[]).await?;
+        self.rules(&[]).await?;
         let (key, name, folder) = (
             self.certify(Grant::Prover)?,
             node.to_string(),
             self.folder_of(node),
         );
+        let first = self.issued()?.into_iter().find(|it| it.goes_by(&name));
+        let first = first.map_or(key.credential.key, |it| it.key);
         let lock = self.lock()?;
         self.register(name, &key.credential, None)?;
         drop(lock);
+        // No prover has the key before every copy of this folder can learn of it.
+        self.note_new_key(first, key.credential.key).await?;
         NodeFolder::write_secret(&folder, SecretName::Signing.file_name(), &key.secret)?;
         NodeFolder::write_credential(&folder, &key.credential)?;
         self.write_certificates(&[node], Self::usual_life())
     }
 
     /// Revokes the keys that the prover's folder had before.
-    pub async fn finish_prover_key(&self, node: Peer) -> Result<()> {
+    pub async fn finish_prover_key(&self, node: Peer, dead: &[Peer]) -> Result<()> {
         let (issued, name) = (self.issued()?, format!("{node}{OLD}"));
         let old: Vec<_> = issued
             .iter()
@@ -176,7 +177,10 @@ impl Operator {
         let is_old = |report: &NodeReport| {
             (old.iter()).any(|key| report.status.details["signing_key"] == key.to_string())
         };
-        self.check_taken_up(|it| !is_old(it)).await?;
+        // Another prover may run from this one's folder, but its silence does not suggest that.
+        let others = self.layout().nodes().filter(|it| *it != node);
+        let dead = Vec::from_iter(others.chain(dead.iter().copied()));
+        (self.check_taken_up(|it| it.role == Role::Prover, &dead, |it| !is_old(it))).await?;
         for key in old {
             self.revoke(key).await?;
         }
@@ -247,70 +251,48 @@ impl Operator {
         }
     }
 
-    /// A silent node may be dead, which must not keep a stolen key alive. But it may also run on its
-    /// old keys, so payments must not depend on it.
-    pub(crate) async fn check_enough_answer(&self, roles: &[Role]) -> Result<()> {
-        let reports = self.reports().await;
-        for &role in roles {
-            let of_role = || reports.iter().filter(|it| it.node.role == role);
-            let needed = match role {
-                Role::Replica => self.genesis().majority(),
-                _ => 1,
-            };
-            let Some(silent) = of_role().find(|it| it.remarks == Scraper::NO_ANSWER) else {
-                continue;
+    /// Waits a little for every listed node that `holds` the key to be on its new files, or stopped.
+    /// A silent one may run on its old keys. Only the operator can tell that it is `dead`, or a thief
+    /// could keep a stolen key alive.
+    pub(crate) async fn check_taken_up(
+        &self,
+        holds: impl Fn(Peer) -> bool,
+        dead: &[Peer],
+        has: impl Fn(&NodeReport) -> bool,
+    ) -> Result<()> {
+        (dead.iter()).try_for_each(|it| self.layout().place(*it).map(drop))?;
+        self.check_pool_follows_keys().await?;
+        let check = async |node| {
+            let is_behind = match self.status(node).await {
+                Ok(status) => !has(&NodeReport::new(node, Ok(status))),
+                // It runs, and one side does not trust the other's certificate.
+                Err(error) if is_of_kind(&error, io::ErrorKind::InvalidData) => true,
+                Err(error) if is_of_kind(&error, io::ErrorKind::ConnectionRefused) => false,
+                Err(_) if dead.contains(&node) => false,
+                Err(error) => bail!(
+                    "{node} does not answer on its status port ({error:#}), and may run on its old \
+                     keys. If it is dead, or is to be shut out, give --without {node}"
+                ),
             };
             ensure!(
-                of_role().filter(|it| it.has_answered()).count() >= needed
-                    || role == Role::Prover && self.has_unlisted_prover().await?,
-                "{} does not answer on its status port, and may run on its old keys. Payments \
-                 could stop, so this must first see {needed} of the {role}s on the new ones",
-                silent.node
+                !is_behind,
+                "{node} still runs on its old keys: copy {} over its folder first",
+                self.folder_of(node).display()
             );
-        }
-        Ok(())
-    }
-
-    /// Whether a prover serves under a name of its own. Nothing shows which keys such a one has.
-    async fn has_unlisted_prover(&self) -> Result<bool> {
-        let admin = PoolAdmin::connect(self.folder())?;
-        let is_listed = |name: &str| name.parse().is_ok_and(|it| self.layout().place(it).is_ok());
-        let find = async || {
-            let reports = admin.figures().await;
-            let mut provers = reports.into_iter().flatten().flat_map(|it| it.provers);
-            (provers.find(|it| !it.draining && !is_listed(&it.name))).context("none serves")
+            Ok(())
         };
-        Ok(self.keep_trying(2 * SLOWEST_ANSWER, find).await.is_ok())
-    }
-
-    /// Waits a little for every node that runs to be on its new files.
-    pub(crate) async fn check_taken_up(&self, has: impl Fn(&NodeReport) -> bool) -> Result<()> {
-        self.check_pool_follows_keys().await?;
-        let behind = async |node| {
-            let answer = self.status(node).await;
-            // It runs, and one side does not trust the other's certificate.
-            let is_estranged = answer.as_ref().is_err_and(is_tls_failure);
-            let report = NodeReport::new(node, answer);
-            (is_estranged || report.has_answered() && !has(&report)).then_some(node)
+        let check_all = async || {
+            let holders = self.layout().nodes().filter(|it| holds(*it));
+            join_all(holders.map(check)).await.into_iter().collect()
         };
-        let check = async || {
-            let nodes = join_all(self.layout().nodes().map(behind)).await;
-            match nodes.into_iter().flatten().next() {
-                Some(node) => bail!(
-                    "{node} still runs on its old keys: copy {} over its folder first",
-                    self.folder_of(node).display()
-                ),
-                None => Ok(()),
-            }
-        };
-        self.keep_trying(3 * tally_node::reload::PERIOD, check)
+        self.keep_trying(3 * tally_node::reload::PERIOD, check_all)
             .await
     }
 }
 
-fn is_tls_failure(error: &anyhow::Error) -> bool {
+fn is_of_kind(error: &anyhow::Error, kind: io::ErrorKind) -> bool {
     let mut causes = error
         .chain()
         .filter_map(|it| it.downcast_ref::<io::Error>());
-    causes.any(|it| it.kind() == io::ErrorKind::InvalidData)
+    causes.any(|it| it.kind() == kind)
 }

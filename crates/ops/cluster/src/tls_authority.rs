@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tally_node::{CertificateAuthority, NodeFolder, Role, files};
+use tally_node::{CertificateAuthority, NodeFolder, Peer, files};
 
 use crate::{Operator, operator::CA_KEY, turn::lock};
 
@@ -45,7 +45,7 @@ impl Operator {
     }
 
     /// Ends the trust in every TLS authority but the newest.
-    pub async fn finish_tls_authority(&self) -> Result<()> {
+    pub async fn finish_tls_authority(&self, dead: &[Peer]) -> Result<()> {
         const UNFINISHED: &str = "a replacement of the TLS authority was cut off, or was made from \
             another copy of this folder: run it again without --finish first";
         ensure!(!self.prepared().try_exists()?, UNFINISHED);
@@ -54,10 +54,7 @@ impl Operator {
             serial > 0,
             "no new TLS authority has been made: leave out --finish first"
         );
-        self.check_taken_up(|it| it.status.certificate >= serial)
-            .await?;
-        let roles = [Role::Replica, Role::Gateway, Role::Dispatcher, Role::Prover];
-        self.check_enough_answer(&roles).await?;
+        (self.check_taken_up(|_| true, dead, |it| it.status.certificate >= serial)).await?;
         let own = self.own_authority()?;
         self.amend_charter(|charter| {
             ensure!(charter.tls_authorities.first() == Some(&own), UNFINISHED);

@@ -58,6 +58,11 @@ async fn an_old_key_is_not_ended_while_every_prover_is_silent() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nor_while_one_is() {
+    (finish_with_silent_provers(1).await).fails_with("prover-0 does not answer");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_old_key_is_ended_if_only_unlisted_provers_are_left_to_serve() {
     let network = Network::start_with(|shape, _| (shape.dispatchers, shape.provers) = (1, 1)).await;
     let (listed, replace) = (Peer::prover(0), ["credential", "replace", "pool"]);
@@ -76,14 +81,23 @@ async fn an_old_key_is_ended_if_only_unlisted_provers_are_left_to_serve() {
         provers.into_iter().find(|it| it.name == "prover-17")
     };
     eventually("the unlisted prover serves", serves).await;
-    let finish = [&replace[..], &["--finish"]].concat();
+    let finish = [&replace[..], &["--finish", "--without", "prover-0"]].concat();
     network.tally(&finish).await.success();
 }
 
-/// A known issue, seal-7: it looks like a dead machine, which must not keep a stolen key alive.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is passed over")]
-async fn nor_while_one_is() {
-    let finished = finish_with_silent_provers(1).await;
-    assert!(!finished.0.status.success(), "it is passed over");
+async fn an_old_key_is_ended_without_a_silent_node_only_if_the_operator_names_it() {
+    let check = async |what| {
+        let network = Network::start().await;
+        network.pause(Peer::prover(0)).unwrap();
+        let replace = ["credential", "replace", what];
+        network.tally(&replace).await.success();
+        let finish = async |node| {
+            let command = [&replace[..], &["--finish", "--without", node]].concat();
+            network.tally(&command).await
+        };
+        (finish("prover-1").await).fails_with("prover-0 does not answer");
+        finish("prover-0").await.success();
+    };
+    tokio::join!(check("prover-0"), check("tls-authority"));
 }

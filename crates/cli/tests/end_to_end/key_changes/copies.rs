@@ -138,19 +138,29 @@ async fn a_copy_that_missed_a_provers_new_key_does_not_call_the_prover_revoked()
     finish.success();
     every_replica_has_it(&network).await;
     network.kill(prover);
-    for command in ["revoke prover-0", "replace prover-0"] {
+    let commands = ["revoke prover-0", "replace prover-0"];
+    for command in commands {
+        (credential(copy.path(), command).await).fails_with(&key.to_string());
+    }
+    // As after 71001ba, which notes no new key, only the old one's revocation is left to show it.
+    let by_key = format!("revoke {key} --issued-elsewhere");
+    credential(copy.path(), &by_key).await.success();
+    for command in commands {
         (credential(copy.path(), command).await).fails_with("may have given it another");
     }
 }
 
-/// A known issue, seal-3: neither the ledger nor the prover shows the new key.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is called revoked")]
 async fn nor_if_the_prover_is_silent_and_its_old_key_still_holds() {
     let (network, copy) = copy_that_missed(&["replace prover-0"]).await;
-    network.kill(Peer::prover(0));
-    let revoked = credential(copy.path(), "revoke prover-0").await;
-    assert!(!revoked.0.status.success(), "it is called revoked");
+    let prover = Peer::prover(0);
+    network.kill(prover);
+    let key = network.folder(prover).unwrap().credential().unwrap().key;
+    (credential(copy.path(), "revoke prover-0").await).fails_with(&key.to_string());
+    let by_key = format!("revoke {key} --issued-elsewhere");
+    for command in [&by_key, "revoke prover-0", "revoke prover-1"] {
+        credential(copy.path(), command).await.success();
+    }
 }
 
 /// A known issue, serial-3: a resume does not learn which of its revocations the chain had before.
@@ -179,13 +189,30 @@ async fn two_copies_give_no_two_gateways_one_name() {
     }
 }
 
-/// A known issue, seal-5: no charter lists the dispatchers.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_two_dispatchers() {
+    let (network, copy) = copy_that_missed(&[]).await;
+    for (folder, index) in [(network.dir(), 2), (copy.path(), 3), (network.dir(), 4)] {
+        let said = credential(folder, &issue("dispatcher")).await.success();
+        let issued = format!("Issued dispatcher-{index}.");
+        assert!(said.contains(&issued), "{said}");
+        every_replica_has_it(&network).await;
+    }
+    let listed = |folder: &Path| Operator::open(folder).unwrap().layout().clone();
+    let [all, first_four] =
+        [network.dir(), copy.path()].map(|it| listed(it).addresses(Role::Dispatcher));
+    assert_eq!(all[..4], first_four);
+}
+
+/// A known issue, seal-5: with no ledger, nothing passes between the copies.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the name is taken")]
-async fn nor_two_dispatchers() {
-    let (_network, copy) = copy_that_missed(&[&issue("dispatcher")]).await;
-    let said = credential(copy.path(), &issue("dispatcher")).await.stdout();
-    assert!(!said.contains("Issued dispatcher-2."), "the name is taken");
+async fn nor_while_the_ledger_is_down() {
+    let (network, copy) = copy_that_missed(&[]).await;
+    network.stop_all().await.unwrap();
+    credential(network.dir(), &issue("gateway")).await.success();
+    let said = credential(copy.path(), &issue("gateway")).await.stdout();
+    assert!(!said.contains("Issued gateway-2."), "the name is taken");
 }
 
 #[tokio::test(flavor = "multi_thread")]
