@@ -357,6 +357,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - revive-1: [Rolled-back replicas serve while the leader waits for the operator's date](bugs/revive-1-rollback-served-during-the-wait-for-the-date.md)
 - revive-2: [After a rollback to busy snapshots, the resume refuses a newer backup](bugs/revive-2-resume-refuses-a-backup-after-busy-snapshots.md)
 - revive-3: [A replica that was rolled back across an add and a removal waited for good](bugs/revive-3-rollback-across-an-add-and-a-removal.md)
+- revoked-1: [A revoked gateway ignores SIGTERM for two minutes](bugs/revoked-1-revoked-gateway-ignores-sigterm.md)
 - seal-1: [A copy of the operator's folder that missed a change of keys](bugs/seal-1-a-copy-that-missed-a-change.md)
 - seal-4: [`--never-ran` on a running network leaves a leave to begin it](bugs/seal-4-never-ran-leaves-a-leave.md)
 - seal-6: [The operator's wrong date locks wallets out, or expires certificates](bugs/seal-6-operators-wrong-date.md)

@@ -18,8 +18,14 @@
 - Retiring the prover's certificates by name would leave its signing key good.
 - A refusal of `replace pool` with no exception would leave no way to replace a key that is lost everywhere.
 
-**What remains.** Each has a test that is expected to fail. Closing either needs a new record in the ledger.
-- seal-3: before the other copy's `--finish`, only the prover itself shows its new key.
-- seal-5: no charter lists the dispatchers, or a gateway that was issued while the ledger was down.
+**Notes in the charter** (`notes.rs`). The first fix missed a prover's new key before the other copy's `--finish`, and every dispatcher, since the ledger showed neither.
+Released wallets read one form of charter, but its list of retired names takes any string, and an entry with serial 0 retires nothing.
+- `replace prover-N` notes the new key there before any prover has it. Another copy's `revoke` or `replace` then fails and names that key. `nor_if_the_prover_is_silent_and_its_old_key_still_holds` fails without it.
+- `issue dispatcher` notes every dispatcher's place, and other copies add those to their lists. Skipping the taken name was ruled out: it leaves a gap that a prover would take for a known dispatcher. `nor_two_dispatchers` fails without it.
 
-**Cost.** `issue` asks the network first, which takes a few seconds if a node hangs. Revoking a prover by name from a second copy fails after the first has revoked it, and says to give the key.
+Only the last 64 new keys are noted, and none that 71001ba made. Those show only by the old key's revocation, or on the prover's status port.
+
+**What remains of seal-5.** While the ledger is down nothing passes between two copies, so both take the next name, as do two that issue at the same moment.
+Refusing to issue then would break what 71001ba documents, which `credential publish` exists for. A name is also a place in lists of at most 64 dispatchers, so it cannot be random. `nor_while_the_ledger_is_down` is expected to fail.
+
+**Cost.** `replace prover-N` needs the ledger, and it and `issue dispatcher` each order a charter, which grows by about 170 bytes a key and 110 a dispatcher and shows the dispatchers' addresses to wallets. `issue` asks the network first, which takes a few seconds if a node hangs. Revoking a prover by name from a second copy fails after the first has revoked it, and says to give the key.

@@ -6,10 +6,11 @@
 
 **Cause.** A time-out counted as a stopped node.
 
-**Fix.** If a node times out, `--finish` needs an answer from another of its role, or from a majority of the replicas.
+**Fix** (`check_taken_up`). `--finish` refuses while a listed node that holds the key neither answers nor refuses the connection. The operator names a dead one with `--without`, so a thief cannot keep a key alive by going silent.
+A prover's `--finish` had no such check at all, and now has the same one.
 
-**What remains.** A silent node is still passed over when enough others answer. Nothing tells it from a dead machine, and refusing then would let a thief keep a stolen key alive by going silent. `nor_while_one_is` is expected to fail.
+**Tried first.** A silent node was passed over if enough others of its role answered. That still shut it out unasked, and [refused too much](serial-1-checks-on-keys-refuse-too-much-or-too-little.md) when only unlisted provers served. The count and its question to the dispatchers are gone.
 
-**Test.** `an_old_key_is_not_ended_while_every_prover_is_silent` fails without it.
+**Tests.** `nor_while_one_is` fails without it. `an_old_key_is_ended_without_a_silent_node_only_if_the_operator_names_it` covers the flag.
 
-**Cost.** The operator's machine must reach those status ports.
+**Cost.** The operator's machine must reach those status ports, and a script that finishes beside a dead machine needs the flag. A firewall that answers with a refusal looks like a stopped node.

@@ -9,10 +9,10 @@
 | serial-4 | A second copy issued a prover without the pool's next key | `issue` compared only the charter's key | It compares the provers' keys too | `a_copy_that_lacks_the_pools_next_key_issues_no_prover` |
 | serial-5 | A copy whose TLS authority was lost with its block wrote certificates that nobody trusted | A charter with no list of authorities passed for any folder | Such a charter passes only for a folder that has made none | `a_copy_whose_tls_authority_was_lost_with_its_block_writes_no_certificate` |
 
-**What remains of serial-1.** Nothing shows which keys an unlisted prover has, and a listed one that runs under another `--name` counts as unlisted.
+That fix of serial-1 has since given way to `--without`, which its test now uses. Nothing shows which keys an unlisted prover has.
 
 **serial-3 is open.** After a resume has ordered a prover's revocation, `revoke prover-N` fails and says to give the key. It used to blame another copy of the folder, and now names both causes.
 A resume orders every recorded revocation without learning which the chain had. To count those as this folder's own would let a stale copy say "Revoked" while the prover's newer key holds, which is worse. That was reasoned, and not built.
 `a_prover_that_a_resume_has_revoked_can_be_revoked_by_name` is expected to fail.
 
-**Cost.** A `--finish` that is refused for silent provers takes about 4 s longer. `keys.json` has one more field.
+**Cost.** `keys.json` has one more field.
