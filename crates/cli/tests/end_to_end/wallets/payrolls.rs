@@ -1,13 +1,13 @@
 //! A payroll's rows that were cancelled or have moved.
 
 use tally_wallet::{
-    Event, OpenWallet, Payment,
+    Event, OpenWallet, Payment, Status,
     payout::{Name, Payout, PayoutError, Row},
 };
 use tokio::time::timeout;
 
 use super::{Person, Town};
-use crate::harness::PATIENCE;
+use crate::harness::{PATIENCE, eventually};
 
 impl Town {
     fn payroll(&self, to: &Person, amounts: &[u64]) -> String {
@@ -179,4 +179,52 @@ async fn a_tills_keys_that_look_like_rows_do_not_send_a_payout_back_to_its_check
         assert!(!matches!(event, Event::Synced));
     }
     town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_row_that_has_given_up_can_be_cancelled() {
+    let (town, issuer) = Town::start().await;
+    let (firm, ann) = (
+        town.funded(&issuer, "firm", 1000).await,
+        town.person("ann").await,
+    );
+    let payout = ["payout", &town.payroll(&ann, &[1, 20]), "--key", "may"];
+    town.stop_proving();
+    let brief = [&payout[..], &["--give-up", "1"]].concat();
+    assert_eq!(firm.refusal(&brief).await.0, 3);
+    let have_ended = async || {
+        firm.money().await;
+        (firm.count_sent(Status::Pending) == 0).then_some(())
+    };
+    eventually("the rows have given up", have_ended).await;
+    assert_eq!(firm.count_sent(Status::Failed), 0);
+    town.start_proving().await;
+    firm.json(&["cancel", "may:2"]).await;
+    assert_eq!(firm.refusal(&["cancel", "may:3"]).await.0, 1);
+    assert_eq!(firm.refusal(&payout).await.1["code"], "cancelled");
+    town.payroll(&ann, &[1, 300, 20]);
+    let laptop = town.restore("laptop", &firm).await;
+    assert_eq!(laptop.refusal(&payout).await.1["code"], "cancelled");
+    assert_eq!(ann.money().await, [0, 1, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_row_is_not_called_cancelled_while_its_lost_void_cannot_be_made_again() {
+    let (town, issuer) = Town::start().await;
+    let firm = town.person("firm").await;
+    town.back_up().await;
+    issuer.pay(&firm, 100, &[]).await;
+    let payout = ["payout", &town.payroll(&issuer, &[20]), "--key", "may"];
+    town.cut_off(&firm, &payout).await;
+    town.go_offline();
+    assert_eq!(firm.hurried(&["cancel", "may:1"]).await, 3);
+    town.go_online();
+    assert_eq!(firm.refusal(&payout).await.1["code"], "cancelled");
+    town.lose_every_disk().await;
+    assert_eq!(firm.refusal(&payout).await.1["status"], "unknown");
+    issuer.pay(&firm, 100, &[]).await;
+    assert_eq!(firm.refusal(&payout).await.1["code"], "cancelled");
+    let laptop = town.restore("laptop", &firm).await;
+    assert_eq!(laptop.refusal(&payout).await.1["code"], "cancelled");
 }

@@ -141,6 +141,7 @@ impl<'a> Payout<'a> {
         let (wallet, prepared) = (self.wallet, self.prepared);
         let recipients = self.rows.iter().map(|(_, row)| row.payment.to.account);
         let name = self.summary.name.clone();
+        wallet.void_rows(&name).await?;
         self.checked = wallet.payout_history(&name, recipients.collect()).await?;
         let (funds, (height, date_ms)) = (wallet.balance().await?, wallet.newest_block().await?);
         let now_ms = date_ms.min(unix_time().as_millis() as u64);
@@ -184,7 +185,7 @@ impl<'a> Payout<'a> {
         let (wallet, name) = (self.wallet, self.summary.name.clone());
         let unfinished = wallet.read(|it| it.unfinished_payout()).await?;
         if self.unpaid.is_empty() && unfinished.as_ref() != Some(&name) {
-            return self.finish();
+            return self.finish().await;
         }
         wallet.set_unfinished_payout(Some(name.clone())).await?;
         while !self.pay_checked_rows(&mut progress).await? {
@@ -217,14 +218,16 @@ impl<'a> Payout<'a> {
         // Every row has its receipt, even if the disk is full. The next run would only look again.
         _ = wallet.set_unfinished_payout(None).await;
         self.summary.repeat = self.summary.paid_now == 0;
-        self.finish()
+        self.finish().await
     }
 
-    fn finish(self) -> Result<Summary, PayoutError> {
-        match self.cancelled.0.is_empty() {
-            true => Ok(self.summary),
-            false => Err(PayoutError::Cancelled(self.cancelled)),
+    async fn finish(self) -> Result<Summary, PayoutError> {
+        if self.cancelled.0.is_empty() {
+            return Ok(self.summary);
         }
+        let are_void = self.wallet.check_rows_are_void(&self.summary.name).await;
+        are_void.map_err(|why| interrupted(self.summary.paid_now, why))?;
+        Err(PayoutError::Cancelled(self.cancelled))
     }
 
     /// False if what the rows were checked against has changed, so that they must be checked again.

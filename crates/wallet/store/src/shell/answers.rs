@@ -6,8 +6,8 @@
 
 use super::{OpenWallet, Placed, Prepared, Terms, driver::Driver, tries::NewTry};
 use crate::{
-    Error, Failure, Fate, Key,
-    payout::{is_mark, mark_of},
+    Error, Failure, Fate, Key, Order,
+    payout::{is_mark, mark_of, payout_of},
 };
 
 /// The voids that the file has and the ledger lacks.
@@ -111,6 +111,26 @@ impl OpenWallet {
         });
         wait_for_all(voids.await?).await.map(|()| prepared)
     }
+
+    /// Waits for the voids that this device owes the rows of `payout`, as far as it can make them.
+    pub(crate) async fn void_rows(&self, payout: &str) -> Result<(), Error> {
+        let payout = payout.to_owned();
+        let voids = self.with(move |driver| {
+            driver.resume_owed_voids()?;
+            let rows = driver.unvoided_rows(&payout)?;
+            Ok(driver.wait_for_stopped(rows))
+        });
+        wait_for_all(voids.await?).await
+    }
+
+    /// Gives [`Error::Unknown`] if the ledger lacks the void of a cancelled row of `payout`.
+    pub(crate) async fn check_rows_are_void(&self, payout: &str) -> Result<(), Error> {
+        let payout = payout.to_owned();
+        self.with(move |it| {
+            (it.unvoided_rows(&payout)?.iter()).try_for_each(|key| it.check_backed(key))
+        })
+        .await
+    }
 }
 
 pub(super) async fn wait_for_all(stopped: Vec<Placed>) -> Result<(), Error> {
@@ -126,6 +146,16 @@ impl Driver {
     /// `None` if nothing is to be stopped, as far as the file knows.
     fn cancel(&mut self, key: Key) -> Result<Option<Placed>, Error> {
         self.guards.tries.cancel(&key);
+        if self.wallet.pending(&key).is_none()
+            && let Some(action) = self.store.book().dropped(&key)?
+        {
+            let order = Order {
+                key: key.clone(),
+                action,
+                give_up_at: self.now(),
+            };
+            self.wallet.order(self.handles.headers.genesis(), order)?;
+        }
         if self.wallet.pending(&key).is_none() {
             let fate = self.store.book().fate(&key)?;
             if self.wallet.is_alone() || !fate.is_some_and(|it| it.has_failed()) {
@@ -186,6 +216,11 @@ impl Driver {
         }
         let why = "it has failed on this device, but another device can pay it until this one has voided it, which takes money in the account";
         Err(Error::Unknown(key.clone(), why.to_owned()))
+    }
+
+    fn unvoided_rows(&self, payout: &str) -> Result<Vec<Key>, Error> {
+        let owed = self.store.book().owed_voids()?.into_iter().map(|it| it.key);
+        Ok(owed.filter(|it| payout_of(it) == Some(payout)).collect())
     }
 
     pub(super) fn wait_for_stopped(&mut self, mut keys: Vec<Key>) -> Vec<Placed> {

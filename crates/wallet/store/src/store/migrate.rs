@@ -50,6 +50,7 @@ pub(super) const ADDED_IN_6: &str = "
     ALTER TABLE orders ADD COLUMN open_place INTEGER;
     ALTER TABLE orders ADD COLUMN list BLOB;
     CREATE TABLE payouts (name TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
+    CREATE TABLE dropped (key TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
     CREATE TABLE numbering (id INTEGER NOT NULL) STRICT;
     INSERT INTO numbering VALUES (random());
 ";

@@ -4,6 +4,7 @@ mod balance;
 mod book;
 mod counts;
 mod create;
+mod dropped;
 pub mod forks;
 mod history;
 mod incoming;
@@ -225,13 +226,13 @@ impl Store {
                         put_list(&db, &order.key, open.list)?;
                     }
                 }
-                Change::Failed(order, Failure::Withdrawn | Failure::Unfunded) => {
-                    forget_order(&db, &order.key)?
-                }
+                Change::Failed(order, Failure::Unfunded) => forget_order(&db, &order.key)?,
                 Change::Failed(order, why)
-                    if *why != Failure::Cancelled && self.is_unfinished_row(&order.key)? =>
+                    if *why == Failure::Withdrawn
+                        || (*why != Failure::Cancelled
+                            && self.is_unfinished_row(&order.key)?) =>
                 {
-                    forget_order(&db, &order.key)?;
+                    dropped::drop_order(&self.book, order)?;
                 }
                 Change::Failed(order, why) => {
                     put_open_order(&db, &order.key, &order.action, Fate::Failed(*why))?;
@@ -241,6 +242,7 @@ impl Store {
                     let cancels = self.book.possible_cancels(settled)?;
                     mark.committed_keys += put_settled(&db, &self.genesis, settled)?;
                     voids::date_cancels(&db, &cancels)?;
+                    dropped::forget_answered(&self.book, settled)?;
                     lost::consumed_again(&self.book, &settled.consumed)?;
                 }
                 Change::StartOver => {

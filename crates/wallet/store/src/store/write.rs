@@ -70,7 +70,7 @@ pub(super) fn forget_committed(db: &Connection) -> Result<(), Error> {
     run(db, "UPDATE numbering SET id = random()", [])
 }
 
-/// An order that ended with no final answer leaves no trace, so that its key can be given again.
+/// For an order that ended with no final answer, so that its key can be given again.
 pub(super) fn forget_order(db: &Connection, key: &Key) -> Result<(), Error> {
     run(
         db,
