@@ -1,13 +1,13 @@
 //! Calls whose replies a gateway passes on. It names its own charter beside each, and its callers
 //! fetch only that, so it must first have the one under which the replica answered.
 
-use tally_api::{Call, CallBody, ReplyBody, adopt_charter};
+use tally_api::{Call, CallBody, Cause, Refusal, ReplyBody, adopt_charter};
 
 use super::Link;
 
 impl Link {
     /// As [`send`](Self::send), but a reply that names an unknown charter waits until this server
-    /// has been asked for it.
+    /// has told it. If it does not, the call is refused, and another server may answer.
     pub fn relay(&self, body: CallBody, done: impl FnOnce(ReplyBody) + Send + 'static) {
         let link = self.clone();
         self.send(body, move |reply| {
@@ -16,20 +16,25 @@ impl Link {
                 return done(reply);
             }
             shared.runtime.spawn(async move {
-                link.fetch_charter().await;
-                done(reply);
+                let why = "the replica has not told the charter under which it answered";
+                done(match link.fetch_charter().await {
+                    true => reply,
+                    false => ReplyBody::Refusal(Refusal::new(Cause::Unavailable, why)),
+                });
             });
         });
     }
 
-    async fn fetch_charter(&self) {
+    /// False if the server gave no answer.
+    async fn fetch_charter(&self) -> bool {
         let trust = &self.shared().dialer.trust;
         let told = self.call_raw(Call::Genesis.at_least(0).into()).await;
-        if let (ReplyBody::Genesis(told), Some(genesis)) = (told, trust.genesis()) {
+        if let (ReplyBody::Genesis(told), Some(genesis)) = (&told, trust.genesis()) {
             _ = adopt_charter(genesis, &told.charter);
         }
         if trust.is_behind() {
             trust.forget_claims();
         }
+        matches!(told, ReplyBody::Genesis(_))
     }
 }

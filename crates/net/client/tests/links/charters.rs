@@ -4,17 +4,22 @@ use rustls::{
     client::danger::ServerCertVerifier,
     pki_types::{CertificateDer, UnixTime, pem::PemObject},
 };
-use tally_api::Call;
+use tally_api::{Answer, Call, Cause, Refusal, Response};
 use tally_client::{Client, Trust};
 use tally_node::{
     Certificate, CertificateAuthority, ClientFile, Peer, serve_public,
     testing::{TestAuthority, loopback_listener},
 };
-use tally_protocol::{Charter, Directive, hpke::SealingSecret, testing::TestNetwork};
+use tally_protocol::{
+    Attestation, Charter, Directive, Header, SignedHeader,
+    hpke::SealingSecret,
+    testing::{TestNetwork, key},
+};
+use tokio::sync::oneshot;
 
 use crate::{
     clock,
-    servers::{Script, Server, eventually, tip},
+    servers::{Network, Script, Server, eventually, tip},
 };
 
 fn amend(network: &TestNetwork, change: impl FnOnce(&mut Charter)) {
@@ -85,4 +90,75 @@ async fn calls_under_way_outlive_the_authority_of_their_session() {
         .drain(..)
         .for_each(|it| it.respond(Ok(tip(2))));
     assert_eq!(call.await.unwrap().unwrap().height, 2);
+}
+
+/// Relays a header that only a new charter accepts, from a replica whose replies name `serial`.
+/// Gives the refusal, or whether the relaying side's charter then accepts the header.
+async fn relay_a_new_header(serial: u32, tells_its_charter: bool) -> Result<bool, Cause> {
+    let ([ours, theirs], keys) = ([(); 2].map(|()| TestNetwork::default()), [20, 21].map(key));
+    amend(&theirs, |charter| {
+        let mut replicas = charter.replicas.clone();
+        for (member, key) in replicas.iter_mut().zip(&keys) {
+            member.key = charter.add_key(key.public()).unwrap();
+        }
+        charter.set_replicas(replicas);
+    });
+    let header = Header {
+        height: 1,
+        ..theirs.genesis.header()
+    };
+    let attest = |(key, number)| Attestation::new(number, key, &header.hash());
+    let signed = SignedHeader {
+        attestations: keys.iter().zip(3..).map(attest).collect(),
+        header,
+    };
+    signed.clone().check(&theirs.genesis).unwrap();
+
+    let network = Network::serve([Script::Holds]).await;
+    let replica = &network.servers[0];
+    *replica.charter.lock() = serial;
+    let client = Client::to_network(&ClientFile {
+        version: 1,
+        genesis: ours.genesis.clone(),
+        authority_pem: network.authority.clone(),
+        gateways: network.addresses.clone(),
+        gateway_keys: Vec::new(),
+    });
+    let (client, (sender, relayed)) = (client.unwrap(), oneshot::channel());
+    let link = &client.links()[0];
+    link.wait_until_up().await;
+    link.relay(Call::TIP.at_least(0).into(), |it| _ = sender.send(it));
+    eventually("the reply is passed on", || {
+        if let Some(held) = replica.held.lock().pop() {
+            let answer = match replica.calls.lock().last().unwrap().0.call {
+                Call::Genesis if tells_its_charter => Ok(Answer::Genesis(theirs.genesis.clone())),
+                Call::Genesis => Err(Refusal::new(Cause::Behind, "it has stopped serving")),
+                _ => Ok(Answer::Header(signed.clone())),
+            };
+            held.respond(answer.map(|answer| Response { height: 1, answer }));
+        }
+        !relayed.is_empty()
+    })
+    .await;
+    let reply = relayed.await.unwrap().into_response();
+    reply.map_err(|it| it.cause())?;
+    Ok(signed.check(&ours.genesis).is_ok())
+}
+
+#[tokio::test]
+async fn a_reply_is_passed_on_with_the_charter_that_it_names() {
+    assert_eq!(relay_a_new_header(1, true).await, Ok(true));
+}
+
+#[tokio::test]
+async fn a_reply_is_not_passed_on_if_its_charter_cannot_be_had() {
+    assert_eq!(relay_a_new_header(1, false).await, Err(Cause::Unavailable));
+}
+
+/// A known issue: a replica of 71001ba names no charter.
+#[tokio::test]
+#[should_panic(expected = "it is passed on without its charter")]
+async fn a_reply_of_an_earlier_release_is_passed_on_with_its_charter() {
+    let relayed = relay_a_new_header(0, true).await;
+    assert!(relayed != Ok(false), "it is passed on without its charter");
 }

@@ -44,6 +44,8 @@ pub struct Server {
     pub held: Mutex<Vec<Responder>>,
     pub gone: Mutex<Vec<CallerId>>,
     pub directory: Mutex<Vec<pb::Gateway>>,
+    /// The serial that its replies name.
+    pub charter: Mutex<u32>,
 }
 
 impl Server {
@@ -54,6 +56,7 @@ impl Server {
             held: Mutex::default(),
             gone: Mutex::default(),
             directory: Mutex::default(),
+            charter: Mutex::default(),
         })
     }
 
@@ -127,6 +130,10 @@ impl Handler for Server {
                 Script::Holds => self.held.lock().push(responder),
             }
         }
+    }
+
+    fn charter(&self) -> u32 {
+        *self.charter.lock()
     }
 
     fn gateways(&self) -> Vec<pb::Gateway> {
