@@ -34,3 +34,14 @@ No more of them commit than before: 138 claims and 128 of the chain expire, and 
 
 **Cost.** While promised payments have no time to spare, a due claim or chain gains nothing by its promise. A claim with a wallet's 10 minutes is promised only if those ahead would take the whole pool under about 5 s,
 and a chain only as far as an eighteenth of the pool would prove it. The rest have no standby, and wallets of 71001ba send them again every 2 s.
+
+**A short-lived payment on many claims.** Such a payment used to be promised on too short a quote, and so fell due and got half the pool. It now keeps to its account's sixteenth. One run each, with 20 s to live on about 20 queued claims, in a busy pool of 10 proofs a second:
+
+| Program | It heard | It ended |
+|---|---|---|
+| 71001ba | `accepted` | Expired |
+| f36c083a, before the longest wait | `accepted` | Committed, after 18.0 s |
+| 1c8e7297 | `POOL_FULL` | Expired |
+
+Letting a heavy account's payments fall due with no promise was built and undone. One account then took 32 of 64 turns from other payers, where its share is 4, and any account could have that by setting short deadlines.
+`a_chain_that_was_not_promised_keeps_to_its_share_however_short_its_time` failed with it. Tally's own wallet replaces its queued claims when it pays, unless the payment needs notes that cannot ride with it.

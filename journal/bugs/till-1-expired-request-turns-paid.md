@@ -24,6 +24,8 @@ A margin at the till was weighed and left: no margin covers a payer of an older 
 
 `any_lag_moves_an_expiry_by_at_least_as_much`, in the same file. It replaces a test which asserted that a lag of 1 s is ignored. It was not run on the old code.
 
+`a_request_that_reads_expired_is_not_paid_by_a_payer_that_misses_the_expiry` in [books.rs](../../crates/cli/tests/end_to_end/wallets/books.rs) is expected to fail. The tests have no program of 71001ba, so its payer is given a link with no expiry, and sends the same payment.
+
 ## Cost
 
 A device whose date is behind stops paying up to a second early.

@@ -127,6 +127,20 @@ fn jobs_that_fall_due_get_a_larger_share_and_leave_the_rest_to_other_payments() 
 }
 
 #[test]
+fn a_chain_that_was_not_promised_keeps_to_its_share_however_short_its_time() {
+    let mut pool = Pool::new(1, 1);
+    for number in 0..150 {
+        pool.ask(Request {
+            time_left: secs(70),
+            ..of_one_chain(number)
+        });
+    }
+    keep_paying(&mut pool, 12, Pool::ask);
+    let started = &pool.started()[280..344];
+    assert_eq!(started.iter().filter(|it| **it < 150).count(), 64 / 16);
+}
+
+#[test]
 fn every_job_whose_longest_wait_can_be_promised_outlasts_a_busy_spell() {
     let of_five_chains = |it| link(payment(it), it % 5, it / 5 + 1);
     let of_both_kinds = |it| [claim, bulk_claim][it as usize % 2](it);
