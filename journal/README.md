@@ -189,6 +189,8 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - batch-1: [A long batch was paid out of its order](bugs/batch-1-long-batch-is-paid-out-of-order.md)
 - cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](bugs/cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
 - cancel-2: [A cancel was answered before its mark was in the ledger](bugs/cancel-2-cancel-answers-before-its-mark.md)
+- cancel-3: [A payout's row that had given up could not be cancelled](bugs/cancel-3-row-that-gave-up-cannot-be-cancelled.md)
+- cancel-4: [A payout called a row cancelled that another device could pay](bugs/cancel-4-payout-calls-an-unvoided-row-cancelled.md)
 - chain-1: [A control that meets a rollback erases the folder's freezes](bugs/chain-1-order-after-a-rollback-erases-the-freezes.md)
 - chain-2: [A resume from a second folder lifts a freeze that the backup holds](bugs/chain-2-resume-from-a-second-folder-undoes-a-kept-freeze.md)
 - chain-3: [A cut-off `credential replace pool` can never be finished](bugs/chain-3-cut-off-pool-key-change-cannot-be-repeated.md)
