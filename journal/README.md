@@ -186,6 +186,10 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - backup-15: [`backup check` passed a backup that lacked a file of its checkpoint](bugs/backup-15-check-passes-a-backup-that-cannot-start.md)
 - backup-16: [A resume with a slow date recorded nothing](bugs/backup-16-resume-with-a-slow-date-records-nothing.md)
 - backup-17: [Block 0 was never mended](bugs/backup-17-block-0-is-never-mended.md)
+- backup-18: [A held replica's backup is restored as if it were sound](bugs/backup-18-held-replicas-backup-loses-its-mark.md)
+- backup-19: [Damage to `data/loss` changes a resume, ends a hold or stops every start](bugs/backup-19-note-of-a-loss-has-no-checksum.md)
+- backup-20: [A resume takes a block that it cannot read for agreement](bugs/backup-20-resume-takes-a-damaged-block-for-agreement.md)
+- backup-21: [The name of a stray object in the store sizes a buffer](bugs/backup-21-stray-object-sizes-a-buffer.md)
 - batch-1: [A long batch was paid out of its order](bugs/batch-1-long-batch-is-paid-out-of-order.md)
 - cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](bugs/cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
 - cancel-2: [A cancel was answered before its mark was in the ledger](bugs/cancel-2-cancel-answers-before-its-mark.md)

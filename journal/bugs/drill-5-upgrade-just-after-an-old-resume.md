@@ -8,6 +8,8 @@
 
 **Fix.** Such a disk reads its log too.
 
+**Wrong guess.** That trusting a record which was never committed does harm. We gave one disk of 71001ba the record, and the two others their state from just before it. After the upgrade all waited, as they do when none has it, and one more resume kept every payment.
+
 **Test.** `an_unlabelled_disk_is_on_the_chain_that_only_its_log_shows` fails without the fix.
 
 **Cost.** The first start after the upgrade reads the log since the checkpoint once more.

@@ -16,6 +16,7 @@ It did not happen again with the attempt in the foreground, so we put it down to
 A second attempt used 447d41e itself, with a few mints a second and a short log, on a heavily loaded machine. The emptied replica was made leader by pausing the others in turn, and then paused for 7 s.
 It served again in all of 102 rounds, and in all of 100 on 9504ab9. Its logs were not kept, so that each round installed a checkpoint follows only from the settings.
 
-**Test.** None, since nothing makes it show.
+**Test.** None fails, since nothing makes it show. `a_leader_that_is_paused_after_installing_a_checkpoint_answers_again` rebuilds a replica from a checkpoint, makes it leader, and pauses it until the others have committed a payment.
+It passes, as those attempts did. It would catch a hang that these steps always cause, and does not show that the bug is gone.
 
 **Cost.** None.

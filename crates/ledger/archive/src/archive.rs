@@ -204,6 +204,11 @@ impl Archive {
         self.shared.store.verify(height)
     }
 
+    /// The header of a block's stored copy, past every cache.
+    pub fn stored_header(&self, height: u64) -> Result<Header, ReadError> {
+        self.shared.store.stored_header(height)
+    }
+
     /// Fills the top of a gap with the blocks that are whole in their own slots after all, because
     /// the fault of the disk or the store has passed. Returns how many they are.
     pub fn take_back(&self, gap: Range<u64>) -> usize {
@@ -235,6 +240,12 @@ impl Archive {
             false => Vec::new(),
         };
         Ok(BlockPath { header, path })
+    }
+
+    /// The hash of a block's header, which the chain tree still has if the block is damaged.
+    pub fn hash_of(&self, height: u64) -> Result<Hash, ReadError> {
+        let store = &self.shared.store;
+        store.chain.leaf(height, &|leaf| store.header_hash(leaf))
     }
 
     /// What a peer needs to give paths from block `height` on, without any older block.

@@ -1,7 +1,7 @@
 //! The tree of header hashes. Every node can be worked out from the headers below it, so the file
 //! is never synced: a node that is lost or damaged is simply worked out again.
 
-use std::{io, path::Path};
+use std::{io, ops::Range, path::Path};
 
 use quick_cache::sync::Cache;
 use tally_protocol::{Hash, Header, hash_pair, list_tree};
@@ -42,6 +42,10 @@ impl ChainTree {
         })
     }
 
+    pub fn leaf(&self, height: u64, leaves: Leaves) -> Result<Hash, ReadError> {
+        self.node(0, height, leaves)
+    }
+
     /// The roots of the full subtrees under the chain root of block `height`, largest first.
     pub fn peaks(&self, height: u64, leaves: Leaves) -> Result<Vec<Hash>, ReadError> {
         peak_places(height)
@@ -79,6 +83,17 @@ impl ChainTree {
             self.nodes.clear(slot_of(level, end >> level))?;
         }
         self.nodes.truncate(slot_of(0, end))?;
+        self.nodes.sync()
+    }
+
+    /// Forgets every node that covers any of these blocks.
+    pub fn forget(&self, heights: Range<u64>) -> io::Result<()> {
+        let end = self.nodes.end()?;
+        for level in 0..=end.checked_ilog2().unwrap_or(0) {
+            let indexes = heights.start >> level..heights.end.div_ceil(1 << level);
+            let slots = indexes.map(|index| slot_of(level, index));
+            (slots.filter(|slot| *slot < end)).try_for_each(|slot| self.nodes.clear(slot))?;
+        }
         self.nodes.sync()
     }
 

@@ -39,12 +39,29 @@ pub fn finished_files(dir: &Path) -> io::Result<Vec<PathBuf>> {
 /// Makes a copy hold the blocks up to `height`, which the original had synced, and no trace of a
 /// later one: the chain may go another way from there.
 pub fn cut_back(dir: &Path, height: u64) -> io::Result<()> {
-    let (end, runs) = (height + 1, dir.join(mailbox::FOLDER));
+    let end = height + 1;
     Catalog::open(dir)?.cut_back(end)?;
     ChainTree::open(&dir.join(chain::FILE))?.cut_back(end)?;
+    delete_runs(dir, end..u64::MAX)
+}
+
+/// Makes a gap of these blocks, and forgets all that was worked out from them. No replica may have
+/// the archive open. If it is cut off, it must be done again.
+pub fn forget_blocks(dir: &Path, heights: Range<u64>) -> io::Result<()> {
+    let catalog = Catalog::open(dir)?;
+    let mut held = catalog.load_held()?;
+    held.remove(heights.clone());
+    catalog.save_held(&held)?;
+    ChainTree::open(&dir.join(chain::FILE))?.forget(heights.clone())?;
+    delete_runs(dir, heights)
+}
+
+/// Those of the mailbox index that cover any of these blocks.
+fn delete_runs(dir: &Path, heights: Range<u64>) -> io::Result<()> {
+    let runs = dir.join(mailbox::FOLDER);
     tally_files::create_folder(&runs)?;
-    for (path, run_end) in mailbox::run_files(&runs)? {
-        if run_end > end {
+    for (path, run) in mailbox::run_files(&runs)? {
+        if run.end > heights.start && run.start < heights.end {
             fs::remove_file(path)?;
         }
     }

@@ -20,6 +20,6 @@ mod upkeep;
 
 pub use archive::{Archive, Limits};
 pub use block::{NewBlock, StoredBlock, Turns};
-pub use copy::{Blocks, IN_PLACE_FILES, blocks_lost_in, cut_back, finished_files};
+pub use copy::{Blocks, IN_PLACE_FILES, blocks_lost_in, cut_back, finished_files, forget_blocks};
 pub use mailbox::LANDMARK_NONCES;
 pub use store::ReadError;

@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use rangemap::RangeSet;
 use tally_files::{Bodies, BodyWriter};
-use tally_protocol::Hash;
+use tally_protocol::{Hash, Header};
 
 use crate::{
     StoredBlock,
@@ -225,6 +225,15 @@ impl Store {
         }
         let verified = self.load(height).and_then(|block| block.verify());
         verified.map_err(|error| self.judge(height, error))
+    }
+
+    /// As a restart would find it, unless it is still on its way to the disk.
+    pub fn stored_header(&self, height: u64) -> Result<Header, ReadError> {
+        if !self.is_on_disk(height) {
+            return self.read(height, |block| Ok(block.header().clone()));
+        }
+        let block = self.load(height).map_err(|it| self.judge(height, it))?;
+        Ok(block.header().clone())
     }
 
     /// Holds a missing block again, if its slot leads to a whole one that is the parent of the block

@@ -22,5 +22,7 @@ pub const BODIES: &str = "bodies";
 pub const LEDGER: &str = "ledger";
 /// In a data folder that came from a backup, until its replica has joined the others.
 pub const RESTORED_MARK: &str = "restored";
-/// A loss of blocks that was announced and that the chain does not show yet. A restore leaves it out.
+/// The chain that a data folder's log is of. The ledger and the archive show that only some blocks later.
+pub const CHAIN_LABEL: &str = "chain";
+/// A loss of blocks that was found or announced, and that the chain does not show yet.
 pub const ANNOUNCED_LOSS: &str = "loss";

@@ -9,11 +9,13 @@ use std::{collections::BTreeMap, io, ops::Range};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use tally_files::Segment;
+use tally_files::{SEGMENT_BYTES, Segment};
 
 use crate::{PIECE_BYTES, Store, original::Original, pieces::pieces};
 
 const SEGMENTS: &str = "segments";
+/// A segment's last record begins within its limit. An object with a higher number is a stray.
+const MAX_PIECES: u64 = 2 * SEGMENT_BYTES as u64 / PIECE_BYTES;
 
 /// The size and name of every object of one segment, by piece.
 pub struct Stored(BTreeMap<u64, Vec<(u64, String)>>);
@@ -26,7 +28,7 @@ impl Stored {
     /// The number of each piece that is there, and the part of the segment that it holds.
     pub fn pieces(&self) -> Vec<(u64, Range<u64>)> {
         let range = |piece: u64| {
-            let (start, size) = (piece.checked_mul(PIECE_BYTES)?, self.longest(piece)?.0);
+            let (start, size) = (piece * PIECE_BYTES, self.longest(piece)?.0);
             Some((piece, start..start + size.min(PIECE_BYTES)))
         };
         self.0.keys().copied().filter_map(range).collect()
@@ -64,7 +66,7 @@ impl Store {
     pub(crate) fn stored(&self, segment: u64) -> io::Result<Stored> {
         let (folder, mut pieces) = (format!("{SEGMENTS}/{segment:016x}"), BTreeMap::new());
         for (name, size) in self.list(&folder)?.objects {
-            if let Some(Ok(piece)) = name.split('-').next().map(str::parse) {
+            if let Some(Ok(piece @ ..MAX_PIECES)) = name.split('-').next().map(str::parse) {
                 let objects: &mut Vec<_> = pieces.entry(piece).or_default();
                 objects.push((size, format!("{folder}/{name}")));
             }
@@ -231,5 +233,21 @@ impl Store {
         let mut replaced = objects.filter(|(size, other)| *size <= length && *other != name);
         replaced.try_for_each(|(_, other)| self.delete(other))?;
         Ok(name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stray_objects_name_sizes_no_buffer() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::in_folder(dir.path()).unwrap();
+        for piece in [0, 1 << 40] {
+            store.put(&name_of(1, piece, 3), "abc".into()).unwrap();
+        }
+        assert!(Original::in_store(&store, 1).examine().is_ok());
+        assert_eq!(store.stored(1).unwrap().pieces(), [(0, 0..3)]);
     }
 }

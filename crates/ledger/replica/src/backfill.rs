@@ -260,6 +260,22 @@ fn hash_below(height: u64, tip: &Header, archive: &Archive) -> Result<Hash> {
     }
 }
 
+/// What a peer has at `height`, unchecked.
+pub async fn fetch_header(channel: Channel, height: u64) -> Result<Header> {
+    let request = FetchRequest {
+        oldest: height,
+        newest: height,
+        from_entry: u32::MAX,
+    };
+    let opened = timeout(PART_TIMEOUT, BlocksClient::new(channel).fetch(request)).await??;
+    let mut parts = opened.into_inner();
+    loop {
+        if let Part::End(end) = next_part(&mut parts).await?.context("the peer lacks it")? {
+            return Ok(decode::<SignedHeader>("header", &end.header)?.header);
+        }
+    }
+}
+
 async fn next_part(parts: &mut Streaming<BlockPart>) -> Result<Option<Part>> {
     let message = timeout(PART_TIMEOUT, parts.message()).await??;
     let known = |message: BlockPart| message.part.context("an unknown part");

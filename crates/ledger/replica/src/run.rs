@@ -40,6 +40,7 @@ use crate::{
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let mut stages = Stages::default();
     restore::finish_replacing(&folder.data_dir())?;
+    foreign::drop_lost_blocks(&folder.data_dir())?;
     let started = start(&folder, &mut stages, &shutdown, LogFault::None).await;
     let fault = (started.as_ref().err()).and_then(LogFault::behind);
     let consensus = match fault {
@@ -238,10 +239,12 @@ async fn start(
         driver: driver.clone(),
     };
     stages.task(Arc::new(backfill).run(new_links()));
-    stages.task(foreign::look_for_lost_blocks(
-        archive.clone(),
-        driver.clone(),
-    ));
+    let search = foreign::Search {
+        data_dir: folder.data_dir(),
+        archive: archive.clone(),
+        driver: driver.clone(),
+    };
+    stages.task(search.run(new_links()));
     stages.task(async move {
         damaged
             .recv()

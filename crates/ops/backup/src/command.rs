@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tally_cluster::Operator;
-use tally_history::{Backup, HighWater};
+use tally_history::HighWater;
 use tally_node::{NodeFolder, Role};
 use tally_protocol::PublicKey;
 
@@ -143,10 +143,9 @@ pub async fn run(args: Args) -> Result<()> {
             // If this replica has served a later chain, they may have been rolled back.
             let served = HighWater::noted(&folder).chain;
             let running = peers.and_then(|(it, runs)| (runs && it >= served).then_some(it));
-            let is_several = !source.backups()?.is_sorted_by(|a, b| a.chain == b.chain);
-            let chain = chain.or(running.filter(|_| is_several));
-            let mut found = source.choose(chain, backup, &folder.data_dir())?;
-            if let Some((Backup { chain, .. }, (theirs, runs))) = found.backup.zip(peers) {
+            let mut found = source.choose(chain, running, backup, &folder.data_dir())?;
+            if let Some((theirs, runs)) = peers.filter(|_| found.backup.is_some()) {
+                let chain = found.chain;
                 ensure!(
                     chain == theirs || chain > theirs && !runs,
                     "backup {found} cannot join the running replicas, which are on chain {theirs}: \
@@ -158,7 +157,16 @@ pub async fn run(args: Args) -> Result<()> {
                 log,
                 is_cut,
                 ..
-            } = in_parallel(|| restore(&mut found, &folder, store.is_some(), allow_damage))?;
+            } = in_parallel(|| {
+                let joins_running = peers == Some((found.chain, true));
+                restore(
+                    &mut found,
+                    &folder,
+                    store.is_some(),
+                    allow_damage,
+                    joins_running,
+                )
+            })?;
             let (size, saved) = (
                 megabytes(found.manifest.bytes()),
                 ago(found.manifest.saved_ms),

@@ -7,8 +7,9 @@ use std::{mem, path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
 use tally_consensus::Position;
-use tally_files::{ANNOUNCED_LOSS, LEDGER};
-use tally_history::{Backup, Store};
+use tally_files::{ANNOUNCED_LOSS, BODIES, Bodies, CHAIN_LABEL, LEDGER, with_remote_reads};
+use tally_history::{Backup, Reader, Store};
+use tally_ledger::Checkpoints;
 use tally_replica::LoggedBlocks;
 
 use crate::{
@@ -24,20 +25,45 @@ impl OpenBackup {
     /// Where its log or else its checkpoint ends, unless damage hides that. `spare` is a folder to
     /// work in if `TMPDIR` will not do.
     pub fn end(&self, spare: &Path) -> Result<Option<Position>> {
+        self.read_log(spare, LoggedBlocks::end)
+    }
+
+    /// The chain that it is on. 71001ba named a backup after its archive's last synced block, and a
+    /// killed replica's log may record a later loss.
+    pub fn true_chain(&self, spare: &Path) -> Result<u64> {
+        if !self.manifest.has_log || self.manifest.files.contains_key(CHAIN_LABEL) {
+            return Ok(self.chain);
+        }
+        let last_loss = |data: &Path| {
+            let segments = Arc::new(Reader::new(self.store.clone(), &self.manifest, None));
+            let bodies = Bodies::open(&data.join(BODIES))?.backed_by(segments);
+            let checkpoints = Checkpoints::open(data.join(LEDGER))?;
+            let checkpoint = checkpoints.latest();
+            let log = with_remote_reads(|| LoggedBlocks::read(data, &bodies, checkpoint))?;
+            Ok(checkpoint
+                .map_or(0, |it| it.header().restored_ms)
+                .max(log.restored_ms))
+        };
+        Ok(self.chain.max(self.read_log(spare, last_loss)?))
+    }
+
+    /// Runs `read` on a folder with the log's index and the checkpoint's manifest. Damage gives the
+    /// default.
+    fn read_log<T: Default>(&self, spare: &Path, read: impl Fn(&Path) -> Result<T>) -> Result<T> {
         let scratch = scratch_folder().or_else(|_| tempfile::tempdir_in(spare))?;
         let is_needed = |name: &str| {
             name.starts_with(LOG_INDEX) || (name.starts_with(LEDGER) && name.ends_with(".manifest"))
         };
-        let read = || {
+        let fetch_and_read = || {
             self.manifest.check_paths()?;
             for (name, file) in self.manifest.files.iter().filter(|it| is_needed(it.0)) {
                 self.fetch_file(file, Some(&scratch.path().join(name)))?;
             }
-            LoggedBlocks::end(scratch.path())
+            read(scratch.path())
         };
-        match read() {
-            Err(error) if shows_damage(&error) => Ok(None),
-            end => end,
+        match fetch_and_read() {
+            Err(error) if shows_damage(&error) => Ok(T::default()),
+            read => read,
         }
     }
 
@@ -52,7 +78,7 @@ impl OpenBackup {
     pub fn or_later(self, others: &[Backup], spare: &Path, is_chosen: bool) -> Result<Self> {
         let mut rivals = Vec::new();
         for backup in others.iter().rev() {
-            let rival = open(&self.store, *backup)?;
+            let rival = open(&self.store, *backup)?.map(|it| it.on_chain(self.chain));
             // Of those that running replicas made, the highest will do.
             let is_first_of_kind = |it: &Self| {
                 let mut higher = rivals.iter().chain([&self]);
@@ -129,7 +155,7 @@ impl Newest<'_> {
     }
 }
 
-fn open(store: &Arc<Store>, backup: Backup) -> Result<Option<OpenBackup>> {
+pub fn open(store: &Arc<Store>, backup: Backup) -> Result<Option<OpenBackup>> {
     let manifest = backup.read(store)?;
     Ok(manifest.map(|it| OpenBackup::new(store.clone(), backup, it)))
 }

@@ -1,14 +1,9 @@
 //! Fills a replica's empty data folder from a backup, wholly or not at all.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use tally_files::{ANNOUNCED_LOSS, ARCHIVE, LEDGER, RESTORED_MARK};
+use tally_files::{ARCHIVE, LEDGER, RESTORED_MARK};
 use tally_history::{Listed, MARK, Reader, Settings, Store, forget_mark, write_mark};
 use tally_ledger::Checkpoints;
 use tally_node::{NodeFolder, files};
@@ -27,12 +22,13 @@ const READING_TIME: Duration = Duration::from_secs(10);
 
 /// The folder is marked, so that a majority of such cannot go on as if nothing were lost.
 /// `is_foreign` says that the backup is not in the replica's own store. The verdict shows
-/// damage only if that is allowed.
+/// damage only if that is allowed. `joins_running` says that other replicas serve its chain.
 pub fn restore(
     found: &mut OpenBackup,
     folder: &NodeFolder,
     is_foreign: bool,
     allows_damage: bool,
+    joins_running: bool,
 ) -> Result<Verdict> {
     let (data, unfinished) = (folder.data_dir(), folder.unfinished_restore());
     let contents = || {
@@ -54,7 +50,15 @@ pub fn restore(
     );
     files::write_public(&unfinished, [])?;
     empty()?;
-    let filled = fill(found, folder, is_foreign, allows_damage);
+    let filled = fill(found, folder, is_foreign, allows_damage).and_then(|verdict| {
+        let is_doubted = tally_replica::keep_only_doubt(&data, verdict.restored_ms)?;
+        ensure!(
+            !is_doubted || !joins_running,
+            "it was saved after a loss of blocks that the running replicas do not have, so its last \
+             blocks are not theirs: choose another with --backup, or start this replica empty"
+        );
+        Ok(verdict)
+    });
     if filled.is_err() {
         empty()?;
     }
@@ -71,7 +75,7 @@ fn fill(
     allows_damage: bool,
 ) -> Result<Verdict> {
     let data = folder.data_dir();
-    found.fetch(&data, |name| name != Path::new(ANNOUNCED_LOSS))?;
+    found.fetch(&data, |_| true)?;
     let manifest = &found.manifest;
     for name in &manifest.folders {
         files::create_private_dir(&data.join(name))?;

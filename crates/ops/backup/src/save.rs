@@ -10,7 +10,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tally_archive::Blocks;
-use tally_files::{ARCHIVE, BODIES, Bodies, unless_damaged, with_remote_reads};
+use tally_files::{
+    ANNOUNCED_LOSS, ARCHIVE, BODIES, Bodies, CHAIN_LABEL, unless_damaged, with_remote_reads,
+};
 use tally_history::{
     Backup, Listed, MARK, MARK_COPY, Manifest, OUTGOING, SEGMENT_LIST, SavedFile, Settings, Store,
     UNLISTED, Upload, Uploaded, Writer, read_mark,
@@ -35,7 +37,14 @@ const REPLACED: &str = "replaced";
 /// The extension of a file that a stop cut off, and that the next start deletes.
 const UNFINISHED: &str = "unfinished";
 /// A replica does without these, or makes them again, if they are damaged.
-const DISPENSABLE: [&str; 5] = [MARK, MARK_COPY, SEGMENT_LIST, "chain", last_block::FILE];
+const DISPENSABLE: [&str; 6] = [
+    MARK,
+    MARK_COPY,
+    SEGMENT_LIST,
+    CHAIN_LABEL,
+    ANNOUNCED_LOSS,
+    last_block::FILE,
+];
 /// File times are coarse, so a file that changed this close to a copy may change again without a
 /// new stamp.
 const STAMP_MARGIN_SECONDS: i64 = 2;
@@ -135,7 +144,7 @@ pub fn save(
 /// Only reading it shows which chain it is on, if its archive has yet to or is damaged.
 fn check(copied: &mut OpenBackup, backup: &mut Backup) -> Result<Coverage> {
     let verdict = copied.check(None)?;
-    backup.chain = backup.chain.max(verdict.restored_ms);
+    backup.chain = copied.chain;
     verdict.coverage
 }
 

@@ -14,7 +14,7 @@ use tally_node::{NodeFolder, files};
 use tally_protocol::NetworkId;
 use tally_timing::unix_time;
 
-use crate::first_format;
+use crate::{first_format, order};
 
 pub struct BackupSource {
     /// `None` in a folder that holds only the first format.
@@ -24,12 +24,17 @@ pub struct BackupSource {
     network: Option<NetworkId>,
 }
 
+/// Each chain's backups, by height.
+type Chains = BTreeMap<u64, Vec<Backup>>;
+
 /// One backup, ready to be read.
 pub struct OpenBackup {
     pub store: Arc<Store>,
     pub manifest: Manifest,
     /// `None` in the first format, which only numbers them.
     pub backup: Option<Backup>,
+    /// By its name, until reading it has shown a later one.
+    pub chain: u64,
     number: u64,
     /// It was asked for by its number, so no later one will do.
     pub is_pinned: bool,
@@ -41,9 +46,14 @@ impl OpenBackup {
             store,
             manifest,
             backup: Some(backup),
+            chain: backup.chain,
             number: backup.height,
             is_pinned: false,
         }
+    }
+
+    pub fn on_chain(self, chain: u64) -> Self {
+        Self { chain, ..self }
     }
 
     pub fn read(store: Arc<Store>, backup: Backup) -> Result<Self> {
@@ -132,35 +142,37 @@ impl BackupSource {
         ))
     }
 
-    /// The newest on `chain`, or the one with this number. It never picks one of several chains.
-    /// `spare` is for [`OpenBackup::end`].
+    /// The newest on `chain`, or the one with this number. Of several chains it picks only the
+    /// `running` one. `spare` is for [`OpenBackup::end`].
     pub fn choose(
         &self,
         chain: Option<u64>,
+        running: Option<u64>,
         number: Option<u64>,
         spare: &Path,
     ) -> Result<OpenBackup> {
-        let (all, numbers) = (self.backups()?, self.numbers()?);
-        let fits = |it: &&Backup| {
-            chain.is_none_or(|chain| chain == it.chain) && number.is_none_or(|n| n == it.height)
-        };
-        let fitting: Vec<_> = all.iter().filter(fits).copied().collect();
-        if let [first, .., last] = fitting[..]
-            && first.chain != last.chain
-        {
-            bail!(
-                "{self} holds backups of several chains, and no running replica says which is \
-                 this network's. Each `tally backup resume` starts one, a drill's too. Choose with \
-                 --chain:\n{}",
-                self.describe_chains(&all)
-            );
-        }
+        let (all, numbers) = (self.chains(spare)?, self.numbers()?);
+        let chain = chain.or(running.filter(|_| all.len() > 1));
+        let mut fitting = all.clone();
+        fitting.retain(|own, backups| {
+            backups.retain(|it| number.is_none_or(|n| n == it.height));
+            chain.is_none_or(|chain| chain == *own) && !backups.is_empty()
+        });
+        ensure!(
+            fitting.len() <= 1,
+            "{self} holds backups of several chains, and no running replica says which is this \
+             network's. Each `tally backup resume` starts one, a drill's too. Choose with \
+             --chain:\n{}",
+            self.describe_chains(&all)
+        );
+        let (chain, fitting) = fitting.pop_first().unwrap_or_default();
         let first = numbers.iter().rfind(|it| number.is_none_or(|n| n == **it));
         match (fitting.split_last(), first) {
             (Some((backup, lower)), _) => Ok(OpenBackup {
                 is_pinned: number.is_some(),
                 ..self
                     .read(*backup)?
+                    .on_chain(chain)
                     .or_later(lower, spare, number.is_some())?
             }),
             (None, Some(first)) if all.is_empty() || number.is_some() => self.read_first(*first),
@@ -176,23 +188,35 @@ impl BackupSource {
         }
     }
 
-    fn describe_chains(&self, all: &[Backup]) -> String {
-        let describe = |backups: &[Backup]| {
+    fn chains(&self, spare: &Path) -> Result<Chains> {
+        let mut chains = Chains::new();
+        let Some(store) = &self.store else {
+            return Ok(chains);
+        };
+        for backup in self.backups()? {
+            let found = order::open(store, backup)?;
+            let chain = found.map_or(Ok(backup.chain), |it| it.true_chain(spare))?;
+            chains.entry(chain).or_default().push(backup);
+        }
+        (chains.values_mut()).for_each(|it| it.sort_by_key(|it| (it.height, it.replica)));
+        Ok(chains)
+    }
+
+    fn describe_chains(&self, all: &Chains) -> String {
+        let describe = |(&chain, backups): (&u64, &Vec<Backup>)| {
             let newest = backups[backups.len() - 1];
-            let began = match newest.chain {
+            let began = match chain {
                 0 => "never resumed".to_owned(),
                 time_ms => format!("resumed {}", ago(time_ms)),
             };
-            let saved_ms = self.read(newest).map_or(0, |it| it.manifest.saved_ms);
+            let last = ago(self.read(newest).map_or(0, |it| it.manifest.saved_ms));
             let heights: Vec<_> = backups.iter().map(|it| it.height).collect();
-            let (chain, last) = (newest.chain, ago(saved_ms));
             format!("  --chain {chain}: {began}, last saved {last}, with backups {heights:?}")
         };
-        let chains = all.chunk_by(|a, b| a.chain == b.chain);
-        chains.map(describe).collect::<Vec<_>>().join("\n")
+        all.iter().map(describe).collect::<Vec<_>>().join("\n")
     }
 
-    pub fn backups(&self) -> Result<Vec<Backup>> {
+    fn backups(&self) -> Result<Vec<Backup>> {
         let all = self.store.as_deref().map_or(Ok(Vec::new()), Backup::all);
         all.with_context(|| format!("cannot read {self}"))
     }
@@ -217,6 +241,7 @@ impl BackupSource {
             store: Store::in_folder(dir)?,
             manifest,
             backup: None,
+            chain: 0,
             number,
             is_pinned: true,
         })
@@ -236,8 +261,8 @@ impl fmt::Display for OpenBackup {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.number)?;
         match self.backup {
-            Some(Backup { chain, replica, .. }) => {
-                write!(f, " of chain {chain} by replica-{replica}")
+            Some(Backup { replica, .. }) => {
+                write!(f, " of chain {} by replica-{replica}", self.chain)
             }
             None => Ok(()),
         }

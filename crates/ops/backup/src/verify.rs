@@ -73,7 +73,9 @@ impl OpenBackup {
             .map(|it| self.store.segments_meant_by(it))
             .transpose()?;
         let segments = Arc::new(Reader::new(self.store.clone(), &self.manifest, listed));
-        self.verify(scratch.path(), segments, limit)
+        let verdict = self.verify(scratch.path(), segments, limit)?;
+        self.chain = self.chain.max(verdict.restored_ms);
+        Ok(verdict)
     }
 
     /// `data` holds at least the files that [`Self::check`] fetches, and the segments that it lacks

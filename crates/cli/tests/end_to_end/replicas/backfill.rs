@@ -15,7 +15,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::Replicas;
+use super::{ALL, Replicas};
 use crate::harness::eventually;
 
 const BYTES_PER_SECOND: usize = 250_000;
@@ -98,4 +98,35 @@ async fn a_link_that_breaks_before_a_block_is_whole_still_brings_every_block() {
 async fn a_slow_link_carries_each_old_block_about_once() {
     let cost = fetch_over_a_bad_link(14, 1000, usize::MAX).await;
     assert!(cost < 1.5, "{cost}");
+}
+
+/// A leader that was paused at this point once never answered again. No run has shown that since.
+#[tokio::test]
+async fn a_leader_that_is_paused_after_installing_a_checkpoint_answers_again() {
+    let replicas = Replicas::start().await;
+    let mut paid = vec![replicas.pay(1).await];
+    // Far enough that the log no longer reaches back to genesis.
+    replicas.pass_blocks(80).await;
+    // A leader that stops hands over to the last of the replicas whose logs are longest.
+    let rebuilt = ALL[2];
+    replicas.kill(rebuilt);
+    replicas.wipe(rebuilt).unwrap();
+    replicas.start(rebuilt).unwrap();
+    replicas.wait_ready(&[rebuilt]).await.unwrap();
+    let log = fs::read_to_string(replicas.log_path(rebuilt)).unwrap();
+    assert!(log.contains("installed a peer's checkpoint"), "{log}");
+    let leads = async || {
+        let leader = replicas.wait_for_leader().await.unwrap();
+        if leader != rebuilt {
+            replicas.restart(leader).await.unwrap();
+        }
+        (leader == rebuilt).then_some(())
+    };
+    eventually("it leads", leads).await;
+
+    replicas.pause(rebuilt).unwrap();
+    paid.push(replicas.pay(1).await);
+    replicas.resume(rebuilt).unwrap();
+    replicas.assert_keeps(rebuilt, &paid).await;
+    replicas.finish().await;
 }

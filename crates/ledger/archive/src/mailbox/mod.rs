@@ -44,17 +44,17 @@ pub struct Mailbox {
     damage: Arc<DamageLog>,
 }
 
-/// The finished runs in a folder, each with the height after its last.
-pub fn run_files(dir: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
-    let end_of = |path: &Path| {
+/// The finished runs in a folder, each with its heights.
+pub fn run_files(dir: &Path) -> io::Result<Vec<(PathBuf, Range<u64>)>> {
+    let heights_of = |path: &Path| {
         let (stem, extension) = (path.file_stem()?.to_str()?, path.extension()?);
-        let end = stem.split_once('-')?.1.parse().ok();
-        end.filter(|_| extension == run_file::EXTENSION)
+        let (start, end) = stem.split_once('-')?;
+        (extension == run_file::EXTENSION).then_some(start.parse().ok()?..end.parse().ok()?)
     };
     let mut runs = Vec::new();
     for entry in fs::read_dir(dir)? {
         let path = entry?.path();
-        runs.extend(end_of(&path).map(|end| (path, end)));
+        runs.extend(heights_of(&path).map(|heights| (path, heights)));
     }
     Ok(runs)
 }
@@ -202,9 +202,10 @@ impl Mailbox {
         let worthwhile = runs.windows(MERGED_RUNS).filter(|window| {
             let whole = Extent::of(window);
             let gains = |run: &Run| run.extent.blocks() * MERGE_GAIN <= whole.blocks();
-            whole.rows() <= MAX_MERGED_ROWS
+            // First, since only consecutive runs have a count of rows.
+            window.is_sorted_by(|a, b| a.is_followed_by(b))
+                && whole.rows() <= MAX_MERGED_ROWS
                 && window.iter().all(|run| run.is_on_disk() && gains(run))
-                && window.is_sorted_by(|a, b| a.is_followed_by(b))
         });
         match worthwhile.min_by_key(|window| Extent::of(window).blocks()) {
             Some(window) => self.merge(window, stopping).map(|()| true),

@@ -121,8 +121,10 @@ impl Run {
         matches!(self.rows, Rows::Disk(_))
     }
 
+    /// The positions of a lost chain's run may overlap those of the next.
     pub fn is_followed_by(&self, next: &Self) -> bool {
         self.extent.heights.end == next.extent.heights.start
+            && self.extent.positions.end == next.extent.positions.start
     }
 
     pub fn rows_from(&self, first: Row) -> io::Result<impl Iterator<Item = io::Result<Row>>> {

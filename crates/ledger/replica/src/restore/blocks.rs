@@ -69,10 +69,17 @@ impl Blocks {
     /// `None` if the newest block cannot be read.
     pub fn held(&self, heights: &[u64]) -> Option<HeldBlocks> {
         let newest = self.newest()?;
-        let found = heights.iter().filter_map(|height| self.header(*height));
+        let (mut found, mut unread) = (Vec::new(), Vec::new());
+        for &height in heights {
+            match self.header(height) {
+                Some(header) => found.push(id_of(&header)),
+                None => unread.extend(self.unread(height)),
+            }
+        }
         Some(HeldBlocks {
             key_set_ends: self.key_set_ends.clone(),
-            found: found.map(|it| id_of(&it)).collect(),
+            found,
+            unread,
             newest: Some(id_of(&newest)),
             last_paid: Some(id_of(&self.last_paid(newest))),
             ..HeldBlocks::default()
@@ -83,6 +90,12 @@ impl Blocks {
     pub fn listed(&self, height: u64) -> Option<ListedBlock> {
         let list = |it: &StoredBlock| Ok(listing(it.header(), &it.transaction_ids()?));
         self.archive.upgrade()?.read(height, list).ok()
+    }
+
+    fn unread(&self, height: u64) -> Option<BlockId> {
+        let hash = self.archive.upgrade()?.hash_of(height).ok()?;
+        let hash = Bytes::copy_from_slice(&hash.0);
+        Some(BlockId { height, hash })
     }
 
     /// A block that turns out to be damaged leaves the archive, and the one before is the newest.

@@ -9,20 +9,22 @@ use anyhow::{Context, Result};
 use prost::Message;
 use tally_api::pb::{Disk, Loss};
 use tally_consensus::{Bodies, ReplicaSet};
-use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK, create_folder, sync_folder, unless_damaged};
+use tally_files::{
+    ANNOUNCED_LOSS, CHAIN_LABEL, RESTORED_MARK, create_folder, sync_folder, unless_damaged,
+};
 use tally_node::files;
 
 use super::{blocks::Blocks, show_loss};
 use crate::{LoggedBlocks, machine::Tip, storage};
 
-/// The chain that the log is of. The ledger and the archive show that only some blocks later.
-const LABEL: &str = "chain";
 /// In a data folder that was lost, from when its replica joins until its log has caught up.
 const CATCHING_UP: &str = "catching-up";
 /// What the folder held until a resume went on without it, for an operator to look at.
 const REPLACED: &str = "replaced";
 /// The same, while it is being filled.
 const REPLACING: &str = "replacing";
+/// No message begins so, and a damaged note cannot pass for an earlier release's bare [`Loss`].
+const LOSS_TAG: &[u8] = &[7];
 
 pub struct Data(PathBuf);
 
@@ -33,8 +35,6 @@ impl Data {
 
     /// `is_log_unusable` says that the log is unreadable, or begins after the ledger's last block.
     pub fn read(&self, blocks: &Blocks, is_log_unusable: bool) -> Result<(Disk, Loss)> {
-        let loss = self.read_file(ANNOUNCED_LOSS)?.unwrap_or_default();
-        let loss = Loss::decode(&*loss).with_context(|| self.cannot_read(ANNOUNCED_LOSS))?;
         let is_restored = self.has(RESTORED_MARK)?;
         let is_lost = self.must_ask()? || self.has(CATCHING_UP)? || is_log_unusable;
         let has_history = is_restored || blocks.height() > 0 || self.has_entries()?;
@@ -44,6 +44,7 @@ impl Data {
         if has_history && label != Some(chain) {
             self.label(chain)?;
         }
+        let loss = self.read_loss(chain)?;
         let is_rebuilding = is_lost && !is_restored && storage::lost_its_ledger(&self.0);
         let mut disk = Disk {
             is_lost,
@@ -115,11 +116,12 @@ impl Data {
 
     pub fn label(&self, chain: u64) -> Result<()> {
         let label = files::with_checksum(chain.to_le_bytes().into());
-        files::write_public(&self.0.join(LABEL), label)
+        files::write_public(&self.0.join(CHAIN_LABEL), label)
     }
 
     pub fn keep_loss(&self, loss: &Loss) -> Result<()> {
-        files::write_public(&self.0.join(ANNOUNCED_LOSS), loss.encode_to_vec())
+        let bytes = files::with_checksum([LOSS_TAG, &loss.encode_to_vec()].concat());
+        files::write_public(&self.0.join(ANNOUNCED_LOSS), bytes)
     }
 
     pub fn forget_loss(&self) -> io::Result<()> {
@@ -129,15 +131,24 @@ impl Data {
     /// A damaged one is made again from the blocks, like that of a backup or an earlier release.
     fn read_label(&self) -> Result<Option<u64>> {
         let parse = |it: Vec<u8>| Some(u64::from_le_bytes(files::checked(&it)?.try_into().ok()?));
-        let label = unless_damaged(|| fs::read(self.0.join(LABEL)));
-        Ok((label.with_context(|| self.cannot_read(LABEL))?).and_then(parse))
+        let label = unless_damaged(|| fs::read(self.0.join(CHAIN_LABEL)));
+        Ok((label.with_context(|| self.cannot_read(CHAIN_LABEL))?).and_then(parse))
     }
 
-    fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        match fs::read(self.0.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            read => read.map(Some).with_context(|| self.cannot_read(name)),
+    /// A damaged one holds the replica until the next resume, like a loss that it has found itself.
+    fn read_loss(&self, chain: u64) -> Result<Loss> {
+        if !self.has(ANNOUNCED_LOSS)? {
+            return Ok(Loss::default());
         }
+        let parse = |bytes: Vec<u8>| {
+            let checked = files::checked(&bytes).and_then(|it| it.strip_prefix(LOSS_TAG));
+            let loss = Loss::decode(checked.unwrap_or(&bytes)).ok();
+            loss.filter(|it| it.time_ms > 0)
+                .ok_or(io::ErrorKind::InvalidData.into())
+        };
+        let loss = unless_damaged(|| parse(fs::read(self.0.join(ANNOUNCED_LOSS))?));
+        let loss = loss.with_context(|| self.cannot_read(ANNOUNCED_LOSS))?;
+        Ok(loss.unwrap_or_else(|| found_loss(chain + 1)))
     }
 
     fn cannot_read(&self, name: &str) -> String {
@@ -153,6 +164,33 @@ impl Data {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             removed => removed.and_then(|()| sync_folder(&self.0)),
         }
+    }
+}
+
+/// For a folder that has just been restored, whose blocks record the loss at `restored_ms`. An
+/// announcement was for the disks of its time, and is dropped. A doubt stays, since the last blocks
+/// are still those that were made in the place of lost ones. Returns whether there is one.
+pub fn keep_only_doubt(data_dir: &Path, restored_ms: u64) -> Result<bool> {
+    let data = Data::new(data_dir.to_owned());
+    let chain = data.read_label()?.unwrap_or(0).max(restored_ms);
+    let mut disk = Disk {
+        chain: Some(chain),
+        ..Disk::default()
+    };
+    let loss = data.read_loss(chain)?;
+    show_loss(&mut disk, &loss, true);
+    match disk.is_doubted {
+        true => data.keep_loss(&found_loss(loss.time_ms))?,
+        false => data.forget_loss()?,
+    }
+    Ok(disk.is_doubted)
+}
+
+/// What a replica notes when it finds by itself that blocks are lost.
+fn found_loss(time_ms: u64) -> Loss {
+    Loss {
+        time_ms,
+        ..Loss::default()
     }
 }
 
@@ -193,6 +231,38 @@ mod tests {
 
     use super::*;
     use crate::restore::{show_caught_up, show_joined};
+
+    #[test]
+    fn no_damage_to_the_note_of_a_loss_changes_it_or_ends_the_hold() {
+        let dir = tempfile::tempdir().unwrap();
+        let (data, path) = (
+            Data::new(dir.path().into()),
+            dir.path().join(ANNOUNCED_LOSS),
+        );
+        let blocks = Blocks::of_checkpoint(TestNetwork::default().genesis.header().clone());
+        let read = |bytes: &[u8]| {
+            fs::write(&path, bytes).unwrap();
+            data.read(&blocks, false).unwrap()
+        };
+        let mut loss = Loss {
+            time_ms: 1_800_000_000_000,
+            revoked: vec![7; 32].into(),
+            ..Loss::default()
+        };
+        assert_eq!(read(&loss.encode_to_vec()).1, loss, "as 71001ba wrote it");
+        (loss.members, loss.replaced) = (0b111, 0b10);
+        data.keep_loss(&loss).unwrap();
+        let whole = fs::read(&path).unwrap();
+        assert_eq!(read(&whole).1, loss);
+        for bit in 0..8 * whole.len() {
+            let mut flipped = whole.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            for damaged in [&flipped, &whole[..bit / 8]] {
+                let (disk, loss) = read(damaged);
+                assert!(disk.is_doubted && loss.time_ms == 1, "{bit}: {loss:?}");
+            }
+        }
+    }
 
     #[test]
     fn a_replaced_disk_does_not_count_as_kept_until_its_log_has_caught_up() {

@@ -78,6 +78,13 @@ impl Holdings {
         Some(own == block)
     }
 
+    /// Whether this disk's chain is known to have another block at that height.
+    fn contradicts(&self, block: &Option<BlockId>) -> bool {
+        let mut known = self.blocks.found.iter().chain(&self.blocks.unread);
+        (block.as_ref())
+            .is_some_and(|block| known.any(|it| it.height == block.height && it != block))
+    }
+
     /// A snapshot of a busy replica ends in an open block. After a rollback it closes that itself, so
     /// its last payments are in a sibling of the real block. That or a later one has them too.
     fn holds_payments_of(&self, other: &Self) -> bool {
@@ -105,7 +112,8 @@ impl Holdings {
         kind(self.disk) == kind(other.disk)
             && self.height() >= other.height()
             && self.blocks.last_term >= other.blocks.last_term
-            && self.holds(&other.blocks.newest) != Some(false)
+            && !self.contradicts(&other.blocks.newest)
+            && !self.contradicts(&other.blocks.last_paid)
     }
 
     fn describe(&self) -> String {

@@ -134,6 +134,7 @@ pub async fn holdings(folder: &NodeFolder, disks: &Disks, also: Vec<u64>) -> Res
     // A held replica goes on making empty blocks, so its ends are those that were asked about.
     let blocks = (ends.into_iter().zip(found)).map(|(ends, it)| HeldBlocks {
         found: it.found,
+        unread: it.unread,
         ..ends
     });
     let holdings = |((replica, disk), blocks): ((_, &Disk), HeldBlocks)| Holdings {

@@ -4,12 +4,14 @@ use std::{fs, path::Path};
 
 use tally_files::{BODIES, Bodies, Segment, sound_parts};
 use tally_ledger::Ledger;
-use tally_node::Peer;
+use tally_node::{NodeFolder, Peer};
 use tally_proof::Verifier;
 use tally_replica::LoggedBlocks;
 
 use super::{
-    ALL, Replicas, files_under, flip_a_bit, objects,
+    ALL, Replicas, files_under, flip_a_bit,
+    foreign::SLOT_BYTES,
+    objects,
     saved::number,
     verified::{check, newest_index},
 };
@@ -24,6 +26,12 @@ impl Replicas {
         let path = self.data(replica).join("log/served");
         let noted = async || fs::read(&path).ok().filter(|it| !it.is_empty());
         eventually("it notes a block", noted).await
+    }
+
+    async fn resume_unnoticed(&self) {
+        let dir = text(self.dir());
+        let resumed = run(["backup", "resume", "--unnoticed", "--dir", dir]);
+        resumed.await.success();
     }
 
     /// Leaves the replica as if it had been killed before its archive's first sync.
@@ -260,14 +268,7 @@ async fn a_hole_that_a_power_cut_leaves_in_the_log_raises_no_alarm() {
 #[tokio::test]
 async fn an_unlabelled_disk_is_on_the_chain_that_only_its_log_shows() {
     let replicas = Replicas::start_with_no_checkpoints().await;
-    let resume = [
-        "backup",
-        "resume",
-        "--unnoticed",
-        "--dir",
-        text(replicas.dir()),
-    ];
-    run(resume).await.success();
+    replicas.resume_unnoticed().await;
     let paid = [replicas.pay(1).await];
     replicas.assert_all_keep(&paid).await;
     replicas.kill_all();
@@ -278,4 +279,126 @@ async fn an_unlabelled_disk_is_on_the_chain_that_only_its_log_shows() {
     replicas.restart_all().await;
     replicas.assert_all_keep(&paid).await;
     replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_backup_that_71001ba_named_after_the_chain_before_a_resume_joins() {
+    let replicas = Replicas::start_with_no_checkpoints().await;
+    replicas.stop(ALL[1]).await.unwrap();
+    replicas.on_saved("save", ALL[1], &[]).await.success();
+    replicas.start_node(ALL[1]);
+    replicas.wait_ready(&ALL).await.unwrap();
+    replicas.resume_unnoticed().await;
+    let paid = [replicas.pay(1).await];
+    replicas.assert_keeps(ALL[2], &paid).await;
+    replicas.kill(ALL[2]);
+    fs::remove_file(replicas.data(ALL[2]).join("chain")).unwrap();
+    replicas.unsync_archive(ALL[2]);
+    replicas.on_saved("save", ALL[2], &[]).await.success();
+    let chain = replicas.tip().await.restored_ms;
+    let mut names = objects(&replicas.saved(), "backups").into_iter();
+    let name = names.find(|it| it.ends_with(format!("{chain}-0-2")));
+    let name = name.unwrap();
+    fs::rename(&name, name.with_file_name("0-0-2")).unwrap();
+
+    let described = format!("of chain {chain} by replica-2");
+    let checked = check(&replicas.saved()).await.success();
+    assert!(checked.contains(&described), "{checked}");
+    replicas.wipe(ALL[2]).unwrap();
+    let restored = replicas.on_saved("restore", ALL[2], &[]).await.success();
+    assert!(restored.contains(&described), "{restored}");
+    replicas.start_node(ALL[2]);
+    replicas.assert_keeps(ALL[2], &paid).await;
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_held_replicas_backup_does_not_join_replicas_that_have_the_lost_blocks() {
+    let mut replicas = Replicas::start_with_no_checkpoints().await;
+    let disk = |name: &str, replica: Peer| replicas.dir().join(format!("{name}-{replica}"));
+    let put_back = |name| {
+        replicas.kill_all();
+        (ALL.iter()).for_each(|it| copy_folder(&disk(name, *it), &replicas.data(*it)));
+        ALL.iter().for_each(|it| replicas.start_node(*it));
+    };
+    let set_aside = |name| {
+        replicas.kill_all();
+        (ALL.iter()).for_each(|it| copy_folder(&replicas.data(*it), &disk(name, *it)));
+    };
+    set_aside("earlier");
+    replicas.restart_all().await;
+    replicas.pass_blocks(10).await;
+    let paid = [replicas.pay(1).await];
+    replicas.assert_all_keep(&paid).await;
+    let noted = async || {
+        let line = fs::read_to_string(replicas.folder_path(ALL[0]).join("high-water")).ok()?;
+        let height: u64 = line.split(' ').nth(1)?.parse().ok()?;
+        (height >= paid[0].1.height()).then_some(())
+    };
+    eventually("a witness has the payment", noted).await;
+    set_aside("later");
+    put_back("earlier");
+    replicas.alarm_with(ALL[0], "tally backup resume").await;
+    replicas.stop(ALL[0]).await.unwrap();
+    replicas.on_saved("save", ALL[0], &[]).await.success();
+    put_back("later");
+    replicas.assert_all_keep(&paid).await;
+
+    replicas.kill(ALL[0]);
+    replicas.wipe(ALL[0]).unwrap();
+    let refused = replicas.on_saved("restore", ALL[0], &[]).await;
+    refused.fails_with("saved after a loss of blocks");
+    // With nobody to ask, it is restored, and is still a held replica's.
+    replicas.kill_all();
+    replicas.on_saved("restore", ALL[0], &[]).await.success();
+    assert!(replicas.data(ALL[0]).join("loss").exists());
+    replicas.resume_restored().await;
+    replicas.assert_all_keep(&paid).await;
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_resume_does_not_take_blocks_that_it_cannot_read_for_another_disks() {
+    let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 10 }).await;
+    let disk = |name: &str, replica: Peer| replicas.dir().join(format!("{name}-{replica}"));
+    replicas.kill_all();
+    (ALL.iter()).for_each(|it| copy_folder(&replicas.data(*it), &disk("earlier", *it)));
+    replicas.restart_all().await;
+    let paid = [replicas.pay(1).await];
+    replicas.assert_keeps(ALL[0], &paid).await;
+    replicas.stop(ALL[0]).await.unwrap();
+    let saved = number(&replicas.on_saved("save", ALL[0], &[]).await.success());
+    let saved: u64 = saved.parse().unwrap();
+
+    // A rollback that no witness shows gives the chain a second history, which grows longer.
+    replicas.kill_all();
+    for replica in ALL {
+        copy_folder(&disk("earlier", replica), &replicas.data(replica));
+        let folder = replicas.folder_path(replica);
+        fs::remove_file(folder.join("high-water")).unwrap();
+        let store = folder.join(NodeFolder::DEFAULT_STORE);
+        (objects(&store, "backups").iter()).for_each(|it| fs::remove_file(it).unwrap());
+    }
+    replicas.restart_all().await;
+    for _ in 0..2 {
+        let leader = replicas.wait_for_leader().await.unwrap();
+        replicas.restart(leader).await.unwrap();
+    }
+    replicas.wait_for_backup(ALL[1], saved + 80).await;
+    replicas.kill_all();
+    let catalog = replicas.data(ALL[1]).join("archive/catalog");
+    (paid[0].1.height()..saved + 40).for_each(|it| flip_a_bit(&catalog, 8 + SLOT_BYTES * it));
+    for replica in [ALL[0], ALL[2]] {
+        replicas.wipe(replica).unwrap();
+    }
+    replicas.on_saved("restore", ALL[0], &[]).await.success();
+    ALL.iter().for_each(|it| replicas.start_node(*it));
+    replicas.alarm_with(ALL[0], "tally backup resume").await;
+    let refused = run(["backup", "resume", "--dir", text(replicas.dir())]).await;
+    refused.fails_with("no sound disk of the newest chain holds every payment");
+
+    replicas.kill_all();
+    replicas.wipe(ALL[1]).unwrap();
+    replicas.resume_restored().await;
+    replicas.assert_all_keep(&paid).await;
 }
