@@ -104,6 +104,9 @@ pub struct Genesis {
     network: NetworkId,
     #[serde(skip)]
     newest: Arc<Newest>,
+    /// The same, leaving out those that were only [recalled](Self::recall).
+    #[serde(skip)]
+    confirmed: Arc<Newest>,
 }
 
 #[derive(Debug)]
@@ -112,6 +115,34 @@ struct Newest {
     signed: RwLock<(Arc<Charter>, Option<Signature>)>,
     /// Every reply and every read of a socket looks at this.
     serial: AtomicU32,
+}
+
+impl Newest {
+    fn first(parameters: &Parameters) -> Arc<Self> {
+        Arc::new(Self {
+            signed: RwLock::new((Charter::first(parameters).into(), None)),
+            serial: 0.into(),
+        })
+    }
+
+    fn signed(&self) -> Option<SignedCharter> {
+        let (charter, signature) = self.signed.read().clone();
+        signature.map(|signature| SignedCharter { charter, signature })
+    }
+
+    fn serial(&self) -> u32 {
+        self.serial.load(Ordering::Acquire)
+    }
+
+    fn raise(&self, signed: &SignedCharter) -> bool {
+        let mut newest = self.signed.write();
+        let is_newer = signed.serial > newest.0.serial;
+        if is_newer {
+            *newest = (signed.charter.clone(), Some(signed.signature));
+            self.serial.store(signed.serial, Ordering::Release);
+        }
+        is_newer
+    }
 }
 
 impl PartialEq for Genesis {
@@ -173,10 +204,8 @@ impl Genesis {
             .ok_or(GenesisError::SupplyOverflow)?;
         Ok(Self {
             network: parameters.network(),
-            newest: Arc::new(Newest {
-                signed: RwLock::new((Charter::first(&parameters).into(), None)),
-                serial: 0.into(),
-            }),
+            newest: Newest::first(&parameters),
+            confirmed: Newest::first(&parameters),
             parameters,
             funding,
         })
@@ -209,32 +238,49 @@ impl Genesis {
         self.newest.signed.read().0.clone()
     }
 
-    /// The same, to pass on. `None` while it is charter 0.
+    /// The same, with its signature. `None` while it is charter 0.
     pub fn charter(&self) -> Option<SignedCharter> {
-        let (charter, signature) = self.newest.signed.read().clone();
-        signature.map(|signature| SignedCharter { charter, signature })
+        self.newest.signed()
     }
 
     pub fn charter_serial(&self) -> u32 {
-        self.newest.serial.load(Ordering::Acquire)
+        self.newest.serial()
+    }
+
+    /// The charter that a server has its callers follow.
+    pub fn confirmed_charter(&self) -> Option<SignedCharter> {
+        self.confirmed.signed()
+    }
+
+    pub fn confirmed_serial(&self) -> u32 {
+        self.confirmed.serial()
     }
 
     /// Follows `signed` from now on, if it is newer, and says whether it was. It may come from anyone.
     pub fn adopt(&self, signed: &SignedCharter) -> Result<bool, CharterError> {
+        if signed.serial <= self.confirmed_serial() {
+            return Ok(false);
+        }
+        self.check(signed)?;
+        let is_newer = self.newest.raise(signed);
+        self.confirmed.raise(signed);
+        Ok(is_newer)
+    }
+
+    /// The same for one from a folder, which may be a drill's. It is not confirmed until it is adopted.
+    pub fn recall(&self, signed: &SignedCharter) -> Result<bool, CharterError> {
         if signed.serial <= self.charter_serial() {
             return Ok(false);
         }
+        self.check(signed)?;
+        Ok(self.newest.raise(signed))
+    }
+
+    fn check(&self, signed: &SignedCharter) -> Result<(), CharterError> {
         if !signed.to_directive().is_issued_by(self) {
             return Err(CharterError("this network's authority did not sign it"));
         }
-        signed.check_follows(&self.first_charter())?;
-        let mut newest = self.newest.signed.write();
-        let is_newer = signed.serial > newest.0.serial;
-        if is_newer {
-            *newest = (signed.charter.clone(), Some(signed.signature));
-            self.newest.serial.store(signed.serial, Ordering::Release);
-        }
-        Ok(is_newer)
+        signed.check_follows(&self.first_charter())
     }
 
     pub fn issuer_account(&self) -> AccountId {

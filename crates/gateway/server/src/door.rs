@@ -230,7 +230,7 @@ impl Handler for Door {
     }
 
     fn charter(&self) -> u32 {
-        self.genesis.charter_serial()
+        self.genesis.confirmed_serial()
     }
 
     fn refused(&self, refusal: &Refusal) {

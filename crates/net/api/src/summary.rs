@@ -99,6 +99,11 @@ pub fn charter_bytes(genesis: &Genesis) -> Bytes {
     genesis.charter().as_ref().map(to_bytes).unwrap_or_default()
 }
 
+/// The same for a gateway's or a dispatcher's callers.
+pub fn confirmed_charter_bytes(genesis: &Genesis) -> Bytes {
+    (genesis.confirmed_charter().as_ref().map(to_bytes)).unwrap_or_default()
+}
+
 impl TryFrom<pb::BlockSummary> for BlockSummary {
     type Error = DecodeError;
 

@@ -65,7 +65,7 @@ impl Dialer {
         names: Vec<Vec<u8>>,
     ) -> io::Result<Wire> {
         let own = self.tls.alpn_protocols.iter().cloned();
-        let names = own.chain(self.trust.hello_name()).chain(names).collect();
+        let names = own.chain(self.trust.hello_names()).chain(names).collect();
         let connector = TlsConnector::from(self.tls.clone());
         let handshake = connector
             .with_alpn(names)

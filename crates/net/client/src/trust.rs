@@ -2,11 +2,12 @@
 //!
 //! A client names the charter that it knows in its TLS hello. A server that has a newer one sends it
 //! after its certificate, so a client that has slept through a change of authority still connects.
+//! Both go by the [confirmed](Genesis::confirmed_charter) one.
 
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -27,12 +28,13 @@ use rustls::{
         danger::{ClientCertVerified, ClientCertVerifier},
     },
 };
-use tally_protocol::{Genesis, decode};
+use tally_protocol::{Genesis, SignedCharter, decode};
 
 /// `.internal` is reserved for private use, so no public host can share these names.
 pub const NAME_SUFFIX: &str = ".tally.internal";
 const SERIAL_SUFFIX: &str = ".charter.tally.internal";
 const HELLO_PREFIX: &str = "tally-charter/";
+const HELLO_FOR_UNCONFIRMED: &[u8] = b"tally-charter/unconfirmed";
 
 /// Clones share it.
 #[derive(Clone, derive_more::Debug)]
@@ -47,6 +49,7 @@ struct Shared {
     has_clock: bool,
     /// The highest serial that a server has claimed since it was last asked for.
     heard_of: AtomicU32,
+    wants_unconfirmed: AtomicBool,
 }
 
 struct Verifiers {
@@ -87,6 +90,7 @@ impl Trust {
             verifiers: Mutex::new((0, Verifiers::new([&authority[..]])?.into())),
             has_clock,
             heard_of: 0.into(),
+            wants_unconfirmed: false.into(),
         })))
     }
 
@@ -103,14 +107,22 @@ impl Trust {
         self.genesis().map_or(0, Genesis::charter_serial)
     }
 
+    fn confirmed_serial(&self) -> u32 {
+        self.genesis().map_or(0, Genesis::confirmed_serial)
+    }
+
+    pub(crate) fn ask_for_unconfirmed(&self) {
+        self.0.wants_unconfirmed.store(true, Relaxed);
+    }
+
     pub(crate) fn hear_of(&self, serial: u32) {
-        if serial > self.serial() && self.genesis().is_some() {
+        if serial > self.confirmed_serial() && self.genesis().is_some() {
             self.0.heard_of.fetch_max(serial, Relaxed);
         }
     }
 
     pub(crate) fn is_behind(&self) -> bool {
-        self.0.heard_of.load(Relaxed) > self.serial()
+        self.0.heard_of.load(Relaxed) > self.confirmed_serial()
     }
 
     /// A claim that was not made good costs one call, and is then forgotten.
@@ -118,19 +130,25 @@ impl Trust {
         self.0.heard_of.store(0, Relaxed);
     }
 
-    /// An ALPN name for the hello.
-    pub(crate) fn hello_name(&self) -> Option<Vec<u8>> {
-        let serial = self.genesis()?.charter_serial();
-        Some(format!("{HELLO_PREFIX}{serial}").into())
+    /// ALPN names for the hello.
+    pub(crate) fn hello_names(&self) -> impl Iterator<Item = Vec<u8>> {
+        let known = |it: &Genesis| format!("{HELLO_PREFIX}{}", it.confirmed_serial()).into();
+        let more = (self.0.wants_unconfirmed.load(Relaxed)).then(|| HELLO_FOR_UNCONFIRMED.into());
+        self.genesis().map(known).into_iter().chain(more)
     }
 
-    /// Whether a hello with these ALPN names asks for a charter that this side has.
-    pub fn has_news_for<'a>(&self, mut names: impl Iterator<Item = &'a [u8]>) -> bool {
+    /// The charter that a hello with these ALPN names asks for, if this side has one.
+    pub fn news_for(&self, names: &[&[u8]]) -> Option<SignedCharter> {
         let serial = |name: &[u8]| {
             let name = str::from_utf8(name).ok()?;
             name.strip_prefix(HELLO_PREFIX)?.parse::<u32>().ok()
         };
-        names.find_map(serial).is_some_and(|it| it < self.serial())
+        let known = names.iter().copied().find_map(serial)?;
+        let charter = match names.contains(&HELLO_FOR_UNCONFIRMED) {
+            true => self.genesis()?.charter(),
+            false => self.genesis()?.confirmed_charter(),
+        };
+        charter.filter(|it| it.serial > known)
     }
 
     /// Returns a check for an open connection, which fails once a charter has ended the trust in

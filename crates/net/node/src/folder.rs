@@ -162,8 +162,12 @@ impl NodeFolder {
 
     pub(crate) fn read_charter(&self) -> Result<()> {
         if let Some(charter) = stored_charter(&self.path)? {
-            (self.genesis.adopt(&charter))
-                .with_context(|| self.path.join(CHARTER).display().to_string())?;
+            let taken = match self.config.role {
+                // These pass a charter on, so a replica must show it first: the folder may be a drill's.
+                Role::Gateway | Role::Dispatcher => self.genesis.recall(&charter),
+                _ => self.genesis.adopt(&charter),
+            };
+            taken.with_context(|| self.path.join(CHARTER).display().to_string())?;
         }
         Ok(())
     }

@@ -152,9 +152,9 @@ impl Tls {
 
 impl ResolvesServerCert for Tls {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let (mut key, trust) = (self.certificate().key.clone(), self.trust());
-        if hello.alpn().is_some_and(|names| trust.has_news_for(names)) {
-            let charter = trust.genesis()?.charter()?;
+        let mut key = self.certificate().key.clone();
+        let names: Vec<_> = hello.alpn().into_iter().flatten().collect();
+        if let Some(charter) = self.trust().news_for(&names) {
             Arc::make_mut(&mut key).cert.push(encode(&charter).into());
         }
         Some(key)

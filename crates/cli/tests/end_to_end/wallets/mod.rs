@@ -6,6 +6,7 @@ mod cancels;
 mod controls;
 mod dates;
 mod devices;
+mod drills;
 mod finality;
 mod liars;
 mod lists;

@@ -21,7 +21,7 @@ impl Operator {
             genesis,
             ..self.client_file()
         };
-        let Ok(client) = Client::to_network(&file) else {
+        let Ok(client) = Client::to_unconfirmed_charters(&file) else {
             return Ok(());
         };
         let has_tried = |link: &Link| link.is_up() || link.failure().is_some();

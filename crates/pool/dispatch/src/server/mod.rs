@@ -83,7 +83,7 @@ struct State {
 impl Shared {
     fn pass_on_charter(&self, genesis: &Genesis) {
         let mut state = self.0.lock();
-        let charter = tally_api::charter_bytes(genesis);
+        let charter = tally_api::confirmed_charter_bytes(genesis);
         if charter == state.charter {
             return;
         }

@@ -1,0 +1,106 @@
+//! A drill signs with production's authority, so its charters are valid there too.
+
+use tally_api::Call;
+use tally_client::Client;
+use tally_cluster::Operator;
+use tally_dispatch::PoolAdmin;
+use tally_node::{ClientFile, NodeFolder, Peer, Secret};
+use tally_protocol::{Charter, Directive, Genesis};
+
+use super::Town;
+use crate::harness::{Network, eventually, text};
+
+/// Genesis with the charter of a drill that was resumed a minute ago, and then made `change`.
+fn after_a_drill(network: &Network, change: impl FnOnce(&mut Charter)) -> Genesis {
+    let genesis = network.genesis().afresh();
+    let mut charter = genesis.first_charter();
+    charter.serial = (tally_timing::unix_ms() / 1000 - 60) as u32;
+    change(&mut charter);
+    let signed = network.operator().sign(Directive::Charter(charter.into()));
+    assert!(
+        genesis
+            .adopt(&signed.unwrap().to_charter().unwrap())
+            .unwrap()
+    );
+    genesis
+}
+
+/// Starts `node` with the drill's charter, which must leave it able to serve.
+async fn stray(network: &Network, node: Peer, drill: &Genesis) {
+    network.kill(node);
+    NodeFolder::write_charter(&network.folder_path(node), drill).unwrap();
+    network.start(node).unwrap();
+    network.wait_ready(&[node]).await.unwrap();
+    let shown = network.status(node).await.unwrap().charter;
+    assert_eq!(shown, drill.charter_serial());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drills_gateway_passes_on_productions_charter_and_not_its_own() {
+    let (network, node) = (Network::start().await, Peer::gateway(1));
+    network.tally(&["credential", "publish"]).await.success();
+    let in_force = Operator::open(network.dir()).unwrap().genesis().keys();
+    stray(&network, node, &after_a_drill(&network, |_| {})).await;
+
+    let place = network.operator().layout().place(node).unwrap();
+    let file = ClientFile {
+        genesis: network.genesis().afresh(),
+        gateways: vec![place.address().unwrap()],
+        ..network.client_file()
+    };
+    let client = Client::to_network(&file).unwrap();
+    let ask = async || client.call(Call::Genesis.at_least(0)).await.ok();
+    let tally_api::Answer::Genesis(told) = eventually("it answers", ask).await.answer else {
+        panic!("that is no genesis");
+    };
+    assert_eq!(
+        (file.genesis.keys(), told.keys()),
+        (in_force.clone(), in_force.clone())
+    );
+    let peer = network.status(Peer::gateway(0)).await.unwrap();
+    assert!(peer.charter <= in_force.serial);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drills_dispatcher_passes_on_productions_charter_and_not_its_own() {
+    let (network, node) = (Network::start().await, Peer::dispatcher(1));
+    network.tally(&["credential", "publish"]).await.success();
+    let operator = Operator::open(network.dir()).unwrap();
+    let in_force = operator.genesis().keys();
+    stray(&network, node, &after_a_drill(&network, |_| {})).await;
+
+    let pool = PoolAdmin::connect(operator.folder()).unwrap();
+    eventually("it answers", async || pool.figures().await.swap_remove(1)).await;
+    assert_eq!(operator.genesis().keys(), in_force);
+    network
+        .pay(&mut network.account(), &network.issuer(), 1)
+        .await;
+    for other in network.nodes().into_iter().filter(|it| *it != node) {
+        assert!(network.status(other).await.unwrap().charter <= in_force.serial);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_that_took_a_drills_keys_comes_back_after_a_resume_and_a_charter() {
+    let (town, issuer) = Town::start().await;
+    let network = &town.network;
+    let genesis = after_a_drill(network, |charter| {
+        let mut members = charter.replicas.clone();
+        for member in &mut members {
+            let key = Secret::generate().signing_key().public();
+            member.key = charter.add_key(key).unwrap();
+        }
+        charter.set_replicas(members);
+        charter.end_broken_sets(1);
+    });
+    let (file, path) = (network.client_file(), town.path("drill.json"));
+    ClientFile { genesis, ..file }.write(&path).unwrap();
+    issuer.json(&["network", text(&path)]).await;
+    let mint = ["mint", "1", "--key", "after"];
+    (issuer.run(&[&["--timeout", "3"], &mint[..]].concat()).await).fails_with("not attested");
+
+    (network.tally(&["backup", "resume", "--unnoticed"]).await).success();
+    network.tally(&["credential", "publish"]).await.success();
+    assert_eq!(issuer.json(&mint).await["status"], "committed");
+    assert_eq!(issuer.json(&["balance"]).await["balance"], 1_000_001);
+}
