@@ -132,4 +132,13 @@ A model that wrote none of them read each against what it replaced, and ran none
 | merchant-12's case | Still an expected failure, for what remains on a second device |
 | The cases of revive-2, record-12, vault-1 and till-4 | Deleted as fixed. Each has an end-to-end test in its place |
 | The two tests that count a payment's packets | **Stricter in their counts**: one datagram, and no TCP. But the payer's timers stand still, so the limit on bytes no longer covers repeats |
-| `a_later_chain_is_a_drills_if_this_one_ran_beside_it` | **One answer is reversed**: `is_lost(900, 200)` must now hold, and five cases are new. Its author says that the old case is a real rollback under a wrong date. No other model has confirmed that |
+| `a_later_chain_is_a_drills_if_this_one_ran_beside_it` | **One answer is reversed**: `is_lost(900, 200)` must now hold, and five cases are new. A second model read it: **the old answer was wrong, and the test is as strict.** See below |
+
+### The reversed answer
+
+The test's chain makes no block from 100 to 500. `is_lost(900, 200)` shows it a block of a later chain that is dated 200, whose resume the operator's machine dated 900.
+A resume comes before its chain's blocks, so that date is wrong, and the resume was at 200 or before. This chain stood still when the other made that block, just as in `is_lost(200, 400)`, which both versions call lost. The old answer let a wrong date hide a rollback.
+The old assertion also guarded against a false loss under a wrong date. `!is_lost(900, 50)`, `!is_lost(555, 55)` and `!is_lost(555, 525)` now do, with blocks from while this chain ran.
+
+The new answer has a price. The resume's true time is unknown, so a drill that began before 100 gives the same header, and `!is_lost(50, 400)` would excuse it under a right date.
+A false hold thus takes a drill with a date far ahead, a stray node of it, and an outage of production at that node's last block. It stops payments until a resume and loses nothing, whereas the old answer served a rollback.

@@ -28,10 +28,18 @@ Even with leave, any disk, mark or charter that shows an earlier run forbids a b
   Every file is then as it was at the first start, so no rule can tell the two apart. A gateway that comes back later takes no block of the second chain, and has it held once the two are seen to differ.
 - Our first version told the replicas in one `try_join_all`, and took "not begun yet" for an error. The quickest answer then dropped the calls to the others, every time. Only a network behind slow proxies showed it.
 
+- The leave once counted in a folder that had seen blocks, as when an old copy is put back over the live one. A model that read the code found that. Such a folder now has no leave, for the command and for a replica beside it.
+
+## Why the rest has no fix
+
+Take two runs. In one, a network is made, and first started a month later. In the other it is made, copied, run for that month, lost with every disk and store, and started from the copy.
+At the last `tally status --wait`, every file, every answer and the date are the same in both, so a program does the same in both. The first is the documented start, and must begin.
+What differs is only in wallets, which no server calls, and in the operator's memory. A question or a flag would move the choice to the operator, but a script that follows the manual would give it in both runs.
+
 ## Test
 
 `the_first_three_of_five_begin_no_second_chain_from_their_spare_folders` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs). `replicas_on_other_machines_begin_at_the_operators_first_wait_and_never_again` in [histories.rs](../../crates/cli/tests/end_to_end/replicas/restores/histories.rs). Both failed against the program of 71001ba.
-`an_old_copy_of_the_operators_folder_begins_no_chain_beside_a_gateway_that_has_seen_one` shows the gateway's part.
+`an_old_copy_of_the_operators_folder_begins_no_chain_beside_a_gateway_that_has_seen_one` shows the gateway's part, and `an_old_copy_that_is_put_over_a_folder_which_has_seen_a_block_begins_no_chain` the folder's.
 [A model](../../crates/net/node/tests/disks_model.rs) searches the whole family, and fails if the leave is taken out.
 
 ## Cost

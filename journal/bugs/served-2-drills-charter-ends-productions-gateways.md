@@ -1,18 +1,27 @@
 # served-2: a drill's gateway gives production's gateways and wallets the drill's charter
 
-**Found by** a model that tested the last fixes to restoring. 71001ba has it too. **It is open.**
+**Found by** a model that tested the last fixes to restoring. 71001ba has it too.
 
 **How it showed.** A drill rehearsed `credential replace` of two replicas. One of its gateways then ran for 3 s at a gateway's address in production, which the manual forbids. Production's gateways kept the drill's charter and refused every header. No restart mended that.
 
-**Cause.** A server sends its charter in the TLS handshake, and whoever dials it [follows that](../../crates/net/client/src/trust.rs). A drill signs with production's authority, and a charter names no chain.
+**Cause.** A server sent whichever charter its folder held, and whoever dials it [follows that](../../crates/net/client/src/trust.rs). A drill signs with production's authority, and a charter names no chain.
 
-**No fix was built.** These were weighed:
+**Fix.** A gateway or dispatcher still judges by the charter in its folder, but [passes on](../../crates/core/protocol/src/genesis.rs) only the newest that has reached it from the replicas since its start. That goes for the handshake, the serial in each reply, `GetGenesis`, and what provers and the scaler are told.
+Its hello names that one too, so its first handshake with a replica settles it. This also protects wallets of 71001ba.
+A resume must still find [a lost charter that only gateways hold](admin-5-two-charters-share-a-serial.md), so the operator's hello asks for the unconfirmed one.
 
-- Gateways could follow only the charters that replicas send. But wallets must follow a gateway's, to connect after a change of TLS authority, so each that called the stray would still be lost.
+**The way back for a wallet** needed no new code. After `backup resume --unnoticed`, the next charter's serial leaps to that resume's date, which is past the drill's. So `credential publish` then replaces the drill's charter in every wallet that calls. The price is a recorded loss in which no block was lost.
+
+**Weighed, and not built.**
+
+- Gateways could ignore each other's charters. Each wallet that called the stray would still be lost.
 - A charter could name its chain. That changes a signed format that released wallets read, and a drill's chain is later than production's, exactly like that of a real resume.
+- `wallet network` could drop the wallet's charter. An app that sets its bundled file at each start would then give stolen keys their power back.
+- `credential publish` could always leap. A leap would undo a change that another copy of the folder had just ordered, unless both leap to one serial, as they do after a resume.
 
-The manual now says to change no keys in a drill.
+**What remains.** A drill's replica is believed, and so is a node that has heard from one. Production after a real resume shows a sleeping node the very same things, so no rule of the caller's can refuse only the drill.
 
-**The way out**, tried once: stop all gateways at the same time, delete their `charter.json`, and start them. `tally status` then passed, and a new wallet read the ledger. A wallet that had taken the charter still refused every header.
+**Tests.** In [drills.rs](../../crates/cli/tests/end_to_end/wallets/drills.rs), the gateway's and the dispatcher's test fail without the fix. The third takes a wallet's file the way back.
+`a_resume_orders_again_a_charter_that_only_restarted_gateways_hold` keeps the resume's exception. `test_a_drills_stray_replica_changes_no_keys_of_production` in [test_losses.py](../../tests/known-issues/test_losses.py) is expected to fail.
 
-**Test.** `test_a_drills_stray_gateway_changes_no_keys_of_production` in [test_losses.py](../../tests/known-issues/test_losses.py) is expected to fail.
+**Cost.** The first handshakes of a restarted gateway or dispatcher carry a charter. Until it has reached a replica, a wallet that has missed a change of TLS authority cannot connect to it.

@@ -9,10 +9,14 @@
 **Fix.** The operator's folder [compares the certificate that each replica reports](../../crates/ops/cluster/src/charters.rs) with those that it has retired, by name or with their authority.
 If every replica that serves has such a one, the status fails and names the steps. A resume that cannot reach such a replica says to leave its data alone and give it its newest files. With those the replicas are held, and the resume works.
 
-**What remains.** Until then they serve the old state to clients that have the old charter. Holding them would take a call to a server whose certificate is retired, which is what a stolen key must never get. That was not built.
+**The second fix.** We first held that a retired certificate must never get a call. But a witness needs no answer, and shows only what is public. So while no block comes, each gateway and dispatcher [shows its last one](../../crates/net/node/src/last_block.rs) every 2 s to the replicas that have had other keys, and does not check for retirement.
+The replica judges by the usual rules, so one that merely lacks its new files declares no loss.
+
+**What remains.** After a change of TLS authority, the rolled-back replicas refuse every witness's certificate. They would have to take a caller's charter, which may be [a drill's](served-2-drills-charter-ends-productions-gateways.md), or take calls from strangers. Neither was built.
+The operator's folder still calls no retired replica: it keeps no signed header to show, so it would have to believe a tip that stolen keys could sign.
 A monitor's folder does not know when the TLS authority changed, so it can see at most the first kind.
 
-**Tests.** `replicas_that_all_serve_with_retired_certificates_are_an_outage` fails without the fix.
-`test_replicas_serve_nobody_after_a_rollback_to_before_all_got_keys` in [test_losses.py](../../tests/known-issues/test_losses.py) demands both messages of real processes, and then is expected to fail on what remains.
+**Tests.** `replicas_that_all_serve_with_retired_certificates_are_an_outage` fails without the first fix. `a_dispatcher_shows_a_rollback_to_before_every_replica_got_keys` and the gateway's twin of it fail without the second.
+`test_replicas_serve_nobody_after_a_rollback_to_an_old_tls_authority` in [test_losses.py](../../tests/known-issues/test_losses.py) demands both messages of real processes, and then is expected to fail on what remains.
 
-**Cost.** Each survey reads one more small file.
+**Cost.** Each survey reads one more small file. In an outage, each gateway and dispatcher makes one more handshake every 2 s with each replica that has been moved or given new keys.

@@ -180,6 +180,37 @@ async fn once_five_replicas_are_published_two_of_the_first_three_prove_nothing()
 
 /// As after a `replicas add` that was cut off once its charter had taken hold.
 #[tokio::test]
+async fn an_add_that_is_refused_lists_no_replica() {
+    let network = Network::start().await;
+    let replicas = || {
+        let operator = tally_cluster::Operator::open(network.dir()).unwrap();
+        operator.layout().clone()
+    };
+    let before = replicas();
+    // No folder can be made for it.
+    std::fs::write(network.folder_path(Peer::replica(3)), "").unwrap();
+    let port = free_ports().to_string();
+    let add = ["replicas", "add", "127.0.0.1", "--first-port", &port];
+    network.tally(&add).await.fails_with("replica-3");
+    assert_eq!(replicas(), before);
+}
+
+#[tokio::test]
+async fn an_add_that_71001ba_left_just_past_its_order_is_finished_by_a_repeat() {
+    let (network, add) = (Network::start().await, ["replicas", "add", "127.0.0.1"]);
+    let count = || {
+        let operator = tally_cluster::Operator::open(network.dir()).unwrap();
+        operator.genesis().replica_count()
+    };
+    run_with_ports(&network, &add).await;
+    std::fs::remove_file(network.folder_path(Peer::replica(3)).join("charter.json")).unwrap();
+    run_with_ports(&network, &add).await;
+    assert_eq!(count(), 4);
+    run_with_ports(&network, &add).await;
+    assert_eq!(count(), 5);
+}
+
+#[tokio::test]
 async fn a_newcomer_whose_folder_lacks_its_charter_learns_it_and_joins() {
     let (network, added) = (Network::start().await, Peer::replica(3));
     run_with_ports(&network, &["replicas", "add", "127.0.0.1"]).await;

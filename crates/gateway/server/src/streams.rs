@@ -101,13 +101,15 @@ impl Streams {
         for replica in blocks.replicas.iter().chain(&offers.replicas) {
             warming.spawn(keep_connected(replica.clone()));
         }
+        let last_block = LastBlock::open(folder.path(), folder.genesis())?;
+        warming.spawn((last_block.clone()).keep_showing_to_the_retired(folder.clone()));
         Ok(Self {
             _warming: warming,
             // These connections carry nothing else, unless a follower relays the offers.
             copies: Copies::new(offers.replicas.clone()),
             inbox,
             headers: Arc::new(HeaderChecker::new(folder.genesis().clone())),
-            last_block: LastBlock::open(folder.path(), folder.genesis())?,
+            last_block,
             blocks,
             accounts: Kind::new(folder)?,
             offers,

@@ -22,6 +22,9 @@ pub struct FirstStart {
 }
 
 impl FirstStart {
+    /// Where the operator's folder keeps the newest block that it has seen served.
+    pub const SEEN_BLOCK: &str = "last-block.json";
+
     /// As the operator's folder holds it. A replica finds it only if it runs from the folder that
     /// `tally init` made, beside the operator's.
     pub fn of(folder: &NodeFolder) -> Self {
@@ -45,14 +48,19 @@ impl FirstStart {
         self.path.exists()
     }
 
+    /// An old copy of the folder that is put back over it brings the files back, but no leave.
     pub fn is_granted(&self, replica: Peer) -> bool {
+        self.has_file(replica) && !self.path.with_file_name(Self::SEEN_BLOCK).exists()
+    }
+
+    fn has_file(&self, replica: Peer) -> bool {
         fs::read_to_string(self.file(replica)).is_ok_and(|network| network == self.network)
     }
 
     /// The replica has no leave once this returns, even after a loss of power.
     pub fn spend(&self, replica: Peer) -> Result<()> {
         let file = self.file(replica);
-        match self.is_granted(replica) {
+        match self.has_file(replica) {
             true => remove(&file).with_context(|| format!("cannot remove {}", file.display())),
             false => Ok(()),
         }

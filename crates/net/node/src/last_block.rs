@@ -14,12 +14,18 @@ use std::{
 };
 
 use anyhow::Result;
+use futures::future::join_all;
 use parking_lot::Mutex;
-use tally_api::{adopt_charter, charter_bytes, pb::FollowRequest};
-use tally_protocol::{CheckedHeader, Genesis, SignedHeader, decode, encode};
+use tally_api::{
+    adopt_charter, charter_bytes,
+    pb::{FollowRequest, replica_client::ReplicaClient},
+};
+use tally_protocol::{CheckedHeader, Genesis, Member, SignedHeader, decode, encode};
+use tally_timing::{SLOWEST_ANSWER, STALL};
+use tokio::time::{sleep, timeout};
 use tonic::{Request, metadata::MetadataValue};
 
-use crate::NodeFolder;
+use crate::{NodeFolder, Peer};
 
 pub const FILE: &str = "last-block";
 const METADATA: &str = "tally-last-block-bin";
@@ -79,6 +85,39 @@ impl LastBlock {
         let (header, charter) = self.with_charter().unzip();
         let charter = charter.unwrap_or_default().into();
         show(header.as_ref(), FollowRequest { charter, ..request })
+    }
+
+    /// Replicas that were rolled back to before their new keys have retired certificates, so no
+    /// usual call reaches them. While no block comes, this shows them the last one all the same.
+    /// A thief with such a certificate gets only what is public, and its answer is not read.
+    pub async fn keep_showing_to_the_retired(self, folder: NodeFolder) {
+        loop {
+            let before = self.header();
+            sleep(STALL).await;
+            if before.is_none() || self.header() != before {
+                continue;
+            }
+            let charter = folder.genesis().keys();
+            let had_other_keys =
+                |it: &&Member| charter.has_retired(&Peer::replica(it.index).to_string(), 0);
+            let members = charter.replicas.iter().filter(had_other_keys);
+            join_all(members.map(|it| timeout(SLOWEST_ANSWER, self.show_to(&folder, it)))).await;
+        }
+    }
+
+    async fn show_to(&self, folder: &NodeFolder, replica: &Member) -> Result<()> {
+        let address = match &*replica.address {
+            "" => &folder.replica_places()[replica.index as usize],
+            _ => &replica.address,
+        };
+        let channel =
+            (folder.tls_without_charter()?).channel(Peer::replica(replica.index), address)?;
+        let request = self.shown_in(FollowRequest {
+            headers_only: true,
+            ..FollowRequest::default()
+        });
+        ReplicaClient::new(channel).follow(request).await?;
+        Ok(())
     }
 
     fn with_charter(&self) -> Option<(SignedHeader, Vec<u8>)> {

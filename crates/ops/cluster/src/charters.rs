@@ -48,6 +48,9 @@ pub(crate) struct KeyRecord {
     /// A replica whose move or new keys are not confirmed, and the serial of the charter that was made for that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shutting_out: Option<(Peer, u32)>,
+    /// Charters that waiting replicas were given, and that the ledger has yet to order.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub early_moves: Vec<SignedCharter>,
     /// Every account that has been the issuer when a replacement began.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub issuers: BTreeSet<AccountId>,
@@ -132,6 +135,13 @@ impl Operator {
         Ok(rules)
     }
 
+    pub(crate) fn charter_in(&self, rules: &Rules) -> Result<Arc<Charter>> {
+        Ok(match rules.charter.is_empty() {
+            true => self.genesis().first_charter().into(),
+            false => decode::<SignedCharter>("charter", &rules.charter)?.charter,
+        })
+    }
+
     /// A replica that cannot read a directive would part from the others, and a gateway or a
     /// dispatcher could not follow the chain. `leaving` may be dead, as they are about to be shut out.
     pub async fn check_upgraded(&self, leaving: &[Peer]) -> Result<()> {
@@ -201,6 +211,7 @@ impl Operator {
         retires: bool,
         change: impl Fn(&mut Charter) -> Result<()>,
     ) -> Result<()> {
+        self.order_early_moves().await?;
         let [proposed, passed, ordered]: [Mutex<Option<Arc<Charter>>>; 3] = Default::default();
         let refusal = Mutex::new(None);
         let needed = async || {
@@ -212,10 +223,7 @@ impl Operator {
             if proposed.lock().is_none() {
                 self.learn_from_gateways().await?;
             }
-            let in_force = match rules.charter.is_empty() {
-                true => self.genesis().first_charter().into(),
-                false => decode::<SignedCharter>("charter", &rules.charter)?.charter,
-            };
+            let in_force = self.charter_in(&rules)?;
             let newest = self.genesis().charter_serial();
             ensure!(
                 in_force.serial == newest,

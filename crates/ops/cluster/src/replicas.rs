@@ -1,15 +1,19 @@
 //! Adding and removing replicas on a running network.
 
+mod early;
 mod shutting_out;
 
-use std::fs;
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use tally_node::{NodeFolder, Peer, Role, Secret, SecretName, files};
 use tally_protocol::{Charter, MAX_REPLICAS, MIN_REPLICAS, Member};
 use tally_timing::{HICCUP, RESTART};
 
-use crate::{NodeReport, Operator, directives::ORDER_TIMEOUT, retry};
+use crate::{NodeReport, Operator, Place, directives::ORDER_TIMEOUT, retry};
 
 /// The keys to a replica's object store.
 const STORE_KEYS: &str = "store.toml";
@@ -22,11 +26,13 @@ impl Operator {
         self.rules(&[]).await?;
         let before = self.genesis().keys();
         let is_member = |node: &Peer| before.member(node.index).is_some();
-        let added = match self.key_record(|record| record.adding.clone())? {
-            Some((begun, added)) if begun == hosts && added.iter().all(is_member) => added,
+        let (layout, adding) = (self.layout().clone(), self.read_key_record()?.adding);
+        let added = match adding.clone().unwrap_or_else(|| self.unrecorded_add()) {
+            (begun, added) if begun == hosts && added.iter().all(is_member) => added,
             _ => self.begin_adding(hosts, first_port).await?,
         };
-        self.amend_charter(|charter| {
+        let may_land = AtomicBool::new(false);
+        let change = |charter: &mut Charter| {
             let mut members = charter.replicas.clone();
             for &node in &added {
                 if let Some(member) = charter.member(node.index) {
@@ -44,11 +50,41 @@ impl Operator {
                 members.push(self.member(node, self.new_replica_key(charter, node)?)?);
             }
             charter.set_replicas(members);
+            may_land.store(true, Relaxed);
             Ok(())
-        })
-        .await?;
+        };
+        let ordered = self.amend_charter(change).await;
+        if ordered.is_err() && !may_land.into_inner() {
+            // The status would miss them for ever.
+            self.change_layout(|now| {
+                now.0.retain(|it| it.node.role != Role::Replica);
+                now.0.splice(..0, layout.of(Role::Replica).cloned());
+                Ok(())
+            })?;
+            self.key_record(|record| record.adding = adding)?;
+        }
+        ordered?;
         self.key_record(|record| record.adding = None)?;
         Ok(added)
+    }
+
+    /// The hosts and replicas of an add that was cut off under 71001ba, which kept no record. Its
+    /// last step gave their folders the charter that lists them.
+    fn unrecorded_add(&self) -> (Vec<String>, Vec<Peer>) {
+        let charter = self.genesis().keys();
+        let is_unfinished = |place: &&Place| {
+            self.folder_with_key(&charter, place.node)
+                .is_some_and(|folder| {
+                    let own = folder.genesis().keys();
+                    own.member(place.node.index).is_none() && !folder.data_dir().exists()
+                })
+        };
+        let unfinished = self.layout().of(Role::Replica).filter(is_unfinished);
+        let as_given = |it: &Place| match &*it.zone {
+            "" => it.host.clone(),
+            zone => format!("{}@{zone}", it.host),
+        };
+        unfinished.map(|it| (as_given(it), it.node)).unzip()
     }
 
     /// Chooses a replica for each host, and lists it.
@@ -203,7 +239,7 @@ impl Operator {
 
     /// The replica's folder, if it is at hand and has the key that `charter` names. A command that
     /// was cut off may have left another.
-    fn folder_with_key(&self, charter: &Charter, node: Peer) -> Option<NodeFolder> {
+    pub(crate) fn folder_with_key(&self, charter: &Charter, node: Peer) -> Option<NodeFolder> {
         let folder = NodeFolder::inspect(self.folder_of(node)).ok()?;
         let held = charter.key_number(&folder.signing_key().ok()?.public())?;
         (held == charter.member(node.index)?.key).then_some(folder)

@@ -8,13 +8,14 @@ use tally_api::{
     BlockPage, Call, adopt_charter,
     pb::{ReportLossRequest, restore_client::RestoreClient},
 };
+use tally_node::FirstStart;
 use tally_protocol::{CheckedHeader, Hash};
 use tally_timing::{SLOWEST_ANSWER, STALL};
 use tokio::time::{sleep, timeout};
 
 use crate::Operator;
 
-const RECORD: &str = "last-block.json";
+const RECORD: &str = FirstStart::SEEN_BLOCK;
 /// Every tip that is served holds the blocks that were served this long before.
 const STALEST_TIP: std::time::Duration = STALL.saturating_mul(2);
 

@@ -9,7 +9,7 @@ use std::{
 use tally_cluster::{NetworkSpec, Operator, Shape};
 use tally_node::{FirstStart, LastBlock, NodeFolder, NodeStatus, Peer, Role};
 use tally_protocol::{Hash, Header};
-use tokio::time::sleep;
+use tokio::{net::TcpStream, time::sleep};
 
 use super::{run_with_ports, settles_on};
 use crate::harness::{Network, PATIENCE, copy_folder, copy_of_operator, eventually, run, text};
@@ -475,14 +475,73 @@ async fn an_old_copy_of_the_operators_folder_begins_no_chain_beside_a_gateway_th
     lose_machines(&network, &[0, 1, 2]);
     let copy = elsewhere.path().join(Operator::FOLDER);
     copy_folder(network.operator().folder().path(), &copy);
+    _ = fs::remove_file(copy.join(FirstStart::SEEN_BLOCK));
     let copy = Operator::open(&copy).unwrap();
     each(&[0, 1, 2]).for_each(|it| FirstStart::of(copy.folder()).grant(it).unwrap());
+    assert!(FirstStart::of(copy.folder()).is_granted(Peer::replica(0)));
 
     start(&network, &[0, 1, 2]);
     network.start(gateway).unwrap();
     eventually("it runs", async || network.status(gateway).await.ok()).await;
     wait_for_resume(&network, &[0, 1, 2]).await;
     assert!(!copy.begin_if_new().await.unwrap());
+}
+
+#[tokio::test]
+async fn an_old_copy_that_is_put_over_a_folder_which_has_seen_a_block_begins_no_chain() {
+    let network = Network::start().await;
+    network.tally(&["credential", "list"]).await.success();
+    network.kill_all();
+    lose_machines(&network, &[0, 1, 2]);
+    let leave = FirstStart::of(network.operator().folder());
+    each(&[0, 1, 2]).for_each(|it| leave.grant(it).unwrap());
+
+    start(&network, &[0, 1, 2]);
+    status_shows(&network, &[0, 1, 2], |it| it.ready || it.state == "empty").await;
+    let status = network.tally(&["status", "--wait", "1"]).await;
+    assert!(!status.0.status.success());
+    for replica in each(&[0, 1, 2]) {
+        assert_eq!(network.status(replica).await.unwrap().state, "empty");
+    }
+}
+
+/// Rolls the replicas back to before each of them got new keys. Only `witness` runs beside them.
+async fn assert_shows_a_rollback_past_every_key(witness: Peer) {
+    let (network, all) = (Network::start().await, [0, 1, 2]);
+    let roll_back = snapshot(&network);
+    network.start_all().await.unwrap();
+    for replica in each(&all) {
+        let replace = ["credential", "replace", &replica.to_string()];
+        network.tally(&replace).await.success();
+        settles_on(&network, &all).await;
+    }
+    let serial = Operator::open(network.dir())
+        .unwrap()
+        .genesis()
+        .charter_serial();
+    let has_saved = async || {
+        let folder = network.folder(witness).ok()?;
+        let noted = LastBlock::open(folder.path(), folder.genesis())
+            .unwrap()
+            .header()?;
+        let is_by_new_keys = noted.attestations.iter().all(|it| it.replica > 2);
+        (is_by_new_keys && folder.genesis().charter_serial() == serial).then_some(())
+    };
+    eventually("it has noted a block of the new keys", has_saved).await;
+    roll_back("");
+    start(&network, &all);
+    network.start(witness).unwrap();
+    wait_for_resume(&network, &all).await;
+}
+
+#[tokio::test]
+async fn a_dispatcher_shows_a_rollback_to_before_every_replica_got_keys() {
+    assert_shows_a_rollback_past_every_key(Peer::dispatcher(0)).await;
+}
+
+#[tokio::test]
+async fn a_gateway_shows_a_rollback_to_before_every_replica_got_keys() {
+    assert_shows_a_rollback_past_every_key(Peer::gateway(0)).await;
 }
 
 /// Of the keys that the network began with.
@@ -678,6 +737,76 @@ async fn a_resume_refuses_replicas_that_the_gateways_know_to_be_replaced() {
     let network = Network::start().await;
     lose_a_change_of("replica-1", &network).await;
     (network.tally(&["backup", "resume"]).await).fails_with("which changed the replicas");
+}
+
+#[tokio::test]
+async fn a_resume_finishes_the_folder_of_a_move_that_was_killed_just_past_its_order() {
+    let (network, store) = (Network::start().await, tempfile::tempdir().unwrap());
+    let (node, operator) = (Peer::replica(1), network.dir().join(Operator::FOLDER));
+    let kept = pay(&network).await;
+    save(&network, store.path()).await;
+    network.kill(node);
+    let before = [network.folder_path(node), operator.clone()].map(|folder| {
+        let aside = folder.with_extension("before");
+        copy_folder(&folder, &aside);
+        (folder, aside)
+    });
+    run_with_ports(&network, &["replicas", "move", "replica-1", "127.0.0.1"]).await;
+    let serial = Operator::open(&operator)
+        .unwrap()
+        .genesis()
+        .charter_serial();
+    status_of_gateways_shows(&network, serial).await;
+
+    // All that the command has left is the record that it makes before its order.
+    lose_machines(&network, &[0, 1, 2]);
+    before
+        .iter()
+        .for_each(|(folder, aside)| copy_folder(aside, folder));
+    let record = serde_json::json!({"serial": serial, "shutting_out": [node, serial]});
+    fs::write(operator.join("keys.json"), record.to_string()).unwrap();
+    restore(&network, &[0, 1, 2], store.path()).await;
+    (network.tally(&["backup", "resume"]).await).fails_with("is shut out already: start");
+    network.kill(node);
+    start(&network, &[1]);
+    assert_resume_keeps(&network, &[0, 1, 2], &kept).await;
+}
+
+async fn status_of_gateways_shows(network: &Network, charter: u32) {
+    for gateway in network.nodes_of(Role::Gateway) {
+        let has_it =
+            async || (network.status(gateway).await.ok()).filter(|it| it.charter == charter);
+        eventually("the gateway has it", has_it).await;
+    }
+}
+
+#[tokio::test]
+async fn a_resume_orders_again_a_charter_that_only_restarted_gateways_hold() {
+    let network = Network::start().await;
+    lose_a_change_of("monitor", &network).await;
+    for node in [Role::Gateway, Role::Dispatcher]
+        .map(|it| network.nodes_of(it))
+        .concat()
+    {
+        network.kill(node);
+    }
+    for gateway in network.nodes_of(Role::Gateway) {
+        network.start(gateway).unwrap();
+        let address = network
+            .operator()
+            .layout()
+            .place(gateway)
+            .unwrap()
+            .address()
+            .unwrap();
+        eventually("it listens", async || {
+            TcpStream::connect(&address).await.ok()
+        })
+        .await;
+    }
+    network.tally(&["backup", "resume"]).await.success();
+    let operator = Operator::open(network.dir()).unwrap();
+    assert!(operator.genesis().keys().has_retired("monitor-0", 0));
 }
 
 #[tokio::test]

@@ -34,12 +34,14 @@ impl Operator {
         let Some(shown) = file.genesis.charter().filter(|it| it.serial > known.serial) else {
             return Ok(());
         };
+        let own_change = self.being_shut_out_by(&shown)?;
         // A replica that lacks its new keys would stop on hearing of that charter.
         let can_run = |member: &Member| {
             let node = Peer::replica(member.index);
             let is_new = |it: &Retired| it.node == node.to_string() && !known.retired.contains(it);
             known.replicas.contains(member) && !shown.retired.iter().any(is_new)
                 || self.has_folder_for(&shown, node)
+                || own_change == Some(node) && self.folder_with_key(&shown, node).is_some()
         };
         ensure!(
             shown.replicas.iter().all(can_run),

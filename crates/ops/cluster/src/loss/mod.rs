@@ -20,6 +20,7 @@ use tally_node::{
 use tally_protocol::{Directive, FIRST_VERSION, PublicKey};
 use tally_timing::{HICCUP, RESTART};
 
+pub(crate) use self::disks::ask_members;
 pub use self::disks::running_chain;
 use crate::{Operator, directives::upgrade_after, retry};
 
@@ -53,6 +54,7 @@ impl Operator {
     async fn ask_every_replica(&self) -> Result<Disks> {
         let asked = disks::ask_every_member(self.folder()).await;
         if asked.is_err() {
+            self.finish_folder_of_cut_off_move()?;
             let (reports, retirements) = (self.reports().await, self.retirements());
             let is_member = |node| {
                 (retirements.charter.replicas.iter()).any(|it| Peer::replica(it.index) == node)
@@ -101,7 +103,7 @@ impl Operator {
 
         self.spend_first_start()?;
         // A log may have brought a newer list of members.
-        let disks = disks::ask_every_member(folder).await?;
+        let disks = self.ask_every_replica().await?;
         let disks = disks::stop(folder, self.next_loss(&disks, others)?).await?;
         let heights = Vec::from_iter(self.height_of_controls()?);
         let holdings = disks::holdings(folder, &disks, heights).await?;

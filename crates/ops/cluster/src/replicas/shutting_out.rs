@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use tally_node::{NodeConfig, NodeFolder, Peer};
 use tally_protocol::{Charter, Member};
@@ -31,7 +31,12 @@ impl Operator {
     }
 
     async fn order_move(&self, node: Peer, moved: &Self) -> Result<bool> {
+        ensure!(
+            !self.move_early(node, moved).await?,
+            "the other replicas wait for it, so the ledger cannot confirm the move yet"
+        );
         self.check_can_spare(node).await?;
+        self.order_early_moves().await?;
         // The folder of an earlier try may run already, and must not be shut out.
         if let Some(member) = self.unconfirmed(node)?
             && member == moved.member(node, member.key)?
@@ -42,23 +47,45 @@ impl Operator {
         }
         let keeps_key = Mutex::new(false);
         self.amend_charter_to_retire(|charter| {
-            let mut key = charter
-                .member(node.index)
-                .context("it has just been removed")?
-                .key;
-            self.key_record(|record| record.shutting_out = Some((node, charter.serial)))?;
-            let is_kept = self.folder_with_key(charter, node).is_some();
-            *keeps_key.lock() = is_kept;
-            if !is_kept {
-                moved.make_replica_folder(node)?;
-                key = self.new_replica_key(charter, node)?;
-            }
-            set_member(charter, moved.member(node, key)?);
-            charter.retire(node.to_string());
+            *keeps_key.lock() = self.enter_move(charter, node, moved)?;
             Ok(())
         })
         .await?;
         Ok(keeps_key.into_inner())
+    }
+
+    /// Returns whether the replica keeps its attestation key.
+    pub(super) fn enter_move(
+        &self,
+        charter: &mut Charter,
+        node: Peer,
+        moved: &Self,
+    ) -> Result<bool> {
+        let member = charter.member(node.index);
+        let mut key = member.context("it has just been removed")?.key;
+        self.key_record(|record| record.shutting_out = Some((node, charter.serial)))?;
+        let is_kept = self.folder_with_key(charter, node).is_some();
+        if !is_kept {
+            moved.make_replica_folder(node)?;
+            key = self.new_replica_key(charter, node)?;
+        }
+        set_member(charter, moved.member(node, key)?);
+        charter.retire(node.to_string());
+        Ok(is_kept)
+    }
+
+    /// If a move was cut off just past its order, this writes the folder, and fails to say so.
+    pub(crate) fn finish_folder_of_cut_off_move(&self) -> Result<()> {
+        if let Some((node, _)) = self.read_key_record()?.shutting_out
+            && self.unconfirmed(node)?.is_none()
+        {
+            self.folder().save_charter()?;
+            self.write_moved_folder(node, &Self::open(self.folder().path())?)?;
+            if self.unconfirmed(node)?.is_some() {
+                return self.with_the_way_out(node, Err(anyhow!("its move was cut off")));
+            }
+        }
+        Ok(())
     }
 
     /// Does nothing unless the move has taken hold, since the replica may go on from this folder.
@@ -101,16 +128,22 @@ impl Operator {
     }
 
     /// The replica as a change lists it that has taken hold, though no command has seen it end.
-    fn taken_hold(&self, node: Peer) -> Result<Option<Member>> {
+    pub(super) fn taken_hold(&self, node: Peer) -> Result<Option<Member>> {
         let charter = self.genesis().keys();
-        let begun = self.key_record(|record| record.shutting_out)?;
-        let holds = begun.is_some_and(|(begun, serial)| {
-            begun == node && charter.has_retired(&node.to_string(), serial.saturating_sub(1))
-        });
+        let holds = self.being_shut_out_by(&charter)? == Some(node);
         Ok(charter.member(node.index).cloned().filter(|_| holds))
     }
 
-    /// The same, if the folder here can run.
+    /// The replica of this folder's unfinished change, if `charter` holds that.
+    pub(crate) fn being_shut_out_by(&self, charter: &Charter) -> Result<Option<Peer>> {
+        let holds = |(node, serial): &(Peer, u32)| {
+            charter.has_retired(&node.to_string(), serial.saturating_sub(1))
+        };
+        let begun = self.key_record(|record| record.shutting_out)?;
+        Ok(begun.filter(holds).map(|(node, _)| node))
+    }
+
+    /// As [`taken_hold`](Self::taken_hold), if the folder here can run.
     fn unconfirmed(&self, node: Peer) -> Result<Option<Member>> {
         let can_run = self.has_folder_for(&self.genesis().keys(), node);
         Ok(self.taken_hold(node)?.filter(|_| can_run))

@@ -36,6 +36,8 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
         last_block: LastBlock::open(folder.path(), folder.genesis())?,
         ..Server::new(&folder.tls, folder.genesis(), &folder.ticket_key()?[..])
     };
+    let showing = (server.last_block.clone()).keep_showing_to_the_retired(folder.clone());
+    let _showing = AbortOnDropHandle::new(tokio::spawn(showing));
     monitor::publish_status(server.shared.clone());
     let (ticket_key, shared) = (
         folder.keep_reading(NodeFolder::ticket_key)?,
