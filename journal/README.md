@@ -203,6 +203,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - chain-6: [`tally status` from a drill's folder stops production](bugs/chain-6-status-from-a-drills-folder-stops-production.md)
 - chain-7: [The first three replicas, rolled back to before `replicas add`, served a second history](bugs/chain-7-rollback-to-before-an-addition.md)
 - chain-8: [Folders from an older `tally init` do not begin as the alarm says](bugs/chain-8-network-made-by-71001ba-cannot-begin.md)
+- changes-1: [What a refused add, a cut-off add and a cut-off move left behind](bugs/changes-1-cut-off-and-refused-changes-of-replicas.md)
 - check-1: [An accepted job loses its nonce to an earlier rival that a peer holds unchecked](bugs/check-1-accepted-loses-to-an-unchecked-rival.md)
 - client-1: [A gateway whose only dispatcher could not prove called itself well](bugs/client-1-gateway-without-a-usable-dispatcher-stays-well.md)
 - client-2: [An accepted payment lost its nonce to its own claim](bugs/client-2-accepted-payment-loses-to-its-own-claim.md)
@@ -231,7 +232,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - drill-3: [After whole folders go back to before a removal, nothing names the resume](bugs/drill-3-rollback-before-a-removal-names-no-way-out.md)
 - drill-4: [A resume drops a freeze that 71001ba recorded](bugs/drill-4-last-1-on-a-record-of-71001ba.md)
 - drill-5: [An upgrade just after an old resume splits the replicas into two chains](bugs/drill-5-upgrade-just-after-an-old-resume.md)
-- drill-6: [`replicas move` is refused while the others wait for that replica (open)](bugs/drill-6-move-is-refused-at-the-gate.md)
+- drill-6: [`replicas move` is refused while the others wait for that replica](bugs/drill-6-move-is-refused-at-the-gate.md)
 - drill-7: [No witness was heard after a rollback to before a change of replicas' keys](bugs/drill-7-witness-is-deaf-across-a-change-of-keys.md)
 - gateway-1: [Any account holder could abort a quiet gateway](bugs/gateway-1-late-jobs-abort-the-gateway.md)
 - gateway-2: [A longer patience was accepted and ignored](bugs/gateway-2-longer-patience-is-accepted-and-ignored.md)

@@ -43,31 +43,29 @@ async def test_an_old_copy_of_the_operators_folder_begins_no_second_chain(net: N
 
 
 @known("served-2")
-async def test_a_drills_stray_gateway_changes_no_keys_of_production(net: Network) -> None:
+async def test_a_drills_stray_replica_changes_no_keys_of_production(net: Network) -> None:
     net.init().start().ready()
-    gateway, stray = net.folder / "gateway-1", net.scratch / "stray"
+    replica, stray = net.folder / "replica-1", net.scratch / "stray"
     with rolled_back(net, "operator", *net.nodes):
         net.operate("backup resume", "--unnoticed")
         net.ready().operate("credential replace", "replica-1")
-        until((gateway / "charter.json").exists)
-        net.kill("gateway-1")
-        # This drill has taken production's place meanwhile, which its last block would show.
-        shutil.copytree(gateway, stray, ignore=shutil.ignore_patterns("last-block"))
-    net.ready().kill("gateway-1")
+        net.kill("replica-1")
+        shutil.copytree(replica, stray)
+    net.ready().kill("replica-1")
     assert not net.status("gateway-0")["charter"]
-    shutil.copytree(stray, gateway, dirs_exist_ok=True)
-    net.start("gateway-1")
+    shutil.rmtree(replica)
+    stray.rename(replica)
+    net.start("replica-1")
     follows = within(20, lambda: net.status("gateway-0").get("charter"))
     expect(not follows, "a gateway of production follows the drill's charter")
 
 
 @known("served-3")
-async def test_replicas_serve_nobody_after_a_rollback_to_before_all_got_keys(net: Network) -> None:
+async def test_replicas_serve_nobody_after_a_rollback_to_an_old_tls_authority(net: Network) -> None:
     net.init().start().ready()
     with rolled_back(net, *net.all("replica"), *net.all("gateway")):
-        for replica in net.all("replica"):
-            net.operate("credential replace", replica)
-            net.ready()
+        net.operate("credential replace", "tls-authority")
+        until(lambda: not net.attempt("credential replace", "tls-authority", "--finish").returncode)
     until(lambda: "retired certificates" in net.attempt("status").stderr)
     assert "runs with a retired certificate" in net.attempt("backup resume").stderr
     expect(not net.status("replica-0")["ready"], "the replicas serve what no witness can judge")
