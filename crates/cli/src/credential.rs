@@ -111,8 +111,10 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn renew(dir: &Path, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
-    let (operator, _turn) = Operator::open_in_turn(dir)?;
+    let (mut operator, _turn) = Operator::open_in_turn(dir)?;
     if nodes.is_empty() {
+        operator.catch_up_with_nodes().await?;
+        operator.check_lists_every_node(&[])?;
         nodes = operator.key_holders()?;
     }
     operator
@@ -130,8 +132,10 @@ async fn issue(dir: &Path, kind: Kind) -> Result<()> {
     let (mut operator, _turn) = Operator::open_in_turn(dir)?;
     if !matches!(kind, Kind::Device { .. }) {
         let reports = operator.catch_up().await?;
-        if matches!(kind, Kind::Prover { .. }) {
-            operator.check_has_provers_keys(&reports)?;
+        match kind {
+            Kind::Prover { .. } => operator.check_has_provers_keys(&reports)?,
+            Kind::Dispatcher(_) => operator.check_has_ticket_key()?,
+            _ => {}
         }
     }
     let (role, node, prover) = match kind {

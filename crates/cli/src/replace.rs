@@ -12,9 +12,9 @@ pub struct Args {
     /// End the old key, once every node has the new one. For pool, tls-authority and a prover.
     #[arg(long)]
     finish: bool,
-    /// End it although this node does not answer. If it runs on the old key, it is shut out.
-    #[arg(long, value_name = "NODE", requires = "finish")]
-    without: Vec<Peer>,
+    /// Go on although this node does not answer, or is unknown here. If it runs, it is shut out.
+    #[arg(long, value_name = "NODE")]
+    without: Vec<String>,
     /// For issuer: the first owner key of the account that takes over, in place of a new issuer.key.
     #[arg(long, value_name = "PUBLIC_KEY")]
     owner: Option<PublicKey>,
@@ -43,6 +43,10 @@ pub async fn run(
         what == "issuer" || owner.is_none(),
         "--owner is only for the issuer"
     );
+    ensure!(
+        finish || what == "tls-authority" || without.is_empty(),
+        "--without is only for --finish and tls-authority"
+    );
     let folders = operator.network_dir().display().to_string();
     let copy = |whose: &str| format!("Copy {whose} in {folders} over the running ones.");
     let next = match (what.as_str(), node, finish) {
@@ -55,7 +59,7 @@ pub async fn run(
             "Wallets now seal their witnesses to the new key.".to_owned()
         }
         ("tls-authority", _, false) => {
-            operator.prepare_tls_authority().await?;
+            operator.prepare_tls_authority(&without).await?;
             copy("the nodes' folders") + " Issue monitors' folders again."
         }
         ("tls-authority", _, true) => {

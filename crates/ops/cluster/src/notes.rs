@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tally_node::Role;
+use tally_node::{Role, Secret};
 use tally_protocol::{Charter, PublicKey, Retired};
 
 use crate::{Operator, Place};
@@ -20,6 +20,8 @@ enum Note {
         first: PublicKey,
         key: PublicKey,
     },
+    /// The public key that the newest ticket key would have as a signing key.
+    Ticket(PublicKey),
 }
 
 impl Note {
@@ -44,7 +46,7 @@ impl Note {
 pub(crate) fn noted_dispatchers(charter: &Charter) -> impl Iterator<Item = Place> {
     Note::all_in(charter).filter_map(|note| match note {
         Note::Dispatcher(place) => Some(place),
-        Note::NewKey { .. } => None,
+        _ => None,
     })
 }
 
@@ -52,11 +54,25 @@ pub(crate) fn noted_dispatchers(charter: &Charter) -> impl Iterator<Item = Place
 pub(crate) fn noted_keys(charter: &Charter, prover: PublicKey) -> impl Iterator<Item = PublicKey> {
     Note::all_in(charter).filter_map(move |note| match note {
         Note::NewKey { first, key } => (first == prover).then_some(key),
-        Note::Dispatcher(_) => None,
+        _ => None,
     })
 }
 
+/// Whether any copy has made a later ticket key.
+pub(crate) fn is_replaced_ticket(charter: &Charter, secret: &Secret) -> bool {
+    let own = secret.signing_key().public();
+    Note::all_in(charter).any(|note| matches!(note, Note::Ticket(newest) if newest != own))
+}
+
 impl Operator {
+    pub(crate) async fn note_ticket(&self, secret: &Secret) -> Result<()> {
+        self.amend_charter(|charter| {
+            (charter.retired).retain(|it| !matches!(Note::read(it), Some(Note::Ticket(_))));
+            Note::Ticket(secret.signing_key().public()).add_to(charter)
+        })
+        .await
+    }
+
     /// Tells the other copies of every dispatcher, so that they give none's name to another.
     pub async fn note_dispatchers(&self) -> Result<()> {
         self.check_upgraded(&[]).await?;

@@ -2,10 +2,14 @@
 //! records for. A command that went on would undo that change, or miss a key.
 
 use anyhow::{Context, Result, bail, ensure};
-use tally_node::{Peer, Role};
-use tally_protocol::{PublicKey, SealingKey};
+use futures::future::try_join_all;
+use tally_node::{NodeFolder, Peer, Role, Secret, SecretName};
+use tally_protocol::{ListedGateway, PublicKey, SealingKey};
 
-use crate::{NodeReport, Operator, notes::noted_keys};
+use crate::{
+    Issued, NodeReport, Operator,
+    notes::{is_replaced_ticket, noted_keys},
+};
 
 const LACKS_POOL_KEY: &str = "this folder lacks a key of the pool that another copy has made: copy \
     secrets/pool-*.key into it from that copy, or from a prover. If they are lost, stop every \
@@ -26,6 +30,13 @@ impl Operator {
         }
         self.folder().save_charter()?;
         Ok(reports)
+    }
+
+    /// Also lists the nodes as the newest charter has them.
+    pub async fn catch_up_with_nodes(&mut self) -> Result<()> {
+        self.catch_up().await?;
+        *self = Self::open(self.folder().path())?;
+        Ok(())
     }
 
     /// A certificate from an earlier authority is refused, now or at the replacement's end.
@@ -121,12 +132,94 @@ impl Operator {
         Ok(())
     }
 
+    /// The operator copies these nodes' folders over the running ones, so none may hold a key that has
+    /// been replaced. Call it once the charter and the revocations have been read.
+    pub(crate) async fn check_keys_in_folders(&self, nodes: &[Peer]) -> Result<()> {
+        let charter = self.genesis().keys();
+        for &node in nodes {
+            let name = match node.role {
+                Role::Replica => SecretName::Signing,
+                Role::Dispatcher => SecretName::Ticket,
+                _ => continue,
+            };
+            let path = self.folder_of(node).join("secrets").join(name.file_name());
+            if !path.try_exists()? {
+                continue;
+            }
+            let secret = Secret::read(&path)?;
+            let is_replaced = match node.role {
+                Role::Replica => (charter.member(node.index)).is_some_and(|it| {
+                    charter.key_number(&secret.signing_key().public()) != Some(it.key)
+                }),
+                _ => is_replaced_ticket(&charter, &secret),
+            };
+            ensure!(
+                !is_replaced,
+                "{} is not the key in force, and would take its place on {node}. If a replacement \
+                 was cut off, repeat it. Otherwise use the copy of this folder that made the new \
+                 key, or delete that file",
+                path.display()
+            );
+        }
+        let provers = nodes.iter().map(|it| self.check_knows_keys_of(*it));
+        try_join_all(provers).await.map(drop)
+    }
+
+    /// The same for their certificates, where a command writes no new ones.
+    pub(crate) fn check_certificates_in_folders(&self, nodes: &[Peer]) -> Result<()> {
+        self.check_has_newest_authority()?;
+        let charter = self.genesis().keys();
+        for node in nodes {
+            let is_retired = |it: NodeFolder| {
+                charter.has_retired(&node.to_string(), it.tls.certificate().serial)
+            };
+            ensure!(
+                !NodeFolder::inspect(self.folder_of(*node)).is_ok_and(is_retired),
+                "the certificate in the folder of {node} here is retired: run `tally credential \
+                 renew {node}` first"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn check_has_ticket_key(&self) -> Result<()> {
+        let own = self.folder().secret(SecretName::Ticket)?;
+        ensure!(
+            !is_replaced_ticket(&self.genesis().keys(), &own),
+            "this folder lacks the newest ticket key: use the copy that made it, or run `tally \
+             credential replace ticket`"
+        );
+        Ok(())
+    }
+
+    /// A command for every node would leave out the replicas and gateways that another copy has added.
+    /// The latter have no names here, so `left_out` gives their addresses.
+    pub fn check_lists_every_node(&self, left_out: &[String]) -> Result<()> {
+        let (charter, issued) = (self.genesis().keys(), self.issued()?);
+        let members = charter.replicas.iter().map(|it| Peer::replica(it.index));
+        let replicas = members.filter(|it| self.layout().place(*it).is_err());
+        let gateways = (charter.added_gateways.iter()).filter(|it| is_unknown(it, &issued));
+        let mut unlisted =
+            (replicas.map(|it| it.to_string())).chain(gateways.map(|it| it.address.clone()));
+        match unlisted.find(|it| !left_out.contains(it)) {
+            Some(node) => bail!(
+                "another copy of this folder has added {node}, which would get no certificate from \
+                 this one: use that copy. If it is lost, name the nodes to `renew`, or give \
+                 `replace tls-authority` --without {node}"
+            ),
+            None => Ok(()),
+        }
+    }
+
     /// How many gateways the charter lists or has listed that the register lacks.
     pub(crate) fn gateways_issued_elsewhere(&self) -> Result<usize> {
         let (charter, issued) = (self.genesis().keys(), self.issued()?);
         let listed = (charter.added_gateways.iter()).chain(&charter.former_gateways);
-        let is_unknown = |key: &SealingKey| issued.iter().all(|it| it.datagram_key != Some(*key));
-        let keys = listed.filter_map(|it| it.datagram_key);
-        Ok(keys.filter(is_unknown).count())
+        Ok(listed.filter(|it| is_unknown(it, &issued)).count())
     }
+}
+
+fn is_unknown(gateway: &ListedGateway, issued: &[Issued]) -> bool {
+    let key = gateway.datagram_key;
+    key.is_some() && issued.iter().all(|it| it.datagram_key != key)
 }

@@ -42,9 +42,15 @@ impl Operator {
         Ok(())
     }
 
+    fn holders_of(&self, role: Role) -> Result<Vec<Peer>> {
+        let holders = self.key_holders()?.into_iter();
+        Ok(holders.filter(|it| it.role == role).collect())
+    }
+
     /// Gives each of `nodes` a new TLS key, and a certificate that lasts for `life`.
     pub async fn renew(&self, nodes: &[Peer], life: Duration) -> Result<()> {
         self.check_can_certify().await?;
+        self.check_keys_in_folders(nodes).await?;
         self.write_certificates(nodes, life)
     }
 
@@ -85,21 +91,24 @@ impl Operator {
             self.layout().place(node)?;
         }
         self.check_upgraded(&[node]).await?;
+        self.rules(&[]).await?;
+        self.check_keys_in_folders(&[node]).await?;
         (self.amend_charter_to_retire(|charter| self.recertify(charter, node))).await
     }
 
     pub async fn replace_ticket_key(&self) -> Result<()> {
         self.check_can_certify().await?;
-        self.share_secret(
-            Role::Dispatcher,
-            SecretName::Ticket.file_name(),
-            &Secret::generate(),
-        )
+        self.check_upgraded(&[]).await?;
+        self.rules(&[]).await?;
+        self.check_certificates_in_folders(&self.holders_of(Role::Dispatcher)?)?;
+        let secret = Secret::generate();
+        self.share_secret(Role::Dispatcher, SecretName::Ticket.file_name(), &secret)?;
+        self.note_ticket(&secret).await
     }
 
     fn share_secret(&self, role: Role, name: &str, secret: &Secret) -> Result<()> {
         secret.write(&self.folder().secret_path(name))?;
-        let holders = self.key_holders()?.into_iter().filter(|it| it.role == role);
+        let holders = self.holders_of(role)?.into_iter();
         let mut folders = holders.map(|it| self.folder_of(it));
         folders.try_for_each(|folder| NodeFolder::write_secret(&folder, name, secret))
     }
@@ -107,6 +116,9 @@ impl Operator {
     /// Gives the provers a new pool key beside their old ones. Wallets are not told yet.
     pub async fn prepare_pool_key(&self) -> Result<()> {
         self.check_has_provers_keys(&self.check_can_certify().await?)?;
+        let provers = self.holders_of(Role::Prover)?;
+        self.check_keys_in_folders(&provers).await?;
+        self.check_certificates_in_folders(&provers)?;
         let mut secrets = self.folder().pool_secrets()?;
         secrets.push(Secret::generate());
         // An earlier try may have been cut off, and a prover reads no key after a gap.
@@ -117,7 +129,7 @@ impl Operator {
     }
 
     /// Has wallets seal their witnesses to the newest pool key.
-    pub async fn finish_pool_key(&self, dead: &[Peer]) -> Result<()> {
+    pub async fn finish_pool_key(&self, dead: &[String]) -> Result<()> {
         let secrets = self.folder().pool_secrets()?;
         let key = SealingKey::from_secret(secrets.last().context("there is a first key")?);
         ensure!(
@@ -162,7 +174,7 @@ impl Operator {
     }
 
     /// Revokes the keys that the prover's folder had before.
-    pub async fn finish_prover_key(&self, node: Peer, dead: &[Peer]) -> Result<()> {
+    pub async fn finish_prover_key(&self, node: Peer, dead: &[String]) -> Result<()> {
         let (issued, name) = (self.issued()?, format!("{node}{OLD}"));
         let old: Vec<_> = issued
             .iter()
@@ -179,7 +191,7 @@ impl Operator {
         };
         // Another prover may run from this one's folder, but its silence does not suggest that.
         let others = self.layout().nodes().filter(|it| *it != node);
-        let dead = Vec::from_iter(others.chain(dead.iter().copied()));
+        let dead = Vec::from_iter((others.map(|it| it.to_string())).chain(dead.iter().cloned()));
         (self.check_taken_up(|it| it.role == Role::Prover, &dead, |it| !is_old(it))).await?;
         for key in old {
             self.revoke(key).await?;
@@ -257,18 +269,17 @@ impl Operator {
     pub(crate) async fn check_taken_up(
         &self,
         holds: impl Fn(Peer) -> bool,
-        dead: &[Peer],
+        dead: &[String],
         has: impl Fn(&NodeReport) -> bool,
     ) -> Result<()> {
-        (dead.iter()).try_for_each(|it| self.layout().place(*it).map(drop))?;
         self.check_pool_follows_keys().await?;
-        let check = async |node| {
+        let check = async |node: Peer| {
             let is_behind = match self.status(node).await {
                 Ok(status) => !has(&NodeReport::new(node, Ok(status))),
                 // It runs, and one side does not trust the other's certificate.
                 Err(error) if is_of_kind(&error, io::ErrorKind::InvalidData) => true,
                 Err(error) if is_of_kind(&error, io::ErrorKind::ConnectionRefused) => false,
-                Err(_) if dead.contains(&node) => false,
+                Err(_) if dead.contains(&node.to_string()) => false,
                 Err(error) => bail!(
                     "{node} does not answer on its status port ({error:#}), and may run on its old \
                      keys. If it is dead, or is to be shut out, give --without {node}"

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tally_node::{CertificateAuthority, NodeFolder, Peer, files};
+use tally_node::{CertificateAuthority, NodeFolder, files};
 
 use crate::{Operator, operator::CA_KEY, turn::lock};
 
@@ -19,8 +19,11 @@ const SECRETS: &str = "secrets";
 
 impl Operator {
     /// Has everyone trust a new TLS authority beside the old, and renews every certificate under it.
-    pub async fn prepare_tls_authority(&mut self) -> Result<()> {
+    pub async fn prepare_tls_authority(&mut self, dead: &[String]) -> Result<()> {
         self.check_upgraded(&[]).await?;
+        self.catch_up_with_nodes().await?;
+        self.check_lists_every_node(dead)?;
+        self.check_keys_in_folders(&self.key_holders()?).await?;
         let new = self.prepared_authority()?;
         self.amend_charter(|charter| {
             let trusted = &mut charter.tls_authorities;
@@ -45,7 +48,7 @@ impl Operator {
     }
 
     /// Ends the trust in every TLS authority but the newest.
-    pub async fn finish_tls_authority(&self, dead: &[Peer]) -> Result<()> {
+    pub async fn finish_tls_authority(&mut self, dead: &[String]) -> Result<()> {
         const UNFINISHED: &str = "a replacement of the TLS authority was cut off, or was made from \
             another copy of this folder: run it again without --finish first";
         ensure!(!self.prepared().try_exists()?, UNFINISHED);
@@ -54,6 +57,8 @@ impl Operator {
             serial > 0,
             "no new TLS authority has been made: leave out --finish first"
         );
+        self.catch_up_with_nodes().await?;
+        self.check_lists_every_node(dead)?;
         (self.check_taken_up(|_| true, dead, |it| it.status.certificate >= serial)).await?;
         let own = self.own_authority()?;
         self.amend_charter(|charter| {

@@ -6,14 +6,14 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tally_dispatch::MAX_SLOTS;
 use tally_dispatch::dial::{Dialer, Directory, Discovery, Redial};
 use tally_dispatch::frames::{SILENCE, exchange};
-use tally_node::{NodeFolder, Tls};
+use tally_node::{NodeFolder, Tls, reload};
 use tally_pool_link::Time;
 use tally_pool_link::wire::{
     Address, Answer, FromProver, Hello, Task, ToProver, answer, from_prover, to_prover::Message,
@@ -184,15 +184,16 @@ impl Node {
             number: self.setup.links_opened.fetch_add(1, Relaxed),
         };
         let (sender, mut outbox) = unbounded_channel();
+        let credential = self.setup.engine.credential();
         let hello = Hello {
             name: self.name.clone(),
             slots: self.setup.slots,
-            credential: self.setup.engine.credential(),
+            credential: credential.clone(),
             follows_keys: true,
         };
         sender.send(from_prover::Message::Hello(hello).into())?;
         self.state.lock().outboxes.insert(link, sender);
-        let ended = exchange(stream, &mut outbox, |messages: &mut Vec<ToProver>| {
+        let link_ends = exchange(stream, &mut outbox, |messages: &mut Vec<ToProver>| {
             // After a pause, its first round of proofs would otherwise be wasted.
             let is_void = |it: &ToProver| matches!(it.message, Some(Message::Void(_)));
             let void = messages.iter().rposition(is_void);
@@ -214,8 +215,17 @@ impl Node {
                 }
             }
             Ok(())
-        })
-        .await;
+        });
+        // A dispatcher knows this prover by the key of its hello, and must know which one proves.
+        let key_changes = async {
+            while self.setup.engine.credential() == credential {
+                sleep(reload::PERIOD).await;
+            }
+        };
+        let ended = tokio::select! {
+            ended = link_ends => ended,
+            () = key_changes => Err(anyhow!("its key has been replaced")),
+        };
         self.state.lock().outboxes.remove(&link);
         self.with(|slots, _| slots.handle_closed(link));
         ended

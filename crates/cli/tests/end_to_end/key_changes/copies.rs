@@ -7,7 +7,9 @@ use tally_node::{FirstStart, Peer, Role};
 use tally_protocol::Directive;
 use tempfile::TempDir;
 
-use crate::harness::{Network, Ran, copy_of_operator, eventually, free_ports, run, text};
+use crate::harness::{
+    Network, Ran, copy_folder, copy_of_operator, eventually, free_ports, run, text,
+};
 
 async fn credential(folder: &Path, command: &str) -> Ran {
     let words = ["credential", "--dir", text(folder)].into_iter();
@@ -177,6 +179,77 @@ async fn a_prover_that_a_resume_has_revoked_can_be_revoked_by_name() {
         revoked.0.status.success(),
         "it takes its own revocation for another copy's"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_hands_out_no_folder_with_a_key_that_has_been_replaced() {
+    let network = Network::start().await;
+    let copy = copy_of_operator(network.dir());
+    for node in ["replica-0", "dispatcher-0"] {
+        let secrets = |dir: &Path| dir.join(node).join("secrets");
+        fs::create_dir(copy.path().join(node)).unwrap();
+        copy_folder(&secrets(network.dir()), &secrets(copy.path()));
+    }
+    for what in ["ticket", "prover-0", "replica-0"] {
+        (credential(network.dir(), &format!("replace {what}")).await).success();
+    }
+    every_replica_has_it(&network).await;
+    for (command, why) in [
+        ("renew replica-0", "signing.key is not the key in force"),
+        (
+            "replace tls-authority",
+            "signing.key is not the key in force",
+        ),
+        ("renew dispatcher-0", "ticket.key is not the key in force"),
+        (&issue("dispatcher"), "lacks the newest ticket key"),
+        ("renew prover-0", "has given prover-0 the key"),
+        ("replace pool", "has given prover-0 the key"),
+    ] {
+        credential(copy.path(), command).await.fails_with(why);
+    }
+    credential(copy.path(), "renew replica-1").await.success();
+    credential(network.dir(), "renew").await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_leaves_no_added_node_without_a_certificate_unasked() {
+    let (network, copy) = copy_that_missed(&[&issue("gateway")]).await;
+    let port = free_ports().to_string();
+    let add = ["replicas", "add", "127.0.0.1", "--first-port", &port];
+    network.tally(&add).await.success();
+    network.operator().rules(&[]).await.unwrap();
+    let gateway = network.operator().genesis().keys().added_gateways[0].clone();
+    Operator::open(copy.path())
+        .unwrap()
+        .rules(&[])
+        .await
+        .unwrap();
+
+    (credential(copy.path(), "renew").await).fails_with("has added replica-3");
+    let mut replace = "replace tls-authority".to_owned();
+    for node in ["replica-3", &gateway.address] {
+        (credential(copy.path(), &replace).await).fails_with(&format!("has added {node}"));
+        replace += &format!(" --without {node}");
+    }
+    credential(copy.path(), &replace).await.success();
+    (credential(copy.path(), "replace tls-authority --finish").await).fails_with("has added");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prover_is_dropped_when_the_key_that_it_took_up_while_it_ran_is_revoked() {
+    let network = Network::start_with(|shape, _| (shape.dispatchers, shape.provers) = (1, 1)).await;
+    let serving = async |count: u32| {
+        let status = network.status(Peer::dispatcher(0)).await.ok()?;
+        (status.details["provers_serving"] == count).then_some(())
+    };
+    eventually("it serves", async || serving(1).await).await;
+    credential(network.dir(), "replace prover-0")
+        .await
+        .success();
+    let new = network.folder(Peer::prover(0)).unwrap().credential();
+    let revoke = format!("revoke {}", new.unwrap().key);
+    credential(network.dir(), &revoke).await.success();
+    eventually("it is dropped", async || serving(0).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
