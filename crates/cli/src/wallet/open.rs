@@ -75,13 +75,20 @@ impl WalletArgs {
         let open = self.open(options).await?;
         open.backdate(given_at.elapsed()).await?;
         let result = work(&open).await;
-        if let Err(why) = open.make_good(report_loss(&open).await).await {
-            eprintln!(
-                "The wallet goes on with what the ledger lacks when it is next online: {why}"
-            );
-        }
-        open.close().await;
+        close(open).await;
         result
+    }
+
+    /// Stops the order before the wallet can resume it.
+    pub async fn cancel(&self, key: Key) -> Result<()> {
+        let options = Options {
+            waits_for_first_call: true,
+            ..self.options(self.passphrase()?)?
+        };
+        let open = self.open(options).await?;
+        let result = open.cancel(key).await;
+        close(open).await;
+        Ok(result?)
     }
 
     /// Only a server of an earlier release keeps the file from being read.
@@ -153,7 +160,7 @@ impl WalletArgs {
             device: key.transpose()?.map(|key| DeviceProver { key, always }),
             give_up_after: Duration::from_secs(self.give_up),
             patience: Duration::from_secs(self.timeout),
-            alone: false,
+            ..Options::default()
         })
     }
 
@@ -166,6 +173,13 @@ impl WalletArgs {
             None => Err(Error::NeedsPassphrase).context("give --passphrase-file"),
         }
     }
+}
+
+async fn close(open: OpenWallet) {
+    if let Err(why) = open.make_good(report_loss(&open).await).await {
+        eprintln!("The wallet goes on with what the ledger lacks when it is next online: {why}");
+    }
+    open.close().await;
 }
 
 /// From `file`, or else typed twice.

@@ -134,7 +134,6 @@ async fn submit(wallet: &WalletArgs, terms: Terms, key: Key, action: Action) -> 
 }
 
 pub async fn cancel(wallet: &WalletArgs, key: Key) -> Result<()> {
-    let cancel = async |open: &OpenWallet| Ok(open.cancel(key.clone()).await?);
     match Server::of(&wallet.path) {
         Some(server) => {
             let body = Some(json!({"key": key.as_str()}));
@@ -145,7 +144,7 @@ pub async fn cancel(wallet: &WalletArgs, key: Key) -> Result<()> {
                 _ => error,
             })?;
         }
-        None => wallet.with(cancel).await?,
+        None => wallet.cancel(key.clone()).await?,
     }
     let text = format!("Cancelled: the order under key {key} will never commit.");
     wallet.print(&json!({"status": "cancelled", "key": key.as_str()}), text)

@@ -51,6 +51,7 @@ pub fn options(given: Option<Options>) -> Result<wallet::Options, WalletError> {
             .timeout_seconds
             .map_or(defaults.patience, Duration::from_secs),
         alone: given.alone,
+        waits_for_first_call: false,
     })
 }
 

@@ -361,8 +361,12 @@ fn a_memo_that_begins_with_a_month_or_a_year_is_no_end_of_an_amount() {
         let paid = read(memo).unwrap().remove(0);
         assert_eq!((paid.amount, &*paid.memo), (25000, memo));
     }
-    for unit in ["50元", "50日元", "50원"] {
+    for unit in ["50元", "50日元", "50원", "50月薪", "00월급"] {
         assert!(read(unit).is_err(), "{unit}");
+    }
+    for thousands in ["25,000月薪", "1,250월급", "25,000年", "25,000每月工资"] {
+        let row = format!("address,amount,memo\n@1,{thousands}");
+        assert!(sheet(&row).is_err(), "{thousands}");
     }
 }
 

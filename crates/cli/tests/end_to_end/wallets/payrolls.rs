@@ -1,7 +1,7 @@
 //! A payroll's rows that were cancelled or have moved.
 
 use tally_wallet::{
-    Event, OpenWallet, Payment, Status,
+    Event, OpenWallet, Options, Payment, Status,
     payout::{Name, Payout, PayoutError, Row},
 };
 use tokio::time::timeout;
@@ -227,4 +227,52 @@ async fn a_row_is_not_called_cancelled_while_its_lost_void_cannot_be_made_again(
     assert_eq!(firm.refusal(&payout).await.1["code"], "cancelled");
     let laptop = town.restore("laptop", &firm).await;
     assert_eq!(laptop.refusal(&payout).await.1["code"], "cancelled");
+}
+
+#[tokio::test]
+async fn a_cancelled_row_that_has_moved_stays_cancelled_when_its_old_key_pays_another() {
+    let (town, issuer) = Town::start().await;
+    let (firm, ann) = (
+        town.funded(&issuer, "firm", 1000).await,
+        town.person("ann").await,
+    );
+    let payout = ["payout", &town.payroll(&ann, &[20]), "--key", "may"];
+    town.cut_off(&firm, &payout).await;
+    town.go_offline();
+    assert_eq!(firm.hurried(&["cancel", "may:1"]).await, 3);
+    town.go_online();
+    firm.json(&["cancel", "may:1"]).await;
+    firm.pay(&ann, 300, &["--key", "may:1", "--again"]).await;
+    town.payroll(&ann, &[300, 20]);
+    for device in [&firm, &town.restore("laptop", &firm).await] {
+        assert_eq!(device.refusal(&payout).await.1["code"], "cancelled");
+    }
+    assert_eq!(ann.money().await, [0, 300, 0]);
+    firm.json(&[&payout[..], &["--again"]].concat()).await;
+    assert_eq!(firm.json(&payout).await["paid_before"], 2);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_wallet_that_is_opened_for_a_cancel_does_not_send_the_row_first() {
+    let (town, issuer) = Town::start().await;
+    let firm = town.funded(&issuer, "firm", 1000).await;
+    let file = town.payroll(&issuer, &[20]);
+    let payout = ["payout", &file, "--key", "may", "--give-up", "3000"];
+    town.cut_off(&firm, &payout).await;
+    town.network
+        .wait_ready(&town.network.nodes())
+        .await
+        .unwrap();
+    let held = Options {
+        waits_for_first_call: true,
+        ..Options::default()
+    };
+    let open = OpenWallet::open(&firm.file, held).await.unwrap();
+    // A row that was sent would have had the time to commit.
+    for _ in 0..3 {
+        issuer.pay(&issuer, 1, &[]).await;
+    }
+    open.cancel("may:1".parse().unwrap()).await.unwrap();
+    town.network.finish().await;
 }

@@ -87,14 +87,21 @@ impl Cells {
         left.ends_with(|it: char| it.is_ascii_digit())
             && !left.contains(char::is_alphabetic)
             && match digits {
-                1 | 2 => is_unit(&right[digits..]),
+                1 | 2 => is_unit(&right[digits..]) && !is_date(right.split_at(digits)),
                 3 => {
                     left.trim_start_matches('+').len() <= 3
-                        && (is_unit(rest) || rest.starts_with(' '))
+                        && (is_unit(rest)
+                            || rest.starts_with(|it: char| it == ' ' || !it.is_ascii()))
                 }
                 _ => false,
             }
     }
+}
+
+/// Whether the number is a month or a year, as in 5月工资. No currency begins so.
+fn is_date((number, text): (&str, &str)) -> bool {
+    let (text, is_month) = (text.trim_start(), matches!(number.parse(), Ok(1..=12)));
+    text.starts_with(['年', '년']) || (is_month && text.starts_with(['月', '월']))
 }
 
 /// Whether `text` is nothing, or may stand after an amount: a sign such as €, or a code such as EUR.
@@ -104,9 +111,7 @@ fn is_unit(text: &str) -> bool {
     let word = text.trim_end_matches('.').to_lowercase();
     // Most abbreviations, such as Kč, руб or 円, are this short, and so are few memos.
     let is_short = word.chars().count() <= 3 && !word.contains(char::is_numeric);
-    // Unless the number is a month or a year, as in 5月工资. No currency begins so.
-    let is_date = word.starts_with(['月', '年', '월', '년']);
-    let is_local = is_short && !is_date && (!word.is_ascii() || word.contains('$'));
+    let is_local = is_short && (!word.is_ascii() || word.contains('$'));
     let words = [
         "kr", "euro", "euros", "eur", "usd", "gbp", "chf", "dollar", "dollars", "yen", "fr", "ft",
         "lei", "rs", "rp", "rm", "tl",

@@ -89,16 +89,19 @@ fn displaced(
             continue;
         };
         let order = book.order(&key)?;
-        let stands = order.as_ref().is_some_and(|it| !it.fate.has_failed());
-        if stands || !is_cancelled(book, &key, order.as_ref(), prepared)? {
+        if !is_cancelled(book, &key, order.as_ref(), prepared)? {
             continue;
         }
         let stem = stem(&key);
         let marks = book.voided_under(&stem)?;
         let mut digests =
             BTreeSet::from_iter(marks.iter().map(|it| it.as_str().replace(&stem, "")));
-        if let Some(Action::Pay(payment)) = order.map(|it| it.action) {
-            digests.insert(digest(&payment));
+        // A new try under the key may be another's payment, and so undoes only a cancel of its own.
+        if let Some((Action::Pay(payment), fate)) = order.map(|it| (it.action, it.fate)) {
+            match fate.has_failed() {
+                true => digests.insert(digest(&payment)),
+                false => digests.remove(&digest(&payment)),
+            };
         }
         if let Some((_, row)) = rows.get(index.wrapping_sub(1)) {
             digests.remove(&digest(&row.payment));

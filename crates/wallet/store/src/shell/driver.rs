@@ -69,6 +69,7 @@ pub(super) struct Driver {
     pub last_cross_check: Option<(Time, AbortHandle)>,
     pub give_up_after: Duration,
     pub patience: Duration,
+    waits_for_first_call: bool,
     prover: Option<Arc<Prover>>,
     pub outputs: Outputs,
     inputs: Receiver<Input>,
@@ -105,6 +106,7 @@ impl Driver {
             last_cross_check: None,
             give_up_after: options.give_up_after,
             patience: options.patience,
+            waits_for_first_call: options.waits_for_first_call,
             prover: prover.map(Arc::new),
             guards,
             owed_voids: OwedVoids::default(),
@@ -157,6 +159,12 @@ impl Driver {
     }
 
     pub fn run(mut self) {
+        if self.waits_for_first_call {
+            match self.store.book().idle(|| self.inputs.recv()) {
+                Ok(Input::Run(job)) => job(&mut self),
+                other => self.queue.extend(other),
+            }
+        }
         let mut save_at = Time::ZERO;
         let closer = 'open: loop {
             let puts_off_saving = self.now() < save_at && self.may_put_off_saving();

@@ -22,6 +22,8 @@ pub struct Options {
     pub patience: Duration,
     /// See [`Wallet::set_alone`](crate::Wallet::set_alone).
     pub alone: bool,
+    /// Unfinished orders are resumed only after the first call, so that a cancel can come before them.
+    pub waits_for_first_call: bool,
 }
 
 /// Lets this device prove for its own account.

@@ -2,11 +2,11 @@
 
 ## Found by
 
-A model that tested the fixes to cancels, on real processes, as a lead.
+A model that tested the fixes to cancels, as a lead, and a model that tested the wallet and payrolls, on real processes.
 
 ## How it showed
 
-A payout said `unknown` in an outage, and its rows reached their give-up time. `cancel may:2` then said `not_found`, and the next run paid the row.
+A payout said `unknown` in an outage, and its rows reached their give-up time. `cancel may:2` then said `not_found`, and the next run paid the row. Since [cancel-1](cancel-1-checked-payout-pays-a-moved-cancelled-row.md), reading another device's cancel of one row did the same to all the rest.
 
 ## Cause
 
