@@ -193,8 +193,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - batch-1: [A long batch was paid out of its order](bugs/batch-1-long-batch-is-paid-out-of-order.md)
 - cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](bugs/cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
 - cancel-2: [A cancel was answered before its mark was in the ledger](bugs/cancel-2-cancel-answers-before-its-mark.md)
-- cancel-3: [A payout's row that had given up could not be cancelled](bugs/cancel-3-row-that-gave-up-cannot-be-cancelled.md)
-- cancel-4: [A payout called a row cancelled that another device could pay](bugs/cancel-4-payout-calls-an-unvoided-row-cancelled.md)
+- cancel-3: [A payout called a row cancelled that another device could pay](bugs/cancel-3-payout-calls-an-unvoided-row-cancelled.md)
 - chain-1: [A control that meets a rollback erases the folder's freezes](bugs/chain-1-order-after-a-rollback-erases-the-freezes.md)
 - chain-2: [A resume from a second folder lifts a freeze that the backup holds](bugs/chain-2-resume-from-a-second-folder-undoes-a-kept-freeze.md)
 - chain-3: [A cut-off `credential replace pool` can never be finished](bugs/chain-3-cut-off-pool-key-change-cannot-be-repeated.md)
@@ -205,6 +204,10 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - chain-8: [Folders from an older `tally init` do not begin as the alarm says](bugs/chain-8-network-made-by-71001ba-cannot-begin.md)
 - changes-1: [What a refused add, a cut-off add and a cut-off move left behind](bugs/changes-1-cut-off-and-refused-changes-of-replicas.md)
 - check-1: [An accepted job loses its nonce to an earlier rival that a peer holds unchecked](bugs/check-1-accepted-loses-to-an-unchecked-rival.md)
+- clerk-1: [A cancelled row that had moved was paid once its old key had paid another](bugs/clerk-1-old-key-uncancels-a-moved-row.md)
+- clerk-2: [A payout's row that had given up could not be cancelled](bugs/clerk-2-row-that-gave-up-cannot-be-cancelled.md)
+- clerk-3: [25,000月薪 paid 25](bugs/clerk-3-thousands-before-a-month-sign.md)
+- clerk-4: [Cancel sent the payment that it was to stop](bugs/clerk-4-cancel-sends-the-payment.md)
 - client-1: [A gateway whose only dispatcher could not prove called itself well](bugs/client-1-gateway-without-a-usable-dispatcher-stays-well.md)
 - client-2: [An accepted payment lost its nonce to its own claim](bugs/client-2-accepted-payment-loses-to-its-own-claim.md)
 - client-3: [A large payout paid a row that another device had cancelled](bugs/client-3-large-payout-pays-a-cancelled-row.md)
