@@ -338,7 +338,8 @@ async fn a_held_replicas_backup_does_not_join_replicas_that_have_the_lost_blocks
     eventually("a witness has the payment", noted).await;
     set_aside("later");
     put_back("earlier");
-    replicas.alarm_with(ALL[0], "tally backup resume").await;
+    let note = replicas.data(ALL[0]).join("loss");
+    eventually("it is held", async || note.exists().then_some(())).await;
     replicas.stop(ALL[0]).await.unwrap();
     replicas.on_saved("save", ALL[0], &[]).await.success();
     put_back("later");
@@ -351,7 +352,7 @@ async fn a_held_replicas_backup_does_not_join_replicas_that_have_the_lost_blocks
     // With nobody to ask, it is restored, and is still a held replica's.
     replicas.kill_all();
     replicas.on_saved("restore", ALL[0], &[]).await.success();
-    assert!(replicas.data(ALL[0]).join("loss").exists());
+    assert!(note.exists());
     replicas.resume_restored().await;
     replicas.assert_all_keep(&paid).await;
     replicas.finish().await;
@@ -360,9 +361,10 @@ async fn a_held_replicas_backup_does_not_join_replicas_that_have_the_lost_blocks
 #[tokio::test]
 async fn a_resume_does_not_take_blocks_that_it_cannot_read_for_another_disks() {
     let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 10 }).await;
-    let disk = |name: &str, replica: Peer| replicas.dir().join(format!("{name}-{replica}"));
+    let dir = replicas.dir().to_owned();
+    let snapshot = |replica: Peer| dir.join(format!("snapshot-{replica}"));
     replicas.kill_all();
-    (ALL.iter()).for_each(|it| copy_folder(&replicas.data(*it), &disk("earlier", *it)));
+    (ALL.iter()).for_each(|it| copy_folder(&replicas.data(*it), &snapshot(*it)));
     replicas.restart_all().await;
     let paid = [replicas.pay(1).await];
     replicas.assert_keeps(ALL[0], &paid).await;
@@ -373,18 +375,25 @@ async fn a_resume_does_not_take_blocks_that_it_cannot_read_for_another_disks() {
     // A rollback that no witness shows gives the chain a second history, which grows longer.
     replicas.kill_all();
     for replica in ALL {
-        copy_folder(&disk("earlier", replica), &replicas.data(replica));
+        copy_folder(&snapshot(replica), &replicas.data(replica));
         let folder = replicas.folder_path(replica);
-        fs::remove_file(folder.join("high-water")).unwrap();
-        let store = folder.join(NodeFolder::DEFAULT_STORE);
-        (objects(&store, "backups").iter()).for_each(|it| fs::remove_file(it).unwrap());
+        _ = fs::remove_file(folder.join("high-water"));
+        let stored = files_under(&folder.join(NodeFolder::DEFAULT_STORE));
+        let backups = stored
+            .iter()
+            .filter(|it| it.parent().unwrap().ends_with("backups"));
+        backups.for_each(|it| fs::remove_file(it).unwrap());
     }
     replicas.restart_all().await;
+    replicas.forget_heights();
+    let other = replicas.pay(1).await.1.height();
     for _ in 0..2 {
         let leader = replicas.wait_for_leader().await.unwrap();
         replicas.restart(leader).await.unwrap();
     }
-    replicas.wait_for_backup(ALL[1], saved + 80).await;
+    replicas
+        .wait_for_backup(ALL[1], other.max(saved + 80))
+        .await;
     replicas.kill_all();
     let catalog = replicas.data(ALL[1]).join("archive/catalog");
     (paid[0].1.height()..saved + 40).for_each(|it| flip_a_bit(&catalog, 8 + SLOT_BYTES * it));
