@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
 use tally_consensus::{Bodies, Location, Position, StoppedIndex, read_served};
 use tally_files::{damaged, is_damage};
 use tally_ledger::{Applied, Checkpoint, Checkpoints, Ledger};
@@ -32,6 +33,8 @@ pub struct LoggedBlocks {
     pub opens: bool,
     /// The position of the log's last entry.
     pub last: Option<Position>,
+    /// The entries of these blocks that claim to be controls.
+    pub controls: Vec<Bytes>,
     /// Each block's entries, and the position of the last, which is its close.
     blocks: Vec<(Vec<Location>, Position)>,
 }
@@ -56,6 +59,7 @@ impl LoggedBlocks {
             damage: None,
             opens: true,
             last: None,
+            controls: Vec::new(),
             blocks: Vec::new(),
         };
         let Some(StoppedIndex { log, is_damaged }) = read_index(data)? else {
@@ -121,7 +125,7 @@ impl LoggedBlocks {
     }
 
     fn take(&mut self, bodies: &Bodies, entries: &[(Position, Location)]) -> Result<()> {
-        let (mut open, mut restored_ms) = (Vec::new(), 0);
+        let (mut open, mut controls, mut restored_ms) = (Vec::new(), Vec::new(), 0);
         for (place, (position, location)) in entries.iter().enumerate() {
             let bytes = match bodies.read(*location) {
                 Err(error) if is_damage(&error) => {
@@ -132,9 +136,13 @@ impl LoggedBlocks {
                 read => read.context("cannot read its log")?,
             };
             open.push(*location);
-            if let Some(Directive::Restored { time_ms }) = Entry::directive_in(&bytes) {
+            let directive = Entry::directive_in(&bytes);
+            if let Some(Directive::Restored { time_ms }) = directive {
                 restored_ms = time_ms.max(restored_ms);
+            } else if let Some(Directive::Control { .. }) = directive {
+                controls.push(bytes);
             } else if Entry::is_close(&bytes) {
+                self.controls.append(&mut controls);
                 self.blocks.push((mem::take(&mut open), *position));
                 (self.height, self.restored_ms) = (self.height + 1, restored_ms);
             }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tally_api::pb::{BlockId, CeilingAt, Rules};
-use tally_protocol::{AccountId, Control, Directive, Hash};
+use tally_api::pb::{BlockId, LedgerAtEnd, Rules};
+use tally_protocol::{AccountId, Control, Directive, Entry, Hash};
 
 use tally_timing::unix_ms;
 
@@ -42,6 +42,25 @@ fn subject(control: Control) -> Subject {
 
 fn restricts(control: Control) -> bool {
     !InForce::default().holds(control)
+}
+
+/// The freezes and permits whose last control lifts them, and has a serial above `seen`. The ledger's
+/// state cannot show them: an account that was unfrozen is like one that never was frozen.
+fn lifted_after(mut seen: u64, kept: &LedgerAtEnd) -> BTreeSet<Subject> {
+    let mut lifted = BTreeSet::new();
+    for bytes in &kept.controls {
+        if let Some(Directive::Control { serial, control }) = Entry::directive_in(bytes)
+            && serial > seen
+        {
+            seen = serial;
+            match restricts(control) {
+                true => lifted.remove(&subject(control)),
+                false => lifted.insert(subject(control)),
+            };
+        }
+    }
+    lifted.remove(&Subject::Supply);
+    lifted
 }
 
 /// The ledger's controls after the one numbered `serial`.
@@ -108,22 +127,30 @@ impl ControlRecord {
     ///
     /// If the block `seen_in` is lost, another copy of the folder may since have given a later
     /// serial to a ledger that never had these controls. So those that restrict also get the newest,
-    /// but for a ceiling that would raise the one that the `diverged` ledger has by then.
-    fn after_loss(&mut self, diverged: Option<CeilingAt>, now_ms: u64) -> Vec<(u64, Control)> {
+    /// but for a ceiling that would raise the one that the `diverged` ledger has by then, and for
+    /// what that ledger's blocks show to have been lifted since.
+    fn after_loss(&mut self, diverged: Option<LedgerAtEnd>, now_ms: u64) -> Vec<(u64, Control)> {
         let mut all = self.controls.clone();
         if let Some(kept) = diverged {
             let later = kept.ceiling.filter(|_| kept.serial > self.seen_serial());
             let raises = |it| matches!(it, Control::Ceiling(own) if later.is_some() && own > later);
+            let lifted = lifted_after(self.seen_serial(), &kept);
             let restrictions = self
                 .controls
                 .iter()
                 .map(|it| it.1)
-                .filter(|it| restricts(*it) && !raises(*it));
+                .filter(|it| restricts(*it) && !raises(*it) && !lifted.contains(&subject(*it)));
             let restrictions: Vec<_> = restrictions.collect();
             let last = self.draw_serial(0, now_ms);
             all.extend((last + 1 - restrictions.len() as u64..).zip(restrictions));
         }
         all
+    }
+
+    /// The serial that it has seen, if it has a freeze or permits to impose.
+    pub fn seen_if_it_may_be_lifted(&self) -> Option<u64> {
+        let may_be = |it: &(u64, Control)| restricts(it.1) && subject(it.1) != Subject::Supply;
+        self.controls.iter().any(may_be).then(|| self.seen_serial())
     }
 
     /// No date and no count of controls comes near the last quarter of the serials.
@@ -229,7 +256,7 @@ impl Operator {
     /// `diverged` is of the ledger that is kept, if that lacks the block.
     pub(crate) fn controls_after_loss(
         &self,
-        diverged: Option<CeilingAt>,
+        diverged: Option<LedgerAtEnd>,
     ) -> Result<Vec<Directive>> {
         let controls = self.key_record(|record| record.controls.after_loss(diverged, unix_ms()))?;
         let directive = |(serial, control)| Directive::Control { serial, control };
@@ -359,10 +386,11 @@ mod tests {
         record.cover(control);
     }
 
-    fn diverged(kept: &Controls) -> Option<CeilingAt> {
-        Some(CeilingAt {
+    fn diverged(kept: &Controls) -> Option<LedgerAtEnd> {
+        Some(LedgerAtEnd {
             serial: kept.serial,
             ceiling: kept.ceiling,
+            ..LedgerAtEnd::default()
         })
     }
 
@@ -385,9 +413,10 @@ mod tests {
         }
     }
 
+    /// A known issue, last-1: the replicas' search has not reached that block.
     #[test]
     #[should_panic(expected = "the later unfreeze is undone")]
-    fn a_lost_freeze_yields_to_another_folders_later_unfreeze() {
+    fn a_lost_freeze_yields_to_a_later_unfreeze_however_far_back_that_is() {
         let ada = AccountId([1; 32]);
         let kept = after_conflict(Control::Freeze(ada), Control::Unfreeze(ada));
         assert!(kept.frozen.is_empty(), "the later unfreeze is undone");

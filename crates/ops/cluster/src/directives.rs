@@ -39,7 +39,7 @@ pub(crate) fn upgrade_after(height: u64) -> Directive {
 impl Operator {
     /// Orders the revocation through the ledger. Returns a height from which it holds.
     pub async fn revoke(&self, key: PublicKey) -> Result<u64> {
-        self.record_revoked([key])?;
+        self.record_revoking(&[key])?;
         let revocation = |it: &ChainState| {
             if it.revoked.contains(&key) {
                 return Ok(None);

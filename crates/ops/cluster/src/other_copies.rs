@@ -125,9 +125,9 @@ impl Operator {
             self.layout().place(node).is_err()
                 || !revoked.contains(&key)
                 || self.key_record(|it| it.revoked_here.contains(&key))?,
-            "the key of {node} is revoked already, by a resume or by another copy of this folder. \
-             Such a copy may have given it another, which still holds: use that copy. If none has, \
-             drop {node} from this one with `tally credential revoke {key}`"
+            "another copy of this folder has revoked the key of {node}, and may have given it another, \
+             which still holds: use that copy. If it has not, drop {node} from this one with `tally \
+             credential revoke {key}`"
         );
         Ok(())
     }

@@ -3,8 +3,8 @@
 use std::{fs, path::Path};
 
 use tally_cluster::Operator;
-use tally_node::{FirstStart, Peer, Role};
-use tally_protocol::Directive;
+use tally_node::{FirstStart, NodeFolder, Peer, Role, SecretName};
+use tally_protocol::{Directive, Grant};
 use tempfile::TempDir;
 
 use crate::harness::{
@@ -165,9 +165,21 @@ async fn nor_if_the_prover_is_silent_and_its_old_key_still_holds() {
     }
 }
 
-/// A known issue, serial-3: a resume does not learn which of its revocations the chain had before.
+/// A known issue, seal-3: 71001ba wrote the new key only into its own folders.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it takes its own revocation for another copy's")]
+#[should_panic(expected = "it is called revoked")]
+async fn nor_if_71001ba_gave_it_the_key() {
+    let (network, copy) = copy_that_missed(&[]).await;
+    network.kill(Peer::prover(0));
+    let new = network.operator().certify(Grant::Prover).unwrap();
+    let folder = network.folder(Peer::prover(0)).unwrap();
+    (folder.save_secret(SecretName::Signing, &new.secret)).unwrap();
+    NodeFolder::write_credential(folder.path(), &new.credential).unwrap();
+    let revoked = credential(copy.path(), "revoke prover-0").await;
+    assert!(!revoked.0.status.success(), "it is called revoked");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_prover_that_a_resume_has_revoked_can_be_revoked_by_name() {
     let network = Network::start().await;
     let credential_of = |it| network.folder(it).unwrap().credential().unwrap();
@@ -179,6 +191,18 @@ async fn a_prover_that_a_resume_has_revoked_can_be_revoked_by_name() {
         revoked.0.status.success(),
         "it takes its own revocation for another copy's"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_does_not_take_another_copys_revocation_for_its_own() {
+    let (network, copy) = copy_that_missed(&["revoke prover-1"]).await;
+    let key = network.folder(Peer::prover(1)).unwrap().credential();
+    let (key, dir) = (key.unwrap().key.to_string(), text(copy.path()));
+    let resume = ["backup", "resume", "--unnoticed", "--also-revoke", &key];
+    run(resume.into_iter().chain(["--dir", dir]))
+        .await
+        .success();
+    (credential(copy.path(), "revoke prover-1").await).fails_with("may have given it another");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -233,6 +257,15 @@ async fn a_copy_leaves_no_added_node_without_a_certificate_unasked() {
     }
     credential(copy.path(), &replace).await.success();
     (credential(copy.path(), "replace tls-authority --finish").await).fails_with("has added");
+}
+
+/// A known issue, steward-3: no charter lists the provers.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is left out")]
+async fn nor_an_added_prover() {
+    let (_network, copy) = copy_that_missed(&[&issue("prover")]).await;
+    let replaced = credential(copy.path(), "replace tls-authority").await;
+    assert!(!replaced.0.status.success(), "it is left out");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -92,6 +92,11 @@ impl Blocks {
         self.archive.upgrade()?.read(height, list).ok()
     }
 
+    pub fn entries_without_intents(&self, height: u64) -> Option<Vec<Bytes>> {
+        let archive = self.archive.upgrade()?;
+        (archive.read(height, StoredBlock::entries_without_intents)).ok()
+    }
+
     fn unread(&self, height: u64) -> Option<BlockId> {
         let hash = self.archive.upgrade()?.hash_of(height).ok()?;
         let hash = Bytes::copy_from_slice(&hash.0);

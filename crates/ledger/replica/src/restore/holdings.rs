@@ -1,12 +1,16 @@
 //! Tells a resume of every block on this disk. A killed replica's last ones are only in its log.
 
+use std::time::Instant;
+
 use anyhow::{Context, Result};
-use tally_api::pb::{CeilingAt, GetBlocksRequest, HeldBlocks, ListedBlock};
+use bytes::Bytes;
+use tally_api::pb::{GetBlocksRequest, HeldBlocks, LedgerAtEnd, ListedBlock};
 use tally_consensus::Position;
 use tally_files::is_damage;
 use tally_ledger::Ledger;
 use tally_proof::Verifier;
-use tally_protocol::Header;
+use tally_protocol::{Directive, Entry, Header};
+use tally_timing::RESTART;
 
 use super::{Restore, blocks::listing};
 use crate::{LoggedBlocks, machine::Tip};
@@ -16,7 +20,7 @@ use crate::{LoggedBlocks, machine::Tip};
 struct Replayed {
     headers: Vec<Header>,
     listed: Vec<ListedBlock>,
-    ceiling: Option<CeilingAt>,
+    ledger: Option<LedgerAtEnd>,
     /// Where it ends.
     last: Option<Position>,
 }
@@ -53,7 +57,7 @@ impl Restore {
             last_term: replayed.last.max(tip.position).map_or(0, |it| it.term),
             is_damaged,
             listed,
-            ceiling: replayed.ceiling,
+            ledger: replayed.ledger,
             ..held.context("its newest block cannot be read")?
         })
     }
@@ -65,7 +69,7 @@ impl Restore {
             last: logged.last,
             ..Replayed::default()
         };
-        if logged.height <= self.blocks.height() && !asked.wants_ceiling {
+        if logged.height <= self.blocks.height() && !asked.wants_ledger {
             return Ok(replayed);
         }
         let verifier = Verifier::new(self.folder.genesis().clone());
@@ -76,11 +80,34 @@ impl Restore {
             }
             replayed.headers.push(made.header);
         })?;
-        let controls = ledger.view().controls();
-        replayed.ceiling = asked.wants_ceiling.then_some(CeilingAt {
-            serial: controls.serial,
-            ceiling: controls.ceiling,
+        let view = ledger.view();
+        let serial = view.controls().serial;
+        replayed.ledger = asked.wants_ledger.then(|| LedgerAtEnd {
+            serial,
+            ceiling: view.controls().ceiling,
+            revoked: view.revoked().flat_map(|key| key.0).collect(),
+            controls: match asked.seen_control.is_some_and(|seen| serial > seen) {
+                true => self.last_controls(tip, &logged, &verifier),
+                false => Vec::new(),
+            },
         });
         Ok(replayed)
+    }
+
+    /// No index lists them, and payments wait meanwhile, so it goes back only as far as time allows.
+    fn last_controls(&self, tip: &Tip, logged: &LoggedBlocks, verifier: &Verifier) -> Vec<Bytes> {
+        let deadline = Instant::now() + RESTART;
+        let heights = (1..=tip.header.height).rev();
+        let archived = (heights.take_while(|_| Instant::now() < deadline))
+            .map_while(|height| self.blocks.entries_without_intents(height))
+            .flat_map(|entries| entries.into_iter().rev());
+        let is_control = |bytes: &Bytes| {
+            matches!(Entry::directive_in(bytes), Some(Directive::Control { .. }))
+                && verifier.verify_entry_bytes(bytes.clone()).is_ok()
+        };
+        let newest_first = logged.controls.iter().rev().cloned().chain(archived);
+        let mut controls = Vec::from_iter(newest_first.filter(is_control));
+        controls.reverse();
+        controls
     }
 }

@@ -5,7 +5,7 @@ use futures::future::{join_all, try_join_all};
 use tally_api::{
     charter_bytes,
     pb::{
-        CeilingAt, Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss,
+        Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, LedgerAtEnd, Loss,
         restore_client::RestoreClient,
     },
 };
@@ -160,14 +160,19 @@ pub async fn holdings(folder: &NodeFolder, disks: &Disks, also: Vec<u64>) -> Res
 }
 
 /// The newest that any of these stopped replicas' logs leads to.
-pub async fn ceiling(folder: &NodeFolder, replicas: &[u32]) -> Result<CeilingAt> {
+pub async fn ledger(
+    folder: &NodeFolder,
+    replicas: &[u32],
+    seen_control: Option<u64>,
+) -> Result<Option<LedgerAtEnd>> {
     let request = GetBlocksRequest {
-        wants_ceiling: true,
+        wants_ledger: true,
+        seen_control,
         ..GetBlocksRequest::default()
     };
     let answers = get_blocks(folder, replicas, request).await?;
-    let ceilings = answers.into_iter().filter_map(|it| it.ceiling);
-    Ok(ceilings.max_by_key(|it| it.serial).unwrap_or_default())
+    let ledgers = answers.into_iter().filter_map(|it| it.ledger);
+    Ok(ledgers.max_by_key(|it| (it.serial, it.revoked.len(), it.controls.len())))
 }
 
 async fn get_blocks(

@@ -32,6 +32,9 @@ const START_TIMEOUT: std::time::Duration = RESTART.saturating_mul(30);
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
     revoked: BTreeSet<PublicKey>,
+    /// Those of them that this folder was told to revoke, and has not seen revoked.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    unconfirmed: BTreeSet<PublicKey>,
     restored_ms: u64,
     /// A resume has let the replicas go on, and has steps left that need them to serve.
     #[serde(default)]
@@ -45,9 +48,24 @@ pub struct Resumed {
 }
 
 impl Operator {
-    /// Adds to the folder's own record of revoked keys.
+    /// Adds what a chain shows to the folder's own record of revoked keys.
     pub(crate) fn record_revoked(&self, keys: impl IntoIterator<Item = PublicKey>) -> Result<()> {
-        self.amend(|record| record.revoked.extend(keys)).map(drop)
+        self.amend(|record| {
+            for key in keys {
+                record.revoked.insert(key);
+                record.unconfirmed.remove(&key);
+            }
+        })
+        .map(drop)
+    }
+
+    /// The same for keys that are yet to be revoked.
+    pub(crate) fn record_revoking(&self, keys: &[PublicKey]) -> Result<()> {
+        self.amend(|record| {
+            let new = keys.iter().filter(|key| record.revoked.insert(**key));
+            record.unconfirmed.extend(new);
+        })
+        .map(drop)
     }
 
     /// A replica whose folder went back to before its new keys runs, and yet cannot be asked.
@@ -109,12 +127,19 @@ impl Operator {
         let holdings = disks::holdings(folder, &disks, heights).await?;
         let replaced = disks_to_replace(&holdings).context("the replicas have stopped")?;
         let kept = || holdings.iter().filter(|it| replaced & 1 << it.replica == 0);
-        let mut diverged = None;
-        if !self.keeps_block_of_controls(kept().flat_map(|it| &it.blocks.found))? {
+        let is_diverged = !self.keeps_block_of_controls(kept().flat_map(|it| &it.blocks.found))?;
+        let mut unconfirmed = self.read_file::<Record>(RECORD)?.unconfirmed;
+        let mut ledger = None;
+        if is_diverged || !unconfirmed.is_empty() {
             let replicas: Vec<_> = kept().map(|it| it.replica).collect();
-            diverged = Some(disks::ceiling(folder, &replicas).await?);
+            let seen = self.key_record(|it| it.controls.seen_if_it_may_be_lifted())?;
+            ledger = disks::ledger(folder, &replicas, seen.filter(|_| is_diverged)).await?;
         }
-        let controls = self.controls_after_loss(diverged)?;
+        if let Some(ledger) = &ledger {
+            unconfirmed.retain(|key| !ledger.revoked.as_chunks().0.contains(&key.0));
+            self.key_record(|it| it.revoked_here.extend(unconfirmed))?;
+        }
+        let controls = self.controls_after_loss(is_diverged.then(|| ledger.unwrap_or_default()))?;
 
         self.keep_blocks_proved(kept())?;
         let loss = Loss {
@@ -190,8 +215,8 @@ impl Operator {
             last < u64::MAX / 2,
             "{RECORD} is damaged: {last} is no date"
         );
+        self.record_revoking(others)?;
         let record = self.amend(|record| {
-            record.revoked.extend(others);
             let earliest = disks.next_loss_ms().max(record.restored_ms + 1);
             record.restored_ms = tally_timing::unix_ms().max(earliest);
         })?;

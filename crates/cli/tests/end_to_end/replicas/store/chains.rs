@@ -271,6 +271,36 @@ async fn a_resume_keeps_what_each_folder_ordered_on_either_side_of_a_rollback() 
 }
 
 #[tokio::test]
+async fn a_lost_restriction_yields_to_another_folders_later_lifting() {
+    // With no checkpoint it stays in the log. With many it is soon only in the archive.
+    for checkpoint_blocks in [10_000, 10] {
+        let mut settings = settings(None);
+        settings.insert("checkpoint_blocks".into(), checkpoint_blocks.into());
+        let mut replicas = Replicas::start_with(settings).await;
+        let (first, second) = (replicas.dir().to_owned(), copy_of_operator(replicas.dir()));
+        let restrict = async || {
+            control(&first, ["ceiling", "5"]).await.success();
+            control(&first, ["permits", "on"]).await.success();
+        };
+        let roll_back = replicas.snapshot();
+        replicas.restart_all().await;
+        restrict().await;
+        replicas.kill_all();
+        roll_back("");
+        replicas.restart_all().await;
+        replicas.forget_heights();
+        control(second.path(), ["permits", "off"]).await.success();
+        replicas.pass_blocks(25).await;
+
+        let resume = ["backup", "resume", "--unnoticed", "--dir", text(&first)];
+        run(resume).await.success();
+        let rules = control(&first, ["show", "--json"]).await.json();
+        assert_eq!(rules["ceiling"], 5);
+        assert_eq!(rules["requires_permits"], false);
+    }
+}
+
+#[tokio::test]
 async fn a_resume_keeps_a_lost_control_whose_block_an_earlier_release_did_not_record() {
     let mut replicas = Replicas::start_with(settings(None)).await;
     let (first, second) = (replicas.dir().to_owned(), copy_of_operator(replicas.dir()));
