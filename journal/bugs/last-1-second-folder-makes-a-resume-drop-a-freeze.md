@@ -19,8 +19,12 @@ If they have it, all is as before. If not, the record's restrictions are also or
 **Two ceilings.** At first the resuming folder's ceiling won even over a later and lower one, which loosened a control. The resume now asks the kept disks for the ceiling at their logs' ends, and the lower holds.
 `a_resume_does_not_raise_a_ceiling_that_another_folder_set_after_the_rollback` fails without that. It costs one more replay of each log.
 
-**What remains.** A lost freeze or `permits on` is imposed again even if the other folder lifted it later. The kept ledger's state cannot show that: an account that was unfrozen is like one that never was frozen.
-Only a search of every block since the rollback could, and that has no bound. `a_lost_freeze_yields_to_another_folders_later_unfreeze` is expected to fail.
+**A later unfreeze** (`lifted_after`). A lost freeze or `permits on` was imposed again even if the other folder had lifted it later. The kept ledger's state cannot show that: an account that was unfrozen is like one that never was frozen.
+If the kept ledger's serial is above the folder's, the replicas now read their blocks backwards for controls, skipping every batch, and what was last lifted stays lifted. `a_lost_restriction_yields_to_another_folders_later_lifting` fails without it.
+Stopping at the first old serial was ruled out, since an earlier resume orders old serials again in late blocks.
+
+**What remains.** The search ends after 10 s, or at a block that cannot be read, and the restriction then holds. With no end it could keep a stopped network waiting for hours on a store, for a freeze that one command lifts.
+`a_lost_freeze_yields_to_a_later_unfreeze_however_far_back_that_is` is expected to fail.
 
 **Tests.** `a_resume_keeps_what_each_folder_ordered_on_either_side_of_a_rollback` fails without the fix. `a_resume_undoes_nothing_that_another_folder_ordered_later_in_blocks_that_are_kept` guards the other side.
 

@@ -23,7 +23,7 @@ Released wallets read one form of charter, but its list of retired names takes a
 - `replace prover-N` notes the new key there before any prover has it. Another copy's `revoke` or `replace` then fails and names that key. `nor_if_the_prover_is_silent_and_its_old_key_still_holds` fails without it.
 - `issue dispatcher` notes every dispatcher's place, and other copies add those to their lists. Skipping the taken name was ruled out: it leaves a gap that a prover would take for a known dispatcher. `nor_two_dispatchers` fails without it.
 
-Only the last 64 new keys are noted, and none that 71001ba made. Those show only by the old key's revocation, or on the prover's status port.
+Only the last 64 new keys are noted, and none that 71001ba made. Those show only by the old key's revocation, or on the prover's status port. Nothing else ever left that copy, so no command can know of them. `nor_if_71001ba_gave_it_the_key` is expected to fail.
 
 **What remains of seal-5.** While the ledger is down nothing passes between two copies, so both take the next name, as do two that issue at the same moment.
 Refusing to issue then would break what 71001ba documents, which `credential publish` exists for. A name is also a place in lists of at most 64 dispatchers, so it cannot be random. `nor_while_the_ledger_is_down` is expected to fail.

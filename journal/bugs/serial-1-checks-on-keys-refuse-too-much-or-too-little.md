@@ -11,8 +11,9 @@
 
 That fix of serial-1 has since given way to `--without`, which its test now uses. Nothing shows which keys an unlisted prover has.
 
-**serial-3 is open.** After a resume has ordered a prover's revocation, `revoke prover-N` fails and says to give the key. It used to blame another copy of the folder, and now names both causes.
-A resume orders every recorded revocation without learning which the chain had. To count those as this folder's own would let a stale copy say "Revoked" while the prover's newer key holds, which is worse. That was reasoned, and not built.
-`a_prover_that_a_resume_has_revoked_can_be_revoked_by_name` is expected to fail.
+**serial-3.** After a resume had ordered a prover's revocation, `revoke prover-N` failed and blamed another copy of the folder. A resume ordered every recorded revocation without learning which the chain had.
+The folder now records which keys it was told to revoke and has not seen revoked. The resume asks the kept disks for their revoked keys, and counts those that they lack as its own.
+`a_prover_that_a_resume_has_revoked_can_be_revoked_by_name` fails without it.
+To count all of them would let a stale copy say "Revoked" while a newer key holds, which `a_resume_does_not_take_another_copys_revocation_for_its_own` guards. Such a resume replays each log once more.
 
 **Cost.** `keys.json` has one more field.

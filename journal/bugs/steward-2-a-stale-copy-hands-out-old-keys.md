@@ -8,6 +8,6 @@
 | steward-3 | `replace tls-authority --finish` from a second copy shut out added replicas and gateways, and neither copy could certify them | It went by the folder's own list | Both steps, and a `renew` of every node, refuse while the charter has one that the list lacks. `--without` is the way out if the other copy is lost | `a_copy_leaves_no_added_node_without_a_certificate_unasked` fails without it |
 | steward-4 | `replace prover-0 --finish` revoked the only working key while the prover was silent | The first fix of [seal-7](seal-7-finish-passes-over-a-silent-node.md) missed this `--finish` | All three share one check | `an_old_key_is_ended_without_a_silent_node_only_if_the_operator_names_it` |
 
-The charter lists no provers, so a copy still cannot see one that another issued. The manual says so.
+**What remains of steward-3.** The charter lists no provers, so a copy cannot see one that another issued. A note for each was not built: a charter holds 48 KiB, and a pool can have thousands. `nor_an_added_prover` is expected to fail.
 
 **Cost.** `replace ticket` needs the ledger, and orders a charter. `renew` asks the nodes up to twice more, which takes a second each time if one hangs.
