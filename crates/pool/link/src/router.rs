@@ -105,7 +105,7 @@ impl Router {
             }
             Command::Check(id) => self.amend(id, Sent::Check(id), |it| it.wants_check = true),
             Command::Lift { job, waited } => self.lift(now, job, waited),
-            Command::Promise(id) => self.amend(id, Sent::Promise(id), |it| it.is_promised = true),
+            Command::Promise { job, time_left } => self.promise(now, job, time_left),
             Command::Withdraw(id) => {
                 self.amend(id, Sent::Withdraw(id), |_| {});
                 self.jobs.remove(&id);
@@ -303,13 +303,23 @@ impl Router {
         {
             status.free_slots = status.free_slots.saturating_sub(1);
         }
+        let time_left = Duration::from_millis(prove.time_left_ms);
         self.send(dispatcher, lane, Sent::Prove(prove));
         if is_promised {
-            self.send(dispatcher, lane, Sent::Promise(id));
+            self.promise(now, id, time_left);
         }
         if let Some((since, waited)) = lifted {
             self.lift(now, id, waited + (now - since));
         }
+    }
+
+    fn promise(&mut self, now: Time, job: JobId, time_left: Duration) {
+        let time_left_ms = time_left.as_millis() as u64;
+        let message = Sent::Promise(wire::Promise { job, time_left_ms });
+        self.amend(job, message, |it| {
+            it.is_promised = true;
+            it.job.time_left = it.job.time_left.max(now - it.since + time_left);
+        });
     }
 
     fn lift(&mut self, now: Time, job: JobId, waited: Duration) {

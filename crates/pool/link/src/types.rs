@@ -64,7 +64,11 @@ pub enum Command {
         waited: Duration,
     },
     /// Its phone may have left, so it is not to wait beyond its [`longest_promise`].
-    Promise(JobId),
+    Promise {
+        job: JobId,
+        /// As in [`Job`]. Its caller's patience may have grown since.
+        time_left: Duration,
+    },
     /// Nobody wants the proof any more. Events already on their way may still name the job.
     Withdraw(JobId),
     /// Bars the prover. To have the intent proved again, send a new job.

@@ -223,7 +223,7 @@ pub(crate) struct Job<C> {
     pub has_pass: bool,
     /// Its callers were sent to try another gateway, and are kept if they come back.
     pub was_doubted: bool,
-    /// A call has joined it since it came.
+    /// A call, or another peer's copy, has joined it since it came.
     pub was_joined: bool,
     /// It has had a proof that came to nothing.
     pub was_proved: bool,

@@ -15,6 +15,7 @@ use super::{
     Blocks, JobId, Jobs,
     job::{Account, Job, Lineage, Promise, Timing, Waiter},
     look_up, pool_id, refuse,
+    rules::time_for_pool,
 };
 use crate::{
     Caller,
@@ -64,7 +65,7 @@ impl<C: Caller> Jobs<C> {
             self.hold_line(chain, now, id);
         }
         if is_sure {
-            self.promise(out, id);
+            self.promise(chain, out, id);
         }
         let job = &mut self.table[id];
         let (is_safe, will_be) = match job.promise {
@@ -118,11 +119,14 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// It cannot commit without its ancestors, so they are promised with it.
-    fn promise(&mut self, out: &mut Outbox<C>, id: JobId) {
+    fn promise(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
         let mut next = Some(id);
         while let Some(id) = next.filter(|it| !self.table[*it].is_promised()) {
             self.table[id].promise = Promise::Uncopied;
-            out.commands.push(Command::Promise(pool_id(id)));
+            out.commands.push(Command::Promise {
+                job: pool_id(id),
+                time_left: time_for_pool(chain, out.now, &self.table[id], self.margin.extra()),
+            });
             match self.peers.is_alone() {
                 true => self.owed_copies.push_back(id),
                 false => self.to_copy.push_back(id),

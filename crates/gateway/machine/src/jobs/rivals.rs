@@ -139,7 +139,8 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// Claims here yield to a peer's firm hold. The peer is told of every rival that will not,
-    /// even one that is still being checked. Two of those do not answer each other.
+    /// even one that is still being checked, or waits for a parent that the peer may have. Two of those
+    /// do not answer each other.
     pub(super) fn heed(&mut self, chain: &Chain, out: &mut Outbox<C>, hold: &Promised) {
         let rivals = slot_of(hold).map(|slot| Rivals::from_slice(self.table.rivals(&slot)));
         for id in rivals.unwrap_or_default() {
@@ -147,7 +148,7 @@ impl<C: Caller> Jobs<C> {
             let is_rival = !hold.is_over && job.intent.short_id() != hold.intent;
             let grip = match job.is_owners {
                 true => Some(Grip::Firm),
-                false => (!job.is_waiting() && !hold.is_unchecked).then_some(Grip::Unchecked),
+                false => (!hold.is_unchecked).then_some(Grip::Unchecked),
             };
             if let Some(grip) = grip.filter(|_| is_rival && !job.may_yield() && job.grip() < grip) {
                 self.hold(chain, out.now, id, grip);

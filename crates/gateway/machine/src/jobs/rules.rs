@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// With more below a payment, the pool counts their account as heavy, and may put them far back.
-const FEW_CLAIMS: usize = 3;
+const FEW_JOBS: usize = 3;
 
 enum Ground {
     /// The account's state itself.
@@ -196,7 +196,7 @@ impl<C: Caller> Jobs<C> {
         let parents = self.table.parents(&job.intent);
         let claims = parents.filter(|(_, it)| it.is_unlifted_claim());
         let claims = Rivals::from_iter(claims.map(|it| it.0));
-        if own_place.is_some() && !claims.is_empty() && self.tops_many_queued_claims(id) {
+        if own_place.is_some() && !claims.is_empty() && self.tops_many_unproved_jobs(id) {
             self.table[id].awaits_quotes_until = Some(out.now + ACCEPT_AFTER);
             self.marked.push_back(id);
         }
@@ -208,11 +208,11 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    fn tops_many_queued_claims(&self, id: JobId) -> bool {
+    /// Quoted or not: a job that is still held for its check will be in the queue too.
+    fn tops_many_unproved_jobs(&self, id: JobId) -> bool {
         let line = std::iter::successors(self.best_parent(id), |id| self.best_parent(*id));
-        let is_queued_claim = |it: &&Job<C>| it.intent.is_claim && it.ready_at().is_some();
-        let mut claims = line.map(|id| &self.table[id]).take_while(is_queued_claim);
-        !self.table[id].is_promised() && claims.nth(FEW_CLAIMS).is_some()
+        let mut unproved = line.filter(|id| self.table[*id].proof().is_none());
+        !self.table[id].is_promised() && unproved.nth(FEW_JOBS).is_some()
     }
 
     fn tell_of_lift(&self, out: &mut Outbox<C>, id: JobId) {
@@ -315,8 +315,10 @@ impl<C: Caller> Jobs<C> {
             ready_at: None,
             ready_by: None,
         };
-        out.commands
-            .extend(job.is_promised().then(|| Command::Promise(pool_id(id))));
+        if job.is_promised() {
+            let job = pool_id(id);
+            out.commands.push(Command::Promise { job, time_left });
+        }
         self.proving += usize::from(!is_held);
         self.tell_of_lift(out, id);
         Ok(())
@@ -422,7 +424,12 @@ impl<C: Caller> Jobs<C> {
 
 /// A job's first try always gets half of its time, so that a figure which is too high cannot shut
 /// out the jobs that would correct it.
-fn time_for_pool<C>(chain: &Chain, now: Instant, job: &Job<C>, margin: Duration) -> Duration {
+pub(super) fn time_for_pool<C>(
+    chain: &Chain,
+    now: Instant,
+    job: &Job<C>,
+    margin: Duration,
+) -> Duration {
     let left = job.time_left(chain, now);
     match job.has_lapsed {
         true => left.saturating_sub(margin),

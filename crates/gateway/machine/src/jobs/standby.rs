@@ -145,13 +145,19 @@ impl<C: Caller> Jobs<C> {
             self.totals.taken_up += 1;
             return Some(self.insert(out.now, job));
         };
-        // Its phone has sent it again, to the back of the queue.
+        // Its phone has sent it again, to the back of the queue, or another peer had it too.
         self.extend_patience(id, job.patience_ends);
         let known = &mut self.table[id];
+        known.was_joined = true;
         if known.promise == Promise::None {
             known.promise = Promise::Uncopied;
             self.owed_copies.push_back(id);
-            out.commands.push(Command::Promise(pool_id(id)));
+            // A copy is kept for a little longer than its job has.
+            let slack = ACCEPT_AFTER + self.margin.extra();
+            out.commands.push(Command::Promise {
+                job: pool_id(id),
+                time_left: (sleeper.ends - out.now).saturating_sub(slack),
+            });
         }
         if known.ready_at() > Some(out.now + ACCEPT_AFTER)
             && job.queued_since + ACCEPT_AFTER < known.queued_since

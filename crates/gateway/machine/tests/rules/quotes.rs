@@ -58,6 +58,19 @@ fn a_job_is_accepted_only_if_its_wait_ends_well_before_its_deadline_and_its_pati
 }
 
 #[test]
+fn the_pool_is_told_the_patience_by_which_a_job_is_promised() {
+    let mut world = queue_of(10);
+    let intent = due_in(&world, &world.first(1), 70_000);
+    let phones = [5000, 0].map(|patience_ms| {
+        let phone = world.prove_with(&intent, GOOD_WITNESS, patience_ms);
+        world.run(100);
+        phone
+    });
+    still_queued(&phones[0]);
+    assert!(phones[1].is_accepted() && world.pool.promised_for > Duration::from_secs(60));
+}
+
+#[test]
 fn a_job_that_later_ones_may_pass_is_accepted_only_if_its_longest_wait_fits() {
     for (left_ms, is_promised) in [(70_000, false), (200_000, true)] {
         let mut world = queue_of(10);
@@ -113,6 +126,32 @@ fn a_payment_on_many_claims_is_not_accepted_before_the_pool_has_spaced_them_out(
             true => assert!(again.is_accepted()),
             false => _ = still_queued(&again),
         }
+    }
+}
+
+#[test]
+fn nor_is_it_if_the_claim_just_below_it_has_no_quote() {
+    for top_is_proved in [true, false] {
+        let mut world = queue_of(10);
+        world.pool.lifted_quote = Some(Duration::from_secs(100));
+        let mut next = world.first(1);
+        for note in 1..=8 {
+            if top_is_proved && note == 8 {
+                world.run(100);
+                world.pool.wait = Duration::ZERO;
+            }
+            let claim = due_in(&world, &claiming(&world, &next, note), 200_000);
+            world.prove(&claim);
+            next = world.child(&claim);
+        }
+        if top_is_proved {
+            world.run(1000);
+            assert_eq!(world.pool.proofs, 1);
+            world.pool.wait = Duration::from_secs(10);
+        }
+        let phone = world.prove(&due_in(&world, &next, 70_000));
+        world.run(2000);
+        still_queued(&phone);
     }
 }
 

@@ -46,6 +46,20 @@ fn an_earlier_rival_that_is_unchecked_at_a_peer_stands_until_it_proves_a_forgery
 }
 
 #[test]
+fn an_earlier_rival_that_waits_for_its_parent_at_a_peer_stands_until_it_is_dropped() {
+    let mut network = Network::new(&[0, 1]);
+    let chain = network.worlds[0].chain(1, 2);
+    let rival = network.worlds[1].rival(&chain[1], 0);
+    network.worlds[1].submit(&rival);
+    network.accept(&chain[..1]);
+    let phone = network.worlds[0].prove(&chain[1]);
+    network.run(2000);
+    assert!(phone.waits());
+    network.run(3000);
+    assert!(phone.is_accepted());
+}
+
+#[test]
 fn a_later_rival_that_is_unchecked_at_the_same_gateway_stands_until_it_proves_a_forgery() {
     for is_owners in [true, false] {
         let mut world = World::new();

@@ -418,6 +418,26 @@ fn a_standby_keeps_a_job_that_it_has_called_accepted_itself() {
 }
 
 #[test]
+fn a_standby_keeps_a_job_for_a_dead_gateway_when_another_that_had_it_is_back() {
+    let mut network = Network::new(&[0, 1, 2]);
+    network.cuts = vec![(0, 1), (1, 0)];
+    network.run(1500);
+    let payment = network.payments(1);
+    for (gateway, patience_ms) in [(0, 5000), (1, 0)] {
+        network.worlds[gateway].pool.quote = Some(Duration::from_secs(2));
+        network.worlds[gateway].prove_with(&payment[0], GOOD_WITNESS, patience_ms);
+    }
+    network.run(100);
+    assert_eq!(network.dormant(), [0, 0, 2]);
+    for stopped in [vec![0], vec![0, 1], vec![1]] {
+        network.stopped = stopped;
+        network.run(1500);
+    }
+    network.run(11_000);
+    assert_eq!(network.committed(2, &payment), 1);
+}
+
+#[test]
 fn a_gateway_is_not_alone_while_the_charter_lists_another_that_it_has_not_met() {
     let mut world = World::new();
     let network = &world.ledger.network;

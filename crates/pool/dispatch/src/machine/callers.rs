@@ -79,7 +79,7 @@ impl Dispatcher {
     }
 
     /// Whoever sent it first must not be able to cut short the patience of its owner.
-    fn extend_deadline(&mut self, key: JobKey, deadline: Time) {
+    pub(super) fn extend_deadline(&mut self, key: JobKey, deadline: Time) {
         let entry = self.jobs.get_mut(&key).expect("the caller found the job");
         let deadline = deadline.max(entry.deadline);
         if (self.deadlines.remove(&(entry.deadline, entry.arrival))).is_some() {

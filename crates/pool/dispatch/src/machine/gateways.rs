@@ -56,7 +56,9 @@ impl Dispatcher {
             Some(Message::Lift(lift)) if let Some(&key) = gateway.jobs.get(&lift.job) => {
                 self.handle_lift(now, key, Duration::from_micros(lift.waited_us))
             }
-            Some(Message::Promise(job)) if let Some(&key) = gateway.jobs.get(&job) => {
+            Some(Message::Promise(promise)) if let Some(&key) = gateway.jobs.get(&promise.job) => {
+                let time_left = Duration::from_millis(promise.time_left_ms);
+                self.extend_deadline(key, now.saturating_add(time_left));
                 self.handle_promise(now, key)
             }
             Some(Message::BadProof(prover)) => self.examine_proofs_of(now, prover),

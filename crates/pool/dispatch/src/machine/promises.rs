@@ -77,6 +77,19 @@ impl Dispatcher {
                 key,
                 now + longest_promise(entry.deadline.saturating_sub(now)),
             );
+            self.let_none_pass(now, key);
+        }
+    }
+
+    /// A promised payment of a light account waits for no place that is still to come. A burst could
+    /// bring any number of jobs before that, and neither their quotes nor its own would count the other.
+    pub(super) fn let_none_pass(&mut self, now: Time, key: JobKey) {
+        let entry = &self.jobs[&key];
+        if let Some((Class::Payment, rank)) = entry.queued_as()
+            && entry.due.is_some()
+            && !rank.is_heavy
+        {
+            self.queue_at(key, Class::Payment, rank.place.min(now), false);
         }
     }
 

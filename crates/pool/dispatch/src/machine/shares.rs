@@ -171,6 +171,7 @@ impl Dispatcher {
                 let place = (rank.place.max(next_place[job.class])).min(now + MAX_SENIORITY);
                 let is_heavy = rank.is_heavy || index >= LIGHT_JOBS;
                 self.queue_at(job.key, job.class, place, is_heavy);
+                self.let_none_pass(now, job.key);
                 self.quote_if_put_back(now, job.key, rank.place);
                 // A rival that was put back costs its share, and holds back no later nonce.
                 if last_nonce[job.class].replace(job.nonce) != Some(job.nonce) {

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use tally_dispatch::machine::*;
-use tally_pool_link::longest_promise;
+use tally_pool_link::{
+    longest_promise,
+    wire::{self, from_gateway::Message},
+};
 
 use crate::pool::*;
 
@@ -43,6 +46,23 @@ fn a_promised_job_that_is_overtaken_is_proved_in_time_and_no_sooner_than_it_must
         pool.run(secs(2));
         assert_eq!(pool.answer(1), Some(Answer::Proved(1)));
     }
+}
+
+#[test]
+fn a_job_that_is_promised_on_more_time_than_it_came_with_keeps_its_place() {
+    let mut pool = Pool::new(1, 1);
+    (0..100).for_each(|number| pool.ask(payment(number)));
+    pool.ask(Request {
+        time_left: secs(5),
+        ..payment(100)
+    });
+    let promise = Message::Promise(wire::Promise {
+        job: 100,
+        time_left_ms: 60_000,
+    });
+    pool.input(|machine, now| machine.handle_gateway_message(now, GATEWAY, promise.into()));
+    pool.run(secs(21));
+    assert_eq!(pool.turn_of(100), Some(100));
 }
 
 #[test]
@@ -171,5 +191,37 @@ fn every_job_whose_longest_wait_can_be_promised_outlasts_a_busy_spell() {
         let dropped = Vec::from_iter(promised.iter().filter(|it| !is_proved(it)));
         assert!(dropped.is_empty(), "{dropped:?} of {promised:?}");
         assert!(promised.len() >= fewest, "{promised:?}");
+    }
+}
+
+#[test]
+fn a_burst_of_short_chains_is_promised_no_more_than_the_pool_can_prove() {
+    for nonces in [[1, 2, 3, 4], [4, 3, 2, 1]] {
+        let (mut pool, time_left, mut promised) = (Pool::new(2, 1), secs(30), Vec::new());
+        for account in 0..150 {
+            let number = |nonce| 4 * account + nonce;
+            for nonce in nonces {
+                pool.ask(Request {
+                    time_left,
+                    check: true,
+                    ..link(payment(number(nonce)), account, nonce)
+                });
+            }
+            pool.run(ms(20));
+            for number in (1..=4).map(number) {
+                let quote = pool.quotes.iter().rfind(|it| it.0 == number).map(|it| it.1);
+                let wait = quote.max(pool.longest_waits.get(&number).copied());
+                if wait > Some(longest_promise(time_left)) {
+                    break;
+                }
+                pool.input(|machine, now| machine.handle_promise(now, number.into()));
+                promised.push(number);
+            }
+        }
+        pool.run(time_left);
+        let is_dropped = |number: &&u64| pool.answer(**number) != Some(Answer::Proved(**number));
+        let dropped = promised.iter().filter(is_dropped).count();
+        assert!(dropped == 0, "{dropped} of {}", promised.len());
+        assert!(promised.len() >= 200, "{}", promised.len());
     }
 }

@@ -49,6 +49,8 @@ pub struct Pool {
     /// The nonces of the claims that were lifted, with how long their payments had waited.
     pub lifted: Vec<(u64, Duration)>,
     pub promised: usize,
+    /// The time that the last promised job had left.
+    pub promised_for: Duration,
     pub proofs: usize,
     pub bad_proofs: usize,
 }
@@ -85,8 +87,9 @@ impl World {
                     self.after(50 * MS, move |it| it.tell(quote));
                 }
             }
-            Command::Promise(id) => {
-                self.pool.promised += usize::from(self.pool.jobs.contains_key(&id))
+            Command::Promise { job, time_left } => {
+                self.pool.promised += usize::from(self.pool.jobs.contains_key(&job));
+                self.pool.promised_for = time_left;
             }
             Command::Withdraw(id) => _ = self.pool.jobs.remove(&id),
             Command::BadProof(_) => self.pool.bad_proofs += 1,
