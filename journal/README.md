@@ -407,6 +407,11 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - tests-1: [A moment's lag had a change of replicas refused](bugs/tests-1-a-moments-lag-refuses-a-change.md)
 - tests-2: [The links' tests failed when the machine paused](bugs/tests-2-links-tests-depend-on-the-machine.md)
 - tests-3: [Two tests that count a payment's packets depended on the machine](bugs/tests-3-packet-counts-depend-on-the-machine.md)
+- tide-1: [Twins-2 still showed if the claim just below the payment had no quote](bugs/tide-1-payment-on-an-unquoted-claim-is-accepted.md)
+- tide-2: [A standby dropped a dead gateway's accepted job when another gateway came back](bugs/tide-2-standby-puts-back-a-last-copy.md)
+- tide-3: [A burst of short chains was promised more than the pool could prove](bugs/tide-3-short-chains-are-promised-too-much.md)
+- tide-4: [A job whose patience was raised jumped the queue, and accepted payments expired](bugs/tide-4-raised-patience-jumps-the-queue.md)
+- tide-5: [A child heard `accepted` while a peer held a rival that waited for the same parent](bugs/tide-5-accepted-beside-a-rival-that-waits.md)
 - till-1: [A request read `expired`, and then `paid`](bugs/till-1-expired-request-turns-paid.md)
 - till-2: [A reclaim that waited across a loss of blocks was told that the payment is final](bugs/till-2-waiting-reclaim-is-called-final-after-a-loss.md)
 - till-4: [`watch` never printed beside steady commands on a slow link](bugs/till-4-watch-never-prints-beside-steady-commands.md)
