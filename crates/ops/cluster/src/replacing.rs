@@ -263,9 +263,9 @@ impl Operator {
         }
     }
 
-    /// Waits a little for every listed node that `holds` the key to be on its new files, or stopped.
-    /// A silent one may run on its old keys. Only the operator can tell that it is `dead`, or a thief
-    /// could keep a stolen key alive.
+    /// Waits a little for every listed node that `holds` the key to be on its new files. One that does
+    /// not answer may run on its old keys, even if its port refuses. The operator can name it as
+    /// `dead`, or a thief could keep a stolen key alive.
     pub(crate) async fn check_taken_up(
         &self,
         holds: impl Fn(Peer) -> bool,
@@ -277,12 +277,11 @@ impl Operator {
             let is_behind = match self.status(node).await {
                 Ok(status) => !has(&NodeReport::new(node, Ok(status))),
                 // It runs, and one side does not trust the other's certificate.
-                Err(error) if is_of_kind(&error, io::ErrorKind::InvalidData) => true,
-                Err(error) if is_of_kind(&error, io::ErrorKind::ConnectionRefused) => false,
+                Err(error) if is_tls_failure(&error) => true,
                 Err(_) if dead.contains(&node.to_string()) => false,
                 Err(error) => bail!(
                     "{node} does not answer on its status port ({error:#}), and may run on its old \
-                     keys. If it is dead, or is to be shut out, give --without {node}"
+                     keys. If it is stopped, or is to be shut out, give --without {node}"
                 ),
             };
             ensure!(
@@ -301,9 +300,9 @@ impl Operator {
     }
 }
 
-fn is_of_kind(error: &anyhow::Error, kind: io::ErrorKind) -> bool {
+fn is_tls_failure(error: &anyhow::Error) -> bool {
     let mut causes = error
         .chain()
         .filter_map(|it| it.downcast_ref::<io::Error>());
-    causes.any(|it| it.kind() == kind)
+    causes.any(|it| it.kind() == io::ErrorKind::InvalidData)
 }

@@ -92,7 +92,9 @@ async fn a_lost_pool_key_is_replaced_though_a_prover_starts_before_the_finish() 
     };
     let shown = eventually("it shows its key", shows_key).await;
 
-    (credential(copy.path(), "replace pool --finish").await).success();
+    // Its port refuses, as it would under `--no-metrics` or behind a firewall.
+    (credential(copy.path(), "replace pool --finish").await).fails_with("prover-1 does not answer");
+    (credential(copy.path(), "replace pool --finish --without prover-1").await).success();
     let charter = Operator::open(copy.path()).unwrap().genesis().keys();
     assert_eq!(charter.pool.to_string(), shown);
 }
