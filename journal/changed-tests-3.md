@@ -119,6 +119,16 @@ Two changes followed [run 5](independent-check-6.md#runs-4-and-5-on-f36c083a). A
 | tests/independent's client | A watcher could outlive its cancellation, and record headers after the copy of the chain had ended | It ends even if a call drops the cancellation, and the run waits for it before it copies to the tip. Test: `a_stopped_probe_has_ended…` | `ONE_HISTORY` is untouched, and judges every recorded header. A watcher that does not end is now recorded as trouble |
 | The benchmark's generator | It could judge a cold phone's header by an older charter than that phone had fetched | The phones' process sends each charter that it learns ahead of the next reply. Test: `the_generator_judges_a_phones_header…` | The check is untouched, and only a charter that the authority signed is taken. Too few, removed or false signers still fail, and so does a header whose charter the client has not fetched |
 
+### A second reading
+
+Another model that wrote neither read 20e69b17 and b23a3430 with the code around them, and ran nothing. No other commit since f36c083a has touched `tests/independent`, `lab/bench` or `workloads`.
+
+- **The client is stricter.** Its watchers are cancelled at the same moment as before, and a time-out inside a call does not end one. A probe's heights count towards the tip that the copy must pass,
+  so every header that it records is now judged. A watcher that does not end fails `ALL_END`.
+- **The generator's audit is as strict.** It still compares every header that it took with the final chain, and `adopt` checks the authority's signature. A charter can also end keys, so one that comes sooner refuses more old proofs.
+- **One claim in the table is too strong.** All wallets in the generator share one genesis, as they did before, so a header passes once *any* client has fetched its charter.
+  The benchmark could therefore see [peak-4](bugs/peak-4-reply-names-too-old-a-charter.md) only by a race, which is now narrower. The Python client fetches a charter when a header needs one, so it does not see that either. Only that bug's own tests guard it.
+
 ## Tests that changed with the fixes after f36c083a
 
 A model that wrote none of them read each against what it replaced, and ran none by itself.

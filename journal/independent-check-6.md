@@ -109,7 +109,7 @@ In run 5:
 - **63 late outcomes were the product's**: after an outage, [a wallet that had given up slept about as long again](bugs/peak-3-wallet-sleeps-after-an-outage.md). The other was 0.8 s late, while the generator was up to 1.0 s late.
 - **Every unpaid tap was made around the start of the outage** of all replicas, which stopped blocks for 17.9 and 21.7 s. A payment has 20 s.
 
-[The two changes to the harness](changed-tests-3.md#the-harness-of-the-independent-check) have not been checked by another model.
+[The two changes to the harness](changed-tests-3.md#the-harness-of-the-independent-check) were each read by two models that wrote neither. Both found the checks as strict as before.
 
 ## What the runs do not show
 
