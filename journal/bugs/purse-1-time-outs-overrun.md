@@ -13,7 +13,7 @@ On real processes, with `--timeout 10 --give-up 30`:
 | The provers | `pay`, `reclaim` | 40 to 41 s | 13 s |
 | The replicas | Any, on a wallet with a reclaimable payment | 33 to 34 s | 13 s |
 
-A dispatcher that was shut out before the command began gave `unknown` after 11 s, as it should. The lead's 130 s are the usual give-up time and its time-out, as in the first row.
+A dispatcher that was shut out before the command began gave `unknown` after 11 s, as it should. The reported 130 s are the usual give-up time and its time-out, as in the first row.
 
 ## Cause
 

@@ -5,7 +5,8 @@ info:
   description: >
     The API of `tally wallet serve`. Amounts are whole minor units, and may need 64 bits. A call that got no
     answer, or the status "unknown", is safe to repeat as it is: a repeat never changes a final answer. Only
-    `again` asks for a new try. Unknown fields and parameters are refused. Answers may gain fields and codes.
+    `again` asks for a new try. A request with no `id` is made anew each time. Unknown fields and parameters are
+    refused. Answers may gain fields and codes.
 servers:
   - url: http://127.0.0.1:8420
 security:
@@ -131,7 +132,7 @@ paths:
   /v1/incoming:
     get:
       operationId: getIncoming
-      summary: The payments that were claimed after a cursor, which nobody can take back
+      summary: The payments that were claimed after a cursor, which no payer can take back
       parameters:
         - {name: cursor, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
