@@ -12,4 +12,4 @@
 
 **Test.** `a_second_resume_from_a_newer_backup_keeps_the_proofs_of_its_blocks` compares the end with a paid block's height, so no race of signatures decides it. It fails without the fix.
 
-**Cost.** Keys that were replaced after the newest checkpoint prove blocks up to the resumed tip, and not only up to their replacement.
+**Cost.** Keys that were replaced after the newest checkpoint proved blocks up to the resumed tip, until [steward-8](steward-8-resume-revives-replaced-replica-keys.md).

@@ -35,6 +35,8 @@ pub struct LoggedBlocks {
     pub last: Option<Position>,
     /// The entries of these blocks that claim to be controls.
     pub controls: Vec<Bytes>,
+    /// Whether any entry claims to be a charter.
+    pub has_charter: bool,
     /// Each block's entries, and the position of the last, which is its close.
     blocks: Vec<(Vec<Location>, Position)>,
 }
@@ -60,6 +62,7 @@ impl LoggedBlocks {
             opens: true,
             last: None,
             controls: Vec::new(),
+            has_charter: false,
             blocks: Vec::new(),
         };
         let Some(StoppedIndex { log, is_damaged }) = read_index(data)? else {
@@ -141,6 +144,8 @@ impl LoggedBlocks {
                 restored_ms = time_ms.max(restored_ms);
             } else if let Some(Directive::Control { .. }) = directive {
                 controls.push(bytes);
+            } else if let Some(Directive::Charter(_)) = directive {
+                self.has_charter = true;
             } else if Entry::is_close(&bytes) {
                 self.controls.append(&mut controls);
                 self.blocks.push((mem::take(&mut open), *position));

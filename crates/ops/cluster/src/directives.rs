@@ -92,19 +92,27 @@ impl Operator {
         limit: Duration,
         needed: impl AsyncFn() -> Result<D>,
     ) -> Result<()> {
-        self.check_for_loss().await?;
+        let is_checked = self.rules_out_loss().await?;
         let orderer = Orderer::new(self.folder().replica_channels()?);
         let attempt = async || {
             let directives = Vec::from_iter(needed().await?);
+            // Replicas that were stalled a moment ago may show their chain now.
+            if !is_checked
+                && !directives.is_empty()
+                && let Err(refusal) = self.check_for_loss().await
+            {
+                return Ok(Err(refusal));
+            }
             for directive in &directives {
                 let entry = Entry::Directive(self.sign(directive.clone())?).to_bytes();
                 orderer.order(entry, READ_TIMEOUT).await?;
             }
             ensure!(directives.is_empty(), "no block holds it yet");
-            Ok(())
+            Ok(Ok(()))
         };
         let confirmed = self.keep_trying(limit, attempt).await;
-        confirmed.with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))?;
+        confirmed
+            .with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))??;
         self.check_for_loss().await
     }
 

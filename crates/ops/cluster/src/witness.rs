@@ -46,16 +46,21 @@ impl Operator {
     /// tells them so unless that block may be a drill's. Otherwise it remembers their tip. It does
     /// nothing while they cannot show which.
     pub async fn check_for_loss(&self) -> Result<()> {
+        self.rules_out_loss().await.map(drop)
+    }
+
+    /// The same, and says whether they could show it.
+    pub(crate) async fn rules_out_loss(&self) -> Result<bool> {
         let seen: Option<Seen> = self.read_file(RECORD)?;
         let Some((mut tip, mut is_proved)) = self.served_tip().await else {
-            return Ok(());
+            return Ok(false);
         };
         // `--never-ran` may have been a mistake.
         _ = self.spend_first_start();
         if seen.is_some_and(|seen| tip.place() < seen.place()) {
             sleep(STALEST_TIP).await;
             let Some(later) = self.served_tip().await else {
-                return Ok(());
+                return Ok(false);
             };
             (tip, is_proved) = later;
         }
@@ -70,8 +75,8 @@ impl Operator {
             );
             match self.holds(tip, seen).await {
                 Some(true) => {}
-                Some(false) => return self.report_loss(seen).await,
-                None => return Ok(()),
+                Some(false) => return self.report_loss(seen).await.map(|()| false),
+                None => return Ok(false),
             }
         }
         let remember = |seen: &mut Option<Seen>| {
@@ -81,7 +86,7 @@ impl Operator {
         };
         // A folder that cannot be written goes on witnessing what it has.
         _ = self.amend_file(RECORD, remember);
-        Ok(())
+        Ok(true)
     }
 
     pub(crate) fn has_seen_a_block(&self) -> Result<bool> {

@@ -14,8 +14,6 @@ use crate::storage::Storage;
 pub struct Blocks {
     /// The archive may lack this block, if the checkpoint came from a peer.
     pub checkpoint: Header,
-    /// By the charter in the checkpoint.
-    key_set_ends: Vec<u64>,
     /// Weak, so that a stopped replica's files are closed.
     archive: Weak<Archive>,
     /// By height.
@@ -24,11 +22,8 @@ pub struct Blocks {
 
 impl Blocks {
     pub fn new(storage: &Storage) -> Self {
-        let charter = storage.restored.ledger.view().charter();
-        let sets = charter.iter().flat_map(|it| &it.key_sets);
         Self {
             checkpoint: Header::clone(&storage.restored.header),
-            key_set_ends: sets.map(|it| it.last_height.unwrap_or(u64::MAX)).collect(),
             archive: Arc::downgrade(&storage.archive),
             logged: Vec::new(),
         }
@@ -44,7 +39,6 @@ impl Blocks {
         let archive = Weak::new();
         Self {
             checkpoint,
-            key_set_ends: Vec::new(),
             archive,
             logged: Vec::new(),
         }
@@ -77,7 +71,6 @@ impl Blocks {
             }
         }
         Some(HeldBlocks {
-            key_set_ends: self.key_set_ends.clone(),
             found,
             unread,
             newest: Some(id_of(&newest)),

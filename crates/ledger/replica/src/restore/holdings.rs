@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tally_api::pb::{GetBlocksRequest, HeldBlocks, LedgerAtEnd, ListedBlock};
 use tally_consensus::Position;
 use tally_files::is_damage;
-use tally_ledger::Ledger;
+use tally_ledger::{Ledger, View};
 use tally_proof::Verifier;
 use tally_protocol::{Directive, Entry, Header};
 use tally_timing::RESTART;
@@ -21,6 +21,8 @@ struct Replayed {
     headers: Vec<Header>,
     listed: Vec<ListedBlock>,
     ledger: Option<LedgerAtEnd>,
+    /// If it was replayed.
+    key_set_ends: Option<Vec<u64>>,
     /// Where it ends.
     last: Option<Position>,
 }
@@ -55,6 +57,7 @@ impl Restore {
         let held = blocks.held(&asked.heights);
         Ok(HeldBlocks {
             last_term: replayed.last.max(tip.position).map_or(0, |it| it.term),
+            key_set_ends: (replayed.key_set_ends).unwrap_or_else(|| key_set_ends(&tip.view)),
             is_damaged,
             listed,
             ledger: replayed.ledger,
@@ -69,7 +72,7 @@ impl Restore {
             last: logged.last,
             ..Replayed::default()
         };
-        if logged.height <= self.blocks.height() && !asked.wants_ledger {
+        if logged.height <= self.blocks.height() && !asked.wants_ledger && !logged.has_charter {
             return Ok(replayed);
         }
         let verifier = Verifier::new(self.folder.genesis().clone());
@@ -81,6 +84,7 @@ impl Restore {
             replayed.headers.push(made.header);
         })?;
         let view = ledger.view();
+        replayed.key_set_ends = Some(key_set_ends(view));
         let serial = view.controls().serial;
         replayed.ledger = asked.wants_ledger.then(|| LedgerAtEnd {
             serial,
@@ -110,4 +114,10 @@ impl Restore {
         controls.reverse();
         controls
     }
+}
+
+fn key_set_ends(view: &View) -> Vec<u64> {
+    let charter = view.charter();
+    let sets = charter.iter().flat_map(|it| &it.key_sets);
+    sets.map(|it| it.last_height.unwrap_or(u64::MAX)).collect()
 }

@@ -180,6 +180,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "another history is kept")]
+    fn a_disk_of_another_history_is_refused_beside_one_that_has_yet_to_fetch_those_blocks() {
+        let mut longer = disk(1, 0, &[2]);
+        longer.blocks.found[0].height = 500;
+        longer.blocks.newest = Some(longer.blocks.found[0].clone());
+        longer.blocks.last_paid = longer.blocks.newest.clone();
+        let replaced = disks_to_replace(&[disk(0, 0, &[1]), longer]);
+        assert!(replaced.is_err(), "another history is kept");
+    }
+
+    #[test]
     fn a_block_is_given_up_only_for_a_sibling_that_has_all_its_transactions() {
         let beside = |other| disks_to_replace(&[other, disk(1, 0, &[1, 2, 3])]).ok();
         assert_eq!(beside(disk(0, 0, &[1, 3])), Some(0b01));

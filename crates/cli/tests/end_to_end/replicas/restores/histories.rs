@@ -3,7 +3,8 @@
 use std::{fs, path::Path, time::Duration};
 
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
-use tally_node::{LastBlock, NodeFolder, Peer};
+use tally_node::{FirstStart, LastBlock, NodeFolder, Peer};
+use tally_protocol::PublicKey;
 use tokio::time::sleep;
 
 use super::{ALL, Replicas, assert_waiting, backup, resume};
@@ -399,4 +400,45 @@ async fn a_resume_names_a_killed_disk_that_has_lost_its_ledger_and_alone_holds_a
     replicas.start(damaged).unwrap();
     alarm_with(&replicas, damaged, "tally backup resume").await;
     resume(&replicas).await.fails_with("its ledger is damaged");
+}
+
+#[tokio::test]
+async fn a_drills_folder_orders_nothing_although_the_replicas_stall_as_it_starts() {
+    let replicas = Replicas::start().await;
+    let (operator, key) = (replicas.operator(), PublicKey([7; 32]));
+    let seen = operator.folder().path().join(FirstStart::SEEN_BLOCK);
+    let hash = replicas.tip().await.hash();
+    let drills = serde_json::json!({ "chain": 7, "height": 1, "hash": hash });
+    fs::write(&seen, drills.to_string()).unwrap();
+    ALL.iter().for_each(|it| replicas.pause(*it).unwrap());
+    let stall = async {
+        // It ends when the first check does.
+        operator.check_for_loss().await.unwrap();
+        sleep(tally_timing::HICCUP).await;
+        ALL.iter().for_each(|it| replicas.resume(*it).unwrap());
+    };
+    let (ordered, ()) = tokio::join!(operator.revoke(key), stall);
+    let refusal = format!("{:#}", ordered.unwrap_err());
+    assert!(refusal.contains("took part in a drill"), "{refusal}");
+    replicas.pass_blocks(3).await;
+    assert!(!operator.revoked().await.unwrap().1.contains(&key));
+}
+
+#[tokio::test]
+async fn a_resume_keeps_the_end_of_keys_that_were_replaced_since_the_checkpoint() {
+    let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 1_000_000 }).await;
+    let dir = replicas.dir().to_owned();
+    let last_height = || {
+        let charter = Operator::open(&dir).unwrap().genesis().keys();
+        charter.key_sets[0].last_height.unwrap()
+    };
+    let replaced = run(["credential", "replace", "replica-2", "--dir", text(&dir)]);
+    replaced.await.success();
+    let ended = last_height();
+    let has_passed = async || (replicas.tip().await.height > ended + 5).then_some(());
+    eventually("the new keys prove blocks", has_passed).await;
+    save(&replicas, ALL[0]).await;
+    restore(&replicas, &ALL).await;
+    resume_and_serve(&mut replicas).await;
+    assert_eq!(last_height(), ended);
 }
