@@ -190,6 +190,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - backup-19: [Damage to `data/loss` changes a resume, ends a hold or stops every start](bugs/backup-19-note-of-a-loss-has-no-checksum.md)
 - backup-20: [A resume takes a block that it cannot read for agreement](bugs/backup-20-resume-takes-a-damaged-block-for-agreement.md)
 - backup-21: [The name of a stray object in the store sizes a buffer](bugs/backup-21-stray-object-sizes-a-buffer.md)
+- backup-22: [A stop briefly raises an alarm about the store](bugs/backup-22-stop-raises-a-store-alarm.md)
 - batch-1: [A long batch was paid out of its order](bugs/batch-1-long-batch-is-paid-out-of-order.md)
 - cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](bugs/cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
 - cancel-2: [A cancel was answered before its mark was in the ledger](bugs/cancel-2-cancel-answers-before-its-mark.md)

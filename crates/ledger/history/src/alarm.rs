@@ -31,10 +31,13 @@ impl Store {
 
     /// The fault may be with a file that was to be copied, so only `why` names the culprit.
     pub(crate) fn report_failure(&self, why: String) {
+        if !self.is_open() {
+            return;
+        }
         let alarm = format!("cannot use the store {}: {why}", self.name());
         let failure = &mut self.trouble.lock().failure;
         let is_news = (failure.as_ref()).is_none_or(|(at, _)| at.elapsed() >= ALARM_LASTS);
-        if is_news && self.is_open() {
+        if is_news {
             tracing::error!("{alarm}");
         }
         *failure = Some((Instant::now(), alarm));
@@ -64,5 +67,21 @@ impl Store {
     pub(crate) fn set_busy(&self, is_busy: bool) {
         let since = &mut self.trouble.lock().busy_since;
         *since = is_busy.then(|| since.unwrap_or_else(Instant::now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_that_a_stop_ends_raises_no_alarm() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::in_folder(dir.path()).unwrap();
+        store.close();
+        let ended = store.put("any", "thing".into());
+        assert!(ended.is_err());
+        _ = store.pass_over(ended);
+        assert_eq!(store.alarm(), None);
     }
 }
