@@ -147,7 +147,8 @@ async fn such_a_move_undoes_no_charter_that_the_ledger_has_and_the_folder_lacks(
     network.kill(node);
     network.start(node).unwrap();
     assert_the_ledger_has_the_third_at(&network, &port).await;
-    assert!(operator.genesis().keys().has_retired("monitor-0", 0));
+    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    assert!(charter.has_retired("monitor-0", 0));
 }
 
 /// A known issue, storm-5: only the moved replica could say whether the restarted one has forgotten.

@@ -12,7 +12,9 @@ use tally_protocol::{Hash, Header};
 use tokio::{net::TcpStream, time::sleep};
 
 use super::{run_with_ports, settles_on};
-use crate::harness::{Network, PATIENCE, copy_folder, copy_of_operator, eventually, run, text};
+use crate::harness::{
+    Network, PATIENCE, copy_folder, copy_of_operator, eventually, free_ports, run, text,
+};
 
 fn each(replicas: &[u32]) -> impl Iterator<Item = Peer> {
     replicas.iter().copied().map(Peer::replica)
@@ -500,9 +502,7 @@ async fn an_old_copy_that_is_put_over_a_folder_which_has_seen_a_block_begins_no_
     status_shows(&network, &[0, 1, 2], |it| it.ready || it.state == "empty").await;
     let status = network.tally(&["status", "--wait", "1"]).await;
     assert!(!status.0.status.success());
-    for replica in each(&[0, 1, 2]) {
-        assert_eq!(network.status(replica).await.unwrap().state, "empty");
-    }
+    status_shows(&network, &[0, 1, 2], |it| it.state == "empty").await;
 }
 
 /// Rolls the replicas back to before each of them got new keys. Only `witness` runs beside them.
@@ -746,23 +746,19 @@ async fn a_resume_finishes_the_folder_of_a_move_that_was_killed_just_past_its_or
     let kept = pay(&network).await;
     save(&network, store.path()).await;
     network.kill(node);
-    let before = [network.folder_path(node), operator.clone()].map(|folder| {
-        let aside = folder.with_extension("before");
-        copy_folder(&folder, &aside);
-        (folder, aside)
-    });
-    run_with_ports(&network, &["replicas", "move", "replica-1", "127.0.0.1"]).await;
-    let serial = Operator::open(&operator)
+    let (other, port) = (copy_of_operator(network.dir()), free_ports().to_string());
+    copy_folder(&network.folder_path(node), &other.path().join("replica-1"));
+    let moved = ["replicas", "move", "replica-1", "127.0.0.1"];
+    let options = ["--first-port", &port, "--dir", text(other.path())];
+    run([moved, options].concat()).await.success();
+    let serial = Operator::open(other.path())
         .unwrap()
         .genesis()
         .charter_serial();
     status_of_gateways_shows(&network, serial).await;
 
-    // All that the command has left is the record that it makes before its order.
+    // A kill would have left in the network's own folders only the record from before the order.
     lose_machines(&network, &[0, 1, 2]);
-    before
-        .iter()
-        .for_each(|(folder, aside)| copy_folder(aside, folder));
     let record = serde_json::json!({"serial": serial, "shutting_out": [node, serial]});
     fs::write(operator.join("keys.json"), record.to_string()).unwrap();
     restore(&network, &[0, 1, 2], store.path()).await;

@@ -96,11 +96,16 @@ async fn a_wallet_that_took_a_drills_keys_comes_back_after_a_resume_and_a_charte
     let (file, path) = (network.client_file(), town.path("drill.json"));
     ClientFile { genesis, ..file }.write(&path).unwrap();
     issuer.json(&["network", text(&path)]).await;
-    let mint = ["mint", "1", "--key", "after"];
-    (issuer.run(&[&["--timeout", "3"], &mint[..]].concat()).await).fails_with("not attested");
+    let refuses = async || {
+        let ran = issuer.run(&["--timeout", "2", "balance"]).await;
+        String::from_utf8_lossy(&ran.0.stderr)
+            .contains("not attested")
+            .then_some(())
+    };
+    eventually("it refuses production's blocks", refuses).await;
 
     (network.tally(&["backup", "resume", "--unnoticed"]).await).success();
     network.tally(&["credential", "publish"]).await.success();
-    assert_eq!(issuer.json(&mint).await["status"], "committed");
+    assert_eq!(issuer.json(&["mint", "1"]).await["status"], "committed");
     assert_eq!(issuer.json(&["balance"]).await["balance"], 1_000_001);
 }
