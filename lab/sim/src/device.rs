@@ -322,7 +322,7 @@ impl World {
             it.gateway = (question.gateway + 1) % GATEWAYS;
         }
         match heard {
-            Some(reply) => (it.wallet).handle_reply(clock, &self.setting.headers, call, reply),
+            Some(reply) => _ = (it.wallet).handle_reply(clock, &self.setting.headers, call, reply),
             None => it.wallet.handle_lost(clock, call),
         }
         Ok(())

@@ -6,9 +6,10 @@ use tally_cluster::Operator;
 use tally_dispatch::PoolAdmin;
 use tally_node::{ClientFile, NodeFolder, Peer, Secret};
 use tally_protocol::{Charter, Directive, Genesis};
+use tokio::time::timeout;
 
 use super::Town;
-use crate::harness::{Network, eventually, text};
+use crate::harness::{Network, PATIENCE, eventually, text};
 
 /// Genesis with the charter of a drill that was resumed a minute ago, and then made `change`.
 fn after_a_drill(network: &Network, change: impl FnOnce(&mut Charter)) -> Genesis {
@@ -97,7 +98,8 @@ async fn a_wallet_that_took_a_drills_keys_comes_back_after_a_resume_and_a_charte
     ClientFile { genesis, ..file }.write(&path).unwrap();
     issuer.json(&["network", text(&path)]).await;
     let refuses = async || {
-        let ran = issuer.run(&["--timeout", "2", "balance"]).await;
+        let ran = timeout(PATIENCE, issuer.run(&["--timeout", "2", "balance"])).await;
+        let ran = ran.expect("it keeps its time-out");
         String::from_utf8_lossy(&ran.0.stderr)
             .contains("not attested")
             .then_some(())

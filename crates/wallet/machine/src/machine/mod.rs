@@ -400,16 +400,18 @@ impl Wallet {
             .make_due(|it| !it.incoming && it.reclaim_ms <= seen_ms);
     }
 
-    /// A reply that is late, repeated or unasked for does no harm.
+    /// A reply that is late, repeated or unasked for does no harm. Returns false for a refusal, and
+    /// for an answer that fails its checks.
     pub fn handle_reply(
         &mut self,
         now: Time,
         headers: &HeaderChecker,
         call: CallId,
         reply: Result<Response, Refusal>,
-    ) {
-        if let Some(mut step) = self.step(now, headers) {
-            step.reply(call, reply);
+    ) -> bool {
+        match self.step(now, headers) {
+            Some(mut step) => step.reply(call, reply),
+            None => reply.is_ok(),
         }
     }
 

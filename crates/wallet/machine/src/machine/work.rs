@@ -139,17 +139,19 @@ impl<'a> Step<'a> {
         }
     }
 
-    pub fn reply(&mut self, call: CallId, reply: Result<Response, Refusal>) {
+    pub fn reply(&mut self, call: CallId, reply: Result<Response, Refusal>) -> bool {
         let Some(question) = self.work.calls.take(call) else {
-            return;
+            return reply.is_ok();
         };
         let handled = reply.and_then(|response| self.answer(&question, response.answer));
+        let is_sound = handled.is_ok();
         if let Err(refusal) = handled
             && !self.work.checks.voids(call)
         {
             self.refused(question, refusal);
         }
         self.settle_receipts();
+        is_sound
     }
 
     fn answer(&mut self, question: &Question, answer: Answer) -> Result<(), Refusal> {

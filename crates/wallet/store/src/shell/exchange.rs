@@ -128,11 +128,11 @@ impl Exchange<'_> {
                 }
                 self.outputs.expects_a_page = page.more;
             }
-            self.waiters.had_reply();
             self.outputs.pulse.heard(answer);
         }
-        self.wallet
-            .handle_reply(now, &self.handles.headers, call, reply);
+        if (self.wallet).handle_reply(now, &self.handles.headers, call, reply) {
+            self.waiters.had_reply();
+        }
         self.poll(now);
         if let Some(unwanted) = self.outputs.next_page.take() {
             unwanted.task.abort();
