@@ -204,6 +204,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - chain-7: [The first three replicas, rolled back to before `replicas add`, served a second history](bugs/chain-7-rollback-to-before-an-addition.md)
 - chain-8: [Folders from an older `tally init` do not begin as the alarm says](bugs/chain-8-network-made-by-71001ba-cannot-begin.md)
 - changes-1: [What a refused add, a cut-off add and a cut-off move left behind](bugs/changes-1-cut-off-and-refused-changes-of-replicas.md)
+- changes-2: [`wallet balance` never ends if every answer fails its check](bugs/changes-2-balance-hangs-on-answers-that-fail.md)
 - check-1: [An accepted job loses its nonce to an earlier rival that a peer holds unchecked](bugs/check-1-accepted-loses-to-an-unchecked-rival.md)
 - clerk-1: [A cancelled row that had moved was paid once its old key had paid another](bugs/clerk-1-old-key-uncancels-a-moved-row.md)
 - clerk-2: [A payout's row that had given up could not be cancelled](bugs/clerk-2-row-that-gave-up-cannot-be-cancelled.md)
