@@ -22,6 +22,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const SHORTEST_TURN: Duration = Duration::from_millis(1500);
 /// That time counts from when it has caught up, or has tried to with no answer for this long.
 const LONGEST_SILENCE: Duration = Duration::from_secs(3);
+/// A claim on a slow link may keep it for up to this long. Other commands wait for a minute.
+const LONGEST_CLAIM: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -100,6 +102,7 @@ async fn follow(
 
 /// Returns when another command wants the wallet, such as a refund.
 async fn take_turn(open: &OpenWallet, printer: &Printer, cursor: &mut u64) -> Result<()> {
+    let events = open.events();
     open.set_watching(true).await?;
     let caught_up = Notify::new();
     let work = async {
@@ -120,15 +123,34 @@ async fn take_turn(open: &OpenWallet, printer: &Printer, cursor: &mut u64) -> Re
     let wanted = async {
         tokio::select! {
             () = caught_up.notified() => {}
-            quiet = open.until_quiet_for(LONGEST_SILENCE) => quiet?,
+            quiet = open.until_quiet_for(LONGEST_SILENCE) => {
+                quiet?;
+                sleep(SHORTEST_TURN).await;
+                return until_wanted(open, || true).await;
+            }
         }
-        sleep(SHORTEST_TURN).await;
+        tokio::join!(sleep(SHORTEST_TURN), until_claimed(open, events)).1?;
         until_wanted(open, || true).await
     };
     tokio::select! {
         stopped = work => stopped,
         wanted = wanted => wanted,
     }
+}
+
+/// Returns once a claim has committed, or nothing moves. The next turn would begin it anew.
+async fn until_claimed(open: &OpenWallet, mut events: Receiver<Event>) -> Result<()> {
+    if open.balance().await.is_ok_and(|it| it.unclaimed > 0) {
+        let claimed = async {
+            while !matches!(events.recv().await, Ok(Event::NoteConsumed { .. }) | Err(_)) {}
+        };
+        tokio::select! {
+            () = claimed => {}
+            quiet = open.until_quiet_for(SHORTEST_TURN) => quiet?,
+            () = sleep(LONGEST_CLAIM) => {}
+        }
+    }
+    Ok(())
 }
 
 async fn until_wanted(open: &OpenWallet, may_yield: impl Fn() -> bool) -> Result<()> {

@@ -197,3 +197,15 @@ async fn a_new_try_that_waits_for_its_file_passes_the_failure_that_the_holder_vo
     assert!(trying.wait().await.unwrap().success());
     town.network.finish().await;
 }
+
+#[tokio::test]
+async fn a_cancel_is_too_late_if_another_device_has_paid_the_key_with_other_details() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.funded(&issuer, "phone", 1000).await;
+    let tablet = town.restore("tablet", &phone).await;
+    town.go_offline();
+    assert_eq!(phone.hurried(&rent(&issuer)).await, 3);
+    town.go_online();
+    tablet.pay(&issuer, 7, &["--key", "rent"]).await;
+    assert_eq!(phone.refusal(&["cancel", "rent"]).await.0, 6);
+}

@@ -301,6 +301,22 @@ async fn watch_waits_for_a_page_that_is_coming_in_while_others_keep_wanting_the_
 }
 
 #[tokio::test]
+async fn watch_finishes_a_slow_claim_while_others_keep_wanting_the_wallet() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let rows = format!("{},1\n", shop.address).repeat(300);
+    let payroll = town.write("payroll.csv", format!("address,amount\n{rows}"));
+    issuer.json(&["payout", &payroll]).await;
+    assert_eq!(shop.money().await, [0, 300, 0]);
+    let conditions = Conditions {
+        bytes_per_second: Some(4 * SLOWEST_BYTES_PER_SECOND as u32),
+        ..Conditions::default()
+    };
+    let _link = town.link(&shop, conditions).await;
+    assert_eq!(first_line_beside_other_commands(&shop).await["amount"], 1);
+}
+
+#[tokio::test]
 async fn watch_waits_for_a_page_that_comes_in_bursts_while_others_keep_wanting_the_wallet() {
     let (town, issuer) = Town::start().await;
     let shop = town.person("shop").await;

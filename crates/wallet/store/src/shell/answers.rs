@@ -6,7 +6,7 @@
 
 use super::{OpenWallet, Placed, Prepared, Terms, driver::Driver, tries::NewTry};
 use crate::{
-    Error, Failure, Fate, Key, Order,
+    Error, Failure, Fate, Key, Order, OrderError,
     payout::{is_mark, mark_of, payout_of},
 };
 
@@ -54,6 +54,13 @@ impl OpenWallet {
         match outcome {
             Ok(commit) => Err(Error::TooLate(key, commit.into())),
             Err(Error::Failed(..)) => Ok(()),
+            Err(reused @ Error::Refused(OrderError::KeyReused(_))) => {
+                let paid = key.clone();
+                Err(match self.read(move |book| book.fate(&paid)).await? {
+                    Some(Fate::Committed(commit)) => Error::TooLate(key, commit.repeated().into()),
+                    _ => reused,
+                })
+            }
             Err(Error::Unfunded) => {
                 self.with(move |driver| driver.check_backed(&key)).await?;
                 Err(Error::Unfunded)

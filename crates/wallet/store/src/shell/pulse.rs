@@ -156,7 +156,7 @@ impl Lull {
 
 impl OpenWallet {
     /// Returns once the ledger has answered nothing for `time` more than a read takes on this link,
-    /// and no long reply can be on its way.
+    /// and no long call or reply can be on its way.
     pub async fn until_quiet_for(&self, time: Duration) -> Result<(), Error> {
         let (mut lull, start) = (Lull::default(), Instant::now());
         loop {
@@ -165,6 +165,9 @@ impl OpenWallet {
             let client = self.client();
             let time = time + ROUND_TRIPS_A_READ * client.round_trip();
             let is_overdue = client.links().iter().any(Link::is_overdue);
+            if (client.links().iter()).any(|it| it.is_up() && it.is_sending()) {
+                lull.since = start.elapsed();
+            }
             if lull.has_lasted(time, start.elapsed(), answers, is_overdue) {
                 return Ok(());
             }

@@ -1,0 +1,29 @@
+# watch never finished a claim on a slow link beside steady commands
+
+## Found by
+
+A model that tested the wallet and payrolls, on real processes.
+
+## How it showed
+
+With 600 waiting payments, a link of 30 kB/s and a `pay` every few seconds, `watch` printed nothing in 90 s. 71001ba does the same.
+
+## Cause
+
+The fix for [till-4](till-4-watch-never-prints-beside-steady-commands.md) kept the turn for the sync, and gave the claim 1.5 s. Each turn fetched the notes' paths anew.
+
+## Fix
+
+With notes waiting, [a turn](../../crates/cli/src/wallet/watch.rs) lasts until one claim commits, or nothing has moved for 1.5 s, or 30 s have passed. An upload counts as movement.
+
+## Tried and wrong guesses
+
+Weighed and left: no limit, with which another command's minute of waiting could run out. So a claim that needs over 30 s on its link can still starve beside steady commands.
+
+## Test
+
+`watch_finishes_a_slow_claim_while_others_keep_wanting_the_wallet` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs). It was seen to fail without the fix.
+
+## Cost
+
+On a slow link other commands wait up to 30 s longer for the file.
