@@ -22,7 +22,7 @@ Weighed and left: no limit, with which another command's minute of waiting could
 
 ## Test
 
-`watch_finishes_a_slow_claim_while_others_keep_wanting_the_wallet` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs). It was seen to fail without the fix.
+`watch_finishes_a_slow_claim_while_others_keep_wanting_the_wallet` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs). It was seen to fail without the fix. On a link twice as fast a claim slipped through within its minute, so it takes about 20 s.
 
 ## Cost
 

@@ -16,15 +16,17 @@ A void holds only its key, so only the device that had the order knew whose row 
 
 The cancel of a key of the form `NAME:n` also voids [a mark](../../crates/wallet/store/src/payout/marks.rs): a second key, made from hashes of the first and of its payment. Any device holds its unpaid rows against the marks of the voided keys. To an earlier release a mark is one more void.
 
-A row that 71001ba cancelled has no mark, and the ledger has nothing else to tell its payment by. `a_row_that_an_earlier_release_cancelled_elsewhere_is_found_wherever_it_moves` is expected to fail.
+A row that 71001ba cancelled has no mark, and the ledger has nothing else to tell its payment by. The device that cancelled it knows, so once it is updated and online it voids the marks of its unfinished payout's cancelled rows. On real processes a second device then left the moved row out, where it had paid it. Before that, no other device can know. `a_row_that_an_earlier_release_cancelled_elsewhere_is_found_wherever_it_moves` is expected to fail.
 
 ## Tried and wrong guesses
+
+Also left: marks for every key of that form that 71001ba cancelled, or was still cancelling. A till's old `order:17` keys, or a [withdrawn payout](payer-1-upgrade-cancels-withdrawn-rows.md), would take a transaction for each four, ahead of every new cancel.
 
 Weighed and left: refusing every unpaid row on such a device. A restored wallet could then finish an unchanged payout only with `--again`, which pays the cancelled row.
 
 ## Test
 
-The end of `a_row_that_is_cancelled_in_an_outage_stays_cancelled_wherever_it_moves`, on a restored wallet. It was seen to fail without the marks.
+The end of `a_row_that_is_cancelled_in_an_outage_stays_cancelled_wherever_it_moves`, on a restored wallet. It was seen to fail without the marks. `the_mark_of_a_row_that_an_earlier_release_cancelled_is_owed` has the migration.
 
 ## Cost
 

@@ -23,10 +23,12 @@ The header marks the file as read-only for any SQLite without that layer. Otherw
 A page whose write the disk lost has a sound checksum. So the file counts its voids, paid requests and open notes beside its committed keys, and each opening holds those counts against the tables (`store/counts.rs`).
 A row that changes in place leaves a count as it was, so a saved cancel could still be undone. For unfinished and failed orders, voids and settings, which hold the keys, the file keeps a sum of the rows' digests instead. Its own requests are counted too.
 
+The tables that only list the history are counted too, and held against their indexes. They can be long, so that is done when an opening first reads the history, and a payment does not wait for it. Plain counts were tried first, and missed an older page of one index, which SQLite did not count by.
+
 A power cut can tear a free page, since SQLite does not journal one that it reuses. Changing the passphrase then called a sound file damaged. It now checks the pages that are in use, and rewrites the file without checking the others.
 
 **What is left:** if the disk loses every page of a write, the file is its own backup, byte for byte, and a backup must open. No fix is possible for that (`a_write_of_which_the_disk_lost_every_page_is_missed` is expected to fail).
-Also not caught: an older page of the tables that only list the history, which each opening would have to read whole, and damage to a journal between a crash and the next opening.
+Also not caught: damage to a journal between a crash and the next opening.
 
 ## Tried and wrong guesses
 
@@ -45,10 +47,10 @@ SQLite reads long rows in parts of pages unless the layer says that it cannot, a
 
 `a_page_whose_write_the_disk_lost_is_refused_or_hides_no_note` and `a_torn_free_page_is_no_damage` each failed without its fix. The second passed at first, since its torn page lay past the rewritten file's end.
 
-`a_page_whose_write_the_disk_lost_undoes_no_saved_cancel` was expected to fail, and now passes. `a_page_whose_write_the_disk_lost_forgets_no_request` failed without its count.
+`a_page_whose_write_the_disk_lost_undoes_no_saved_cancel` was expected to fail, and now passes. `a_page_whose_write_the_disk_lost_forgets_no_request` failed without its count, and so did `a_page_whose_write_the_disk_lost_hides_no_line_of_the_history`.
 
 The first three tests in [damage.rs](../../crates/wallet/store/tests/damage.rs), which all failed before the fix. One changes about 2,000 bits, one at a time, across every page. Besides, a migration of 71001ba's file of 30,000 payments was killed at 16 moments, 5 of them inside a write, and the history was whole each time.
 
 ## Cost
 
-A CRC-32 for each page that is read or written, on a payment's path too, and about 100 lines of unsafe code. Each write changes the page of sums, and each opening sums seven tables. With the digests, a payout of 30,000 rows took 2.3 to 2.7 s of CPU, and 2.4 s before (three runs each, test builds on a shared machine). Migrating that file of 15.6 MB took 0.5 s, and needs twice its size in free room. Other SQLite programs cannot change a wallet, and a copy made by `VACUUM INTO` is refused.
+A CRC-32 for each page that is read or written, on a payment's path too, and about 100 lines of unsafe code. Each write changes the page of sums, and each opening sums seven tables. With the digests, a payout of 30,000 rows took 2.3 to 2.7 s of CPU, and 2.4 s before (three runs each, test builds on a shared machine). With the history's counts, claiming 20,000 notes took 1.54 to 1.58 s of CPU against 1.53 to 1.56, and the first read of that history 6 ms more (two runs each, likewise). `watch` pays that each time that it takes the wallet back. Migrating that file of 15.6 MB took 0.5 s, and needs twice its size in free room. Other SQLite programs cannot change a wallet, and a copy made by `VACUUM INTO` is refused.

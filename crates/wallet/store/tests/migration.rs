@@ -1,13 +1,17 @@
 //! What releases dcd3bff and 447d41e wrote, in `release-1/` and `release-2/`: a wallet under the
 //! passphrase "sesame", its `history --json`, and the receipt of its payment "rent".
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use serde_json::Value;
 use tally_config::files::with_checksum;
 use tally_protocol::{HeaderChecker, encode};
 use tally_wallet::{
-    Action, Book, Delivery, Error, Fate, Key, Limit, Payment, PaymentProof, ProofError, Store,
+    Action, Book, Delivery, Error, Failure, Fate, Key, Limit, Payment, PaymentProof, ProofError,
+    Store,
 };
 
 fn released(name: &str) -> Vec<u8> {
@@ -132,30 +136,46 @@ fn a_payment_that_followed_its_keys_void_is_put_back_from_its_record() {
     }
 }
 
-/// payer-1. 71001ba saved a row that it withdrew just as one that the user cancelled.
-#[test]
-#[should_panic(expected = "it is taken for a cancel")]
-fn a_row_that_an_earlier_release_withdrew_is_still_to_be_paid() {
-    let dir = tempfile::tempdir().unwrap();
-    let (path, other) = (dir.path().join("wallet"), dir.path().join("other"));
+/// A file of 71001ba whose payout `may` is unfinished, with the first row in that state.
+fn with_a_row(dir: &Path, fate: Fate) -> PathBuf {
+    let (path, other) = (dir.join("wallet"), dir.join("other"));
     for copy in [&path, &other] {
         fs::write(copy, released("voids/wallet-5")).unwrap();
     }
     let to = Book::open(&other).unwrap().address().unwrap();
-    let withdrawn = Fate::Pending {
-        give_up_ms: 0,
-        limit: Limit::Cancelled,
-    };
     let key = Key::new("may:1").unwrap();
-    let row = encode(&(&key, Action::Pay(Payment::new(to, 1)), withdrawn));
+    let row = encode(&(&key, Action::Pay(Payment::new(to, 1)), fate));
     let file = rusqlite::Connection::open(&path).unwrap();
     let sql = "INSERT INTO orders (key, committed, body) VALUES ('may:1', 0, ?)";
     file.execute(sql, [with_checksum(row)]).unwrap();
     let sql = "REPLACE INTO settings (name, body) VALUES ('payout', ?)";
     let name = with_checksum(encode(&Some("may")));
     file.execute(sql, [name]).unwrap();
-    drop(file);
+    path
+}
 
+#[test]
+fn the_mark_of_a_row_that_an_earlier_release_cancelled_is_owed() {
+    for (failure, marks) in [(Failure::Cancelled, 1), (Failure::GaveUp, 0)] {
+        let dir = tempfile::tempdir().unwrap();
+        let path = with_a_row(dir.path(), Fate::Failed(failure));
+        Store::open(&path, None).unwrap();
+        let sql = "SELECT count(*) FROM voided WHERE key LIKE 'cancelled row %' AND owed > 0";
+        let file = rusqlite::Connection::open(&path).unwrap();
+        assert_eq!(file.query_one(sql, [], |row| row.get(0)), Ok(marks));
+    }
+}
+
+/// payer-1. 71001ba saved a row that it withdrew just as one that the user cancelled.
+#[test]
+#[should_panic(expected = "it is taken for a cancel")]
+fn a_row_that_an_earlier_release_withdrew_is_still_to_be_paid() {
+    let withdrawn = Fate::Pending {
+        give_up_ms: 0,
+        limit: Limit::Cancelled,
+    };
+    let (dir, key) = (tempfile::tempdir().unwrap(), Key::new("may:1").unwrap());
+    let path = with_a_row(dir.path(), withdrawn);
     let saved = Store::open(&path, None).unwrap().load().unwrap();
     let row = saved.orders.iter().find(|it| it.order.key == key).unwrap();
     assert!(row.limit == Limit::Withdrawn, "it is taken for a cancel");

@@ -360,3 +360,31 @@ async fn no_receipt_is_given_for_a_lost_payment_as_the_first_command_after_the_l
         .fails_with("has lost blocks");
     issuer.run(&["receipt", "kept"]).await.success();
 }
+
+#[tokio::test]
+async fn a_page_whose_write_the_disk_lost_hides_no_line_of_the_history() {
+    const PAGE: usize = 4096;
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 100).await;
+    let before = std::fs::read(&shop.file).unwrap();
+    issuer.pay(&shop, 7, &[]).await;
+    shop.json(&["claim"]).await;
+    shop.pay(&issuer, 3, &[]).await;
+    let after = std::fs::read(&shop.file).unwrap();
+    for form in ["--json", "--csv"] {
+        let read = async |bytes: &[u8]| {
+            std::fs::write(&shop.file, bytes).unwrap();
+            shop.run(&["history", "--offline", form]).await
+        };
+        let whole = read(&after).await.success();
+        for (index, old) in before.chunks(PAGE).enumerate() {
+            let mut bytes = after.clone();
+            bytes[index * PAGE..][..PAGE].copy_from_slice(old);
+            let ran = read(&bytes).await;
+            assert!(
+                !ran.0.status.success() || ran.stdout() == whole,
+                "page {index}"
+            );
+        }
+    }
+}

@@ -309,7 +309,7 @@ async fn watch_finishes_a_slow_claim_while_others_keep_wanting_the_wallet() {
     issuer.json(&["payout", &payroll]).await;
     assert_eq!(shop.money().await, [0, 300, 0]);
     let conditions = Conditions {
-        bytes_per_second: Some(4 * SLOWEST_BYTES_PER_SECOND as u32),
+        bytes_per_second: Some(2 * SLOWEST_BYTES_PER_SECOND as u32),
         ..Conditions::default()
     };
     let _link = town.link(&shop, conditions).await;

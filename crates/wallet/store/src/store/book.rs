@@ -2,7 +2,7 @@
 
 pub(super) mod pages;
 
-use std::{ffi::CStr, fs::File, ops::Range, path::Path, time::Duration};
+use std::{cell::Cell, ffi::CStr, fs::File, ops::Range, path::Path, time::Duration};
 
 use borsh::BorshDeserialize;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
@@ -35,6 +35,7 @@ const RECENT_ORDERS: u32 = 4096;
 
 pub struct Book {
     pub(super) connection: Connection,
+    pub(super) has_checked_history: Cell<bool>,
     /// Last, so that it outlives the connection.
     at_work: AtWork,
 }
@@ -86,6 +87,7 @@ impl Book {
         }
         Ok(Self {
             connection,
+            has_checked_history: Cell::default(),
             at_work,
         })
     }
@@ -135,6 +137,7 @@ impl Book {
         let connection = Connection::open_with_flags(format!("file:{name}?immutable=1"), flags)?;
         if (Self {
             connection,
+            has_checked_history: Cell::default(),
             at_work,
         }
         .split_mark())
@@ -158,6 +161,7 @@ impl Book {
     /// A [`snapshot`](Self::snapshot) of a file that holds the whole account.
     pub(crate) fn whole_snapshot(&self) -> Result<Option<Transaction<'_>>, Error> {
         let snapshot = self.snapshot()?;
+        self.check_history()?;
         self.check_whole().map(|()| snapshot)
     }
 

@@ -8,7 +8,7 @@ use rusqlite::{
     types::ValueRef,
 };
 
-use super::Book;
+use super::{Book, rows::Mark};
 use crate::Error;
 
 /// Each table with what `ROW` adds to its sum. Rows that change in place add a digest, and others
@@ -27,6 +27,18 @@ const SUMMED: [(&str, &str); 7] = [
     ("payouts", "1"),
     ("paid_requests", "1"),
     ("open_notes", "1"),
+];
+
+/// The tables that only list the history. They can be long, so only its readers count them.
+const LISTED: [&str; 8] = [
+    "transactions",
+    "statement",
+    "notes",
+    "consumed",
+    "note_ids",
+    "requests",
+    "lost_orders",
+    "lost_notes",
 ];
 
 /// Every connection needs this before it writes. A row that `REPLACE` deletes counts only with
@@ -70,7 +82,7 @@ pub(super) fn begin(db: &Connection) -> Result<(), Error> {
     db.execute_batch(
         "CREATE TABLE counts (name TEXT PRIMARY KEY, count INTEGER NOT NULL) STRICT, WITHOUT ROWID",
     )?;
-    for (table, part) in SUMMED {
+    for (table, part) in SUMMED.into_iter().chain(LISTED.map(|it| (it, "1"))) {
         let sum = sum_of(table, part);
         db.execute_batch(&format!("INSERT INTO counts SELECT '{table}', {sum}"))?;
         let [old, new] = ["old", "new"].map(|row| part.replace("ROW", row));
@@ -89,6 +101,38 @@ pub(super) fn begin(db: &Connection) -> Result<(), Error> {
 }
 
 impl Book {
+    /// Once for each opening.
+    pub(super) fn check_history(&self) -> Result<(), Error> {
+        if self.has_checked_history.get() {
+            return Ok(());
+        }
+        let mark: Mark = self.setting("mark")?;
+        let mut is_whole = mark.committed_keys == self.count_committed_keys()?;
+        for table in LISTED {
+            let sql = format!(
+                "SELECT 1 FROM counts WHERE name = ? AND count = (SELECT count(*) FROM {table})"
+            );
+            is_whole &= self.exists(&sql, [table])?;
+        }
+        for table in [
+            "orders",
+            "consumed",
+            "note_ids",
+            "lost_orders",
+            "lost_notes",
+        ] {
+            let sql = format!(
+                "SELECT (SELECT count(1) FROM {table} NOT INDEXED)
+                    = (SELECT count(1) FROM {table} INDEXED BY sqlite_autoindex_{table}_1)"
+            );
+            is_whole &= self.value::<bool>(&sql, [])?;
+        }
+        is_whole.then_some(()).ok_or(Error::Damaged)?;
+        self.check_counts()?;
+        self.has_checked_history.set(true);
+        Ok(())
+    }
+
     pub(super) fn check_counts(&self) -> Result<(), Error> {
         for (table, part) in SUMMED {
             let sum = sum_of(table, part);

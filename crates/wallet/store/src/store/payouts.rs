@@ -4,20 +4,37 @@
 use rusqlite::{Connection, Transaction, TransactionBehavior};
 
 use super::{
-    Book, Store, StoredOrder,
+    Book, Fate, Store, StoredOrder,
+    voids::owe_void,
     write::{put, run},
 };
-use crate::{Error, payout::payout_of};
+use crate::{
+    Error, Failure,
+    payout::{mark_of, payout_of},
+};
 
 fn put_name(db: &Connection, name: &str) -> Result<(), Error> {
     run(db, "REPLACE INTO payouts VALUES (?)", [name])
 }
 
-/// An earlier release did not note which of its orders were rows.
+/// An earlier release did not note which of its orders were rows. Nor did it void the marks of those
+/// that were cancelled, which another device needs if it is to finish the payout.
 pub(super) fn name_earlier_ones(book: &Book) -> Result<(), Error> {
     let open: Vec<StoredOrder> = book.bodies("SELECT body FROM orders WHERE NOT committed", [])?;
-    let mut names = open.iter().filter_map(|it| payout_of(&it.key));
-    names.try_for_each(|name| put_name(&book.connection, name))
+    let unfinished = book.unfinished_payout()?;
+    for StoredOrder { key, action, fate } in open {
+        let Some(name) = payout_of(&key) else {
+            continue;
+        };
+        put_name(&book.connection, name)?;
+        if fate == Fate::Failed(Failure::Cancelled)
+            && unfinished.as_deref() == Some(name)
+            && let Some(mark) = mark_of(&key, &action)
+        {
+            owe_void(&book.connection, &mark)?;
+        }
+    }
+    Ok(())
 }
 
 impl Store {
