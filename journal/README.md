@@ -210,6 +210,8 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - clerk-2: [A payout's row that had given up could not be cancelled](bugs/clerk-2-row-that-gave-up-cannot-be-cancelled.md)
 - clerk-3: [25,000月薪 paid 25](bugs/clerk-3-thousands-before-a-month-sign.md)
 - clerk-4: [Cancel sent the payment that it was to stop](bugs/clerk-4-cancel-sends-the-payment.md)
+- clerk-5: [Watch never finished a claim on a slow link beside steady commands](bugs/clerk-5-watch-never-finishes-a-slow-claim.md)
+- clerk-6: [Cancel said key_reused of a key that was paid](bugs/clerk-6-cancel-says-key-reused.md)
 - client-1: [A gateway whose only dispatcher could not prove called itself well](bugs/client-1-gateway-without-a-usable-dispatcher-stays-well.md)
 - client-2: [An accepted payment lost its nonce to its own claim](bugs/client-2-accepted-payment-loses-to-its-own-claim.md)
 - client-3: [A large payout paid a row that another device had cancelled](bugs/client-3-large-payout-pays-a-cancelled-row.md)
