@@ -200,6 +200,7 @@ async fn a_revoked_gateway_does_not_stay_for_payments_that_nobody_will_take_from
 
 /// Kills the replicas, and has gateway 0 accept the payments.
 async fn accept_in_an_outage(network: &Network, payments: &[SignedIntent]) {
+    detail_becomes(network, "accounts_loaded", |it| it == true).await;
     let replicas = network.nodes_of(Role::Replica);
     replicas.iter().for_each(|it| network.kill(*it));
     let gateway = network.gateway(0);
