@@ -178,7 +178,6 @@ async fn once_five_replicas_are_published_two_of_the_first_three_prove_nothing()
     network.finish().await;
 }
 
-/// As after a `replicas add` that was cut off once its charter had taken hold.
 #[tokio::test]
 async fn an_add_that_is_refused_lists_no_replica() {
     let network = Network::start().await;
@@ -210,6 +209,7 @@ async fn an_add_that_71001ba_left_just_past_its_order_is_finished_by_a_repeat() 
     assert_eq!(count(), 5);
 }
 
+/// As after a `replicas add` that was cut off once its charter had taken hold.
 #[tokio::test]
 async fn a_newcomer_whose_folder_lacks_its_charter_learns_it_and_joins() {
     let (network, added) = (Network::start().await, Peer::replica(3));
