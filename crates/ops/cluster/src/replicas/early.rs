@@ -4,9 +4,9 @@
 //! nothing until it has polled the others, and its calls bring them the charter, so the old process
 //! and the new never both vote. The charter has the very next serial, so it undoes no other change.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use tally_node::{Peer, Role};
+use tally_node::{Peer, Role, disks::Disks};
 use tally_protocol::{Charter, Directive, SignedCharter};
 
 use crate::{Operator, directives::ORDER_TIMEOUT, loss::ask_members};
@@ -18,10 +18,12 @@ impl Operator {
             return Ok(false);
         };
         self.check_upgraded(&[node]).await?;
+        let disks = ask_members(self.folder()).await;
         // A charter would keep a new network from beginning.
-        if !ask_members(self.folder()).await.have_run() {
+        if !disks.have_run() {
             return Ok(false);
         }
+        check_all_take_charters(&disks, node)?;
         self.learn_from_gateways().await?;
         let known = self.genesis().keys();
         let is_moved = match self.taken_hold(node)? {
@@ -91,5 +93,40 @@ impl Operator {
             record.early_moves.clear();
             record.shutting_out.take_if(|_| is_beaten.into_inner());
         })
+    }
+}
+
+/// One that lacked the charter could make a second majority with the old process. Release 71001ba
+/// names no chain, and takes a charter from no caller.
+fn check_all_take_charters(disks: &Disks, moved: Peer) -> Result<()> {
+    for (replica, disk) in disks.0.iter().filter(|(it, _)| **it != moved.index) {
+        ensure!(
+            disk.is_some_and(|it| it.chain.is_some()),
+            "replica-{replica} is silent or runs an older program: start it with this one first"
+        );
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_api::pb::Disk;
+
+    use super::*;
+
+    #[test]
+    fn an_early_move_needs_every_other_replica_on_this_release() {
+        let old = Some(Disk::default());
+        let new = old.map(|it| Disk {
+            chain: Some(0),
+            ..it
+        });
+        let may_move = |all: &[Option<Disk>]| {
+            let disks = Disks((0..).zip(all.iter().copied()).collect());
+            check_all_take_charters(&disks, Peer::replica(2)).is_ok()
+        };
+        assert!(may_move(&[new, new, None]) && may_move(&[new, new, old]));
+        assert!(!may_move(&[new, old, None]) && !may_move(&[old, old, None]));
+        assert!(!may_move(&[new, new, None, new, None]));
     }
 }
