@@ -357,6 +357,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - record-12: [A rebuild over links that break never ends, and two false alarms](bugs/record-12-rebuild-over-breaking-links.md)
 - record-13: [Four answers that broke the gateway's own rules](bugs/record-13-accepted-and-refused-untruly.md)
 - record-14: [Replacing the TLS authority failed a second of reads](bugs/record-14-new-tls-authority-fails-reads.md)
+- relic-1: [A move beside a waiting replica of 71001ba makes two majorities](bugs/relic-1-early-move-beside-an-old-replica.md)
 - reports-1: [A short outage of a shared store made every replica forget old blocks for good](bugs/reports-1-store-outage-loses-blocks-for-good.md)
 - reports-2: [A store folder whose mount hung held up starts and stops](bugs/reports-2-hung-store-mount-stops-replicas.md)
 - reports-3: [A node whose standard error was a full pipe froze at its next log line](bugs/reports-3-full-log-pipe-freezes-nodes.md)
