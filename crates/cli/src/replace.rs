@@ -12,7 +12,7 @@ pub struct Args {
     /// End the old key, once every node has the new one. For pool, tls-authority and a prover.
     #[arg(long)]
     finish: bool,
-    /// Go on although this node does not answer, or is unknown here. If it runs, it is shut out.
+    /// Go on although this node is silent, stolen or unknown here. If it runs, it is shut out.
     #[arg(long, value_name = "NODE")]
     without: Vec<String>,
     /// For issuer: the first owner key of the account that takes over, in place of a new issuer.key.

@@ -124,10 +124,12 @@ impl Operator {
         ensure!(
             self.layout().place(node).is_err()
                 || !revoked.contains(&key)
+                || self.is_revoking(&key)?
                 || self.key_record(|it| it.revoked_here.contains(&key))?,
             "another copy of this folder has revoked the key of {node}, and may have given it another, \
-             which still holds: use that copy. If it has not, drop {node} from this one with `tally \
-             credential revoke {key}`"
+             which still holds: use that copy. If it has not, or release 71001ba was cut off in that \
+             revocation here, drop {node} with `tally credential revoke {key}`. Until then, `renew` \
+             takes the other nodes by name"
         );
         Ok(())
     }

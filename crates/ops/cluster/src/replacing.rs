@@ -10,6 +10,17 @@ use tally_protocol::{AccountId, Charter, Grant, PublicKey, SealingKey};
 
 use crate::{NodeReport, Operator, accounts_in, credentials::OLD, tls_authority::move_durably};
 
+const POOL: &str = "pool";
+
+/// Whether a listed node has the key that is being replaced.
+#[derive(PartialEq)]
+pub(crate) enum Holding {
+    Yes,
+    /// Its silence does not suggest it.
+    Perhaps,
+    No,
+}
+
 impl Operator {
     /// A year, and a month in which to renew it.
     pub const CERTIFICATE_DAYS: u32 = 397;
@@ -96,8 +107,8 @@ impl Operator {
         (self.amend_charter_to_retire(|charter| self.recertify(charter, node))).await
     }
 
-    pub async fn replace_ticket_key(&self) -> Result<()> {
-        self.check_can_certify().await?;
+    pub async fn replace_ticket_key(&mut self) -> Result<()> {
+        self.catch_up_with_nodes().await?;
         self.check_upgraded(&[]).await?;
         self.rules(&[]).await?;
         self.check_certificates_in_folders(&self.holders_of(Role::Dispatcher)?)?;
@@ -121,15 +132,27 @@ impl Operator {
         self.check_certificates_in_folders(&provers)?;
         let mut secrets = self.folder().pool_secrets()?;
         secrets.push(Secret::generate());
+        self.key_record(|it| it.half_made.insert(POOL.to_owned()))?;
         // An earlier try may have been cut off, and a prover reads no key after a gap.
         for (number, secret) in secrets.iter().enumerate().skip(1) {
             self.share_secret(Role::Prover, &NodeFolder::pool_key_name(number), secret)?;
         }
-        self.note_lost_pool_key()
+        self.note_lost_pool_key()?;
+        self.key_record(|it| _ = it.half_made.remove(POOL))
+    }
+
+    /// The provers' folders may lack the new key, and no status shows that of an unlisted prover.
+    fn check_is_made(&self, what: &str) -> Result<()> {
+        ensure!(
+            !self.read_key_record()?.half_made.contains(what),
+            "a replacement of {what} was cut off: run it again without --finish first"
+        );
+        Ok(())
     }
 
     /// Has wallets seal their witnesses to the newest pool key.
     pub async fn finish_pool_key(&self, dead: &[String]) -> Result<()> {
+        self.check_is_made(POOL)?;
         let secrets = self.folder().pool_secrets()?;
         let key = SealingKey::from_secret(secrets.last().context("there is a first key")?);
         ensure!(
@@ -139,7 +162,11 @@ impl Operator {
         self.check_upgraded(&[]).await?;
         self.check_has_provers_keys(&self.catch_up().await?)?;
         let has_it = |it: &NodeReport| it.status.details["pool_key"] == key.to_string();
-        (self.check_taken_up(|it| it.role == Role::Prover, dead, has_it)).await?;
+        let holds = |it: Peer| match it.role {
+            Role::Prover => Holding::Yes,
+            _ => Holding::No,
+        };
+        self.check_taken_up(holds, dead, has_it).await?;
         self.amend_charter(|charter| {
             charter.pool = key;
             Ok(())
@@ -163,18 +190,21 @@ impl Operator {
         );
         let first = self.issued()?.into_iter().find(|it| it.goes_by(&name));
         let first = first.map_or(key.credential.key, |it| it.key);
+        self.key_record(|it| it.half_made.insert(name.clone()))?;
         let lock = self.lock()?;
-        self.register(name, &key.credential, None)?;
+        self.register(name.clone(), &key.credential, None)?;
         drop(lock);
         // No prover has the key before every copy of this folder can learn of it.
         self.note_new_key(first, key.credential.key).await?;
         NodeFolder::write_secret(&folder, SecretName::Signing.file_name(), &key.secret)?;
         NodeFolder::write_credential(&folder, &key.credential)?;
-        self.write_certificates(&[node], Self::usual_life())
+        self.write_certificates(&[node], Self::usual_life())?;
+        self.key_record(|it| _ = it.half_made.remove(&name))
     }
 
     /// Revokes the keys that the prover's folder had before.
     pub async fn finish_prover_key(&self, node: Peer, dead: &[String]) -> Result<()> {
+        self.check_is_made(&node.to_string())?;
         let (issued, name) = (self.issued()?, format!("{node}{OLD}"));
         let old: Vec<_> = issued
             .iter()
@@ -189,10 +219,13 @@ impl Operator {
         let is_old = |report: &NodeReport| {
             (old.iter()).any(|key| report.status.details["signing_key"] == key.to_string())
         };
-        // Another prover may run from this one's folder, but its silence does not suggest that.
-        let others = self.layout().nodes().filter(|it| *it != node);
-        let dead = Vec::from_iter((others.map(|it| it.to_string())).chain(dead.iter().cloned()));
-        (self.check_taken_up(|it| it.role == Role::Prover, &dead, |it| !is_old(it))).await?;
+        let holds = |it: Peer| match it.role {
+            _ if it == node => Holding::Yes,
+            // It may run from this one's folder.
+            Role::Prover => Holding::Perhaps,
+            _ => Holding::No,
+        };
+        self.check_taken_up(holds, dead, |it| !is_old(it)).await?;
         for key in old {
             self.revoke(key).await?;
         }
@@ -250,8 +283,9 @@ impl Operator {
     }
 
     /// Only the dispatchers know the provers that share a folder, such as a scaler's.
-    async fn check_pool_follows_keys(&self) -> Result<()> {
-        let reports = self.reports().await;
+    async fn check_pool_follows_keys(&self, is_believed: impl Fn(Peer) -> bool) -> Result<()> {
+        let mut reports = self.reports().await;
+        reports.retain(|it| is_believed(it.node));
         let older = (reports.iter()).find_map(|it| it.status.details["older_prover"].as_str());
         match older {
             Some(name) => {
@@ -264,21 +298,22 @@ impl Operator {
     }
 
     /// Waits a little for every listed node that `holds` the key to be on its new files. One that does
-    /// not answer may run on its old keys, even if its port refuses. The operator can name it as
-    /// `dead`, or a thief could keep a stolen key alive.
+    /// not answer may run on its old keys, even if its port refuses. One that the operator names as
+    /// `dead` is not believed, or a thief could keep a stolen key alive.
     pub(crate) async fn check_taken_up(
         &self,
-        holds: impl Fn(Peer) -> bool,
+        holds: impl Fn(Peer) -> Holding,
         dead: &[String],
         has: impl Fn(&NodeReport) -> bool,
     ) -> Result<()> {
-        self.check_pool_follows_keys().await?;
+        let is_kept = |node: Peer| !dead.contains(&node.to_string());
+        self.check_pool_follows_keys(is_kept).await?;
         let check = async |node: Peer| {
             let is_behind = match self.status(node).await {
                 Ok(status) => !has(&NodeReport::new(node, Ok(status))),
                 // It runs, and one side does not trust the other's certificate.
                 Err(error) if is_tls_failure(&error) => true,
-                Err(_) if dead.contains(&node.to_string()) => false,
+                Err(_) if holds(node) == Holding::Perhaps => false,
                 Err(error) => bail!(
                     "{node} does not answer on its status port ({error:#}), and may run on its old \
                      keys. If it is stopped, or is to be shut out, give --without {node}"
@@ -286,13 +321,15 @@ impl Operator {
             };
             ensure!(
                 !is_behind,
-                "{node} still runs on its old keys: copy {} over its folder first",
+                "{node} still runs on its old keys: copy {} over its folder first. If it is \
+                 stolen, give --without {node}",
                 self.folder_of(node).display()
             );
             Ok(())
         };
         let check_all = async || {
-            let holders = self.layout().nodes().filter(|it| holds(*it));
+            let holders = self.layout().nodes().filter(|it| is_kept(*it));
+            let holders = holders.filter(|it| holds(*it) != Holding::No);
             join_all(holders.map(check)).await.into_iter().collect()
         };
         self.keep_trying(3 * tally_node::reload::PERIOD, check_all)

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tally_node::{CertificateAuthority, NodeFolder, files};
 
-use crate::{Operator, operator::CA_KEY, turn::lock};
+use crate::{NodeReport, Operator, operator::CA_KEY, replacing::Holding, turn::lock};
 
 /// Holds the operator's new files until a charter names their authority.
 const PREPARED: &str = "new-authority";
@@ -59,7 +59,8 @@ impl Operator {
         );
         self.catch_up_with_nodes().await?;
         self.check_lists_every_node(dead)?;
-        (self.check_taken_up(|_| true, dead, |it| it.status.certificate >= serial)).await?;
+        let is_new = |it: &NodeReport| it.status.certificate >= serial;
+        self.check_taken_up(|_| Holding::Yes, dead, is_new).await?;
         let own = self.own_authority()?;
         self.amend_charter(|charter| {
             ensure!(charter.tls_authorities.first() == Some(&own), UNFINISHED);

@@ -10,7 +10,7 @@ mod timer;
 
 use anyhow::Result;
 use tally_node::{NodeFolder, NodeStatus, status};
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 pub use engine::Engine;
 pub use host::Host;
@@ -55,6 +55,9 @@ pub async fn run(args: ProverArgs, folder: NodeFolder, shutdown: CancellationTok
             ..NodeStatus::default()
         }
     });
+    let setup = nodes.setup();
+    let asking = async move { setup.keep_asking_for_charters().await };
+    let _asking = AbortOnDropHandle::new(tokio::spawn(asking));
     if args.host {
         host::obey_standard_input(&mut nodes, &shutdown).await?;
     } else {

@@ -18,7 +18,7 @@ use tally_pool_link::Time;
 use tally_pool_link::wire::{
     Address, Answer, FromProver, Hello, Task, ToProver, answer, from_prover, to_prover::Message,
 };
-use tally_timing::{HICCUP, PROOF};
+use tally_timing::{HICCUP, PROOF, RESTART, SLOWEST_ANSWER};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -79,6 +79,29 @@ impl Setup {
     /// Nodes that serve a dispatcher.
     pub fn serving(&self) -> u32 {
         self.serving.load(Relaxed)
+    }
+
+    /// A thief who has the only dispatcher's key can keep the links open, and pass on no charter.
+    /// A new call reaches whoever has the address by now, and its charter ends them.
+    pub(crate) async fn keep_asking_for_charters(&self) {
+        let [only] = &self.directory.dispatchers[..] else {
+            return;
+        };
+        let ask = async || {
+            let stream = self.dialer.dial(only.dispatcher, &only.address).await?;
+            let (_open, mut nothing) = unbounded_channel::<FromProver>();
+            let hear = |messages: &mut Vec<ToProver>| {
+                messages.drain(..).try_for_each(|it| match it.message {
+                    Some(Message::Charter(charter)) => self.engine.follow(&charter),
+                    _ => Ok(()),
+                })
+            };
+            timeout(SLOWEST_ANSWER, exchange(stream, &mut nothing, hear)).await?
+        };
+        loop {
+            sleep(RESTART).await;
+            _ = ask().await;
+        }
     }
 }
 

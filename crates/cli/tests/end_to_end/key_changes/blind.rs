@@ -2,14 +2,20 @@
 
 use std::process::Stdio;
 
-use tally_cluster::Operator;
+use tally_cluster::{Operator, Place};
 use tally_dispatch::PoolAdmin;
-use tally_node::{Peer, Role};
+use tally_node::{
+    Peer, Role, files,
+    monitor::serve_mutual_tls,
+    testing::{TestAuthority, loopback_listener},
+};
 use tally_prover::Host;
 use tokio::process::Command;
+use tokio_util::task::AbortOnDropHandle;
 
+use super::pose_as;
 use crate::{
-    harness::{Network, Ran, TALLY, eventually, text},
+    harness::{Network, Ran, TALLY, copy_of_operator, eventually, run, text},
     replicas::faults::Faults,
 };
 
@@ -100,4 +106,39 @@ async fn an_old_key_is_ended_without_a_silent_node_only_if_the_operator_names_it
         finish("prover-0").await.success();
     };
     tokio::join!(check("prover-0"), check("tls-authority"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stolen_node_that_answers_keeps_no_old_key_alive_once_it_is_named() {
+    let (network, stolen) = (Network::start().await, Peer::prover(0));
+    let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
+    status.details["older_prover"] = "any".into();
+    let _thief = pose_as(&network, stolen, status).await;
+    for what in ["prover-0", "pool", "tls-authority"] {
+        let replace = ["credential", "replace", what];
+        network.tally(&replace).await.success();
+        let finish = [&replace[..], &["--finish", "--without", "prover-0"]].concat();
+        network.tally(&finish).await.success();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_fails_in_tls_is_called_behind_and_not_silent() {
+    let (network, prover) = (Network::start().await, Peer::prover(0));
+    // A status page is asked in TLS unless its host is plainly loopback, which this form is not.
+    let copy = copy_of_operator(network.dir());
+    let nodes = copy.path().join("operator/nodes.json");
+    let mut places: Vec<Place> = files::read_json(&nodes).unwrap();
+    let place = places.iter_mut().find(|it| it.node == prover).unwrap();
+    let (listener, _) = loopback_listener();
+    (place.host, place.metrics_port) = ("127.1".into(), listener.local_addr().unwrap().port());
+    files::write_json(&nodes, &places).unwrap();
+    let stranger = TestAuthority::new().identity(prover);
+    let page = async move { serve_mutual_tls(listener, &stranger).await };
+    let _page = AbortOnDropHandle::new(tokio::spawn(page));
+
+    let replace = ["credential", "--dir", text(copy.path()), "replace", "pool"];
+    run(replace).await.success();
+    (run([&replace[..], &["--finish"]].concat()).await)
+        .fails_with("prover-0 still runs on its old keys");
 }

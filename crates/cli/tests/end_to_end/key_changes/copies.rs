@@ -2,11 +2,13 @@
 
 use std::{fs, path::Path};
 
+use rustix::process::Signal;
 use tally_cluster::Operator;
 use tally_node::{FirstStart, NodeFolder, Peer, Role, SecretName};
 use tally_protocol::{Directive, Grant};
 use tempfile::TempDir;
 
+use super::Cutter;
 use crate::harness::{
     Network, Ran, copy_folder, copy_of_operator, eventually, free_ports, run, text,
 };
@@ -235,6 +237,33 @@ async fn a_copy_hands_out_no_folder_with_a_key_that_has_been_replaced() {
     }
     credential(copy.path(), "renew replica-1").await.success();
     credential(network.dir(), "renew").await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_that_reached_no_replica_is_not_taken_for_another_copys() {
+    let network = Network::start().await;
+    let cutter = Cutter::new(&network).await;
+    let replicas = network.nodes_of(Role::Replica);
+    replicas.iter().for_each(|it| network.kill(*it));
+    let revoke = ["credential", "revoke", "prover-1"];
+    let mut revoke = cutter.spawn(&revoke, Signal::KILL, "", u32::MAX);
+    let key = network.folder(Peer::prover(1)).unwrap().credential();
+    let key = key.unwrap().key.to_string();
+    let is_recorded = async || {
+        let record = fs::read_to_string(network.dir().join("operator/directives.json"));
+        record.ok()?.contains(&key).then_some(())
+    };
+    eventually("it is recorded", is_recorded).await;
+    revoke.child.kill().await.unwrap();
+    credential(network.dir(), "renew").await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_ticket_key_reaches_a_dispatcher_that_another_copy_issued() {
+    let (_network, copy) = copy_that_missed(&[&issue("dispatcher")]).await;
+    credential(copy.path(), "replace ticket").await.success();
+    let key = |of: &str| fs::read(copy.path().join(of).join("secrets/ticket.key")).ok();
+    assert_eq!(key("dispatcher-2"), key("operator"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,29 +11,31 @@ use tally_node::{ClientFile, InternalServer, NodeFolder, Peer, Role, files};
 use tally_pool_link::wire::{FromProver, Hello, ToProver, from_prover::Message};
 use tally_protocol::encode;
 use tokio::{
-    sync::{Notify, mpsc::unbounded_channel, oneshot},
+    net::TcpStream,
+    sync::{
+        Notify,
+        mpsc::{UnboundedReceiver, unbounded_channel},
+        oneshot,
+    },
     time::timeout,
 };
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     getting_started::Up,
-    harness::{Network, PATIENCE, eventually, run, text, turn},
+    harness::{Network, PATIENCE, copy_of_operator, eventually, run, text, turn},
 };
 
 /// A copy of the node's folder that no command writes to.
 fn on_its_machine(from: &Path) -> (NodeFolder, tempfile::TempDir) {
     let to = tempfile::tempdir().unwrap();
-    let mut copy = std::process::Command::new("cp");
-    assert!(
-        copy.arg("-rT")
-            .arg(from)
-            .arg(to.path())
-            .status()
-            .unwrap()
-            .success()
-    );
+    copy_over(from, to.path());
     (NodeFolder::inspect(&to).unwrap(), to)
+}
+
+fn copy_over(from: &Path, to: &Path) {
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-rT").args([from, to]).status().unwrap().success());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -66,6 +68,66 @@ async fn a_link_to_a_dispatcher_ends_when_its_key_is_replaced() {
     let why = format!("{:#}", ended.expect("the link stays open").unwrap_err());
     assert!(why.contains("no longer trusted"), "{why}");
     network.finish().await;
+}
+
+/// Replaces the only dispatcher, and tells the only prover's folder nothing. Meanwhile a thief's
+/// program has the dispatcher's address, and keeps every link open. Gives the task that holds the
+/// address, and word of the prover's next calls there.
+async fn replace_under_a_thief() -> (Network, AbortOnDropHandle<()>, UnboundedReceiver<()>) {
+    let network = Network::start_with(|shape, _| (shape.dispatchers, shape.provers) = (1, 1)).await;
+    let (dispatcher, copy) = (Peer::dispatcher(0), copy_of_operator(network.dir()));
+    let (stolen, _dir) = on_its_machine(&network.folder_path(dispatcher));
+    network.kill(dispatcher);
+    let mut server = InternalServer::new(&stolen.tls);
+    let mut callers = server.divert(&[Role::Prover]);
+    let listener = tally_node::bind(stolen.config.listen.unwrap()).unwrap();
+    let server = server.serve(listener, Default::default());
+    let server = AbortOnDropHandle::new(tokio::spawn(server.map(Result::unwrap)));
+    let (tell, mut calls) = unbounded_channel();
+    tokio::spawn(async move {
+        while let Some(caller) = callers.recv().await {
+            _ = tell.send(());
+            tokio::spawn(async move {
+                let (_open, mut outbox) = unbounded_channel::<ToProver>();
+                exchange(caller, &mut outbox, |_: &mut Vec<FromProver>| Ok(())).await
+            });
+        }
+    });
+    calls.recv().await.unwrap();
+    let replace = ["credential", "replace", "dispatcher-0", "--dir"];
+    (run([&replace[..], &[text(copy.path())]].concat()).await).success();
+    copy_over(
+        &copy.path().join("dispatcher-0"),
+        &network.folder_path(dispatcher),
+    );
+    (network, server, calls)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prover_leaves_the_thief_of_its_only_dispatcher_for_the_new_one() {
+    let ((network, server, _calls), dispatcher) =
+        (replace_under_a_thief().await, Peer::dispatcher(0));
+    drop(server);
+    let address = network.folder(dispatcher).unwrap().config.listen.unwrap();
+    let is_free = async || TcpStream::connect(address).await.err();
+    eventually("the thief has lost the address", is_free).await;
+    network.start(dispatcher).unwrap();
+    eventually("the prover serves the new one", async || {
+        let status = network.status(dispatcher).await.ok()?;
+        (status.details["provers_serving"] == 1).then_some(())
+    })
+    .await;
+}
+
+/// A known issue, operator-15: the prover knows no other address.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it asks only the thief")]
+async fn a_prover_leaves_a_thief_who_keeps_the_address_of_its_only_dispatcher() {
+    let (network, _server, mut calls) = replace_under_a_thief().await;
+    timeout(PATIENCE, calls.recv()).await.unwrap();
+    let status = async || network.status(Peer::prover(0)).await.ok();
+    let status = eventually("it answers", status).await;
+    assert!(status.charter > 0, "it asks only the thief");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -251,3 +251,19 @@ async fn certificates_from_two_copies_of_the_folder_are_retired_as_the_commands_
         .success();
     assert!(!charter.has_retired("dispatcher-0", serial()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_key_is_not_ended_after_a_first_step_that_was_cut_off() {
+    let network = Network::start().await;
+    let cutter = Cutter::new(&network).await;
+    for what in ["prover-0", "pool"] {
+        let replace = ["credential", "replace", what];
+        // No listed node shows the key, as under `tally up` or a scaler.
+        let unlisted = ["--finish", "--without", "prover-0", "--without", "prover-1"];
+        let finish = [&replace[..], &unlisted].concat();
+        assert!(cutter.kill(&replace, "prover-0/secrets", 1).await);
+        network.tally(&finish).await.fails_with("was cut off");
+        network.tally(&replace).await.success();
+        network.tally(&finish).await.success();
+    }
+}

@@ -68,6 +68,11 @@ impl Operator {
         .map(drop)
     }
 
+    /// Whether this folder was told to revoke `key`, and has not seen it revoked.
+    pub(crate) fn is_revoking(&self, key: &PublicKey) -> Result<bool> {
+        Ok(self.read_file::<Record>(RECORD)?.unconfirmed.contains(key))
+    }
+
     /// A replica whose folder went back to before its new keys runs, and yet cannot be asked.
     async fn ask_every_replica(&self) -> Result<Disks> {
         let asked = disks::ask_every_member(self.folder()).await;
