@@ -283,6 +283,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - load-2: [After one pause, a dispatcher dropped every payment with a short deadline](bugs/load-2-paused-dispatcher-refuses-short-deadlines-for-good.md)
 - load-3: [`GetOutcome` called a phone's own proof accepted](bugs/load-3-own-proof-is-called-accepted.md)
 - load-4: [A phone that can prove is never sent away from a dead pool](bugs/load-4-phone-is-never-told-to-prove.md)
+- locks-1: [`--finish`, `renew` and `replace ticket` refuse wrongly, or miss a node](bugs/locks-1-finish-and-renew-refuse-or-miss.md)
 - merchant-1: [A refund outlived the loss of its payment](bugs/merchant-1-refund-after-loss.md)
 - merchant-2: [A paid row that moved up was paid again](bugs/merchant-2-payout-moved-row-paid-twice.md)
 - merchant-3: [`notices` missed an address that was listed while it was cut off](bugs/merchant-3-notices-miss-new-address.md)

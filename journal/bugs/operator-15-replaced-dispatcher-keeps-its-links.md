@@ -10,7 +10,12 @@
 
 **Tried and wrong guesses.** With the first change alone, the gateways' four connections closed and the prover's stayed. A prover hears of charters only from dispatchers, and the replicas cut this one off before its feed brought the charter that retired it.
 
-**What remains.** A prover whose *only* dispatcher is a thief's program hears nothing until its folder is copied again. It gets no gateway's job meanwhile. Any other dispatcher tells it at once.
+**A prover whose only dispatcher is the thief's program** heard nothing, and did not go over to the new one. If its folder lists one dispatcher, it now calls that address afresh every 10 s, and the charter that it is sent ends the thief's link.
+`a_prover_leaves_the_thief_of_its_only_dispatcher_for_the_new_one` fails without that. It costs the dispatcher a handshake for each prover's process every 10 s, which was not timed.
+
+**What remains.** That attempt fails if the thief also keeps the address, since a prover's folder names no other node: `a_prover_leaves_a_thief_who_keeps_the_address_of_its_only_dispatcher` is expected to fail.
+A prover that lists several dispatchers makes no such calls. Any honest one tells it at once, and a pool of 20,000 would make 2,000 handshakes a second. So a thief who holds its links to all of them keeps it too.
+In both cases it gets no gateway's job, and copying its folder again frees it.
 
 **Test.** `a_link_to_a_dispatcher_ends_when_its_key_is_replaced` fails without the check.
 

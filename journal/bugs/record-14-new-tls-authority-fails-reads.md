@@ -22,7 +22,7 @@ The record blamed the connections between servers, and proposed to close those a
 
 ## Test
 
-`calls_under_way_outlive_the_authority_of_their_session` in [charters.rs](../../crates/net/client/tests/links/charters.rs).
+`calls_under_way_outlive_the_authority_of_their_session` in [charters.rs](../../crates/net/client/tests/links/charters.rs). With the fix taken out it fails: the call ends `UNAVAILABLE`, as "the other side's certificate is no longer trusted".
 
 ## Cost
 

@@ -10,6 +10,7 @@
 | serial-5 | A copy whose TLS authority was lost with its block wrote certificates that nobody trusted | A charter with no list of authorities passed for any folder | Such a charter passes only for a folder that has made none | `a_copy_whose_tls_authority_was_lost_with_its_block_writes_no_certificate` |
 
 That fix of serial-1 has since given way to `--without`, which its test now uses. Nothing shows which keys an unlisted prover has.
+The first fix had let `--finish` stop payments beside a silent listed prover that ran under another `--name`. That case was run again on real processes: `--finish` refuses, and payments go on.
 
 **serial-3.** After a resume had ordered a prover's revocation, `revoke prover-N` failed and blamed another copy of the folder. A resume ordered every recorded revocation without learning which the chain had.
 The folder now records which keys it was told to revoke and has not seen revoked. The resume asks the kept disks for their revoked keys, and counts those that they lack as its own.
