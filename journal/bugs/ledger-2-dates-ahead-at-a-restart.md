@@ -31,6 +31,7 @@ For a longer outage it makes no block, and raises an alarm, until it hears the d
 
 `a_restart_while_most_dates_are_wrong_moves_the_chain_clock_by_the_outage` in [faults.rs](../../crates/cli/tests/end_to_end/replicas/faults.rs), which fails on the earlier program, and `one_right_date_outweighs_two_that_jump_far_and_is_waited_for`.
 `dates_that_are_all_ahead_on_new_machines_wait_for_the_operators_and_are_not_counted` fails on the program before the wait was added.
+For what remains, `dates_that_all_jump_by_less_than_the_trusted_outage_are_not_counted` in [outages.rs](../../crates/ledger/replica/tests/rules/outages.rs) is expected to fail.
 
 ## Cost
 

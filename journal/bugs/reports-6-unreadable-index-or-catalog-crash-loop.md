@@ -23,6 +23,7 @@ Copying what can be read and then cutting was suggested. The cut would drop the 
 ## Test
 
 `a_replica_with_an_unreadable_checkpoint_or_log_rebuilds_it` in [faults.rs](../../crates/cli/tests/end_to_end/replicas/faults.rs) covers the index, and fails on the earlier program.
+`a_replica_starts_although_its_archives_chain_or_catalog_is_unreadable` covers the archive, and fails when an error in reading the preamble ends the start again.
 
 ## Cost
 

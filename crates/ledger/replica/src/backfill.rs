@@ -284,13 +284,107 @@ async fn next_part(parts: &mut Streaming<BlockPart>) -> Result<Option<Part>> {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
+    use std::{fs, iter};
 
+    use futures::{StreamExt, stream, stream::BoxStream};
     use tally_archive::Limits;
     use tally_files::Bodies;
-    use tally_protocol::testing::TestNetwork;
+    use tally_ledger::Ledger;
+    use tally_protocol::{encode, testing::TestNetwork};
+    use tokio::net::TcpListener;
+    use tokio_stream::wrappers::TcpListenerStream;
+    use tonic::{
+        Request, Response, Status,
+        transport::{Endpoint, Server},
+    };
 
     use super::*;
+    use crate::{
+        machine::Tip,
+        rules::STALLED_AFTER,
+        wire::{
+            AttestRequest, Attested, ProgressRequest, ProgressResponse,
+            blocks_server::{Blocks, BlocksServer},
+        },
+    };
+
+    /// Sends these empty blocks, the last first, and takes [`STORED_AFTER`] for each.
+    struct SlowPeer(Vec<SignedHeader>);
+
+    type Reply<T> = Result<Response<T>, Status>;
+
+    #[tonic::async_trait]
+    impl Blocks for SlowPeer {
+        type AttestStream = BoxStream<'static, Result<Attested, Status>>;
+        type FetchStream = BoxStream<'static, Result<BlockPart, Status>>;
+
+        async fn attest(&self, _: Request<AttestRequest>) -> Reply<Self::AttestStream> {
+            Err(Status::unimplemented("it only has old blocks"))
+        }
+
+        async fn progress(&self, _: Request<ProgressRequest>) -> Reply<ProgressResponse> {
+            Err(Status::unimplemented("it only has old blocks"))
+        }
+
+        async fn fetch(&self, _: Request<FetchRequest>) -> Reply<Self::FetchStream> {
+            let parts = stream::iter(self.0.clone().into_iter().rev()).then(async |header| {
+                sleep(STORED_AFTER).await;
+                let part = Some(Part::End(BlockEnd {
+                    header: encode(&header).into(),
+                    ..BlockEnd::default()
+                }));
+                Ok(BlockPart { part })
+            });
+            Ok(parts.boxed().into())
+        }
+    }
+
+    fn child(parent: &Header) -> Header {
+        Header {
+            height: parent.height + 1,
+            parent: parent.hash(),
+            ..parent.clone()
+        }
+    }
+
+    /// The alarm for a stall looks at the archive's gaps.
+    #[tokio::test]
+    async fn the_gap_shrinks_while_a_slow_fetch_is_under_way() {
+        let (dir, network) = (tempfile::tempdir().unwrap(), TestNetwork::default());
+        let (genesis, dir) = (&network.genesis, dir.path());
+        let bodies = Bodies::open(&dir.join("bodies")).unwrap();
+        let archive = Archive::open(&dir.join("archive"), bodies, genesis, Limits::default());
+        let chain = iter::successors(Some(child(&genesis.header())), |it| Some(child(it)));
+        let chain = Vec::from_iter(chain.take(200).map(|it| network.sign(it)));
+        let header = chain.last().unwrap().clone().check(genesis).unwrap();
+        let gap = 1..header.height + 1;
+        let ledger = Ledger::from_genesis(genesis.clone(), Vec::new()).unwrap();
+        let (driver, _work) = Driver::new(0, Tip::new(header, ledger.view().clone(), None));
+        let backfill = Arc::new(Backfill {
+            genesis: genesis.clone(),
+            verifier: Arc::new(Verifier::new(genesis.clone())),
+            archive: Arc::new(archive.unwrap()),
+            driver,
+        });
+
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let peer = Endpoint::new(format!("http://{}", listener.local_addr().unwrap()));
+        let server = Server::builder().add_service(BlocksServer::new(SlowPeer(chain)));
+        tokio::spawn(server.serve_with_incoming(TcpListenerStream::new(listener)));
+        let peer = peer.unwrap().connect().await.unwrap();
+
+        let missing = || count(&backfill.archive.gaps(gap.end));
+        let (at_first, mut unfinished) = (missing(), Unfinished::default());
+        let shrinks = async {
+            while missing() == at_first {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            ended = backfill.fetch(&peer, gap.clone(), &mut unfinished) => panic!("{ended:?}"),
+            shrunk = timeout(4 * STALLED_AFTER, shrinks) => shrunk.expect("no block is stored"),
+        }
+    }
 
     #[test]
     fn no_block_is_taken_until_the_one_above_can_be_read() {
@@ -300,11 +394,6 @@ mod tests {
         let (genesis, bodies) = (&network.genesis, Bodies::open(&dir.join("bodies")).unwrap());
         let archive =
             Archive::open(&dir.join("archive"), bodies, genesis, Limits::default()).unwrap();
-        let child = |parent: &Header| Header {
-            height: parent.height + 1,
-            parent: parent.hash(),
-            ..parent.clone()
-        };
         let wanted = child(&genesis.header());
         let above = child(&wanted);
         let tip = child(&above);

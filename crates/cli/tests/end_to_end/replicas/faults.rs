@@ -139,6 +139,22 @@ async fn a_replica_whose_chains_label_is_unreadable_serves() {
 }
 
 #[tokio::test]
+async fn a_replica_starts_although_its_archives_chain_or_catalog_is_unreadable() {
+    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
+    let (victim, paid) = (ALL[0], [replicas.pay(1).await]);
+    replicas.kill(victim);
+    for file in ["archive/chain", "archive/catalog"] {
+        assert!(replicas.data(victim).join(file).exists());
+        let mut tally = faults.failing_reads(&replicas, victim, file, Errno::IO);
+        let mut running = tally.spawn().unwrap();
+        wait_until_serving(&replicas, victim).await;
+        fs::remove_file(faults.switch(victim)).unwrap();
+        replicas.assert_keeps(victim, &paid).await;
+        running.kill().await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_replica_whose_note_of_its_last_block_is_unreadable_is_saved() {
     let (replicas, faults) = (Replicas::start().await, Faults::new().await);
     let (victim, store) = (ALL[0], replicas.dir().join("saved"));
