@@ -6,7 +6,7 @@
 
 **Cause.** The operator learned charters only from replicas, and nodes take none under a serial that they hold.
 
-**Fix** (`loss/lost_charters.rs`). A resume, and every change of keys, first takes the newest charter that a gateway's handshake shows. The resume orders it again.
+**Fix** (`loss/lost_charters.rs`). A resume first takes the newest charter that a gateway's handshake shows, and orders it again. Every other change of keys looks for one too.
 If it names replicas' keys that no folder at hand has, the command refuses and says which folder to use. A gateway that was down during the resume makes the next change of keys refuse, and name `resume --unnoticed`.
 
 **Tried and wrong guesses.**

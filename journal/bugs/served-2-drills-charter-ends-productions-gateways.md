@@ -10,6 +10,10 @@
 Its hello names that one too, so its first handshake with a replica settles it. This also protects wallets of 71001ba.
 A resume must still find [a lost charter that only gateways hold](admin-5-two-charters-share-a-serial.md), so the operator's hello asks for the unconfirmed one.
 
+**The operator's folder** at first took that unconfirmed charter at every change of keys, and kept it. A model that read the code suspected so, and a test showed it. The folder could then order no charter, and advised a resume.
+Now only a resume takes it. Any other change [refuses while that gateway runs](../../crates/ops/cluster/src/loss/lost_charters.rs), and saves nothing. `a_change_of_keys_takes_no_charter_from_a_drills_gateway` fails without that.
+Asking only for confirmed charters would not refuse, but would miss a lost one on a gateway that was down during the resume.
+
 **The way back for a wallet** needed no new code. After `backup resume --unnoticed`, the next charter's serial leaps to that resume's date, which is past the drill's. So `credential publish` then replaces the drill's charter in every wallet that calls. The price is a recorded loss in which no block was lost.
 
 **Weighed, and not built.**

@@ -8,7 +8,7 @@
 
 **Fix.** If the first check could not tell, it is made again before each try that has something to order.
 
-**Tried and wrong guesses.** An order cannot wait for a verdict: a resume and an early move order while no replica serves. So a second stall, just between reading the chain and that check, would still pass.
+**Tried and wrong guesses.** An order cannot wait for a verdict: a resume orders while no replica serves. So a second stall, just between reading the chain and that check, would still pass.
 
 **Test.** `a_drills_folder_orders_nothing_although_the_replicas_stall_as_it_starts` fails without the fix.
 

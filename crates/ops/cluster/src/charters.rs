@@ -48,9 +48,6 @@ pub(crate) struct KeyRecord {
     /// A replica whose move or new keys are not confirmed, and the serial of the charter that was made for that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shutting_out: Option<(Peer, u32)>,
-    /// Charters that waiting replicas were given, and that the ledger has yet to order.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub early_moves: Vec<SignedCharter>,
     /// Every account that has been the issuer when a replacement began.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub issuers: BTreeSet<AccountId>,
@@ -138,7 +135,7 @@ impl Operator {
         Ok(rules)
     }
 
-    pub(crate) fn charter_in(&self, rules: &Rules) -> Result<Arc<Charter>> {
+    fn charter_in(&self, rules: &Rules) -> Result<Arc<Charter>> {
         Ok(match rules.charter.is_empty() {
             true => self.genesis().first_charter().into(),
             false => decode::<SignedCharter>("charter", &rules.charter)?.charter,
@@ -214,7 +211,6 @@ impl Operator {
         retires: bool,
         change: impl Fn(&mut Charter) -> Result<()>,
     ) -> Result<()> {
-        self.order_early_moves().await?;
         let [proposed, passed, ordered]: [Mutex<Option<Arc<Charter>>>; 3] = Default::default();
         let refusal = Mutex::new(None);
         let needed = async || {
@@ -224,7 +220,7 @@ impl Operator {
             let lowest = self.lowest_serial(&tip)?;
             let rules = self.read_rules(&[]).await?;
             if proposed.lock().is_none() {
-                self.learn_from_gateways().await?;
+                self.check_no_gateway_is_ahead().await?;
             }
             let in_force = self.charter_in(&rules)?;
             let newest = self.genesis().charter_serial();

@@ -1,6 +1,5 @@
 //! Adding and removing replicas on a running network.
 
-mod early;
 mod shutting_out;
 
 use std::{

@@ -1,13 +1,10 @@
 //! What a move of a replica leaves behind.
 
-use std::fs;
-
-use tally_cluster::{Operator, Orderer};
+use tally_cluster::Operator;
 use tally_node::Peer;
-use tally_protocol::{Directive, Entry, SignedCharter, decode};
 
 use super::Cutter;
-use crate::harness::{Network, PATIENCE, copy_of_operator, eventually, free_ports};
+use crate::harness::{Network, copy_of_operator, eventually, free_ports};
 
 fn move_to<'a>(name: &'a str, port: &'a str) -> [&'a str; 6] {
     ["replicas", "move", name, "127.0.0.1", "--first-port", port]
@@ -66,89 +63,22 @@ async fn a_folder_that_saw_no_move_end_finds_the_replica_where_the_charter_has_i
     assert_eq!(place(second.path()), place(network.dir()));
 }
 
-/// Replica 2's machine is gone, and the others have restarted.
-async fn wait_for_the_third(network: &Network) {
+/// The ledger may hold another charter under the next serial, which would let the old process back in.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_that_the_ledger_cannot_order_gives_nobody_a_charter() {
+    let (network, port) = (Network::start().await, free_ports().to_string());
+    let waiting = [0, 1].map(Peer::replica);
     (0..3).for_each(|it| network.kill(Peer::replica(it)));
-    (0..2).for_each(|it| network.start(Peer::replica(it)).unwrap());
-    for node in [0, 1].map(Peer::replica) {
+    waiting.iter().for_each(|it| network.start(*it).unwrap());
+    for node in waiting {
         let waits = async || (network.status(node).await.ok()).filter(|it| it.waiting_for == [2]);
         eventually("it waits at the gate", waits).await;
     }
-}
-
-async fn assert_the_ledger_has_the_third_at(network: &Network, port: &str) {
-    let operator = Operator::open(network.dir()).unwrap();
-    let ordered = operator.rules(&[]).await.unwrap().charter;
-    let ordered: SignedCharter = decode("charter", &ordered).unwrap();
-    assert_eq!(ordered.charter, operator.genesis().keys());
-    assert_eq!(
-        ordered.member(2).unwrap().address,
-        format!("127.0.0.1:{port}")
-    );
-    assert!(ordered.has_retired("replica-2", 0));
-    super::is_well(network).await;
-    (network.pay(&mut network.account(), &network.issuer(), 1)).await;
-    network.tally(&["audit"]).await.success();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replica_is_moved_while_the_others_wait_for_it() {
-    let (network, node) = (Network::start().await, Peer::replica(2));
-    wait_for_the_third(&network).await;
-    network.wipe(node).unwrap();
-    let [mistaken, port] = [(); 2].map(|()| free_ports().to_string());
-    for port in [&mistaken, &port] {
-        (network.tally(&move_to("replica-2", port)).await).fails_with("is shut out already: start");
+    let moved = network.tally(&move_to("replica-2", &port)).await;
+    for node in waiting {
+        assert_eq!(network.status(node).await.unwrap().charter, 0);
     }
-    let certificate = || network.folder(node).unwrap().tls.certificate().serial;
-    let first = certificate();
-    network.start(node).unwrap();
-    (network.wait_ready(&[0, 1].map(Peer::replica)).await).unwrap();
-    network.tally(&move_to("replica-2", &port)).await.success();
-    assert_eq!(certificate(), first);
-    assert_the_ledger_has_the_third_at(&network, &port).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn such_a_move_makes_new_keys_if_need_be_and_any_later_change_orders_it() {
-    let (network, node) = (Network::start().await, Peer::replica(2));
-    wait_for_the_third(&network).await;
-    fs::remove_dir_all(network.folder_path(node)).unwrap();
-    let port = free_ports().to_string();
-    (network.tally(&move_to("replica-2", &port)).await).fails_with("is shut out already: start");
-    network.start(node).unwrap();
-    (network.wait_ready(&[0, 1].map(Peer::replica)).await).unwrap();
-    network.tally(&["credential", "publish"]).await.success();
-    assert_the_ledger_has_the_third_at(&network, &port).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn such_a_move_undoes_no_charter_that_the_ledger_has_and_the_folder_lacks() {
-    let (network, node) = (Network::start().await, Peer::replica(2));
-    let (port, operator) = (free_ports().to_string(), network.operator());
-    // As if it was ordered just before the power cut, and only the replicas' logs have it.
-    let mut unseen = operator.genesis().first_charter();
-    unseen.serial = 1;
-    unseen.retire("monitor-0".to_owned());
-    let unseen = operator.sign(Directive::Charter(unseen.into())).unwrap();
-    wait_for_the_third(&network).await;
-    let moved = move_to("replica-2", &port);
-    (network.tally(&moved).await).fails_with("is shut out already: start");
-    network.start(node).unwrap();
-    (network.wait_ready(&[0, 1].map(Peer::replica)).await).unwrap();
-    let operator = Operator::open(network.dir()).unwrap();
-    let orderer = Orderer::new(operator.folder().replica_channels().unwrap());
-    (orderer
-        .order(Entry::Directive(unseen).to_bytes(), PATIENCE)
-        .await)
-        .unwrap();
-
-    network.tally(&moved).await.success();
-    network.kill(node);
-    network.start(node).unwrap();
-    assert_the_ledger_has_the_third_at(&network, &port).await;
-    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
-    assert!(charter.has_retired("monitor-0", 0));
+    assert!(!moved.0.status.success());
 }
 
 /// A known issue, storm-5: only the moved replica could say whether the restarted one has forgotten.

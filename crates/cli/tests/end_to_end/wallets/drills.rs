@@ -63,6 +63,19 @@ async fn a_drills_gateway_passes_on_productions_charter_and_not_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_keys_takes_no_charter_from_a_drills_gateway() {
+    let (network, node) = (Network::start().await, Peer::gateway(1));
+    stray(&network, node, &after_a_drill(&network, |_| {})).await;
+    let refused = network.tally(&["credential", "publish"]).await;
+    let operator = Operator::open(network.dir()).unwrap();
+    assert_eq!(operator.genesis().charter_serial(), 0);
+    refused.fails_with("If the gateway is a drill's, stop it");
+
+    network.kill(node);
+    network.tally(&["credential", "publish"]).await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_drills_dispatcher_passes_on_productions_charter_and_not_its_own() {
     let (network, node) = (Network::start().await, Peer::dispatcher(1));
     network.tally(&["credential", "publish"]).await.success();

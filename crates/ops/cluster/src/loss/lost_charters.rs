@@ -1,10 +1,10 @@
 //! Charters of lost blocks that only the gateways still hold. They take no other under the same
 //! serial, so the operator must go on from theirs.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tally_client::{Client, Link};
 use tally_node::{ClientFile, Peer};
-use tally_protocol::{Member, Retired};
+use tally_protocol::{Member, Retired, SignedCharter};
 use tally_timing::{HICCUP, SLOWEST_ANSWER};
 
 use crate::{Operator, retry};
@@ -12,26 +12,9 @@ use crate::{Operator, retry};
 impl Operator {
     /// Takes up the newest charter that a gateway's handshake shows. Call it once the replicas have
     /// shown theirs.
-    pub(crate) async fn learn_from_gateways(&self) -> Result<()> {
-        let (known, genesis) = (self.genesis().keys(), self.genesis().afresh());
-        if let Some(charter) = self.genesis().charter() {
-            genesis.adopt(&charter)?;
-        }
-        let file = ClientFile {
-            genesis,
-            ..self.client_file()
-        };
-        let Ok(client) = Client::to_unconfirmed_charters(&file) else {
-            return Ok(());
-        };
-        let has_tried = |link: &Link| link.is_up() || link.failure().is_some();
-        let tried = async || {
-            ensure!(client.links().iter().all(has_tried));
-            Ok(())
-        };
-        _ = retry(SLOWEST_ANSWER, HICCUP / 10, tried).await;
-
-        let Some(shown) = file.genesis.charter().filter(|it| it.serial > known.serial) else {
+    pub(super) async fn learn_from_gateways(&self) -> Result<()> {
+        let known = self.genesis().keys();
+        let Some(shown) = self.later_charter_of_gateways().await? else {
             return Ok(());
         };
         let own_change = self.being_shut_out_by(&shown)?;
@@ -52,5 +35,43 @@ impl Operator {
         );
         self.genesis().adopt(&shown)?;
         self.folder().save_charter()
+    }
+
+    /// Only a resume takes a gateway's charter. It may be a drill's, and this folder would pass it
+    /// on to the replicas.
+    pub(crate) async fn check_no_gateway_is_ahead(&self) -> Result<()> {
+        if self.has_unfinished_resume()? {
+            return self.learn_from_gateways().await;
+        }
+        match self.later_charter_of_gateways().await? {
+            None => Ok(()),
+            Some(shown) => bail!(
+                "a gateway holds charter {}, which the ledger lacks. If the gateway is a drill's, \
+                 stop it. If that charter's block was lost, run `tally backup resume --unnoticed`",
+                shown.serial
+            ),
+        }
+    }
+
+    async fn later_charter_of_gateways(&self) -> Result<Option<SignedCharter>> {
+        let (known, genesis) = (self.genesis().keys(), self.genesis().afresh());
+        if let Some(charter) = self.genesis().charter() {
+            genesis.adopt(&charter)?;
+        }
+        let file = ClientFile {
+            genesis,
+            ..self.client_file()
+        };
+        let Ok(client) = Client::to_unconfirmed_charters(&file) else {
+            return Ok(None);
+        };
+        let has_tried = |link: &Link| link.is_up() || link.failure().is_some();
+        let tried = async || {
+            ensure!(client.links().iter().all(has_tried));
+            Ok(())
+        };
+        _ = retry(SLOWEST_ANSWER, HICCUP / 10, tried).await;
+
+        Ok(file.genesis.charter().filter(|it| it.serial > known.serial))
     }
 }

@@ -20,7 +20,6 @@ use tally_node::{
 use tally_protocol::{Directive, FIRST_VERSION, PublicKey};
 use tally_timing::{HICCUP, RESTART};
 
-pub(crate) use self::disks::ask_members;
 pub use self::disks::running_chain;
 use crate::{Operator, directives::upgrade_after, retry};
 

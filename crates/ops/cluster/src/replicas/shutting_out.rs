@@ -31,12 +31,7 @@ impl Operator {
     }
 
     async fn order_move(&self, node: Peer, moved: &Self) -> Result<bool> {
-        ensure!(
-            !self.move_early(node, moved).await?,
-            "the other replicas wait for it, so the ledger cannot confirm the move yet"
-        );
         self.check_can_spare(node).await?;
-        self.order_early_moves().await?;
         // The folder of an earlier try may run already, and must not be shut out.
         if let Some(member) = self.unconfirmed(node)?
             && member == moved.member(node, member.key)?
@@ -55,12 +50,7 @@ impl Operator {
     }
 
     /// Returns whether the replica keeps its attestation key.
-    pub(super) fn enter_move(
-        &self,
-        charter: &mut Charter,
-        node: Peer,
-        moved: &Self,
-    ) -> Result<bool> {
+    fn enter_move(&self, charter: &mut Charter, node: Peer, moved: &Self) -> Result<bool> {
         let member = charter.member(node.index);
         let mut key = member.context("it has just been removed")?.key;
         self.key_record(|record| record.shutting_out = Some((node, charter.serial)))?;
@@ -128,7 +118,7 @@ impl Operator {
     }
 
     /// The replica as a change lists it that has taken hold, though no command has seen it end.
-    pub(super) fn taken_hold(&self, node: Peer) -> Result<Option<Member>> {
+    fn taken_hold(&self, node: Peer) -> Result<Option<Member>> {
         let charter = self.genesis().keys();
         let holds = self.being_shut_out_by(&charter)? == Some(node);
         Ok(charter.member(node.index).cloned().filter(|_| holds))
