@@ -239,7 +239,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - drill-3: [After whole folders go back to before a removal, nothing names the resume](bugs/drill-3-rollback-before-a-removal-names-no-way-out.md)
 - drill-4: [A resume drops a freeze that 71001ba recorded](bugs/drill-4-last-1-on-a-record-of-71001ba.md)
 - drill-5: [An upgrade just after an old resume splits the replicas into two chains](bugs/drill-5-upgrade-just-after-an-old-resume.md)
-- drill-6: [`replicas move` is refused while the others wait for that replica](bugs/drill-6-move-is-refused-at-the-gate.md)
+- drill-6: [`replicas move` is refused while the others wait for that replica (open)](bugs/drill-6-move-is-refused-at-the-gate.md)
 - drill-7: [No witness was heard after a rollback to before a change of replicas' keys](bugs/drill-7-witness-is-deaf-across-a-change-of-keys.md)
 - gateway-1: [Any account holder could abort a quiet gateway](bugs/gateway-1-late-jobs-abort-the-gateway.md)
 - gateway-2: [A longer patience was accepted and ignored](bugs/gateway-2-longer-patience-is-accepted-and-ignored.md)
@@ -359,6 +359,9 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - record-13: [Four answers that broke the gateway's own rules](bugs/record-13-accepted-and-refused-untruly.md)
 - record-14: [Replacing the TLS authority failed a second of reads](bugs/record-14-new-tls-authority-fails-reads.md)
 - relic-1: [A move beside a waiting replica of 71001ba makes two majorities](bugs/relic-1-early-move-beside-an-old-replica.md)
+- relic-2: [The repeats of two early moves shut both newcomers out](bugs/relic-2-repeats-of-two-early-moves.md)
+- relic-3: [Another copy of the operator's folder takes an early move for a loss](bugs/relic-3-early-move-is-called-a-loss.md)
+- relic-4: [Replicas that restart without `charter.json` forget an early move](bugs/relic-4-early-move-is-forgotten-at-a-restart.md)
 - reports-1: [A short outage of a shared store made every replica forget old blocks for good](bugs/reports-1-store-outage-loses-blocks-for-good.md)
 - reports-2: [A store folder whose mount hung held up starts and stops](bugs/reports-2-hung-store-mount-stops-replicas.md)
 - reports-3: [A node whose standard error was a full pipe froze at its next log line](bugs/reports-3-full-log-pipe-freezes-nodes.md)

@@ -18,10 +18,10 @@ async def test_one_lost_store_keeps_no_restarted_network_down(net: Network) -> N
 
 
 @known("drill-6")
-async def test_a_replica_is_moved_while_only_one_of_three_answers(net: Network) -> None:
+async def test_a_replica_is_moved_while_the_others_wait_for_it(net: Network) -> None:
     net.init().start().ready()
     net.kill(*net.all("replica"))
-    net.start("replica-0")
-    until(lambda: net.status("replica-0").get("waiting_for") == [1, 2])
+    net.start("replica-0", "replica-1")
+    until(lambda: net.status("replica-0").get("waiting_for") == [2])
     moved = net.attempt("replicas move", "replica-2", "127.0.0.1", net.ports(4))
-    expect("shut out already" in moved.stderr, moved.stderr)
+    expect(not moved.returncode, moved.stderr)
