@@ -152,3 +152,30 @@ The old assertion also guarded against a false loss under a wrong date. `!is_los
 
 The new answer has a price. The resume's true time is unknown, so a drill that began before 100 gives the same header, and `!is_lost(50, 400)` would excuse it under a right date.
 A false hold thus takes a drill with a date far ahead, a stray node of it, and an outage of production at that node's last block. It stops payments until a resume and loses nothing, whereas the old answer served a rollback.
+
+## Tests that changed after 1c8e7297
+
+A model that wrote none of them read each against what it replaced, up to 0f283b55.
+
+| Test | Verdict |
+|---|---|
+| The end-to-end harness | It runs a network for every 3 cores, not 4, so 10 at once on 32. No limit changed, and each test has **less CPU** |
+| `nor_while_one_is`, `nor_two_dispatchers`, `nor_if_the_prover_is_silent…`, `a_prover_that_a_resume_has_revoked…`, `lost_blocks_are_found_however_long…`, `an_archive_that_has_lost_blocks_is_mended…` | **Stricter.** They are no longer expected to fail, and most check more. What is left of seal-3 and seal-5 has new expected failures |
+| `an_old_key_is_ended_if_only_unlisted…`, `a_lost_pool_key_is_replaced…` | **As strict.** They name the stopped prover with `--without`, which `--finish` now needs. The second also demands the refusal without it |
+| `a_copy_that_missed_a_provers_new_key…` | **Stricter.** The refusal must name the key, and the old message is still demanded once that key is revoked |
+| `an_old_copy_of_the_operators_folder_begins_no_chain_beside_a_gateway…` | **As strict.** It deletes the copy's last block and checks the leave, so the gateway is still what stops the chain |
+| `a_replica_whose_archive_has_lost_blocks_stops_serving…` | **As strict** on the alarm and the refusal, now with every replica spoilt. It no longer empties the replica, a step that the mending replaces. The test of that ends in an audit |
+| `a_memo_that_begins_with_a_month…` | **Stricter**, by six refusals |
+| The cases of served-2 and served-3, and last-1's test | Still expected failures, for the narrower bugs that are left. What the two cases showed before has end-to-end tests |
+| drill-6's case | **As it was.** The three tests of the early move went with that fix, which was undone. One now demands that such a move gives nobody a charter |
+
+The other edits move code into a shared function, or follow a changed signature.
+
+### Races in these tests
+
+We ran 32 of the new end-to-end tests two to six times, and 7 later ones twice, on 4 cores of a busy machine. The programs were work in progress, and not those of one commit.
+
+- **`a_revoked_gateway_does_not_stay…` failed once** in 38 runs, with "no replica has answered in time". By reading, the gateway had not loaded its accounts when the test killed the replicas.
+  `accept_in_an_outage` now waits for that, which also covers two older tests. We did not run it again.
+- **`watch_finishes_a_slow_claim…` rests on the machine's clock.** Its claim takes about 20 s of the 60 s that it has, and begins again if nothing moves for 1.5 s. It passed 18 runs of 18, with twelve networks on two cores.
+- `a_drills_folder_orders_nothing…` ends its stall after a sleep. A bad timing would make it pass without meeting the race, and not fail. It passed the same 18 runs.
