@@ -82,6 +82,11 @@ pub fn unless_damaged<T>(read: impl FnMut() -> io::Result<T>) -> io::Result<Opti
     }
 }
 
+/// A whole file that the caller can do without, as [`unless_damaged`] reads it.
+pub fn read_unless_damaged(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    unless_damaged(|| std::fs::read(path)).map_err(|error| naming(path, error))
+}
+
 #[cfg(test)]
 mod tests {
     use rustix::io::Errno;

@@ -6,6 +6,7 @@
 use std::{fs, io, os::unix::fs::FileExt};
 
 use anyhow::Result;
+use tally_files::read_unless_damaged;
 use tally_node::NodeFolder;
 use tally_protocol::Header;
 
@@ -29,9 +30,10 @@ impl HighWater {
     }
 
     /// By the file beside the replica's data folder.
-    pub fn noted(folder: &NodeFolder) -> Self {
-        let noted = fs::read_to_string(folder.path().join(FILE)).ok();
-        (noted.and_then(|line| Self::parse(&line, folder))).unwrap_or_default()
+    pub fn noted(folder: &NodeFolder) -> io::Result<Self> {
+        let noted = read_unless_damaged(&folder.path().join(FILE))?;
+        let parse = |line: Vec<u8>| Self::parse(str::from_utf8(&line).ok()?, folder);
+        Ok(noted.and_then(parse).unwrap_or_default())
     }
 
     /// By the backups of `chain`. Another chain's may be a drill's. It fails unless the store is the

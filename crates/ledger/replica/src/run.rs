@@ -137,7 +137,7 @@ async fn start(
     if let Some(alarm) = storage.alarm.or(log.alarm(&folder.data_dir())) {
         driver.tell(|machine, _| machine.raise_alarm(alarm));
     }
-    history::recall_clock(folder, &driver);
+    history::recall_clock(folder, &driver)?;
     let high_water = restore.start(&driver)?;
     let verifier = Arc::new(Verifier::new(genesis.clone()));
 

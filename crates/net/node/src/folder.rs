@@ -55,7 +55,7 @@ impl NodeFolder {
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let folder = Self::open_to_restore(path)?;
         ensure!(
-            !folder.unfinished_restore().exists(),
+            !folder.unfinished_restore().try_exists()?,
             "a restore of {} did not finish: run `tally backup restore` again, or empty it",
             folder.data_dir().display()
         );
@@ -352,7 +352,7 @@ fn read_certificate(folder: &Path) -> Result<Certificate> {
 
 fn stored_charter(folder: &Path) -> Result<Option<SignedCharter>> {
     let path = folder.join(CHARTER);
-    path.exists().then(|| files::read_json(&path)).transpose()
+    (path.try_exists()?.then(|| files::read_json(&path))).transpose()
 }
 
 fn read_config(folder: &Path) -> Result<NodeConfig> {

@@ -5,7 +5,7 @@
 //! with a charter, since the keys that signed it may be among what they have lost.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io,
     os::unix::fs::FileExt,
     path::Path,
@@ -20,6 +20,7 @@ use tally_api::{
     adopt_charter, charter_bytes,
     pb::{FollowRequest, replica_client::ReplicaClient},
 };
+use tally_files::read_unless_damaged;
 use tally_protocol::{CheckedHeader, Genesis, Member, SignedHeader, decode, encode};
 use tally_timing::{SLOWEST_ANSWER, STALL};
 use tokio::time::{sleep, timeout};
@@ -46,7 +47,7 @@ impl LastBlock {
     pub fn open(dir: &Path, genesis: &Genesis) -> Result<Self> {
         let (changed, changes) = mpsc::sync_channel(1);
         let last = Self {
-            stored: read(dir, genesis).map(Arc::new),
+            stored: read(dir, genesis)?.map(Arc::new),
             genesis: Some(genesis.clone()),
             served: Arc::default(),
             changed: Some(changed),
@@ -64,8 +65,8 @@ impl LastBlock {
     }
 
     /// Whether the gateway or dispatcher of this folder has ever been served a block.
-    pub(crate) fn is_in(folder: &NodeFolder) -> bool {
-        read(folder.path(), folder.genesis()).is_some()
+    pub(crate) fn is_in(folder: &NodeFolder) -> io::Result<bool> {
+        Ok(read(folder.path(), folder.genesis())?.is_some())
     }
 
     pub fn note(&self, header: &CheckedHeader) {
@@ -160,10 +161,13 @@ pub fn shown_by_follower(
     })
 }
 
+fn read(dir: &Path, genesis: &Genesis) -> io::Result<Option<(SignedHeader, Vec<u8>)>> {
+    Ok(read_unless_damaged(&dir.join(FILE))?.and_then(|bytes| parse(&bytes, genesis)))
+}
+
 /// A volume may have served another network.
-fn read(dir: &Path, genesis: &Genesis) -> Option<(SignedHeader, Vec<u8>)> {
-    let bytes = fs::read(dir.join(FILE)).ok()?;
-    let (header, rest) = split_field(&bytes)?;
+fn parse(bytes: &[u8], genesis: &Genesis) -> Option<(SignedHeader, Vec<u8>)> {
+    let (header, rest) = split_field(bytes)?;
     let signed: SignedHeader = decode("header", header).ok()?;
     let (charter, _) = split_field(rest).unwrap_or_default();
     (signed.header.network == genesis.network()).then(|| (signed, charter.to_vec()))

@@ -56,7 +56,7 @@ impl NodeFolder {
             "certificate_left_seconds",
             "Until this node's certificate expires",
         );
-        let (folder, has_seen_blocks) = (self.unlocked(), LastBlock::is_in(self));
+        let (folder, has_seen_blocks) = (self.unlocked(), LastBlock::is_in(self)?);
         status::publish_keys(move |status| {
             status.has_seen_blocks = has_seen_blocks;
             let certificate = folder.tls.certificate();

@@ -141,7 +141,7 @@ pub async fn run(args: Args) -> Result<()> {
                 Some(_) => None,
             };
             // If this replica has served a later chain, they may have been rolled back.
-            let served = HighWater::noted(&folder).chain;
+            let served = HighWater::noted(&folder)?.chain;
             let running = peers.and_then(|(it, runs)| (runs && it >= served).then_some(it));
             let mut found = source.choose(chain, running, backup, &folder.data_dir())?;
             if let Some((theirs, runs)) = peers.filter(|_| found.backup.is_some()) {

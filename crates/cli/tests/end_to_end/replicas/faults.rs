@@ -98,6 +98,32 @@ async fn a_passing_error_on_every_replicas_log_cuts_nothing() {
     }
 }
 
+#[tokio::test]
+async fn a_passing_error_on_a_note_of_the_chain_stops_the_start() {
+    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
+    let (victim, paid) = (ALL[0], [replicas.pay(1).await]);
+    let notes = ["high-water", "data/last-block", "chain-clock"];
+    for note in notes.map(|it| replicas.folder_path(victim).join(it)) {
+        let noted = async || note.metadata().ok().filter(|it| it.len() > 0);
+        eventually("it has made the note", noted).await;
+    }
+    replicas.kill(victim);
+    let mut ignored = Vec::new();
+    for note in notes {
+        let mut tally = faults.failing_reads(&replicas, victim, note, Errno::STALE);
+        let mut running = tally.env("FAIL_ONCE", "1").spawn().unwrap();
+        tokio::select! {
+            ended = running.wait() => assert_eq!(ended.unwrap().code(), Some(1)),
+            () = wait_until_serving(&replicas, victim) => ignored.push(note),
+        }
+        _ = running.kill().await;
+        assert!(!faults.switch(victim).exists(), "{note} was not read");
+    }
+    assert!(ignored.is_empty(), "it serves without {ignored:?}");
+    replicas.start(victim).unwrap();
+    replicas.assert_keeps(victim, &paid).await;
+}
+
 /// The name of the largest file in one of a replica's folders.
 fn largest(replicas: &Replicas, replica: Peer, folder: &str) -> String {
     let files = replicas.data(replica).join(folder).read_dir().unwrap();

@@ -5,6 +5,7 @@ use std::{fs, io, os::unix::fs::FileExt, sync::Arc, time::Duration};
 use anyhow::Result;
 use borsh::BorshDeserialize;
 use rustix::time::{ClockId, clock_gettime};
+use tally_files::read_unless_damaged;
 use tally_node::{NodeFolder, files};
 use tally_protocol::encode;
 use tally_timing::READING_LIFE;
@@ -24,7 +25,7 @@ const UPTIME: ClockId = ClockId::Boottime;
 const UPTIME: ClockId = ClockId::Monotonic;
 
 /// Call it before the log is opened. A note that is missing or damaged counts as none.
-pub fn recall_clock(folder: &NodeFolder, driver: &Driver) {
+pub fn recall_clock(folder: &NodeFolder, driver: &Driver) -> io::Result<()> {
     if let Ok(Settings {
         trusted_outage_seconds,
         ..
@@ -33,10 +34,12 @@ pub fn recall_clock(folder: &NodeFolder, driver: &Driver) {
         let trusted = Duration::from_secs(trusted_outage_seconds);
         driver.tell(|machine, _| machine.trust_outages_up_to(trusted));
     }
-    if let Some(note) = read(folder) {
+    let bytes = read_unless_damaged(&folder.path().join(FILE))?;
+    if let Some(note) = bytes.and_then(|it| parse(&it, folder)) {
         let reckoning = note.reckon(system_clocks());
         driver.tell(|machine, now| machine.handle_reckoning(now, reckoning));
     }
+    Ok(())
 }
 
 /// It never ends by itself.
@@ -68,11 +71,10 @@ fn write(folder: &NodeFolder, driver: &Driver) -> io::Result<()> {
     file.write_all_at(&files::with_checksum(encode(&note)), 0)
 }
 
-fn read(folder: &NodeFolder) -> Option<ClockNote> {
-    let bytes = fs::read(folder.path().join(FILE)).ok()?;
+fn parse(bytes: &[u8], folder: &NodeFolder) -> Option<ClockNote> {
     // A volume may have served another network.
     let network = encode(&folder.genesis().network());
-    ClockNote::try_from_slice(files::checked(&bytes)?.strip_prefix(&network[..])?).ok()
+    ClockNote::try_from_slice(files::checked(bytes)?.strip_prefix(&network[..])?).ok()
 }
 
 fn system_clocks() -> SystemClocks {

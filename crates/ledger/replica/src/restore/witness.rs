@@ -47,7 +47,7 @@ impl StoresWord {
 impl Restore {
     /// Gives the store a moment. Says whether the replica must [wait](Self::wait_for_store) longer.
     pub(super) async fn hear_witnesses(&self, word: &mut StoresWord) -> Result<bool> {
-        self.raise_high_water(HighWater::noted(&self.folder));
+        self.raise_high_water(HighWater::noted(&self.folder)?);
         _ = timeout(SLOWEST_ANSWER, word.0.changed()).await;
         let heard = word.get().map(|mark| self.raise_high_water(mark));
         // A lost disk joins only where others have kept theirs, or after a resume.

@@ -1,0 +1,14 @@
+# annal-1: a passing read error on `high-water` or `last-block` lets a rollback be served
+
+**Found by** a model that tested the replicas' disks and stores. 71001ba has it too, for `high-water`.
+
+**How it showed.** Every replica's `data/` and store went back, and `high-water` stayed. Its first `open` at the start failed once with `ESTALE`. All three served the old state with no alarm, and then wrote over the file.
+
+**Cause.** Every error in reading these files counted as no file.
+
+**Fix.** They are read by [the one definition of damage](../../crates/ledger/files/src/damage.rs): a file that is missing or damaged counts as none, and any other error stops the start and names the file.
+`chain-clock` had the same mistake, and so had the looks for `charter.json` and for the mark of an unfinished restore.
+
+**Test.** `a_passing_error_on_a_note_of_the_chain_stops_the_start` in [faults.rs](../../crates/cli/tests/end_to_end/replicas/faults.rs) fails without the fix, for each of the three files. The two looks have no test.
+
+**Cost.** A node exits on such an error, and must be started again. One that may not read such a file no longer starts.
