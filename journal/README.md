@@ -157,6 +157,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - admin-6: [A second resume, from a newer backup, voids the proofs of committed blocks](bugs/admin-6-second-resume-voids-proofs.md)
 - admin-7: [A cut-off `credential replace replica-N` destroys the spare key](bugs/admin-7-cut-off-replace-destroys-the-spare-key.md)
 - admin-8: [A killed `credential issue` cannot be repeated](bugs/admin-8-cut-off-issue-cannot-be-repeated.md)
+- annal-1: [A passing read error on `high-water` or `last-block` lets a rollback be served](bugs/annal-1-passing-error-silences-a-witness.md)
 - apps-1: [A request with U+FFFD in its memo made a till call its file damaged](bugs/apps-1-odd-memo-damages-the-till.md)
 - apps-2: [Steady reads starved a till](bugs/apps-2-reads-starve-the-till.md)
 - apps-3: [More connections than `serve` had open files for stopped its wallet](bugs/apps-3-many-connections-stop-the-till.md)
