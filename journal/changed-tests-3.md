@@ -155,7 +155,7 @@ A false hold thus takes a drill with a date far ahead, a stray node of it, and a
 
 ## Tests that changed after 1c8e7297
 
-A model that wrote none of them read each against what it replaced, up to 0f283b55.
+A model that wrote none of them read each against what it replaced, up to 83e8bab5.
 
 | Test | Verdict |
 |---|---|
