@@ -140,7 +140,7 @@ Every percentile is within 4 ms of the old program's range, and the CPU is above
 
 The same kind of machine, and the same commands for the surge and the command line. The payrolls were
 `tally bench workloads/payrolls.toml --out payrolls --scale 0.25 --set wallets=200000 --until 40`. Every run was valid with a clean audit, no payroll had an unpaid tap,
-and every balance was right. The evening peak was not run. **The later fixes to twins, and to when a gateway says "accepted", were not timed.**
+and every balance was right. The evening peak was not run.
 
 | Surge | Heard "accepted" | Of those, never committed | Taps unpaid | Ordinary taps | Their p50; p99; p99.9; longest, ms | Servers' CPU, µs |
 |---|---|---|---|---|---|---|
@@ -165,3 +165,28 @@ and every balance was right. The evening peak was not run. **The later fixes to 
 - Payrolls and the command line show no clear change.
 
 A model that tested the pool saw one more cost of queue-1's fix. Of payments with 20 s to live that rested on 20 queued claims, 10 of 12 heard `POOL_FULL` and expired. On f36c083a all 6 committed.
+
+### 062b8f39
+
+The same kind of machine, and the same commands for the surge and the command line. The outage of the pool is [record-3's command](bugs/record-3-receipts-after-an-outage-of-the-pool.md).
+Every audit was clean, and every balance was right. **New run 1 of the outage called itself invalid**, for its generator. The machine's CPUs waited for the host's for about 3.5 s in new runs 2 and 3, and under 1 s in the others.
+
+| Surge | Heard "accepted" | Of those, never committed | Taps unpaid | Ordinary taps | Their p50; p99; p99.9; longest, ms | Servers' CPU, µs |
+|---|---|---|---|---|---|---|
+| Old 1 | 49,479 | 32 | 1.432% | 21,159 | 389; 1,081; 1,603; 7,636 | 766 |
+| New 1 | 45,783 | 0 | 1.434% | 21,503 | 395; **1,871; 6,458; 9,969** | 776 |
+| Old 2 | 49,502 | 32 | 1.436% | 21,160 | 396; 1,084; 1,600; 5,570 | 743 |
+| New 2 | 45,653 | 0 | 1.413% | 21,653 | 394; **1,693; 6,252; 9,718** | **861** |
+| Old 3 | 49,479 | 39 | 1.436% | 21,153 | 398; 1,070; 1,680; 7,686 | 767 |
+| New 3 | 45,692 | 0 | 1.411% | 21,645 | 394; **1,810; 6,324; 12,331** | 740 |
+
+| Run | Outage of the pool: taps in the second of its return, median; longest, ms | Longest of all taps | Servers' CPU, µs | `pay`: median; worst, ms | `pay --key` |
+|---|---|---|---|---|---|
+| Old 1 | 5,155; 5,898 | 15,248 | 379 | 293; 351 | 296.5; 352 |
+| New 1 | 5,080; 5,769 | 13,744 | 359 | 294; 351 | 296; 353 |
+| Old 2 | 5,228; 5,996 | 15,187 | 377 | 293; 348 | 291.5; 347 |
+| New 2 | 5,152; 5,673 | 13,366 | 369 | 293.5; 348 | 291; 349 |
+| Old 3 | 5,188; 6,138 | 15,505 | 371 | 295; 343 | 297; 372 |
+| New 3 | **5,558; 7,332** | 13,007 | 382 | 294; 350 | 295; 350 |
+
+The surge is as it was at 48f671c6, and the command line shows no change. No accepted payment was lost in an outage, and no run of either program met the 5 s.
