@@ -28,7 +28,9 @@ The tables that only list the history are counted too, and held against their in
 A power cut can tear a free page, since SQLite does not journal one that it reuses. Changing the passphrase then called a sound file damaged. It now checks the pages that are in use, and rewrites the file without checking the others.
 
 **What is left:** if the disk loses every page of a write, the file is its own backup, byte for byte, and a backup must open. No fix is possible for that (`a_write_of_which_the_disk_lost_every_page_is_missed` is expected to fail).
-Also not caught: damage to a journal between a crash and the next opening.
+
+Damage to a journal after a crash had been listed as not caught. A test showed that an opening refuses it, or finds the write whole or undone. But a reader that had the file open already played the damaged page back under a new checksum.
+The layer now checks each page that it reads from a journal. `a_changed_bit_in_the_journal_of_a_crash_is_refused_or_leaves_the_write_whole_or_undone` was seen to fail without that. It passed at first, since its journal's first page was not as SQLite writes it.
 
 ## Tried and wrong guesses
 
@@ -53,4 +55,4 @@ The first three tests in [damage.rs](../../crates/wallet/store/tests/damage.rs),
 
 ## Cost
 
-A CRC-32 for each page that is read or written, on a payment's path too, and about 100 lines of unsafe code. Each write changes the page of sums, and each opening sums seven tables. With the digests, a payout of 30,000 rows took 2.3 to 2.7 s of CPU, and 2.4 s before (three runs each, test builds on a shared machine). With the history's counts, claiming 20,000 notes took 1.54 to 1.58 s of CPU against 1.53 to 1.56, and the first read of that history 6 ms more (two runs each, likewise). `watch` pays that each time that it takes the wallet back. Migrating that file of 15.6 MB took 0.5 s, and needs twice its size in free room. Other SQLite programs cannot change a wallet, and a copy made by `VACUUM INTO` is refused.
+A CRC-32 for each page that is read or written, on a payment's path too, and about 100 lines of unsafe code. Each write changes the page of sums, and each opening sums eight tables. With the digests, a payout of 30,000 rows took 2.3 to 2.7 s of CPU, and 2.4 s before (three runs each, test builds on a shared machine). With the history's counts, claiming 20,000 notes took 1.54 to 1.58 s of CPU against 1.53 to 1.56, and the first read of that history 6 ms more (two runs each, likewise). `watch` pays that each time that it takes the wallet back. Migrating that file of 15.6 MB took 0.5 s, and needs twice its size in free room. Other SQLite programs cannot change a wallet, and a copy made by `VACUUM INTO` is refused.

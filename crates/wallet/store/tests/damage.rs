@@ -15,17 +15,23 @@ fn copy_released(name: &str, to: &Path) {
     fs::write(to, fs::read(folder.join(name)).unwrap()).unwrap();
 }
 
-/// All that the file says.
-fn answers(path: &Path, passphrase: Option<&str>) -> Result<String, Error> {
-    let store = Store::open(path, passphrase)?;
+/// What a payment goes by. It reads no history, which has checks of its own.
+fn standing(store: &Store) -> Result<String, Error> {
     let (book, saved) = (store.book(), store.load()?);
     let fates =
         ["rent", "tea", "gas", "undone", "loan"].map(|it| book.fate(&Key::new(it).unwrap()));
     let fates: Vec<_> = fates.into_iter().collect::<Result<_, _>>()?;
+    Ok(format!("{:?}", (saved, fates)))
+}
+
+/// All that the file says.
+fn answers(path: &Path, passphrase: Option<&str>) -> Result<String, Error> {
+    let store = Store::open(path, passphrase)?;
+    let (book, standing) = (store.book(), standing(&store)?);
     let statement = book.statement(None, 0..=u64::MAX, usize::MAX)?;
     let claimed = (book.incoming(0, usize::MAX)?, book.requested("order-17")?);
     let whole = (book.balance()?, book.history()?, statement, claimed);
-    Ok(format!("{:?}", (saved, fates, whole)))
+    Ok(format!("{:?}", (standing, whole)))
 }
 
 #[test]
@@ -242,6 +248,36 @@ fn a_page_whose_write_the_disk_lost_forgets_no_request() {
     }));
 }
 
+/// The next request would take the lost one's row, and both ids would find it.
+#[test]
+fn a_page_whose_write_the_disk_lost_gives_no_request_anothers_amount() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    copy_released("voids/wallet-5", &path);
+    let make = |id: &str, amount| {
+        let store = Store::open(&path, None)?;
+        let request = PaymentRequest {
+            id: Some(id.to_owned()),
+            amount: Some(amount),
+            ..store.book().address()?.to_string().parse().unwrap()
+        };
+        store.book().remember_request(&request)?;
+        Ok::<_, Error>(store)
+    };
+    let [before, after] = ["lamp", "sofa"].map(|id| {
+        make(id, 900).unwrap();
+        fs::read(&path).unwrap()
+    });
+    for (index, old) in before.chunks(PAGE).enumerate() {
+        let mut bytes = after.clone();
+        bytes[index * PAGE..][..PAGE].copy_from_slice(old);
+        fs::write(&path, bytes).unwrap();
+        if let Ok(sofa) = make("pin", 3).and_then(|it| it.book().requested("sofa")) {
+            assert_eq!(sofa.unwrap().request.unwrap().amount, Some(900));
+        }
+    }
+}
+
 /// A known issue: the file is then its own backup, byte for byte.
 #[test]
 #[should_panic(expected = "the write is undone")]
@@ -268,4 +304,96 @@ fn is_request_forgotten(spoil: impl Fn(&[u8], &[u8]) -> Vec<Vec<u8>>) -> bool {
         let found = Store::open(&path, None).and_then(|it| it.book().requested("sofa"));
         matches!(found, Ok(None))
     })
+}
+
+/// The file of a process that died at the end of a write, and SQLite's journal of that write.
+struct Crash {
+    before: Vec<u8>,
+    after: Vec<u8>,
+    journal: Vec<u8>,
+}
+
+impl Crash {
+    const HEADER: usize = 512;
+    /// A page's number, the page, and a sum of one byte in every 200.
+    const RECORD: usize = 4 + PAGE + 4;
+
+    fn new(path: &Path) -> Self {
+        copy_released("voids/wallet-5", path);
+        let mut store = Store::open(path, None).unwrap();
+        let before = fs::read(path).unwrap();
+        let order = OpenOrder {
+            order: Order {
+                key: Key::new("loan").unwrap(),
+                action: Action::Redeem(1),
+                give_up_at: Duration::ZERO,
+            },
+            limit: Limit::Cancelled,
+            list: None,
+        };
+        store.apply(&[Change::Ordered(order)]).unwrap();
+        let after = fs::read(path).unwrap();
+        let pages = (1u32..).zip(before.chunks(PAGE).zip(after.chunks(PAGE)));
+        let changed = Vec::from_iter(pages.filter(|(_, (old, new))| old != new));
+        let mut journal = vec![0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
+        for field in [changed.len(), 0, before.len() / PAGE, Self::HEADER, PAGE] {
+            journal.extend((field as u32).to_be_bytes());
+        }
+        journal.resize(Self::HEADER, 0);
+        for (number, (old, _)) in changed {
+            let mut old = old.to_vec();
+            if number == 1 {
+                // SQLite never sees the byte that keeps other programs from writing.
+                old[18] = 1;
+            }
+            let sampled = old.iter().rev().skip(199).step_by(200);
+            let sum: u32 = sampled.map(|it| u32::from(*it)).sum();
+            journal.extend([&number.to_be_bytes(), &old[..], &sum.to_be_bytes()].concat());
+        }
+        Self {
+            before,
+            after,
+            journal,
+        }
+    }
+
+    /// Lays out the two files, with a bit of the journal changed if `at` is given.
+    fn leave(&self, path: &Path, at: Option<usize>) {
+        let mut journal = self.journal.clone();
+        at.inspect(|at| journal[*at] ^= 1 << (at % 8));
+        fs::write(path, &self.after).unwrap();
+        fs::write(path.with_file_name("wallet-journal"), journal).unwrap();
+    }
+}
+
+/// A journal is played back by the next opening, or by a reader that had the file open already.
+#[test]
+fn a_changed_bit_in_the_journal_of_a_crash_is_refused_or_leaves_the_write_whole_or_undone() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    let crash = Crash::new(&path);
+    let read = || standing(&Store::open(&path, None)?);
+    let sound = [&crash.before, &crash.after].map(|bytes| {
+        fs::write(&path, bytes).unwrap();
+        read().unwrap()
+    });
+    crash.leave(&path, None);
+    assert!(read().unwrap() == sound[0] && sound[0] != sound[1]);
+
+    let in_a_record = || (0..16).chain((Crash::RECORD - 64..Crash::RECORD).step_by(3));
+    let records = (Crash::HEADER..crash.journal.len()).step_by(Crash::RECORD);
+    let places = records.flat_map(|record| in_a_record().map(move |at| record + at));
+    for at in (0..28).chain(places) {
+        for has_reader in [false, true] {
+            fs::write(path.with_file_name("wallet-journal"), []).unwrap();
+            fs::write(&path, &crash.after).unwrap();
+            let reader = has_reader.then(|| Book::open(&path).unwrap());
+            crash.leave(&path, Some(at));
+            _ = reader.map(|it| it.address());
+            match read() {
+                Ok(found) => assert!(sound.contains(&found), "byte {at}, {has_reader}"),
+                Err(error) => assert!(error.code() == "storage", "byte {at}: {error}"),
+            }
+        }
+    }
 }

@@ -4,14 +4,15 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use serde_json::Value;
 use tally_config::files::with_checksum;
 use tally_protocol::{HeaderChecker, encode};
 use tally_wallet::{
-    Action, Book, Delivery, Error, Failure, Fate, Key, Limit, Payment, PaymentProof, ProofError,
-    Store,
+    Action, Book, Change, Delivery, Error, Failure, Fate, Key, Limit, Order, Payment, PaymentProof,
+    ProofError, Store,
 };
 
 fn released(name: &str) -> Vec<u8> {
@@ -179,4 +180,27 @@ fn a_row_that_an_earlier_release_withdrew_is_still_to_be_paid() {
     let saved = Store::open(&path, None).unwrap().load().unwrap();
     let row = saved.orders.iter().find(|it| it.order.key == key).unwrap();
     assert!(row.limit == Limit::Withdrawn, "it is taken for a cancel");
+}
+
+/// `voids/wallet-6` is `wallet-5`, as 1c8e7297 left it.
+#[test]
+fn a_wallet_of_version_6_opens_whole_and_keeps_an_order_that_is_dropped() {
+    let dir = tempfile::tempdir().unwrap();
+    let [five, six] = ["wallet-5", "wallet-6"].map(|file| {
+        let path = dir.path().join(file);
+        fs::write(&path, released(&format!("voids/{file}"))).unwrap();
+        let mut store = Store::open(&path, None).unwrap();
+        let order = Order {
+            key: Key::from(1),
+            action: Action::Redeem(1),
+            give_up_at: Duration::ZERO,
+        };
+        let dropped = Change::Failed(order, Failure::Withdrawn);
+        store.apply(&[dropped]).unwrap();
+        let sql = "SELECT group_concat(name) FROM (SELECT name FROM sqlite_master ORDER BY name)";
+        let file = rusqlite::Connection::open(&path).unwrap();
+        let names: String = file.query_one(sql, [], |row| row.get(0)).unwrap();
+        format!("{names} {:?}", store.book().history().unwrap())
+    });
+    assert_eq!(five, six);
 }

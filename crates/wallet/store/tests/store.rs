@@ -175,14 +175,15 @@ fn a_damaged_newer_or_foreign_file_is_refused() {
     }
     assert!(matches!(
         load_with_bit_flipped(63, 8),
-        Err(Error::UnknownVersion(14))
+        Err(Error::UnknownVersion(15))
     ));
-    // Version 6 becomes 4, which is known. The file must not be migrated as one.
+    // Version 7 becomes 5, which is known. The file must not be migrated as one.
     let as_older = load_with_bit_flipped(63, 2).map(drop);
     assert!(matches!(as_older, Err(Error::Storage(_))), "{as_older:?}");
     let mut left = fs::read(&wallet.path).unwrap();
     left[63] ^= 2;
     assert!(left == good);
+    assert!(matches!(load_with_bit_flipped(63, 1), Err(Error::Damaged)));
 }
 
 #[test]
@@ -340,4 +341,19 @@ fn only_orders_and_their_bounds_are_written_ahead() {
         Change::Keys(wallet.keys.clone()),
     ];
     assert!(!store.write_ahead(&changes).unwrap());
+}
+
+/// The pages that it reads back from its journal are checked.
+#[test]
+fn a_write_is_rolled_back_by_the_connection_that_made_it() {
+    let wallet = wallet(None);
+    let db = connect(&wallet);
+    let fill = "WITH RECURSIVE n(i) AS (SELECT 1 UNION SELECT i + 1 FROM n WHERE i < 3000)
+        INSERT INTO payouts SELECT hex(randomblob(20)) FROM n";
+    let (empty, few_pages) = ("DELETE FROM payouts", "PRAGMA cache_size = 5");
+    for sql in [fill, empty, fill, few_pages, empty, fill, empty] {
+        db.execute_batch(&format!("BEGIN; {sql}; ROLLBACK; {sql}"))
+            .unwrap();
+    }
+    Store::open(&wallet.path, None).unwrap();
 }

@@ -13,7 +13,7 @@ use crate::Error;
 
 /// Each table with what `ROW` adds to its sum. Rows that change in place add a digest, and others
 /// are counted. The committed keys are counted in the file's mark.
-const SUMMED: [(&str, &str); 7] = [
+const SUMMED: [(&str, &str); 8] = [
     ("settings", "digest(ROW.name, ROW.body)"),
     (
         "orders",
@@ -24,6 +24,7 @@ const SUMMED: [(&str, &str); 7] = [
         "digest(ROW.key, ROW.clock_ms, ROW.owed, ROW.cancel_ms)",
     ),
     ("made_requests", "1"),
+    ("dropped", "digest(ROW.key, ROW.body)"),
     ("payouts", "1"),
     ("paid_requests", "1"),
     ("open_notes", "1"),
@@ -77,14 +78,17 @@ fn sum_of(table: &str, part: &str) -> String {
     format!("(SELECT {sum} FROM {table} {rows})")
 }
 
-/// From now on SQLite keeps them.
+/// From now on SQLite keeps them. Those that it keeps already stay, since a new sum would hide damage.
 pub(super) fn begin(db: &Connection) -> Result<(), Error> {
     db.execute_batch(
-        "CREATE TABLE counts (name TEXT PRIMARY KEY, count INTEGER NOT NULL) STRICT, WITHOUT ROWID",
+        "CREATE TABLE IF NOT EXISTS counts (name TEXT PRIMARY KEY, count INTEGER NOT NULL)
+            STRICT, WITHOUT ROWID",
     )?;
     for (table, part) in SUMMED.into_iter().chain(LISTED.map(|it| (it, "1"))) {
         let sum = sum_of(table, part);
-        db.execute_batch(&format!("INSERT INTO counts SELECT '{table}', {sum}"))?;
+        db.execute_batch(&format!(
+            "INSERT OR IGNORE INTO counts SELECT '{table}', {sum}"
+        ))?;
         let [old, new] = ["old", "new"].map(|row| part.replace("ROW", row));
         for (event, change) in [
             ("INSERT", new.clone()),
@@ -92,7 +96,7 @@ pub(super) fn begin(db: &Connection) -> Result<(), Error> {
             ("UPDATE", format!("{new} - {old}")),
         ] {
             db.execute_batch(&format!(
-                "CREATE TRIGGER {table}_{event} AFTER {event} ON {table}
+                "CREATE TRIGGER IF NOT EXISTS {table}_{event} AFTER {event} ON {table}
                 BEGIN UPDATE counts SET count = count + {change} WHERE name = '{table}'; END"
             ))?;
         }
@@ -121,11 +125,7 @@ impl Book {
             "lost_orders",
             "lost_notes",
         ] {
-            let sql = format!(
-                "SELECT (SELECT count(1) FROM {table} NOT INDEXED)
-                    = (SELECT count(1) FROM {table} INDEXED BY sqlite_autoindex_{table}_1)"
-            );
-            is_whole &= self.value::<bool>(&sql, [])?;
+            self.check_index(table)?;
         }
         is_whole.then_some(()).ok_or(Error::Damaged)?;
         self.check_counts()?;
@@ -133,7 +133,19 @@ impl Book {
         Ok(())
     }
 
+    /// A count reads either the table or its index, and the other may have lost a page.
+    fn check_index(&self, table: &str) -> Result<(), Error> {
+        let sql = format!(
+            "SELECT (SELECT count(1) FROM {table} NOT INDEXED)
+                = (SELECT count(1) FROM {table} INDEXED BY sqlite_autoindex_{table}_1)"
+        );
+        (self.value::<bool>(&sql, [])?.then_some(())).ok_or(Error::Damaged)
+    }
+
     pub(super) fn check_counts(&self) -> Result<(), Error> {
+        for table in ["settings", "made_requests", "dropped"] {
+            self.check_index(table)?;
+        }
         for (table, part) in SUMMED {
             let sum = sum_of(table, part);
             let sql = format!("SELECT 1 FROM counts WHERE name = ? AND count = {sum}");

@@ -1,4 +1,4 @@
-//! Brings a wallet file of version 3, 4 or 5 up to date, whole or not at all. It needs no passphrase.
+//! Brings a wallet file of version 3 to 6 up to date, whole or not at all. It needs no passphrase.
 
 mod look_ups;
 
@@ -50,10 +50,13 @@ pub(super) const ADDED_IN_6: &str = "
     ALTER TABLE orders ADD COLUMN open_place INTEGER;
     ALTER TABLE orders ADD COLUMN list BLOB;
     CREATE TABLE payouts (name TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
-    CREATE TABLE dropped (key TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
     CREATE TABLE numbering (id INTEGER NOT NULL) STRICT;
     INSERT INTO numbering VALUES (random());
 ";
+
+/// Version 7 also counts it, and the history's tables. The last files of version 6 have some of that.
+pub(super) const ADDED_IN_7: &str =
+    "CREATE TABLE IF NOT EXISTS dropped (key TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT";
 
 #[derive(BorshDeserialize)]
 enum OldFate {
@@ -76,6 +79,13 @@ pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(
     if version == VERSION {
         return Ok(());
     }
+    if version == 6 {
+        let book = Book::connect(path, Some(pages::checking()))?;
+        book.connection.execute_batch(SAFE_WRITES)?;
+        let changes = book.connection.unchecked_transaction()?;
+        migrate_to_7(&book)?;
+        return Ok(changes.commit()?);
+    }
     plain.check_indexes()?;
     plain.connection.execute_batch(SAFE_WRITES)?;
     if version > 3 {
@@ -94,14 +104,21 @@ pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(
     db.execute_batch(ADDED_IN_6)?;
     look_ups::index_notes(book)?;
     payouts::name_earlier_ones(book)?;
-    counts::begin(db)?;
+    migrate_to_7(book)?;
     put(db, UNCHECKED, &())?;
-    db.pragma_update(None, "user_version", VERSION)?;
     changes.commit()?;
     match book.setting("keys")? {
         Vault::Plain(keys) => book.mend(&keys),
         Vault::Sealed { .. } => Ok(()),
     }
+}
+
+fn migrate_to_7(book: &Book) -> Result<(), Error> {
+    let db = &book.connection;
+    db.execute_batch(ADDED_IN_7)?;
+    counts::begin(db)?;
+    payouts::owe_earlier_marks(book)?;
+    Ok(db.pragma_update(None, "user_version", VERSION)?)
 }
 
 /// Tells the file from its earlier copies, which a journal of the rewritten pages would ruin.

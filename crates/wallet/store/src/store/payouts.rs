@@ -17,18 +17,26 @@ fn put_name(db: &Connection, name: &str) -> Result<(), Error> {
     run(db, "REPLACE INTO payouts VALUES (?)", [name])
 }
 
-/// An earlier release did not note which of its orders were rows. Nor did it void the marks of those
-/// that were cancelled, which another device needs if it is to finish the payout.
+fn uncommitted(book: &Book) -> Result<Vec<StoredOrder>, Error> {
+    book.bodies("SELECT body FROM orders WHERE NOT committed", [])
+}
+
+/// An earlier release did not note which of its orders were rows.
 pub(super) fn name_earlier_ones(book: &Book) -> Result<(), Error> {
-    let open: Vec<StoredOrder> = book.bodies("SELECT body FROM orders WHERE NOT committed", [])?;
-    let unfinished = book.unfinished_payout()?;
-    for StoredOrder { key, action, fate } in open {
-        let Some(name) = payout_of(&key) else {
-            continue;
-        };
-        put_name(&book.connection, name)?;
+    let open = uncommitted(book)?;
+    let mut names = open.iter().filter_map(|it| payout_of(&it.key));
+    names.try_for_each(|name| put_name(&book.connection, name))
+}
+
+/// An earlier release did not void the marks of the rows that were cancelled, which another device
+/// needs if it is to finish the payout.
+pub(super) fn owe_earlier_marks(book: &Book) -> Result<(), Error> {
+    let Some(unfinished) = book.unfinished_payout()? else {
+        return Ok(());
+    };
+    for StoredOrder { key, action, fate } in uncommitted(book)? {
         if fate == Fate::Failed(Failure::Cancelled)
-            && unfinished.as_deref() == Some(name)
+            && payout_of(&key) == Some(&unfinished)
             && let Some(mark) = mark_of(&key, &action)
         {
             owe_void(&book.connection, &mark)?;

@@ -79,7 +79,7 @@ struct Layer {
     system: *mut sqlite3_vfs,
 }
 
-/// An open database's methods. They stand behind the system's own state of that file.
+/// An open file's methods. They stand behind the system's own state of that file.
 #[repr(C)]
 struct Methods {
     changed: sqlite3_io_methods,
@@ -119,16 +119,23 @@ unsafe extern "C" fn open<const CHECKS: bool>(
     unsafe {
         let system = (*layer.cast::<Layer>()).system;
         let code = (*system).xOpen.expect("it is required")(system, name, file, flags, granted);
-        if code == ffi::SQLITE_OK && flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {
+        let is_journal = CHECKS && flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0;
+        if code == ffi::SQLITE_OK && (is_journal || flags & ffi::SQLITE_OPEN_MAIN_DB != 0) {
             let methods = file.byte_add(place_of_methods(system)).cast::<Methods>();
             let system = *(*file).pMethods;
-            let changed = sqlite3_io_methods {
-                // Later versions can map the file into memory, past `read`.
-                iVersion: 1,
-                xRead: Some(read::<CHECKS>),
-                xWrite: Some(write),
-                xDeviceCharacteristics: Some(characteristics),
-                ..system
+            let changed = match is_journal {
+                true => sqlite3_io_methods {
+                    xRead: Some(read_journal),
+                    ..system
+                },
+                false => sqlite3_io_methods {
+                    // Later versions can map the file into memory, past `read`.
+                    iVersion: 1,
+                    xRead: Some(read::<CHECKS>),
+                    xWrite: Some(write),
+                    xDeviceCharacteristics: Some(characteristics),
+                    ..system
+                },
             };
             methods.write(Methods { changed, system });
             (*file).pMethods = methods.cast();
@@ -165,6 +172,34 @@ unsafe extern "C" fn read<const CHECKS: bool>(
     match CHECKS && !page.ends_with(&checksum(page, offset)) {
         true => ffi::SQLITE_IOERR_DATA,
         false => code,
+    }
+}
+
+/// A page that is played back gets a new checksum, which would hide what had become of it in the
+/// journal. There it follows its number.
+unsafe extern "C" fn read_journal(
+    file: *mut sqlite3_file,
+    buffer: *mut c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    let mut number = [0; 4];
+    // SAFETY: SQLite gives `length` bytes, which a read that succeeds fills, and `number` has four.
+    let page = unsafe {
+        let read = system_methods(file).xRead.expect("it is required");
+        let mut code = read(file, buffer, length, offset);
+        if code == ffi::SQLITE_OK && length >= SMALLEST_PAGE {
+            code = read(file, number.as_mut_ptr().cast(), 4, offset - 4);
+        }
+        if code != ffi::SQLITE_OK || length < SMALLEST_PAGE {
+            return code;
+        }
+        slice::from_raw_parts(buffer.cast::<u8>(), length as usize)
+    };
+    let place = (i64::from(u32::from_be_bytes(number)) - 1) * i64::from(length);
+    match page.ends_with(&checksum(page, place)) {
+        true => ffi::SQLITE_OK,
+        false => ffi::SQLITE_IOERR_DATA,
     }
 }
 
