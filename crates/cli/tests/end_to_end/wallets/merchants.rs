@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use tally_node::testing::Conditions;
 use tally_timing::{SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP};
+use tally_wallet::{OpenWallet, Options, PaymentProof};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines},
     net::TcpStream,
@@ -81,7 +82,8 @@ async fn watch_prints_each_payment_once_across_a_crash_and_lets_a_refund_in() {
         shop.json(&["claim", "--receipt", &receipt]).await["amount"],
         50
     );
-    assert_eq!(watch.next().await["amount"], 50);
+    let garbled = watch.next().await;
+    assert_eq!(garbled["amount"], 50);
     let used = shop.run(&["claim", "--receipt", &receipt]).await;
     used.fails_with("has claimed that payment before");
 
@@ -93,7 +95,35 @@ async fn watch_prints_each_payment_once_across_a_crash_and_lets_a_refund_in() {
         .lines()
         .map(|line| serde_json::from_str(line).unwrap())
         .collect();
-    assert_eq!(lines, [first, second, third]);
+    assert_eq!(lines, [first, second, third, garbled]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn every_device_prints_a_wrongly_sealed_note_that_one_has_claimed() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let till = town.restore("till", &shop).await;
+    let mut unreadable: tally_kernel::Address = shop.address.parse().unwrap();
+    unreadable.sealing_key = tally_protocol::SealingKey::from_secret(&[1; 32]);
+    let to = unreadable.to_string();
+    // The first opens the account, and the second's marks take several transactions.
+    for (key, memo) in [("first", "tea".to_owned()), ("long", "x".repeat(100))] {
+        let pay = ["pay", &to, "50", "--key", key, "--memo", &memo];
+        issuer.json(&pay).await;
+        let receipt = town.write("receipt", issuer.run(&["receipt", key]).await.success());
+        shop.json(&["claim", "--receipt", &receipt]).await;
+        let printed = till.run(&["watch", "--once"]).await.success();
+        assert!(printed.contains(&memo), "it printed {printed:?}");
+    }
+    let printed = shop.run(&["watch", "--once"]).await.success();
+    assert_eq!(printed.lines().count(), 2);
+    let restored = town.restore("restored", &shop).await;
+    assert_eq!(restored.run(&["watch", "--once"]).await.success(), printed);
+    for device in [&shop, &till, &restored] {
+        assert_eq!(device.money().await, [100, 0, 0]);
+        assert_eq!(device.json(&["history"]).await.as_array().unwrap().len(), 2);
+    }
     town.network.finish().await;
 }
 
@@ -107,8 +137,15 @@ async fn watch_and_the_statement_go_on_past_a_note_that_only_another_device_coul
     let pay = ["pay", &unreadable.to_string(), "50", "--key", "garbled"];
     issuer.json(&pay).await;
     let receipt = issuer.run(&["receipt", "garbled"]).await.success();
-    let receipt = town.write("receipt", receipt);
-    shop.json(&["claim", "--receipt", &receipt]).await;
+    // Like an earlier release, it voids no marks.
+    let alone = Options {
+        alone: true,
+        ..Options::default()
+    };
+    let open = OpenWallet::open(&shop.file, alone).await.unwrap();
+    let receipt = PaymentProof::from_json(&receipt).unwrap();
+    open.claim_receipt(&receipt).await.unwrap();
+    open.close().await;
     issuer.pay(&shop, 7, &[]).await;
 
     for device in [&till, &town.restore("restored", &shop).await] {

@@ -85,10 +85,15 @@ impl OpenWallet {
                 let page = book.incoming(cursor, limit)?;
                 let end = page.last().map_or(0, |it| it.cursor);
                 let agreed = driver.store.listed.agreed();
-                Ok((book.unseen_between(cursor, end)?, agreed, page))
+                let mut unseen = BTreeSet::from_iter(book.unseen_between(cursor, end)?);
+                unseen.retain(|at| *at >= agreed);
+                let has_room = page.len() < limit;
+                let end = if has_room { i64::MAX as u64 } else { end };
+                unseen.extend(book.unseen_with_marks(cursor..end)?);
+                Ok((unseen, page))
             });
-            let (mut unseen, agreed, page) = read.await?;
-            unseen.retain(|at| *at >= agreed && !shown.contains(at));
+            let (unseen, page) = read.await?;
+            let unseen = Vec::from_iter(unseen.difference(&shown).copied());
             if unseen.is_empty() {
                 return Ok(page);
             }
@@ -99,7 +104,7 @@ impl OpenWallet {
         }
     }
 
-    /// Afterwards the wallet has each of these notes, unless it is sealed so that it cannot read it.
+    /// Afterwards the wallet has each of these notes, unless it can read it from neither its seal nor marks.
     async fn fetch_claimed(&self, positions: &[u64]) -> Result<(), Error> {
         for link in some_links(&self.client()) {
             match self.patiently(self.fetch_from(&link, positions)).await {
@@ -117,7 +122,7 @@ impl OpenWallet {
         let (height, _) = self.newest_block().await?;
         let call = Call::NotePaths(positions.to_vec()).at_least(height);
         let answer = link.call(call).await.map_err(unreachable)?.answer;
-        let page = NotesPage::try_from(answer).map_err(unreachable)?;
+        let mut page = NotesPage::try_from(answer).map_err(unreachable)?;
         let heights = BTreeSet::from_iter(page.notes.iter().map(|it| it.path.height));
         for height in heights {
             let block = self.ledger().block(height).await.map_err(unreachable)?;
@@ -130,6 +135,14 @@ impl OpenWallet {
         }
         let wanted = positions.to_vec();
         self.with(move |driver| {
+            let book = driver.store.book();
+            for (at, listed) in wanted.iter().zip(&mut page.notes) {
+                if let Some(note) = book.marked_note(*at, &listed.commitment)?
+                    && let Ok(output) = note.seal(&book.address()?)
+                {
+                    listed.sealed = output.sealed.into();
+                }
+            }
             let range = wanted[0]..wanted[wanted.len() - 1] + 1;
             let known = driver.store.book().notes_in(&range)?;
             let consumed = driver.store.book().consumed_in(&range)?;

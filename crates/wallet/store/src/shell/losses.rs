@@ -4,7 +4,9 @@ use std::mem;
 
 use tally_protocol::Hash;
 
-use super::{OpenWallet, answers::wait_for_all, claims::Wanted, driver::Driver};
+use super::{
+    OpenWallet, answers::wait_for_all, claims::Wanted, driver::Driver, note_marks::is_note_mark,
+};
 use crate::{Entry, Error, Key, payout::is_mark};
 
 /// What went with the blocks that the network has lost.
@@ -35,7 +37,9 @@ impl OpenWallet {
             let owed = book.owed_voids()?.into_iter().map(|it| it.key);
             Ok(Some(Loss {
                 payments: book.lost()?,
-                unvoided: owed.filter(|it| !is_mark(it)).collect(),
+                unvoided: owed
+                    .filter(|it| !is_mark(it) && !is_note_mark(it))
+                    .collect(),
                 can_void,
                 paid_after_all: book.paid_after_lost_voids()?,
             }))

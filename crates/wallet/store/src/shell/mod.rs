@@ -14,6 +14,7 @@ mod listening;
 mod lists;
 mod live;
 mod losses;
+mod note_marks;
 mod options;
 mod orders;
 mod payouts;

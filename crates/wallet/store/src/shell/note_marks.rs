@@ -1,0 +1,63 @@
+//! A note that is claimed from its receipt may be sealed so that no device can read it. So the claim
+//! first voids a few keys that spell the note out, for the account's other devices.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use tally_kernel::Note;
+use tally_protocol::{AccountId, Hash, decode, encode};
+
+use crate::{Book, Error, HeldNote, Key, MAX_KEY_BYTES};
+
+const PREFIX: &str = "note mark ";
+/// The number of each mark, which keeps them in order.
+const INDEX_DIGITS: usize = 2;
+
+/// After a loss of blocks, another note may have the position.
+fn stem(position: u64, commitment: &Hash) -> String {
+    format!("{PREFIX}{position} {}", hex::encode(&commitment.0[..3]))
+}
+
+pub(super) fn marks_of(held: &HeldNote) -> Vec<Key> {
+    let stem = stem(held.position, &held.commitment);
+    let bytes = encode(&held.note);
+    let parts =
+        bytes[size_of::<AccountId>()..].chunks((MAX_KEY_BYTES - stem.len() - INDEX_DIGITS) / 2);
+    let mark = |(index, part)| format!("{stem}{index:0INDEX_DIGITS$}{}", hex::encode(part));
+    let keys = parts.enumerate().map(|it| Key::new(&mark(it)));
+    Vec::from_iter(keys.map(|it| it.expect("it is short and plain")))
+}
+
+pub(super) fn is_note_mark(key: &Key) -> bool {
+    key.as_str().starts_with(PREFIX)
+}
+
+impl Book {
+    /// The positions of the notes that have marks, and that the account has claimed at these cursors
+    /// without this file having read them.
+    pub(super) fn unseen_with_marks(&self, cursors: Range<u64>) -> Result<Vec<u64>, Error> {
+        let position = |key: &Key| key.as_str()[PREFIX.len()..].split_once(' ')?.0.parse().ok();
+        let marked =
+            BTreeSet::<u64>::from_iter(self.voided_under(PREFIX)?.iter().filter_map(position));
+        if marked.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut unseen = self.unseen_between(cursors.start, cursors.end)?;
+        unseen.retain(|it| marked.contains(it));
+        Ok(unseen)
+    }
+
+    /// The note with that commitment, if the file has all of its marks.
+    pub(super) fn marked_note(
+        &self,
+        position: u64,
+        commitment: &Hash,
+    ) -> Result<Option<Note>, Error> {
+        let (stem, mut bytes) = (stem(position, commitment), encode(&self.address()?.account));
+        for mark in self.voided_under(&stem)? {
+            let part = mark.as_str().get(stem.len() + INDEX_DIGITS..);
+            bytes.extend(part.and_then(|it| hex::decode(it).ok()).unwrap_or_default());
+        }
+        let note = decode::<Note>("note", &bytes).ok();
+        Ok(note.filter(|it| it.commitment() == *commitment))
+    }
+}
