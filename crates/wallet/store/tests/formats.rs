@@ -353,6 +353,7 @@ fn a_memo_that_begins_with_a_month_or_a_year_is_no_end_of_an_amount() {
     for memo in [
         "5月工资",
         "12月奖金",
+        "13月薪",
         "5月分",
         "5월급여",
         "26年度",
@@ -364,7 +365,15 @@ fn a_memo_that_begins_with_a_month_or_a_year_is_no_end_of_an_amount() {
     for unit in ["50元", "50日元", "50원", "50月薪", "00월급"] {
         assert!(read(unit).is_err(), "{unit}");
     }
-    for thousands in ["25,000月薪", "1,250월급", "25,000年", "25,000每月工资"] {
+    for thousands in [
+        "25,000月薪",
+        "1,250월급",
+        "25,000年",
+        "25,000每月工资",
+        "25,000/month",
+        "1,250inr",
+        "25,000(net)",
+    ] {
         let row = format!("address,amount,memo\n@1,{thousands}");
         assert!(sheet(&row).is_err(), "{thousands}");
     }

@@ -30,7 +30,11 @@ use self::{
     connections::{Bounded, Place},
     webhooks::Webhook,
 };
-use super::{errors::ErrorReport, open::WalletArgs};
+use super::{
+    errors::ErrorReport,
+    open::{WalletArgs, report_loss},
+    watch::next_change,
+};
 use crate::process::shutdown_token;
 
 const OPENAPI: &str = include_str!("openapi.yaml");
@@ -92,6 +96,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         wallet: open,
         places: Semaphore::new(orders::MAX_UNDER_WAY),
     });
+    tokio::spawn(report_losses(api.clone()));
     let json = json!({
         "url": url,
         "token_file": token_file,
@@ -118,6 +123,14 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     };
     api.wallet.close().await;
     served
+}
+
+async fn report_losses(api: Arc<Api>) {
+    let mut events = api.wallet.events();
+    loop {
+        report_loss(&api.wallet).await;
+        next_change(&mut events).await;
+    }
 }
 
 fn routes(api: Arc<Api>, tokens: Tokens) -> Router {

@@ -14,7 +14,7 @@ use super::{
     answers::{JsonResult, Parameters},
     orders::Keyed,
 };
-use crate::wallet::{errors::ErrorReport, open::report_loss, watch::next_change};
+use crate::wallet::{errors::ErrorReport, watch::next_change};
 
 const MAX_PAGE: usize = 10_000;
 const USUAL_PAGE: usize = 100;
@@ -179,9 +179,8 @@ pub async fn incoming(
     let until = Instant::now() + Duration::from_millis(which.wait_ms);
     let mut events = api.wallet.events();
     loop {
-        let page = api.wallet.incoming(which.cursor, limit).await;
-        report_loss(&api.wallet).await;
-        let (page, changed) = (page?, next_change(&mut events));
+        let page = api.wallet.incoming(which.cursor, limit).await?;
+        let changed = next_change(&mut events);
         if !page.is_empty() || timeout_at(until, changed).await.is_err() {
             let next = page.last().map_or(which.cursor, |it| it.cursor);
             return Ok(Json(json!({"payments": page, "cursor": next})));

@@ -378,3 +378,23 @@ async fn a_key_whose_void_was_lost_is_paid_by_no_device() {
     let status = tablet.run(&rent).await.0.status;
     assert!(!status.success(), "the failed key is paid");
 }
+
+#[tokio::test]
+async fn a_server_that_only_pays_names_what_was_lost() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 100).await;
+    town.back_up().await;
+    shop.pay(&issuer, 7, &["--key", "wage"]).await;
+    town.lose_every_disk().await;
+    let log = town.path("log");
+    let server = Server::start_after(&format!("exec 2>'{}'", text(&log)), &shop, &[]).await;
+    let payment = json!({"to": issuer.address, "amount": 8, "key": "next"});
+    server.ok("POST /v1/payments", payment).await;
+    let is_named = async || {
+        fs::read_to_string(&log)
+            .unwrap()
+            .contains("wage")
+            .then_some(())
+    };
+    eventually("the server names the loss", is_named).await;
+}

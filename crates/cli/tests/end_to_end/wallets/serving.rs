@@ -31,7 +31,7 @@ impl Server {
     }
 
     /// With a shell's `setup` before it, such as a limit.
-    async fn start_after(setup: &str, merchant: &Person, options: &[&str]) -> Self {
+    pub async fn start_after(setup: &str, merchant: &Person, options: &[&str]) -> Self {
         let mut shell = Command::new("sh");
         shell.args(["-c", &format!(r#"{setup}; exec "$0" "$@""#), TALLY]);
         shell.args(["wallet", "--wallet", text(&merchant.file)]);

@@ -91,16 +91,17 @@ impl Cells {
                 3 => {
                     left.trim_start_matches('+').len() <= 3
                         && (is_unit(rest)
-                            || rest.starts_with(|it: char| it == ' ' || !it.is_ascii()))
+                            || rest.starts_with(|it: char| it == ' ' || !it.is_ascii())
+                            || !rest.contains(|it: char| it.is_ascii_digit()))
                 }
                 _ => false,
             }
     }
 }
 
-/// Whether the number is a month or a year, as in 5月工资. No currency begins so.
+/// Whether the number is a month or a year, as in 5月工资, or 13月薪 for a bonus. No currency begins so.
 fn is_date((number, text): (&str, &str)) -> bool {
-    let (text, is_month) = (text.trim_start(), matches!(number.parse(), Ok(1..=12)));
+    let (text, is_month) = (text.trim_start(), matches!(number.parse(), Ok(1..=16)));
     text.starts_with(['年', '년']) || (is_month && text.starts_with(['月', '월']))
 }
 
