@@ -16,7 +16,7 @@ Opening a wallet resumes its orders, and that raced the command's own call.
 
 With `Options::waits_for_first_call` the wallet does nothing until it is called. `tally wallet cancel` opens it so.
 
-An app's `load` still resumes at once, as documented, so a `cancel` after it races the payment.
+The bindings have the same option. Without it `load` resumes at once and `cancel` races the payment, as the manual says, and its answer is true either way.
 
 ## Tried and wrong guesses
 
@@ -24,7 +24,7 @@ Weighed and left: waiting for the first call in every wallet. An app that only l
 
 ## Test
 
-`a_wallet_that_is_opened_for_a_cancel_does_not_send_the_row_first` in [payrolls.rs](../../crates/cli/tests/end_to_end/wallets/payrolls.rs). It was seen to fail without the fix.
+`a_wallet_that_is_opened_for_a_cancel_does_not_send_the_row_first` in [payrolls.rs](../../crates/cli/tests/end_to_end/wallets/payrolls.rs). It was seen to fail without the fix. `test_a_wallet_that_is_loaded_for_a_cancel_does_not_send_the_payment_first` is the same in Python.
 
 ## Cost
 

@@ -28,6 +28,9 @@ pub struct Options {
     /// fails with no transaction, even while the provers are down.
     #[uniffi(default = false)]
     alone: bool,
+    /// Unfinished payments are resumed only after the first call, so that a `cancel` can come before them.
+    #[uniffi(default = false)]
+    waits_for_first_call: bool,
 }
 
 pub fn options(given: Option<Options>) -> Result<wallet::Options, WalletError> {
@@ -51,7 +54,7 @@ pub fn options(given: Option<Options>) -> Result<wallet::Options, WalletError> {
             .timeout_seconds
             .map_or(defaults.patience, Duration::from_secs),
         alone: given.alone,
-        waits_for_first_call: false,
+        waits_for_first_call: given.waits_for_first_call,
     })
 }
 

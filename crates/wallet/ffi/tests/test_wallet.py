@@ -296,3 +296,35 @@ def test_an_app_sees_its_connection_and_takes_a_new_client_file(tmp_path: Path) 
         time.sleep(0.05)
     shop.release()
     assert Wallet.load(str(tmp_path / "shop"), options).sync().unclaimed == 7
+
+
+def test_a_record_is_compared_with_anything(tmp_path: Path) -> None:
+    wallet = funded(tmp_path / "wallet", new_phrase())
+    wallet.pay(Payment(key="tea", to=wallet.address(), amount=1))
+    assert wallet.cancel("tea") not in [None, "tea", wallet.balance()]
+    assert wallet.cancel("tea") == wallet.cancel("tea")
+
+
+def test_a_wallet_that_is_loaded_for_a_cancel_does_not_send_the_payment_first(
+    tmp_path: Path,
+) -> None:
+    path = tmp_path / "wallet"
+    wallet, nobody = funded(path, new_phrase()), socket.socket()
+    wallet.claim()
+    nobody.bind(("127.0.0.1", 0))
+    moved = json.loads(NETWORK)
+    moved["gateways"] = [f"127.0.0.1:{nobody.getsockname()[1]}"] * len(moved["gateways"])
+    wallet.set_network(json.dumps(moved))
+    wallet.release()
+    wallet = Wallet.load(str(path), Options(timeout_seconds=1, give_up_seconds=3000))
+    to = wallet.address()
+    with pytest.raises(WalletError.Unknown):
+        wallet.pay(Payment(key="rent", to=to, amount=5))
+    wallet.release()
+    command, network = [os.environ["TALLY"], "wallet"], os.environ["TALLY_NETWORK"]
+    subprocess.run([*command, "-w", str(path), "network", f"{network}/client.json"], check=True)
+    wallet = Wallet.load(str(path), Options(waits_for_first_call=True))
+    # A payment that was sent would have had the time to commit.
+    for number in range(3):
+        subprocess.run([*command, "pay", to, "1", "--key", f"{to[-9:]} {number}"], check=True)
+    assert wallet.cancel("rent") is None

@@ -3,7 +3,7 @@
 import os
 from typing import TYPE_CHECKING
 
-from . import _buffer
+from . import _buffer, _equality
 from ._generated.tally_wallet import (
     Balance,
     Claimed,
@@ -48,6 +48,7 @@ else:
     from ._generated.tally_wallet import WalletError
 
 _buffer.install()
+_equality.install()
 os.register_at_fork(after_in_child=drop_inherited_locks)
 
 __all__ = [
