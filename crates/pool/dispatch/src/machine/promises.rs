@@ -83,13 +83,16 @@ impl Dispatcher {
 
     /// A promised payment of a light account waits for no place that is still to come. A burst could
     /// bring any number of jobs before that, and neither their quotes nor its own would count the other.
-    pub(super) fn let_none_pass(&mut self, now: Time, key: JobKey) {
+    pub(super) fn let_none_pass(&mut self, latest: Time, key: JobKey) {
         let entry = &self.jobs[&key];
         if let Some((Class::Payment, rank)) = entry.queued_as()
             && entry.due.is_some()
             && !rank.is_heavy
+            && rank.place > latest
         {
-            self.queue_at(key, Class::Payment, rank.place.min(now), false);
+            let account = entry.applicant.account;
+            self.queue_at(key, Class::Payment, latest, false);
+            self.wind_back(account);
         }
     }
 

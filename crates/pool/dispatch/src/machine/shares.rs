@@ -148,6 +148,22 @@ impl Dispatcher {
         }
     }
 
+    /// A light account owes nothing for the places that its payments have left for earlier ones.
+    pub(super) fn wind_back(&mut self, account: u64) {
+        let Some(light) = self
+            .shares
+            .accounts
+            .get_mut(&account)
+            .filter(|it| !it.is_heavy)
+        else {
+            return;
+        };
+        let payments = light.jobs.iter().filter(|it| it.class == Class::Payment);
+        let ends = payments.filter_map(|it| Some(self.jobs[&it.key].queued_as()?.1.place + it.gap));
+        let next = &mut light.next_place[Class::Payment];
+        *next = ends.max().map_or(*next, |it| it.min(*next));
+    }
+
     fn quote_if_put_back(&mut self, now: Time, key: JobKey, from: Time) {
         if self.rank_of(key).place > from + self.config.min_come_back {
             self.quote(now, key);
@@ -166,12 +182,16 @@ impl Dispatcher {
             jobs.sort_by_cached_key(|job| (job.nonce, self.rank_of(job.key)));
             let mut next_place = ByClass::<Time>::default();
             let mut last_nonce = ByClass::<Option<u64>>::default();
+            let mut last_place = Time::ZERO;
             for (index, job) in jobs.into_iter().enumerate() {
                 let rank = self.rank_of(job.key);
                 let place = (rank.place.max(next_place[job.class])).min(now + MAX_SENIORITY);
                 let is_heavy = rank.is_heavy || index >= LIGHT_JOBS;
                 self.queue_at(job.key, job.class, place, is_heavy);
-                self.let_none_pass(now, job.key);
+                self.let_none_pass(rank.place.max(last_place).min(now), job.key);
+                if job.class == Class::Payment {
+                    last_place = self.rank_of(job.key).place;
+                }
                 self.quote_if_put_back(now, job.key, rank.place);
                 // A rival that was put back costs its share, and holds back no later nonce.
                 if last_nonce[job.class].replace(job.nonce) != Some(job.nonce) {
@@ -214,6 +234,8 @@ impl Dispatcher {
         let place_of = |key| Some(self.jobs[&key].queued_as()?.1.place);
         let (place, is_heavy) = self.shares.add(account, job, earliest, place_of);
         self.queue_at(key, class, place.min(now + MAX_SENIORITY), is_heavy);
+        // One that has moved here was promised before its check.
+        self.let_none_pass(earliest, key);
     }
 
     /// Only one job of a nonce can commit, and its owner wants the newest: a cancel, or a payment

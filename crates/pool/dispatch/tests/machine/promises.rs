@@ -225,3 +225,62 @@ fn a_burst_of_short_chains_is_promised_no_more_than_the_pool_can_prove() {
         assert!(promised.len() >= 200, "{}", promised.len());
     }
 }
+
+fn checked(time_left: Duration, request: Request) -> Request {
+    Request {
+        time_left,
+        check: true,
+        ..request
+    }
+}
+
+#[test]
+fn payments_that_were_promised_leave_no_debt_to_their_accounts_next() {
+    let mut pool = Pool::new(2, 1);
+    (1000..1020).for_each(|it| pool.ask(payment(it)));
+    for step in 0..300 {
+        if step % 6 == 0 {
+            let nonce = step / 6 + 1;
+            pool.ask(checked(secs(120), link(payment(nonce), 1, nonce)));
+            pool.run(ms(20));
+            pool.input(|machine, now| machine.handle_promise(now, nonce.into()));
+            pool.run(ms(80));
+        } else {
+            pool.ask(checked(secs(120), payment(2000 + step)));
+            pool.run(ms(100));
+        }
+    }
+    pool.ask(checked(secs(120), link(payment(51), 1, 51)));
+    pool.run(ms(20));
+    let longest = pool.longest_waits.get(&51).copied();
+    assert!(longest < Some(secs(8)), "{longest:?}");
+}
+
+/// They come with their promises, and are checked afterwards.
+#[test]
+fn no_later_job_passes_short_chains_that_have_moved() {
+    for nonces in [[1, 2, 3, 4], [4, 3, 2, 1]] {
+        let mut pool = Pool::new(2, 1);
+        pool.run(secs(5));
+        let mut numbers = Vec::new();
+        for (account, nonce) in (0..38).flat_map(|it| nonces.map(|nonce| (it, nonce))) {
+            let number = 4 * account + nonce;
+            let moved = Request {
+                waited: secs(3),
+                check: true,
+                ..link(payment(number), account, nonce)
+            };
+            promise_for(&mut pool, secs(25), moved);
+            numbers.push(number);
+        }
+        for number in 1000..1250 {
+            pool.ask(Request {
+                waited: secs(2),
+                ..checked(secs(120), payment(number))
+            });
+        }
+        pool.run(secs(25));
+        numbers.retain(|it| pool.answer(*it) != Some(Answer::Proved(*it)));
+        assert!(numbers.is_empty(), "{} were dropped", numbers.len());
+    }
+}
