@@ -2,17 +2,11 @@
 
 import asyncio
 import os
-import ssl
 import time
-from itertools import islice
 
-from tally.v1 import public_pb2 as api
-
-from harness.api import Caller, accounts, connect, payment, replies, word
+from harness.api import Caller, accounts, payment
 from harness.network import OPENING_BALANCE, Network
-from harness.program import until
 from harness.verdict import expect, known
-from protocol.datagrams import framed
 from protocol.pages import proved_page
 from protocol.transactions import Note, Reclaim
 
@@ -49,23 +43,3 @@ async def test_filling_a_mailbox_costs_money(net: Network) -> None:
     await caller.commit(payment(payer, tip, page=page, pays=[], consumes=consumes))
     cost = OPENING_BALANCE - payer.state.balance
     expect(cost, f"{len(notes)} notes were put in another's mailbox for nothing")
-
-
-@known("record-8")
-async def test_new_connections_do_not_renew_the_limit_on_bad_witnesses(net: Network) -> None:
-    net.init().start().ready()
-    caller, (payer,) = Caller(net), accounts(net)
-    model = payment(payer, await caller.tip()).intent._replace(old_commitment=bytes(32))
-    intents = (model._replace(account=os.urandom(32)).encode() for _ in range(900))
-    calls = [
-        api.Call(id=number, prove={"intent": intent, "sealed_witness": os.urandom(100)})
-        for number, intent in enumerate(intents, 1)
-    ]
-
-    def is_limited(session: ssl.SSLSocket) -> bool:
-        session.sendall(framed(api.Calls(calls=calls)))
-        return "RATE_LIMITED" in [word(it) for it in islice(replies(session), len(calls))]
-
-    first = connect(net, "tally/2")
-    until(lambda: is_limited(first))
-    expect(is_limited(connect(net, "tally/2")), "its next connection had 900 more judged")

@@ -184,6 +184,8 @@ pub const NOTES_LINGER: Duration = part(SLOWEST_ROUND_TRIP, 10, 1);
 pub const BUDGET_BURST: Duration = Duration::from_secs(5);
 /// A forged proof or a bad witness: 200 a second, or 2% of a core.
 pub const JUNK_COST: Duration = Duration::from_millis(5);
+/// While all connections together send more of those, each that sends one is refused for at least this long.
+pub const JUNK_PAUSE: Duration = RETRY_PAUSE;
 /// A refusal that asks for a retry: 200 a second.
 pub const REFUSAL_COST: Duration = Duration::from_millis(5);
 /// In a surge every wallet of a back end is owed one of these: 5,000 a second.

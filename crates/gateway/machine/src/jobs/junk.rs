@@ -7,10 +7,19 @@ use foldhash::HashSet;
 use tally_api::{Cause, Refusal};
 
 use super::{Ending, Jobs};
-use crate::{Caller, Client, budget::Budget, chain::Chain, limits::JUNK_COST, outbox::Outbox};
+use crate::{
+    Caller, Client,
+    budget::Budget,
+    chain::Chain,
+    limits::{BUDGET_BURST, JUNK_COST, JUNK_PAUSE},
+    outbox::Outbox,
+};
 
 /// A purge looks at every job, so with this pause it takes under a tenth of the time.
 const PURGE_PAUSE_PER_JOB: Duration = Duration::from_nanos(200);
+
+/// Pays for every connection's bad jobs.
+const CONNECTIONS: Client = Client::Connection(u64::MAX - 2);
 
 #[derive(Default)]
 pub(super) struct Junk {
@@ -22,7 +31,16 @@ pub(super) struct Junk {
 
 impl Junk {
     /// An address may be forged, so all datagrams share one allowance besides.
+    ///
+    /// Connections cost little too, so they share another. Past that, one has no allowance of its own,
+    /// and one that sends no bad job notices nothing.
     pub fn found(&mut self, now: Instant, client: Client) {
+        if matches!(client, Client::Connection(_)) {
+            if self.budget.is_spent(now, CONNECTIONS) && !self.budget.is_spent(now, client) {
+                self.budget.spend(now, client, BUDGET_BURST + JUNK_PAUSE);
+            }
+            self.budget.spend(now, CONNECTIONS, JUNK_COST);
+        }
         let shared = Some(client.holder()).filter(|it| *it != client);
         for payer in shared.into_iter().chain([client]) {
             self.budget.spend(now, payer, JUNK_COST);

@@ -425,3 +425,38 @@ fn a_burst_of_bad_witnesses_is_withdrawn_at_the_limit_but_not_a_job_that_another
         assert_eq!(world.figures().job_bytes, 0);
     }
 }
+
+/// Each of `connections` sends a burst of `each`, `apart_ms` after the last, and then an owner pays.
+fn bad_witnesses_judged(connections: u32, each: u32, apart_ms: u64) -> usize {
+    let (mut world, mut sent) = (World::new(), Vec::new());
+    for connection in 1..=connections {
+        world.client = Client::Connection((100 + connection).into());
+        for account in connection * each..(connection + 1) * each {
+            sent.push(world.prove_with(&world.first(100 + account), b"junk", 0));
+        }
+        world.run(apart_ms);
+    }
+    world.run(700);
+    world.client = OWNER;
+    let intent = world.first(1);
+    let owner = world.prove(&intent);
+    world.run(700);
+    world.receipt(&owner, &intent);
+    let judged = sent.iter().filter(|it| it.cause() == Cause::BadWitness);
+    judged.count()
+}
+
+#[test]
+fn new_connections_do_not_renew_the_allowance_for_bad_witnesses() {
+    let judged = bad_witnesses_judged(5, 900, 200);
+    // A second earns 200 more, and each connection has its first judged.
+    assert!(judged <= 1001 + 200 + 5, "{judged}");
+}
+
+/// record-8. Nothing tells a stranger's first call from a new phone's.
+#[test]
+#[should_panic(expected = "each connection had one judged")]
+fn a_connection_for_each_bad_witness_does_not_pass_the_allowance() {
+    let judged = bad_witnesses_judged(2000, 1, 0);
+    assert!(judged < 2000, "each connection had one judged");
+}
