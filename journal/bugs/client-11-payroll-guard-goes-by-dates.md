@@ -25,7 +25,7 @@ early.
 ## Test
 
 `an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients` has the dates, and the end of
-`a_paid_row_that_moves_into_an_unpaid_rows_place_is_refused` the name. The first cannot be built on 71001ba, where the guard took only a date.
+`a_paid_row_that_moves_into_an_unpaid_rows_place_is_refused` the name. The first cannot be built on 71001ba, where the guard took only a date. It was seen to fail with the count of blocks taken out of the guard.
 
 ## Cost
 

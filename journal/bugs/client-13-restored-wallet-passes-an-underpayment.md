@@ -18,7 +18,7 @@ A model that tested the clients.
 
 ## Test
 
-The test of duplicates and underpayments in [books.rs](../../crates/cli/tests/end_to_end/wallets/books.rs) now checks the restored device too, and failed before the fix.
+`a_small_payment_under_a_requests_id_does_not_make_the_real_one_a_duplicate` in [books.rs](../../crates/cli/tests/end_to_end/wallets/books.rs) now checks the restored device too, and failed before the fix.
 
 ## Cost
 

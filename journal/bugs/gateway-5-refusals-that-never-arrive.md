@@ -18,7 +18,7 @@ A message over 8 MiB ended a TLS session with no `TOO_LARGE`, so a client took i
 
 ## Test
 
-`a_message_that_cannot_be_read_is_refused_before_its_session_ends` and `a_unary_call_of_a_later_release_is_unavailable` in [bounds.rs](../../crates/net/api/tests/bounds.rs). The test of internal ports knew an admitted caller by `UNIMPLEMENTED`, and now also by this refusal.
+`a_message_that_cannot_be_read_is_refused_before_its_session_ends` and `a_unary_call_of_a_later_release_is_unavailable` in [bounds.rs](../../crates/net/api/tests/bounds.rs). The first was seen to fail with its fix taken out. The test of internal ports knew an admitted caller by `UNIMPLEMENTED`, and now also by this refusal.
 
 ## Cost
 

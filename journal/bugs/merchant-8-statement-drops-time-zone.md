@@ -18,7 +18,7 @@ Any offset but that of UTC is refused, as it was without a fraction. A time with
 
 ## Test
 
-`a_time_is_in_utc_and_as_exact_as_it_is_written` in [history.rs](../../crates/cli/src/wallet/history.rs).
+`a_time_is_in_utc_and_as_exact_as_it_is_written` in [history.rs](../../crates/cli/src/wallet/history.rs). It was seen to fail with the check of the offset taken out.
 
 ## Cost
 

@@ -30,7 +30,8 @@ The trace before this fix showed the same of 18 of the 20 slowest, which explain
 - The earlier entry guessed at waits far over their quotes. We saw no sign of that, nor of overtaking. The pool's rule covers what a quote cannot know: payments that pass a claim, tickets, and a pool that shrinks.
 - Silence, or `pending`, would hide the wait from older wallets, which need it to replace a hurried attempt. Refusing the job outright would fail payments that a growing pool makes.
 
-**Tests.** [quotes.rs](../../crates/gateway/machine/tests/rules/quotes.rs), the dispatcher's [promises.rs](../../crates/pool/dispatch/tests/machine/promises.rs), and the three last added to the wallet's pool.rs. Each fails with its fix taken out.
+**Tests.** Among them are `a_job_is_accepted_only_if_its_wait_ends_well_before_its_deadline_and_its_patience`, `a_promised_job_that_is_overtaken_is_proved_in_time_and_no_sooner_than_it_must_be` and `a_payment_is_not_called_accepted_while_an_attempt_that_it_dropped_may_take_its_nonce`.
+They are in [quotes.rs](../../crates/gateway/machine/tests/rules/quotes.rs), the dispatcher's [promises.rs](../../crates/pool/dispatch/tests/machine/promises.rs), and the three last added to the wallet's pool.rs. Each fails with its fix taken out.
 The case of 60 raw payments on real processes fails on 04ffbbc, and passes now.
 
 Six tests of the gateway had jobs accepted on quotes that they could not afford. Their pool now quotes less than it takes, and two have 4 s of patience in place of 2 and 3.

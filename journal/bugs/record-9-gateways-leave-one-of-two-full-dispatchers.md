@@ -47,6 +47,8 @@ These failed before the fix:
 - `when_both_links_are_full_neither_is_left_for_being_a_little_fuller` and `of_two_slow_links_the_one_with_room_gets_more_of_the_jobs` in [main.rs](../../crates/pool/prover/tests/limping/main.rs)
 - both tests in [health.rs](../../crates/pool/link/src/health.rs)
 
+What remains is `test_neither_of_two_equally_slow_dispatchers_is_left`, which is expected to fail.
+
 ## Cost
 
 While every other dispatcher is slow, a sick one is left half a second later, or at 30 blocks behind in place of 10. Gateways that see different delays send some copies of a job to different dispatchers, which proves them twice.

@@ -20,7 +20,7 @@ Raising them alone would have let a stranger hold 64 times as many streams that 
 
 ## Test
 
-`a_grpc_connection_carries_thousands_of_calls_after_many_were_cancelled_at_once` in [links.rs](../../crates/net/node/tests/links.rs), and `streams_that_bring_nothing_are_bounded_and_one_address_gets_half_of_a_port` in [bounds.rs](../../crates/net/api/tests/bounds.rs).
+`a_grpc_connection_carries_thousands_of_calls_after_many_were_cancelled_at_once` in [links.rs](../../crates/net/node/tests/links.rs), and `streams_that_bring_nothing_are_bounded_and_one_address_gets_half_of_a_port` in [bounds.rs](../../crates/net/api/tests/bounds.rs). The first was seen to fail with the old limits put back.
 
 ## Cost
 
