@@ -235,6 +235,9 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - core-5: [One damaged checkpoint kept a restarted network down for good](bugs/core-5-one-damaged-checkpoint-stops-a-restart.md)
 - core-6: [Sound replicas declared a loss of blocks that never happened](bugs/core-6-false-loss-of-blocks.md)
 - core-7: [A passing read error at a start cut a sound log](bugs/core-7-passing-read-error-cuts-the-log.md)
+- counter-1: [One lost page gave a request another's amount](bugs/counter-1-lost-page-gives-a-request-another-amount.md)
+- counter-2: [25,000/month paid 25, and 13月薪 was refused](bugs/counter-2-thousands-before-a-word.md)
+- counter-3: [Serve named no lost payment unless incoming was called](bugs/counter-3-serve-names-no-loss.md)
 - drill-1: [A rollback to before a resume is served while the leader waits for the date](bugs/drill-1-rollback-before-a-resume-is-served.md)
 - drill-2: [A silent disk from before a loss chooses the chain of a restore](bugs/drill-2-stale-disk-chooses-the-chain-of-a-restore.md)
 - drill-3: [After whole folders go back to before a removal, nothing names the resume](bugs/drill-3-rollback-before-a-removal-names-no-way-out.md)
@@ -242,6 +245,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - drill-5: [An upgrade just after an old resume splits the replicas into two chains](bugs/drill-5-upgrade-just-after-an-old-resume.md)
 - drill-6: [`replicas move` is refused while the others wait for that replica (open)](bugs/drill-6-move-is-refused-at-the-gate.md)
 - drill-7: [No witness was heard after a rollback to before a change of replicas' keys](bugs/drill-7-witness-is-deaf-across-a-change-of-keys.md)
+- file-1: [Version 6 of the wallet file was changed in place](bugs/file-1-version-6-changed-in-place.md)
 - gateway-1: [Any account holder could abort a quiet gateway](bugs/gateway-1-late-jobs-abort-the-gateway.md)
 - gateway-2: [A longer patience was accepted and ignored](bugs/gateway-2-longer-patience-is-accepted-and-ignored.md)
 - gateway-3: [An accepted child was dropped while a control held its parent](bugs/gateway-3-accepted-child-dropped-under-a-control.md)
@@ -343,6 +347,7 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - purse-4: [Commands hung beside an earlier release's `serve`](bugs/purse-4-commands-hang-beside-an-old-serve.md)
 - purse-5: [A `cancel` exited with 3 and was not saved](bugs/purse-5-offline-cancel-exits-3-and-is-not-saved.md)
 - purse-6: [A later call took a list's money between its two rounds](bugs/purse-6-list-loses-its-money-between-rounds.md)
+- python-1: [Comparing a record with None raised AttributeError](bugs/python-1-record-compared-with-none.md)
 - queue-1: [Accepted claims that fall due starve accepted payments](bugs/queue-1-due-claims-starve-accepted-payments.md)
 - queue-2: [A job that was held in the pool hears "accepted" before its quote](bugs/queue-2-held-child-is-accepted-before-its-quote.md)
 - record-1: [After all replicas stopped at the peak, outcomes came late and gateways were overloaded twice](bugs/record-1-outcomes-come-late-after-an-outage.md)
@@ -417,6 +422,9 @@ See also [what the fixes cost](cost-of-the-fixes.md) and the reviews of the test
 - surge-3: [Ctrl-C of `tally up` in a backlog takes 30 s and fails](bugs/surge-3-ctrl-c-of-tally-up-hangs-and-fails.md)
 - surge-4: [A payment waits behind its claim's spare copy, and expires](bugs/surge-4-payment-waits-behind-its-claims-twin.md)
 - surge-5: [A stopping gateway stays long after its jobs' deadlines](bugs/surge-5-gateway-outstays-a-stopped-network.md)
+- surge-6: [Promised payments ran up their account's clock](bugs/surge-6-promised-payments-run-up-their-accounts-clock.md)
+- surge-7: [Later jobs passed accepted chains that had moved](bugs/surge-7-later-jobs-pass-chains-that-have-moved.md)
+- surge-8: [Long chains are promised more than their share can prove](bugs/surge-8-long-chains-are-promised-too-much.md)
 - tests-1: [A moment's lag had a change of replicas refused](bugs/tests-1-a-moments-lag-refuses-a-change.md)
 - tests-2: [The links' tests failed when the machine paused](bugs/tests-2-links-tests-depend-on-the-machine.md)
 - tests-3: [Two tests that count a payment's packets depended on the machine](bugs/tests-3-packet-counts-depend-on-the-machine.md)

@@ -18,7 +18,7 @@ They are version 7 ([migrate.rs](../../crates/wallet/store/src/store/migrate.rs)
 
 ## Test
 
-`a_wallet_of_version_6_opens_whole_and_keeps_an_order_that_is_dropped` in [migration.rs](../../crates/wallet/store/tests/migration.rs), on a file that 1c8e7297 wrote. It was seen to fail without the step.
+`a_wallet_of_version_6_opens_whole_and_keeps_an_order_that_is_dropped` in [migration.rs](../../crates/wallet/store/tests/migration.rs), on a file that 1c8e7297 wrote. It was seen to fail without the step. On a live network, a file of that program gave the same history, repeated its key and paid a new one.
 
 ## Cost
 

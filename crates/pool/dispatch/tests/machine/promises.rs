@@ -284,3 +284,45 @@ fn no_later_job_passes_short_chains_that_have_moved() {
         assert!(numbers.is_empty(), "{} were dropped", numbers.len());
     }
 }
+
+/// surge-8.
+#[test]
+#[should_panic(expected = "promises are broken")]
+fn long_chains_are_promised_no_more_than_their_share_can_prove() {
+    let (mut pool, time_left, mut promised) = (Pool::new(10, 1), secs(40), Vec::new());
+    (5000..5200).for_each(|it| pool.ask(payment(it)));
+    for account in 0..100 {
+        let number = |nonce| 10 * account + nonce;
+        for nonce in 1..=10 {
+            let request = link(payment(number(nonce)), account, nonce);
+            pool.ask(checked(time_left, request));
+        }
+        pool.run(ms(20));
+        for number in (1..=10).map(number) {
+            let quote = pool.quotes.iter().rfind(|it| it.0 == number).map(|it| it.1);
+            if quote.max(pool.longest_waits.get(&number).copied())
+                > Some(longest_promise(time_left))
+            {
+                break;
+            }
+            pool.input(|machine, now| machine.handle_promise(now, number.into()));
+            promised.push(number);
+        }
+    }
+    for number in 10_000..13_000 {
+        promise_for(
+            &mut pool,
+            secs(120),
+            link(payment(number), number / 4, number % 4 + 1),
+        );
+    }
+    pool.run(time_left);
+    let count = promised.len();
+    promised.retain(|it| pool.answer(*it) != Some(Answer::Proved(*it)));
+    assert!(
+        promised.is_empty(),
+        "promises are broken: {} of {count}",
+        promised.len()
+    );
+    assert!(count >= 400, "{count}");
+}

@@ -22,7 +22,7 @@ The test first offered more than the pool could prove, and so failed with the fi
 
 ## Test
 
-`payments_that_were_promised_leave_no_debt_to_their_accounts_next` in [promises.rs](../../crates/pool/dispatch/tests/machine/promises.rs) was seen to fail without the fix.
+`payments_that_were_promised_leave_no_debt_to_their_accounts_next` in [promises.rs](../../crates/pool/dispatch/tests/machine/promises.rs) was seen to fail without the fix. The finder's script passes, with no payment over 2.4 s.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Neither its check nor the ordering of its chain puts a light account's promised 
 
 ## Test
 
-`no_later_job_passes_short_chains_that_have_moved` in [promises.rs](../../crates/pool/dispatch/tests/machine/promises.rs) failed without the fix, with 52 of 152 dropped.
+`no_later_job_passes_short_chains_that_have_moved` in [promises.rs](../../crates/pool/dispatch/tests/machine/promises.rs) failed without the fix, with 52 of 152 dropped. In one run of the finder's script none of 159 expired.
 
 ## Cost
 
