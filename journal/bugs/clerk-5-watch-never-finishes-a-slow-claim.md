@@ -24,6 +24,8 @@ Weighed and left: no limit, with which another command's minute of waiting could
 
 `watch_finishes_a_slow_claim_while_others_keep_wanting_the_wallet` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs). It was seen to fail without the fix. On a link twice as fast a claim slipped through within its minute, so it takes about 20 s.
 
+What remains is `test_watch_finishes_a_very_slow_claim_beside_steady_commands`, which is expected to fail. At its 8 kB/s, two of four other commands also failed after their minute. At 10 kB/s the claim got through, and at 6 kB/s it had not in 150 s even with no other command.
+
 ## Cost
 
 On a slow link other commands wait up to 30 s longer for the file.

@@ -95,3 +95,28 @@ async def test_another_accounts_cursor_is_refused(net: Network) -> None:
     shops[1]("claim")
     went_on = shops[1].attempt("watch", "--once", "--cursor", cursor)
     expect(went_on.returncode != 0, f"it takes {cursor}, and prints {went_on.stdout!r}")
+
+
+@known("clerk-5")
+def test_watch_finishes_a_very_slow_claim_beside_steady_commands(net: Network) -> None:
+    """The link carries 8 kB a second. With no other command, it prints after about 70 s."""
+    net.init(gateways=1).start().ready()
+
+    def slowly(piece: bytes, _: bool) -> bytes:
+        time.sleep(len(piece) / 8_000)
+        return piece
+
+    bank, till = issuer(net), Device(net, "till").new()
+    payroll = net.scratch / "payroll.csv"
+    payroll.write_text("address,amount\n" + f"{till.address},1\n" * 600)
+    bank("payout", payroll)
+    till("balance")
+    link = relay(net, "gateway-0", lambda near, far: copy(near, far, slowly))
+    client = client_file(net, [link])
+    till.attempt("network", client).check_returncode()
+    till.spawn("watch")
+    end = time.monotonic() + 130
+    while time.monotonic() < end and '"amount"' not in till.log.read_text():
+        time.sleep(1)
+        till.attempt("network", client)
+    expect('"amount"' in till.log.read_text(), "it has printed nothing in two minutes")
