@@ -1,0 +1,24 @@
+# Fresh tests of the fixes
+
+What was tried against each fix on real processes, and what held. Each find has its file in [bugs](../bugs).
+
+- [One history, and backups](history-and-backups.md)
+- [Paid once, and a shop's books](wallets-and-shops.md)
+- [Accepted](accepted.md)
+- [Keys and controls](keys-and-controls.md)
+- [The last fixes to wallets, gateways and the pool](last-fixes.md)
+
+Earlier tests of fixes recorded only their finds. These tables were begun when an audit could not tell, for 120 of 146 bugs, whether anybody had tried to break the fix.
+
+## The bugs' own scripts
+
+That audit, by a model that wrote none of the fixes, ran the script of every bug of 71001ba on 1c8e7297, in each of its modes. Of 189 modes, 185 found the product right on their last run.
+
+- client-7, in both modes, and gateway-4 showed what the README's known issues say.
+- history-2 gave no verdict with its 500,000 jobs on 4 cores, where it asks for 6. With 150,000 it was right.
+- Seven scripts had to be adapted to the changed product: backup-5, client-6, gateway-2, gateway-7, history-1, reports-1 and reports-7.
+- The first pass overloaded its cores, and about 20 modes were run again. A mode of gateway-6, and operator-11, had found the product wrong under that overload.
+
+## Payroll files
+
+At 1c8e7297, `payout --check` read 60 variants of a payroll of three rows, as spreadsheets and people save them. None was misread: 28 gave the clean file's result, and 32 were refused with the row or the cause.
