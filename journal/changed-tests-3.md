@@ -179,3 +179,14 @@ We ran 32 of the new end-to-end tests two to six times, and 7 later ones twice, 
   `accept_in_an_outage` now waits for that, which also covers two older tests. We did not run it again.
 - **`watch_finishes_a_slow_claim…` rests on the machine's clock.** Its claim takes about 20 s of the 60 s that it has, and begins again if nothing moves for 1.5 s. It passed 18 runs of 18, with twelve networks on two cores.
 - `a_drills_folder_orders_nothing…` ends its stall after a sleep. A bad timing would make it pass without meeting the race, and not fail. It passed the same 18 runs.
+
+### From 83e8bab5 to 72cfdfea
+
+Another model that wrote none of them read these.
+
+| Test | Verdict |
+|---|---|
+| `watch_prints_each_payment_once…` | **Stricter.** The other device must now print the wrongly sealed note too |
+| `watch_and_the_statement_go_on…` | **As strict.** It claims without marks, as an earlier release does, so the other devices still meet a note that they cannot read |
+| `a_damaged_newer_or_foreign_file_is_refused` | **Stricter.** It follows the file's version, and flips one more bit |
+| record-8's case among the known issues | Deleted, since its bug is fixed. What is left of record-8 has a Rust test that is expected to fail |
