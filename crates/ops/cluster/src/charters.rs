@@ -57,7 +57,7 @@ pub(crate) struct KeyRecord {
     /// The pool's key that was in force, and not in this folder, when it last made a new one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lost_pool_key: Option<SealingKey>,
-    /// Replacements of `pool` or a prover's key whose first step has begun and not ended.
+    /// The replacements in two steps whose first has begun and not ended.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub half_made: BTreeSet<String>,
     /// To be ordered again after a loss of blocks.

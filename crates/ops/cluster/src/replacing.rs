@@ -142,7 +142,7 @@ impl Operator {
     }
 
     /// The provers' folders may lack the new key, and no status shows that of an unlisted prover.
-    fn check_is_made(&self, what: &str) -> Result<()> {
+    pub(crate) fn check_is_made(&self, what: &str) -> Result<()> {
         ensure!(
             !self.read_key_record()?.half_made.contains(what),
             "a replacement of {what} was cut off: run it again without --finish first"
@@ -160,7 +160,9 @@ impl Operator {
             "no new pool key has been made: leave out --finish first"
         );
         self.check_upgraded(&[]).await?;
-        self.check_has_provers_keys(&self.catch_up().await?)?;
+        let mut reports = self.catch_up().await?;
+        reports.retain(|it| !dead.contains(&it.node.to_string()));
+        self.check_has_provers_keys(&reports)?;
         let has_it = |it: &NodeReport| it.status.details["pool_key"] == key.to_string();
         let holds = |it: Peer| match it.role {
             Role::Prover => Holding::Yes,

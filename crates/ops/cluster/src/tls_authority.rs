@@ -16,6 +16,7 @@ const PREPARED: &str = "new-authority";
 /// The same folder, while its files are moved into place.
 const ORDERED: &str = "ordered-authority";
 const SECRETS: &str = "secrets";
+const TLS_AUTHORITY: &str = "tls-authority";
 
 impl Operator {
     /// Has everyone trust a new TLS authority beside the old, and renews every certificate under it.
@@ -39,12 +40,14 @@ impl Operator {
         self.key_record(|record| {
             record.serial = record.serial.saturating_add(1);
             record.authority_serial = record.serial;
+            record.half_made.insert(TLS_AUTHORITY.to_owned());
         })?;
         let path = self.folder().path();
         move_durably(&path.join(PREPARED), &path.join(ORDERED))?;
         *self = Self::open(path)?;
         self.write_certificates(&self.key_holders()?, Self::usual_life())?;
-        self.write_client_file()
+        self.write_client_file()?;
+        self.key_record(|it| _ = it.half_made.remove(TLS_AUTHORITY))
     }
 
     /// Ends the trust in every TLS authority but the newest.
@@ -52,6 +55,7 @@ impl Operator {
         const UNFINISHED: &str = "a replacement of the TLS authority was cut off, or was made from \
             another copy of this folder: run it again without --finish first";
         ensure!(!self.prepared().try_exists()?, UNFINISHED);
+        self.check_is_made(TLS_AUTHORITY)?;
         let serial = self.key_record(|record| record.authority_serial)?;
         ensure!(
             serial > 0,

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use tally_cluster::{Operator, Place};
 use tally_dispatch::PoolAdmin;
 use tally_node::{
-    Peer, Role, files,
+    NodeStatus, Peer, Role, files,
     monitor::serve_mutual_tls,
     testing::{TestAuthority, loopback_listener},
 };
@@ -120,6 +120,30 @@ async fn a_stolen_node_that_answers_keeps_no_old_key_alive_once_it_is_named() {
         let finish = [&replace[..], &["--finish", "--without", "prover-0"]].concat();
         network.tally(&finish).await.success();
     }
+}
+
+/// Makes a new pool key, and ends the old one while a stolen prover tells this `lie`.
+async fn finish_without_a_liar(lie: impl FnOnce(&mut NodeStatus)) -> Ran {
+    let (network, stolen) = (Network::start().await, Peer::prover(0));
+    let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
+    let replace = ["credential", "replace", "pool"];
+    network.tally(&replace).await.success();
+    lie(&mut status);
+    let _thief = pose_as(&network, stolen, status).await;
+    let finish = [&replace[..], &["--finish", "--without", "prover-0"]].concat();
+    network.tally(&finish).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_named_prover_is_not_believed_about_a_pool_key_of_its_own() {
+    let lie = |it: &mut NodeStatus| it.details["pool_key"] = "the thief's".into();
+    finish_without_a_liar(lie).await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "prover-0 runs an older program")]
+async fn a_named_prover_is_not_believed_about_its_program() {
+    (finish_without_a_liar(|it| it.directives = 0).await).success();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -256,7 +256,7 @@ async fn certificates_from_two_copies_of_the_folder_are_retired_as_the_commands_
 async fn an_old_key_is_not_ended_after_a_first_step_that_was_cut_off() {
     let network = Network::start().await;
     let cutter = Cutter::new(&network).await;
-    for what in ["prover-0", "pool"] {
+    for what in ["prover-0", "pool", "tls-authority"] {
         let replace = ["credential", "replace", what];
         // No listed node shows the key, as under `tally up` or a scaler.
         let unlisted = ["--finish", "--without", "prover-0", "--without", "prover-1"];

@@ -398,3 +398,20 @@ async fn a_server_that_only_pays_names_what_was_lost() {
     };
     eventually("the server names the loss", is_named).await;
 }
+
+#[tokio::test]
+async fn a_wrongly_sealed_note_that_is_claimed_again_is_listed_once_on_another_device() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let till = town.restore("till", &shop).await;
+    let receipt = town.wrongly_sealed(&issuer, &shop).await;
+    town.back_up().await;
+    shop.json(&["claim", "--receipt", &receipt]).await;
+    till.run(&["watch", "--once"]).await.success();
+    town.lose_every_disk().await;
+    till.json(&["balance"]).await;
+    shop.json(&["claim", "--receipt", &receipt]).await;
+    till.run(&["watch", "--once"]).await.success();
+    let history = till.json(&["history"]).await;
+    assert_eq!(history.as_array().unwrap().len(), 2, "{history}");
+}

@@ -99,6 +99,40 @@ async fn watch_prints_each_payment_once_across_a_crash_and_lets_a_refund_in() {
     town.network.finish().await;
 }
 
+impl Town {
+    /// Pays 50 with a return address, sealed so that `payee` cannot read it. Returns the receipt's path.
+    pub(super) async fn wrongly_sealed(&self, payer: &Person, payee: &Person) -> String {
+        let mut unreadable: tally_kernel::Address = payee.address.parse().unwrap();
+        unreadable.sealing_key = tally_protocol::SealingKey::from_secret(&[1; 32]);
+        let to = unreadable.to_string();
+        let pay = ["pay", &to, "50", "--key", "garbled", "--return-address"];
+        payer.json(&pay).await;
+        self.write(
+            "receipt",
+            payer.run(&["receipt", "garbled"]).await.success(),
+        )
+    }
+}
+
+#[tokio::test]
+async fn another_device_lists_and_refunds_a_wrongly_sealed_note_without_watching() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let till = town.restore("till", &shop).await;
+    let tablet = town.restore("tablet", &shop).await;
+    let receipt = town.wrongly_sealed(&issuer, &shop).await;
+    shop.json(&["claim", "--receipt", &receipt]).await;
+
+    let statement = async || till.run(&["history", "--csv"]).await.success();
+    let first = statement().await;
+    let printed = till.run(&["watch", "--once"]).await.success();
+    assert_eq!(statement().await, first);
+    let last: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    let note = last["note"].as_str().unwrap();
+    tablet.json(&["refund", note, "5"]).await;
+    town.network.finish().await;
+}
+
 #[tokio::test]
 async fn every_device_prints_a_wrongly_sealed_note_that_one_has_claimed() {
     let (town, issuer) = Town::start().await;

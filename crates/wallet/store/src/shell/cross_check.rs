@@ -104,6 +104,20 @@ impl OpenWallet {
         }
     }
 
+    /// Takes the notes that another device has claimed from their receipts. What no gateway shows is
+    /// left for the next time.
+    pub(super) async fn read_marked_notes(&self) -> Result<(), Error> {
+        let unseen = |it: &mut Driver| it.store.book().unseen_with_marks(0..i64::MAX as u64);
+        let unseen = Vec::from_iter(BTreeSet::from_iter(self.with(unseen).await?));
+        for positions in unseen.chunks(NOTES_A_PAGE) {
+            match self.fetch_claimed(positions).await {
+                Err(Error::Unreachable(_)) => break,
+                fetched => fetched?,
+            }
+        }
+        Ok(())
+    }
+
     /// Afterwards the wallet has each of these notes, unless it can read it from neither its seal nor marks.
     async fn fetch_claimed(&self, positions: &[u64]) -> Result<(), Error> {
         for link in some_links(&self.client()) {

@@ -249,6 +249,7 @@ impl OpenWallet {
     pub async fn sync(&self) -> Result<Balance, Error> {
         self.sync_with(None).await?;
         self.cross_check().await?;
+        self.read_marked_notes().await?;
         self.balance().await
     }
 

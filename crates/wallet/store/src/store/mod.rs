@@ -252,7 +252,12 @@ impl Store {
                     (self.listed, self.has_new_listing) = (Listed::default(), true);
                 }
                 Change::Reread => lost::take_back_survivors(&self.book)?,
-                Change::Note(held) => put_note(&db, &keys.account(), held)?,
+                Change::Note(held) => {
+                    put_note(&db, &keys.account(), held)?;
+                    if self.book.has_consumed(held.position)? {
+                        lost::consumed_again(&self.book, &[held.position])?;
+                    }
+                }
                 Change::NoteLost(position) => close_note(&db, *position)?,
             }
         }
