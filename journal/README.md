@@ -271,6 +271,8 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - last-3: [A killed replica's backup is pruned or passed over for one that holds less](bugs/last-3-killed-replicas-backup-is-passed-over.md)
 - last-4: [A `reclaim` with no key ended at a loss of blocks, with nothing taken back](bugs/last-4-reclaim-of-all-ends-at-a-loss.md)
 - last-5: [Holds on nonces outlive their jobs, and erase each other](bugs/last-5-holds-outlive-or-erase-each-other.md)
+- latest-1: [A note that is read from its marks is listed twice, or only after `watch`](bugs/latest-1-notes-from-marks.md)
+- latest-3: [A memo such as `401k` needs quotation marks](bugs/latest-3-memo-of-three-digits-and-a-word.md)
 - ledger-1: [Replicas that were rolled back to snapshots went on with no alarm and no record](bugs/ledger-1-rollback-goes-unrecorded.md)
 - ledger-2: [One restart while most dates were wrong moved the chain clock by the whole error](bugs/ledger-2-dates-ahead-at-a-restart.md)
 - ledger-3: [Two lost disks of five began a second chain](bugs/ledger-3-minority-starts-a-second-chain.md)
@@ -466,3 +468,4 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - wallet-13: [Overlapping lists counted the same money](bugs/wallet-13-overlapping-pay-many-partial.md)
 - wallet-14: [A listener was not told that a payer had taken a note back](bugs/wallet-14-listener-misses-changes.md)
 - wallet-15: [A lost reclaim was not named](bugs/wallet-15-lost-reclaim-is-not-named.md)
+- warden-1: [`--finish` after a cut-off first step, and stolen nodes that lie](bugs/warden-1-finish-and-stolen-nodes.md)

@@ -37,4 +37,4 @@ A new field in the claim's record would stop the devices of 71001ba. The test fi
 
 ## Cost
 
-Claiming such a note takes one to about five more transactions, in which a payer can still take a revocable one back. Each read of `incoming` looks for marks.
+Claiming such a note takes one to about five more transactions, in which a payer can still take a revocable one back. Each sync and each read of `incoming` looks for marks ([latest-2](latest-1-notes-from-marks.md)).

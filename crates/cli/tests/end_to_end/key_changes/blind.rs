@@ -140,10 +140,23 @@ async fn a_named_prover_is_not_believed_about_a_pool_key_of_its_own() {
     finish_without_a_liar(lie).await.success();
 }
 
+/// A known issue, warden-2.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "prover-0 runs an older program")]
 async fn a_named_prover_is_not_believed_about_its_program() {
     (finish_without_a_liar(|it| it.directives = 0).await).success();
+}
+
+/// A known issue, warden-3.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "dispatcher-0 runs an older program")]
+async fn a_stolen_dispatcher_is_replaced_whatever_program_it_claims() {
+    let (network, stolen) = (Network::start().await, Peer::dispatcher(0));
+    let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
+    status.directives = 0;
+    let _thief = pose_as(&network, stolen, status).await;
+    let replace = ["credential", "replace", "dispatcher-0"];
+    network.tally(&replace).await.success();
 }
 
 #[tokio::test(flavor = "multi_thread")]
