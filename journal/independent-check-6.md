@@ -1,11 +1,11 @@
 # The independent check on one machine
 
-**None of the five runs has passed whole.** The only one with no violation had just the client's load, on aabca79f. No run found money lost or spent twice.
-Three broke the limits on time on a machine that was starved by other work. The last, on f36c083a at a third of the load, kept the client's limits on time, but had 64 late outcomes,
-270 headers past the end of the client's copy of the chain, and one receipt that the benchmark could not check. [Those led to changes](#runs-4-and-5-on-f36c083a) in the product and the harness, and **the check has not been run since**.
+**None of the six runs has passed whole.** No run found money lost or spent twice.
+In [the last](#run-6-on-72cfdfea), at a third of the load, the independent client found no violation, and the benchmark's audit failed on outcomes that came up to 1.5 s late while its own generator was later still.
+Three earlier runs broke the limits on time on a machine that was starved by other work, and [another](#runs-4-and-5-on-f36c083a) led to changes in the product and the harness.
 A separate run aimed at `JOB_GOES_ON` found a bug in the product.
 
-Models that did not write the product ran it, and changed no check, limit or seed. The first also read the gateway's code for rivals, to trace `JOB_GOES_ON`.
+Models that did not write the product made the first five runs, and the one that led the fixes made the sixth. None changed a check, limit or seed. The first also read the gateway's code for rivals, to trace `JOB_GOES_ON`.
 
 ## Two findings of [the last round](independent-check-5.md)
 
@@ -110,6 +110,28 @@ In run 5:
 - **Every unpaid tap was made around the start of the outage** of all replicas, which stopped blocks for 17.9 and 21.7 s. A payment has 20 s.
 
 [The two changes to the harness](changed-tests-3.md#the-harness-of-the-independent-check) were each read by two models that wrote neither. Both found the checks as strict as before.
+
+## Run 6, on 72cfdfea
+
+**It fails on `unresolved_payments` alone.** Both networks ran at `--scale 0.1`, about 1,970 transactions/s each, on 20 cores that were 70% busy in one sample. Other tests used the other 12.
+No process crashed, and no alarm was left.
+
+| | Five | Changing |
+|---|---|---|
+| Transactions replayed | 1,404,357 | 1,408,079 |
+| The client's calls | 706,314 | 710,817 |
+| The client's violations, of any check | 0 | 0 |
+| The longest gap in payments; the longest hold, s | 1.82; 1.75 | 1.69; 1.55 |
+| `unresolved_payments`. The audit's other counts were 0 | **3,032** | **10,079** |
+| The latest of those, s past its limit | 1.5 | 1.4 |
+| Seconds of 740 in which the generator was over 100 ms late; its worst, s | 59; 5.8 | 57; 6.6 |
+| Taps unpaid, of 724,000 | 65 | 199 |
+| Those that had heard "accepted" | 44 | 167 |
+| Longest stall of blocks, s | 19.1 | 19.0 |
+
+- **Every late outcome was a commit.** All but 30 fell just after the outage of the replicas, when the generator was at its latest. Those 30 followed the kill of every gateway, and were up to 1.2 s late while the generator was up to 0.9 s late.
+  The generator is the likely cause, but a slowness of the product could hide behind it, so the failure stands.
+- **Every unpaid tap was made within 10 s of the outage's start.** A payment has 20 s, so this is what is left of [record-1](bugs/record-1-outcomes-come-late-after-an-outage.md).
 
 ## What the runs do not show
 
