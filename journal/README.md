@@ -193,6 +193,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - backup-21: [The name of a stray object in the store sizes a buffer](bugs/backup-21-stray-object-sizes-a-buffer.md)
 - backup-22: [A stop briefly raises an alarm about the store](bugs/backup-22-stop-raises-a-store-alarm.md)
 - batch-1: [A long batch was paid out of its order](bugs/batch-1-long-batch-is-paid-out-of-order.md)
+- bolt-1: [On a slow link, each sync waits for a marked note's block](bugs/bolt-1-sync-waits-for-a-marked-notes-block.md)
 - cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](bugs/cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
 - cancel-2: [A cancel was answered before its mark was in the ledger](bugs/cancel-2-cancel-answers-before-its-mark.md)
 - cancel-3: [A payout called a row cancelled that another device could pay](bugs/cancel-3-payout-calls-an-unvoided-row-cancelled.md)

@@ -190,3 +190,17 @@ Every audit was clean, and every balance was right. **New run 1 of the outage ca
 | New 3 | **5,558; 7,332** | 13,007 | 382 | 294; 350 | 295; 350 |
 
 The surge is as it was at 48f671c6, and the command line shows no change. No accepted payment was lost in an outage, and no run of either program met the 5 s.
+
+### 3ed6054d
+
+The same kind of machine, and [record-1's command](bugs/record-1-outcomes-come-late-after-an-outage.md): every replica is killed for 16 s, at 10,000 taps a second.
+**Every run called itself invalid**, since its generator was over 100 ms late in 6 to 11 seconds, so the waits are only a guide. The machine's CPUs waited for the host's for 105 s in old run 3, 16 s in new run 3, and under 3 s in the others.
+
+| Run | Audit; late outcomes | Heard "accepted" | Of those, never committed | Taps unpaid | Ordinary p50; p99, ms | Servers' CPU, µs |
+|---|---|---|---|---|---|---|
+| Old 1 | Failed; 388 | 177,680 | 5 | 0.033% | 383; 17,665 | 240 |
+| New 1 | Clean; 0 | 165,120 | 0 | 0.004% | 376; 16,634 | 226 |
+| Old 2 | Failed; 113 | 167,245 | 0 | 0.024% | 380; 16,556 | 216 |
+| New 2 | Clean; 0 | 164,395 | 0 | 0.003% | 372; 16,664 | 207 |
+| Old 3 | Failed; 169 | 174,080 | 3 | 0.034% | 382; 17,360 | 219 |
+| New 3 | Clean; 0 | 168,527 | **1** | 0.009% | 383; 16,866 | **262** |

@@ -7,6 +7,7 @@ What was tried against each fix on real processes, and what held. Each find has 
 - [Accepted](accepted.md)
 - [Keys and controls](keys-and-controls.md)
 - [The last fixes to wallets, gateways and the pool](last-fixes.md)
+- [The rest of keys and controls, and marked notes](controls-and-marked-notes.md)
 
 Earlier tests of fixes recorded only their finds. These tables were begun when an audit could not tell, for 120 of 146 bugs, whether anybody had tried to break the fix.
 

@@ -5,7 +5,7 @@ import os
 import time
 from pathlib import Path
 
-from bech32m.codecs import CHARSET, convertbits
+from bech32m.codecs import CHARSET, Encoding, bech32_encode, convertbits
 
 from harness.api import Caller, accounts, payment
 from harness.network import Network
@@ -27,9 +27,24 @@ def far_away(net: Network, seconds: float) -> Path:
     return client_file(net, [relay(net, "gateway-0", lambda near, far: copy(near, far, slowly))])
 
 
-def address_of(device: Device) -> Address:
+def narrow(net: Network, bytes_a_second: int, piece_size: int) -> Path:
+    """A `client.json` whose gateway is behind a link that carries so much, each way."""
+
+    def slowly(piece: bytes, _: bool) -> bytes:
+        time.sleep(len(piece) / bytes_a_second)
+        return piece
+
+    link = relay(net, "gateway-0", lambda near, far: copy(near, far, slowly, piece_size))
+    return client_file(net, [link])
+
+
+def address_bytes(device: Device) -> bytes:
     digits = bytes(map(CHARSET.index, device.address.removeprefix("tally1")[:-6]))
-    return decode(Address.read, bytes(convertbits(digits, 5, 8, False))[1:])
+    return bytes(convertbits(digits, 5, 8, False))
+
+
+def address_of(device: Device) -> Address:
+    return decode(Address.read, address_bytes(device)[1:])
 
 
 @known("record-7")
@@ -101,18 +116,12 @@ async def test_another_accounts_cursor_is_refused(net: Network) -> None:
 def test_watch_finishes_a_very_slow_claim_beside_steady_commands(net: Network) -> None:
     """The link carries 8 kB a second. With no other command, it prints after about 70 s."""
     net.init(gateways=1).start().ready()
-
-    def slowly(piece: bytes, _: bool) -> bytes:
-        time.sleep(len(piece) / 8_000)
-        return piece
-
     bank, till = issuer(net), Device(net, "till").new()
     payroll = net.scratch / "payroll.csv"
     payroll.write_text("address,amount\n" + f"{till.address},1\n" * 600)
     bank("payout", payroll)
     till("balance")
-    link = relay(net, "gateway-0", lambda near, far: copy(near, far, slowly))
-    client = client_file(net, [link])
+    client = narrow(net, 8_000, piece_size=1 << 16)
     till.attempt("network", client).check_returncode()
     till.spawn("watch")
     end = time.monotonic() + 130
@@ -120,3 +129,24 @@ def test_watch_finishes_a_very_slow_claim_beside_steady_commands(net: Network) -
         time.sleep(1)
         till.attempt("network", client)
     expect('"amount"' in till.log.read_text(), "it has printed nothing in two minutes")
+
+
+@known("bolt-1")
+def test_a_balance_does_not_wait_for_a_wrongly_sealed_notes_block(net: Network) -> None:
+    """The block has about 220 kB, and the link carries 4 kB a second."""
+    net.init(gateways=1).start().ready()
+    bank, shop, other = issuer(net), Device(net, "shop").new(), Device(net, "other").new()
+    bank("pay", shop.address, 10)
+    shop("claim")
+    till = shop.twin("till", narrow(net, 4_000, piece_size=1_400))
+    garbled = address_bytes(shop)[:-32] + address_bytes(other)[-32:]
+    address = bech32_encode("tally", bytes(convertbits(garbled, 8, 5)), Encoding.BECH32M)
+    payroll, receipt = net.scratch / "payroll.csv", net.scratch / "receipt"
+    payroll.write_text(f"address,amount\n{address},50\n" + f"{other.address},1\n" * 1000)
+    bank("payout", payroll, "--key=run")
+    receipt.write_text(bank.attempt("receipt", "run:1").stdout)
+    shop("claim", "--receipt", receipt)
+    start = time.monotonic()
+    till.attempt("balance").check_returncode()
+    took = time.monotonic() - start
+    expect(took < 25, f"the balance took {took:.0f} s")

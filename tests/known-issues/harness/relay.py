@@ -31,10 +31,15 @@ def relay(net: Network, node: str, carry: Carry) -> str:
     return f"{HOST}:{server.server_address[1]}"
 
 
-def copy(near: socket.socket, far: socket.socket, edit: Callable[[bytes, bool], bytes]) -> None:
+def copy(
+    near: socket.socket,
+    far: socket.socket,
+    edit: Callable[[bytes, bool], bytes],
+    piece_size: int = 1 << 16,
+) -> None:
     """Both ways, until either end closes. `edit` gets each piece, and whether the node sent it."""
     while True:
         for end in select.select([near, far], [], [])[0]:
-            if not (piece := end.recv(1 << 16)):
+            if not (piece := end.recv(piece_size)):
                 return
             (far if end is near else near).sendall(edit(piece, end is far))
