@@ -20,6 +20,10 @@ That audit, by a model that wrote none of the fixes, ran the script of every bug
 - Seven scripts had to be adapted to the changed product: backup-5, client-6, gateway-2, gateway-7, history-1, reports-1 and reports-7.
 - The first pass overloaded its cores, and about 20 modes were run again. A mode of gateway-6, and operator-11, had found the product wrong under that overload.
 
+On 3ed6054d all modes but two were run again. history-2 ran at its full size, and lost none of 454,106 accepted payments. client-7 and gateway-4 were as before.
+**gateway-12 was wrong in one run of two**: provers judged 7,420 and 6,328 bad witnesses, where the limit allows about 4,850 and the script half as many again. One run of 1c8e7297 gave 4,800.
+Other tests ran beside them. The shared allowance of record-8's fix came in between, and we have not traced it.
+
 ## Payroll files
 
 At 1c8e7297, `payout --check` read 60 variants of a payroll of three rows, as spreadsheets and people save them. None was misread: 28 gave the clean file's result, and 32 were refused with the row or the cause.
