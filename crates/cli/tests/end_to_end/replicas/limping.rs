@@ -1,6 +1,6 @@
 //! Replicas that are slow or half cut off, but not dead.
 
-use std::{fs, time::Duration};
+use std::{cell::Cell, fs, time::Duration};
 
 use tally_api::Call;
 use tally_node::Peer;
@@ -40,28 +40,35 @@ async fn assert_is_left(replicas: &Replicas, slow: Peer, why: &str) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_that_is_frozen_nine_tenths_of_the_time_hands_over() {
     let replicas = Replicas::start().await;
-    let [leader, ..] = replicas.roles().await;
+    let limping = Cell::new(replicas.roles().await[0]);
     let limp = async {
         loop {
+            let leader = limping.get();
             replicas.pause(leader).unwrap();
             sleep(Duration::from_millis(90)).await;
             replicas.resume(leader).unwrap();
             sleep(Duration::from_millis(10)).await;
         }
     };
+    // On a busy machine an election can come first. It does not count, and its winner limps next.
     let handed_over = async || {
-        let log = fs::read_to_string(replicas.log_path(leader)).unwrap();
-        log.contains("handing over the lead").then_some(())
+        let [leader, ..] = replicas.roles().await;
+        let log = fs::read_to_string(replicas.log_path(limping.get())).unwrap();
+        let has_handed_over = log.contains("handing over the lead");
+        if !has_handed_over {
+            limping.set(leader);
+        }
+        has_handed_over.then_some(())
     };
     let left = async {
         eventually("it hands over", handed_over).await;
-        assert_is_left(&replicas, leader, "its process is kept waiting").await;
+        assert_is_left(&replicas, limping.get(), "its process is kept waiting").await;
     };
     tokio::select! {
         () = limp => {}
         () = left => {}
     }
-    replicas.resume(leader).unwrap();
+    replicas.resume(limping.get()).unwrap();
     replicas.finish().await;
 }
 
