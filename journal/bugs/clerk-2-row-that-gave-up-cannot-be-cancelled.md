@@ -18,13 +18,17 @@ The file keeps such orders in [a table of their own](../../crates/wallet/store/s
 
 A row that this device was never given is still `not_found`. A payout gives the wallet 65,536 rows at a time.
 
+## What is left, and why no fix is possible
+
+A row that gave up under 71001ba is `not_found` too, as a run with that release showed, and the next payout pays it. 71001ba deleted the order, so the file has only the payout's name. A cancel promises that the row stays unpaid wherever it moves, which takes its payment. Voiding the bare key would exit with 0 and then pay the row once it has moved, so the refusal stays. `a_row_that_gave_up_under_an_earlier_release_is_still_in_the_file` is expected to fail.
+
 ## Tried and wrong guesses
 
 Weighed and left: keeping the rows as failed, which the history would show and the next run take back. And voiding any key under a payout's name, which would call a mistyped key cancelled, and could make no mark.
 
 ## Test
 
-`a_row_that_has_given_up_can_be_cancelled` in [payrolls.rs](../../crates/cli/tests/end_to_end/wallets/payrolls.rs). It was seen to fail without the fix.
+`a_row_that_has_given_up_can_be_cancelled` in [payrolls.rs](../../crates/cli/tests/end_to_end/wallets/payrolls.rs). It was seen to fail without the fix. The table has had [a sum](wallet-4-flipped-bit-pays-twice.md) since version 7 of the file, and `a_page_whose_write_the_disk_lost_forgets_no_dropped_order` failed with that sum taken out.
 
 ## Cost
 

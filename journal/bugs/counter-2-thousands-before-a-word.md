@@ -14,16 +14,18 @@ Three digits were suspect only before a unit, a space or text that is not ASCII.
 
 ## Fix
 
-Three digits are also suspect before any text with no further digit. Months go up to 16 ([cells.rs](../../crates/wallet/store/src/payout/cells.rs)).
+One rule: a comma with one to three digits before it and exactly three after it may set off thousands, whatever follows. A sign such as `$` before the first digits does not count. Months go up to 16 ([cells.rs](../../crates/wallet/store/src/payout/cells.rs)).
 
 ## Tried and wrong guesses
 
-Weighed and left: suspecting three digits before anything, which would refuse invoice numbers such as `123-456`. So `25,000/12m` still pays 25.
+The first fix spared text with a further digit, for invoice numbers such as `123-456`. So `25,000/12` and `25,000Q1` still paid 25. No list of endings can be right, since `25,123-456` has both readings.
+
+The check for a decimal comma, as in `12,50 €`, still goes by a list of units. An amount has no decimals, so such a row has only one valid reading, and `1,12 May` or [`25000,5月工资`](payer-2-month-in-the-memo.md) must pass. `12,50/h` thus pays 12, with the memo `50/h`.
 
 ## Test
 
-`a_memo_that_begins_with_a_month_or_a_year_is_no_end_of_an_amount` in [formats.rs](../../crates/wallet/store/tests/formats.rs). Each half was seen to fail without its fix.
+`a_memo_that_begins_with_a_month_or_a_year_is_no_end_of_an_amount` in [formats.rs](../../crates/wallet/store/tests/formats.rs). Each half was seen to fail without its fix, and so was `a_comma_that_could_set_off_thousands_is_refused_whatever_follows_them`.
 
 ## Cost
 
-After an amount under 1,000, a memo such as `101A` needs quotation marks.
+After an amount under 1,000, a memo such as `101A` or `123-456` needs quotation marks.

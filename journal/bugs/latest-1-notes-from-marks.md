@@ -9,4 +9,4 @@
 
 **Ruled out.** Failing a sync when no gateway shows the note: the balance is right without it. So such a sync leaves the note for the next one, and the statement's line lacks its memo, address and id until then.
 
-**Cost.** One more query of the file for each sync and each note. The first sync after such a claim fetches the note's path and block.
+**Cost.** One more query of the file for each sync and each note. The first sync after such a claim fetches the note's path, and at first also [its block](bolt-1-sync-waits-for-a-marked-notes-block.md).

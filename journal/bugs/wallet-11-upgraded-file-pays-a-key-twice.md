@@ -20,6 +20,9 @@ The file has version 6. Once it has the keys, `store/mend.rs` holds the committe
 and the statement if they differ. That also mends files that 71001ba has migrated wrongly. A key that the ledger holds twice gets a second row, so the history
 and the statement show both payments.
 
+A file with a passphrase is mended only when it is unlocked. Until then `receipt --offline` said `not_found` of such a payment, and `history --offline` left it out, as a run with 447d41e showed. No key is needed to
+count the transactions' outputs, so a file that has fewer payments than those now says `unavailable`. A sound file still answers.
+
 ## Tried and wrong guesses
 
 - Inserting only the missing order was dropped on paper. A statement's row names its orders by a range of places, so one in the middle renumbers all that
@@ -32,7 +35,7 @@ and the statement show both payments.
 ## Test
 
 `a_payment_that_followed_its_keys_void_is_put_back_from_its_record`, on three files that 447d41e and 71001ba wrote: before the migration, after it, and after
-the second payment. It was seen to fail on the code of 71001ba.
+the second payment. It was seen to fail on the code of 71001ba. `a_file_that_lacks_a_payment_denies_none_before_it_is_unlocked` failed without the count.
 
 ## Cost
 

@@ -236,6 +236,37 @@ fn a_page_whose_write_the_disk_lost_undoes_no_saved_cancel() {
     }
 }
 
+/// Without it, a cancel would not find a payout's row that has given up.
+#[test]
+fn a_page_whose_write_the_disk_lost_forgets_no_dropped_order() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    copy_released("voids/wallet-5", &path);
+    let [before, after] = [1, 2].map(|amount| {
+        let order = Order {
+            key: Key::from(1),
+            action: Action::Redeem(amount),
+            give_up_at: Duration::ZERO,
+        };
+        let (mut store, dropped) = (Store::open(&path, None).unwrap(), Failure::Withdrawn);
+        store.apply(&[Change::Failed(order, dropped)]).unwrap();
+        fs::read(&path).unwrap()
+    });
+    let stored = || {
+        let (file, sql) = (Connection::open(&path).unwrap(), "SELECT body FROM dropped");
+        file.query_one(sql, [], |row| row.get::<_, Vec<u8>>(0))
+    };
+    let expected = stored().unwrap();
+    for (index, old) in before.chunks(PAGE).enumerate() {
+        let mut bytes = after.clone();
+        bytes[index * PAGE..][..PAGE].copy_from_slice(old);
+        fs::write(&path, bytes).unwrap();
+        if Store::open(&path, None).and_then(|it| it.load()).is_ok() {
+            assert!(stored().unwrap() == expected, "page {index} undoes it");
+        }
+    }
+}
+
 #[test]
 fn a_page_whose_write_the_disk_lost_forgets_no_request() {
     assert!(!is_request_forgotten(|before, after| {

@@ -380,6 +380,24 @@ fn a_memo_that_begins_with_a_month_or_a_year_is_no_end_of_an_amount() {
 }
 
 #[test]
+fn a_comma_that_could_set_off_thousands_is_refused_whatever_follows_them() {
+    let signs = (' '..='~').filter(|it| !it.is_ascii_digit() && !",\"".contains(*it));
+    for end in signs.flat_map(|it| [format!("{it}"), format!("{it}3"), format!(".5{it}34m")]) {
+        let read = |cells: String| sheet(&format!("address,amount,memo\n@1,{cells}"));
+        let why = read(format!("25,000{end}")).unwrap_err().to_string();
+        let cause = format!("row 2: 25,000{} may be one number or two", end.trim_end());
+        assert!(why.starts_with(&cause), "{why}");
+        assert_eq!(read(format!("25,\"000{end}\"")).unwrap()[0].amount, 25);
+        assert_eq!(read(format!("2500,123{end}")).unwrap()[0].amount, 2500);
+    }
+    for gross in ["$125", "€1"] {
+        let shifted = sheet(&format!("address,gross,amount,memo\n@1,{gross},500,1200"));
+        let why = shifted.unwrap_err().to_string();
+        assert!(why.contains(",500 may be one number"), "{why}");
+    }
+}
+
+#[test]
 fn a_payroll_in_two_currencies_is_refused() {
     for (column, first, second, is_mixed) in [
         ("currency", "EUR", "JPY", true),

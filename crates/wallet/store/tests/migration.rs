@@ -137,6 +137,22 @@ fn a_payment_that_followed_its_keys_void_is_put_back_from_its_record() {
     }
 }
 
+/// 447d41e read the void of "rent" and then its payment here too, under the passphrase "sesame".
+#[test]
+fn a_file_that_lacks_a_payment_denies_none_before_it_is_unlocked() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, key) = (dir.path().join("wallet"), Key::new("rent").unwrap());
+    fs::write(&path, released("voids/wallet-4-sealed")).unwrap();
+    let book = Book::open(&path).unwrap();
+    assert!(matches!(book.payment_proof(&key), Err(Error::NotRead)));
+    assert!(matches!(book.history(), Err(Error::NotRead)));
+    assert_eq!(book.balance().unwrap().balance, 4100);
+
+    Store::open(&path, Some("sesame")).unwrap();
+    book.payment_proof(&key).unwrap();
+    assert_eq!(book.history().unwrap().last().unwrap().amount, 5000);
+}
+
 /// A file of 71001ba whose payout `may` is unfinished, with the first row in that state.
 fn with_a_row(dir: &Path, fate: Fate) -> PathBuf {
     let (path, other) = (dir.join("wallet"), dir.join("other"));
@@ -157,9 +173,18 @@ fn with_a_row(dir: &Path, fate: Fate) -> PathBuf {
 
 #[test]
 fn the_mark_of_a_row_that_an_earlier_release_cancelled_is_owed() {
-    for (failure, marks) in [(Failure::Cancelled, 1), (Failure::GaveUp, 0)] {
+    let pending = |limit| Fate::Pending {
+        give_up_ms: 0,
+        limit,
+    };
+    for (fate, marks) in [
+        (Fate::Failed(Failure::Cancelled), 1),
+        (Fate::Failed(Failure::GaveUp), 0),
+        (pending(Limit::Cancelled), 1),
+        (pending(Limit::Unmeasured), 0),
+    ] {
         let dir = tempfile::tempdir().unwrap();
-        let path = with_a_row(dir.path(), Fate::Failed(failure));
+        let path = with_a_row(dir.path(), fate);
         Store::open(&path, None).unwrap();
         let sql = "SELECT count(*) FROM voided WHERE key LIKE 'cancelled row %' AND owed > 0";
         let file = rusqlite::Connection::open(&path).unwrap();
@@ -180,6 +205,21 @@ fn a_row_that_an_earlier_release_withdrew_is_still_to_be_paid() {
     let saved = Store::open(&path, None).unwrap().load().unwrap();
     let row = saved.orders.iter().find(|it| it.order.key == key).unwrap();
     assert!(row.limit == Limit::Withdrawn, "it is taken for a cancel");
+}
+
+/// clerk-2. 71001ba deleted such a row, and kept only its payout's name.
+#[test]
+#[should_panic(expected = "a cancel cannot find it")]
+fn a_row_that_gave_up_under_an_earlier_release_is_still_in_the_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = with_a_row(dir.path(), Fate::Failed(Failure::GaveUp));
+    let file = rusqlite::Connection::open(&path).unwrap();
+    let deleted = file.execute("DELETE FROM orders WHERE key = 'may:1'", []);
+    assert_eq!(deleted, Ok(1));
+    Store::open(&path, None).unwrap();
+    let sql = "SELECT 1 FROM dropped WHERE key = 'may:1'";
+    let is_kept = file.prepare(sql).unwrap().exists([]).unwrap();
+    assert!(is_kept, "a cancel cannot find it");
 }
 
 /// `voids/wallet-6` is `wallet-5`, as 1c8e7297 left it.

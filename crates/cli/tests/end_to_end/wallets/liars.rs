@@ -1,8 +1,11 @@
 //! A gateway that has a true certificate, and leaves notes out of its answers.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use tally_api::{
@@ -12,6 +15,7 @@ use tally_api::{
 use tally_client::Client;
 use tally_kernel::SealingSecret;
 use tally_node::{Peer, serve_public, testing::loopback_listener};
+use tally_wallet::{OpenWallet, Options, PaymentProof};
 use tokio::{task::JoinSet, time::timeout};
 
 use super::{Person, Town, merchants::Watch, notices::Notices};
@@ -29,6 +33,7 @@ struct Front {
     /// It refuses a reader who has seen a block, as a chain that has lost a long stretch does.
     is_short: AtomicBool,
     hidden: AtomicUsize,
+    blocks_read: AtomicUsize,
 }
 
 impl Front {
@@ -37,6 +42,9 @@ impl Front {
         let asks_too_much = request.min_height > 0 && self.is_short.load(Relaxed);
         if asks_too_much || (reads_mailbox && self.lags.load(Relaxed)) {
             return Err(Refusal::new(Cause::Behind, "this gateway lags"));
+        }
+        if matches!(request.call, Call::Block { .. }) {
+            self.blocks_read.fetch_add(1, Relaxed);
         }
         let mut response = self.behind.call(request).await?;
         let hides_below = self.hides_below.load(Relaxed);
@@ -80,6 +88,7 @@ impl Fronts {
                 denies: false.into(),
                 is_short: false.into(),
                 hidden: 0.into(),
+                blocks_read: 0.into(),
             });
             let tls = town.network.folder(Peer::gateway(index)).unwrap().tls;
             let ((listener, address), handler) = (loopback_listener(), front.clone());
@@ -190,6 +199,61 @@ async fn a_tills_only_gateway_cannot_make_it_skip_a_payment() {
     for amount in [700, 5] {
         assert_eq!(watch.next().await["amount"], amount);
     }
+}
+
+/// A block can be too long for a slow link.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_note_is_taken_from_its_marks_without_its_block() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let till = town.restore("till", &shop).await;
+    let Fronts { liar, other, .. } = &Fronts::serve(&town, &till).await;
+    liar.hides_below.store(0, Relaxed);
+    other.lags.store(false, Relaxed);
+    let receipt = town.wrongly_sealed(&issuer, &shop).await;
+    shop.json(&["claim", "--receipt", &receipt]).await;
+
+    assert_eq!(till.json(&["history"]).await[1]["amount"], 50);
+    assert_eq!([liar, other].map(|it| it.blocks_read.load(Relaxed)), [0, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_block_is_read_for_a_note_that_lacks_some_of_its_marks() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let till = town.restore("till", &shop).await;
+    let Fronts { liar, other, .. } = &Fronts::serve(&town, &till).await;
+    liar.hides_below.store(0, Relaxed);
+    other.lags.store(false, Relaxed);
+    let receipt = fs::read_to_string(town.wrongly_sealed(&issuer, &shop).await).unwrap();
+    // It voids no marks, and an overdraft then voids a first one.
+    let alone = Options {
+        alone: true,
+        ..Options::default()
+    };
+    let open = OpenWallet::open(&shop.file, alone).await.unwrap();
+    let receipt = PaymentProof::from_json(&receipt).unwrap();
+    let note = open
+        .claim_receipt(&receipt)
+        .await
+        .unwrap()
+        .consumed
+        .remove(0);
+    let first = open.incoming(0, 1).await.unwrap()[0].cursor;
+    open.close().await;
+    let mark = format!("note mark {} {:.6}0032", note.position, note.commitment);
+    let overdraft = ["pay", &issuer.address, "1000", "--key", &mark];
+    assert_eq!(shop.refusal(&overdraft).await.0, 4);
+
+    let open = OpenWallet::open(&till.file, Options::default())
+        .await
+        .unwrap();
+    assert_eq!(open.sync().await.unwrap().balance, 60);
+    assert_eq!(open.incoming(first, 10).await.unwrap(), []);
+    open.close().await;
+    assert_eq!([liar, other].map(|it| it.blocks_read.load(Relaxed)), [0, 0]);
+    town.network.finish().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -83,17 +83,13 @@ impl Cells {
         };
         let (left, right) = (left.trim(), right.trim());
         let digits = right.bytes().take_while(u8::is_ascii_digit).count();
-        let rest = right[digits..].trim_start_matches(|it: char| it.is_ascii_digit() || it == '.');
+        let first_group = left.trim_start_matches(|it: char| !it.is_ascii_digit());
         left.ends_with(|it: char| it.is_ascii_digit())
             && !left.contains(char::is_alphabetic)
             && match digits {
                 1 | 2 => is_unit(&right[digits..]) && !is_date(right.split_at(digits)),
-                3 => {
-                    left.trim_start_matches('+').len() <= 3
-                        && (is_unit(rest)
-                            || rest.starts_with(|it: char| it == ' ' || !it.is_ascii())
-                            || !rest.contains(|it: char| it.is_ascii_digit()))
-                }
+                // Any text at all can follow a number, so none shows that these are no thousands.
+                3 => first_group.len() <= 3,
                 _ => false,
             }
     }

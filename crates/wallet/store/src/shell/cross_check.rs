@@ -132,31 +132,39 @@ impl OpenWallet {
     }
 
     /// Whether it gave them all. A note's path does not cover its sealed form, but its block does.
+    /// Marks stand in for both.
     async fn fetch_from(&self, link: &Link, positions: &[u64]) -> Result<bool, Error> {
         let (height, _) = self.newest_block().await?;
         let call = Call::NotePaths(positions.to_vec()).at_least(height);
         let answer = link.call(call).await.map_err(unreachable)?.answer;
         let mut page = NotesPage::try_from(answer).map_err(unreachable)?;
-        let heights = BTreeSet::from_iter(page.notes.iter().map(|it| it.path.height));
-        for height in heights {
+        page.notes.truncate(positions.len());
+        let wanted = positions.to_vec();
+        let reseal = self.read(move |book| {
+            let mut unmarked = Vec::new();
+            for (at, listed) in wanted.iter().zip(&mut page.notes) {
+                if let Some(note) = book.marked_note(*at, &listed.commitment)?
+                    && let Ok(output) = note.seal(&book.address()?)
+                {
+                    listed.sealed = output.sealed.into();
+                } else {
+                    unmarked.push(listed.clone());
+                }
+            }
+            Ok((page, unmarked))
+        });
+        let (page, unmarked) = reseal.await?;
+        for height in BTreeSet::from_iter(unmarked.iter().map(|it| it.path.height)) {
             let block = self.ledger().block(height).await.map_err(unreachable)?;
             let outputs = block.transactions().flat_map(|it| it.outputs());
             let sealed = BTreeSet::from_iter(outputs.map(|it| (it.commitment, it.sealed)));
-            let mut notes = page.notes.iter().filter(|it| it.path.height == height);
+            let mut notes = unmarked.iter().filter(|it| it.path.height == height);
             if !notes.all(|it| sealed.contains(&(it.commitment, &it.sealed[..]))) {
                 return Ok(false);
             }
         }
         let wanted = positions.to_vec();
         self.with(move |driver| {
-            let book = driver.store.book();
-            for (at, listed) in wanted.iter().zip(&mut page.notes) {
-                if let Some(note) = book.marked_note(*at, &listed.commitment)?
-                    && let Ok(output) = note.seal(&book.address()?)
-                {
-                    listed.sealed = output.sealed.into();
-                }
-            }
             let range = wanted[0]..wanted[wanted.len() - 1] + 1;
             let known = driver.store.book().notes_in(&range)?;
             let consumed = driver.store.book().consumed_in(&range)?;

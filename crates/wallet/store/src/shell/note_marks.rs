@@ -32,8 +32,8 @@ pub(super) fn is_note_mark(key: &Key) -> bool {
 }
 
 impl Book {
-    /// The positions of the notes that have marks, and that the account has claimed at these cursors
-    /// without this file having read them.
+    /// The positions of the notes that have all their marks, and that the account has claimed at these
+    /// cursors without this file having read them.
     pub(super) fn unseen_with_marks(&self, cursors: Range<u64>) -> Result<Vec<u64>, Error> {
         let position = |key: &Key| key.as_str()[PREFIX.len()..].split_once(' ')?.0.parse().ok();
         let marked =
@@ -41,9 +41,13 @@ impl Book {
         if marked.is_empty() {
             return Ok(Vec::new());
         }
-        let mut unseen = self.unseen_between(cursors.start, cursors.end)?;
-        unseen.retain(|it| marked.contains(it));
-        Ok(unseen)
+        let mut whole = Vec::new();
+        for at in self.unseen_between(cursors.start, cursors.end)? {
+            if marked.contains(&at) && !self.marked_notes(at)?.is_empty() {
+                whole.push(at);
+            }
+        }
+        Ok(whole)
     }
 
     /// The note with that commitment, if the file has all of its marks.
@@ -52,12 +56,26 @@ impl Book {
         position: u64,
         commitment: &Hash,
     ) -> Result<Option<Note>, Error> {
-        let (stem, mut bytes) = (stem(position, commitment), encode(&self.address()?.account));
-        for mark in self.voided_under(&stem)? {
-            let part = mark.as_str().get(stem.len() + INDEX_DIGITS..);
-            bytes.extend(part.and_then(|it| hex::decode(it).ok()).unwrap_or_default());
-        }
-        let note = decode::<Note>("note", &bytes).ok();
-        Ok(note.filter(|it| it.commitment() == *commitment))
+        let mut notes = self.marked_notes(position)?.into_iter();
+        Ok(notes.find(|it| it.commitment() == *commitment))
+    }
+
+    /// Those that have all their marks: one for each chain in which it had that position.
+    fn marked_notes(&self, position: u64) -> Result<Vec<Note>, Error> {
+        let marks = self.voided_under(&format!("{PREFIX}{position} "))?;
+        let stem_bytes = stem(position, &Hash([0; 32])).len();
+        let account = encode(&self.address()?.account);
+        let read = |marks: &[Key]| {
+            let mut bytes = account.clone();
+            for mark in marks {
+                bytes.extend(hex::decode(mark.as_str().get(stem_bytes + INDEX_DIGITS..)?).ok()?);
+            }
+            let note = decode::<Note>("note", &bytes).ok()?;
+            let stem = stem(position, &note.commitment());
+            marks[0].as_str().starts_with(&stem).then_some(note)
+        };
+        let of_one_note =
+            |a: &Key, b: &Key| a.as_str().get(..stem_bytes) == b.as_str().get(..stem_bytes);
+        Ok(marks.chunk_by(of_one_note).filter_map(read).collect())
     }
 }

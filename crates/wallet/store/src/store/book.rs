@@ -248,7 +248,10 @@ impl Book {
     /// The receipt of the payment under `key`, with its note's opening.
     pub fn payment_proof(&self, key: &Key) -> Result<PaymentProof, Error> {
         self.check_whole()?;
-        let missing = || Error::NoSuchPayment(key.clone());
+        let missing = || {
+            let unread = self.check_lacks_no_payment().err();
+            unread.unwrap_or_else(|| Error::NoSuchPayment(key.clone()))
+        };
         let Some(Fate::Committed(commit)) = self.order(key)?.map(|order| order.fate) else {
             return Err(missing());
         };

@@ -9,11 +9,11 @@ use std::ops::ControlFlow;
 use tally_protocol::{Genesis, Intent};
 
 use super::{
-    Book, Fate,
+    Book, Fate, StoredOrder,
     rows::{Mark, StoredTransaction, Transacted, column},
     write::{forget_committed, put, put_transacted, run},
 };
-use crate::{Error, Keys, Recorded, shell::request_of};
+use crate::{Action, Error, Keys, Recorded, shell::request_of};
 
 /// The setting that a migration leaves for this.
 pub(super) const UNCHECKED: &str = "unchecked";
@@ -41,6 +41,25 @@ impl Book {
         }
         run(&db, "DELETE FROM settings WHERE name = ?", [UNCHECKED])?;
         Ok(db.commit()?)
+    }
+
+    /// Until [`mend`](Self::mend) has had the keys, a payment that was passed over shows only as an
+    /// output that no order has.
+    pub(super) fn check_lacks_no_payment(&self) -> Result<(), Error> {
+        if self.optional_setting::<()>(UNCHECKED)?.is_none() {
+            return Ok(());
+        }
+        let (network, mut outputs) = (self.network()?.genesis.network(), 0);
+        let mut query = self.connection.prepare("SELECT body FROM transactions")?;
+        for stored in query.query_and_then([], |row| column(row, 0))? {
+            let StoredTransaction { intent, .. } = stored?;
+            let intent = Intent::decode(&network, intent.into()).or(Err(Error::Damaged))?;
+            outputs += intent.outputs().count();
+        }
+        let orders = self.bodies::<StoredOrder>("SELECT body FROM orders WHERE committed", [])?;
+        let is_payment = |it: &&StoredOrder| matches!(it.action, Action::Pay(_));
+        let payments = orders.iter().filter(is_payment).count();
+        (payments >= outputs).then_some(()).ok_or(Error::NotRead)
     }
 
     fn agrees_with_records(&self, genesis: &Genesis, keys: &Keys) -> Result<bool, Error> {

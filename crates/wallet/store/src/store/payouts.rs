@@ -9,7 +9,7 @@ use super::{
     write::{put, run},
 };
 use crate::{
-    Error, Failure,
+    Error, Failure, Limit,
     payout::{mark_of, payout_of},
 };
 
@@ -28,14 +28,18 @@ pub(super) fn name_earlier_ones(book: &Book) -> Result<(), Error> {
     names.try_for_each(|name| put_name(&book.connection, name))
 }
 
-/// An earlier release did not void the marks of the rows that were cancelled, which another device
-/// needs if it is to finish the payout.
+/// An earlier release did not void the marks of the rows that it cancelled or was cancelling, which
+/// another device needs if it is to finish the payout.
 pub(super) fn owe_earlier_marks(book: &Book) -> Result<(), Error> {
     let Some(unfinished) = book.unfinished_payout()? else {
         return Ok(());
     };
     for StoredOrder { key, action, fate } in uncommitted(book)? {
-        if fate == Fate::Failed(Failure::Cancelled)
+        let is_cancelled = match fate {
+            Fate::Pending { limit, .. } => limit == Limit::Cancelled,
+            ended => ended == Fate::Failed(Failure::Cancelled),
+        };
+        if is_cancelled
             && payout_of(&key) == Some(&unfinished)
             && let Some(mark) = mark_of(&key, &action)
         {
