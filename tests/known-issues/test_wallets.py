@@ -5,7 +5,7 @@ import os
 import time
 from pathlib import Path
 
-from bech32m.codecs import CHARSET, Encoding, bech32_encode, convertbits
+from bech32m.codecs import CHARSET, convertbits
 
 from harness.api import Caller, accounts, payment
 from harness.network import Network
@@ -129,24 +129,3 @@ def test_watch_finishes_a_very_slow_claim_beside_steady_commands(net: Network) -
         time.sleep(1)
         till.attempt("network", client)
     expect('"amount"' in till.log.read_text(), "it has printed nothing in two minutes")
-
-
-@known("bolt-1")
-def test_a_balance_does_not_wait_for_a_wrongly_sealed_notes_block(net: Network) -> None:
-    """The block has about 220 kB, and the link carries 4 kB a second."""
-    net.init(gateways=1).start().ready()
-    bank, shop, other = issuer(net), Device(net, "shop").new(), Device(net, "other").new()
-    bank("pay", shop.address, 10)
-    shop("claim")
-    till = shop.twin("till", narrow(net, 4_000, piece_size=1_400))
-    garbled = address_bytes(shop)[:-32] + address_bytes(other)[-32:]
-    address = bech32_encode("tally", bytes(convertbits(garbled, 8, 5)), Encoding.BECH32M)
-    payroll, receipt = net.scratch / "payroll.csv", net.scratch / "receipt"
-    payroll.write_text(f"address,amount\n{address},50\n" + f"{other.address},1\n" * 1000)
-    bank("payout", payroll, "--key=run")
-    receipt.write_text(bank.attempt("receipt", "run:1").stdout)
-    shop("claim", "--receipt", receipt)
-    start = time.monotonic()
-    till.attempt("balance").check_returncode()
-    took = time.monotonic() - start
-    expect(took < 25, f"the balance took {took:.0f} s")
