@@ -22,7 +22,7 @@ Disks of that same history keep their logs, and Raft chooses among those. The ot
 - Choosing the one disk with the highest block would lose commits: a crashed survivor's log reaches up to 32 blocks past its archive. Within one history Raft's choice is the right one, so the resume only picks the history.
 - Log positions cannot show which history a disk has, since both use the same ones.
 - Letting the newest chain win is wrong for a drill's backup.
-- What a replaced disk holds only in its log, and not yet in its archive, is not compared. It stays in `data/replaced/`.
+- The first comparison left out what a disk held only in its log. [chain-7](chain-7-rollback-to-before-an-addition.md) mended that.
 
 ## Test
 

@@ -315,27 +315,69 @@ pub fn sound_parts(segment: u64, bytes: &[u8]) -> Vec<Range<usize>> {
             .then_some(0..SEGMENT_HEADER.len()),
     );
     let mut offset = SEGMENT_HEADER.len();
-    while let Some(length) = bytes.get(offset..).and_then(<[u8]>::first_chunk) {
-        let location = Location {
-            segment,
-            offset: offset as u32,
-            length: u32::from_le_bytes(*length),
-        };
-        let (start, end) = (location.body_offset() as usize, location.end() as usize);
-        // An empty record has no checksum, so a run of zeros would pass for many.
-        let Some(body) = bytes.get(start..end).filter(|body| !body.is_empty()) else {
-            break;
-        };
-        let checksums = &bytes[location.checksum_offset(0) as usize..start];
-        if location.passes(0, body, checksums) {
-            match parts.last_mut() {
-                Some(last) if last.end == offset => last.end = end,
-                _ => parts.push(offset..end),
-            }
+    while let Some((length, passes)) = first_record(segment, offset, bytes.get(offset..)) {
+        let end = offset + length;
+        match parts.last_mut() {
+            _ if !passes => {}
+            Some(last) if last.end == offset => last.end = end,
+            _ => parts.push(offset..end),
         }
         offset = end;
     }
     parts
+}
+
+/// The size of the record at `offset`, and whether it passes its checksums. `rest` begins there.
+fn first_record(segment: u64, offset: usize, rest: Option<&[u8]>) -> Option<(usize, bool)> {
+    let location = Location {
+        segment,
+        offset: offset as u32,
+        length: u32::from_le_bytes(*rest?.first_chunk()?),
+    };
+    let start = location.body_offset() as usize - offset;
+    let record = rest?.get(..start + location.length())?;
+    let (checksums, body) = (&record[WORD_BYTES..start], &record[start..]);
+    // An empty record has no checksum, so a run of zeros would pass for many.
+    (!body.is_empty()).then(|| (record.len(), location.passes(0, body, checksums)))
+}
+
+/// Checks a segment that arrives in pieces, and keeps only the record that is under way.
+pub struct SegmentCheck {
+    segment: u64,
+    /// The bytes before this have passed.
+    offset: usize,
+    rest: Vec<u8>,
+}
+
+impl SegmentCheck {
+    pub fn of(segment: u64) -> Self {
+        Self {
+            segment,
+            offset: 0,
+            rest: Vec::new(),
+        }
+    }
+
+    pub fn push(&mut self, piece: &[u8]) {
+        self.rest.extend_from_slice(piece);
+        let mut passed = match self.offset {
+            0 if self.rest.starts_with(SEGMENT_HEADER) => SEGMENT_HEADER.len(),
+            0 => return,
+            _ => 0,
+        };
+        let at = |passed| first_record(self.segment, self.offset + passed, self.rest.get(passed..));
+        while let Some((length, true)) = at(passed) {
+            passed += length;
+        }
+        self.rest.drain(..passed);
+        self.offset += passed;
+    }
+
+    /// Whether every byte so far is as it was written. A torn tail fails, since a misread length
+    /// looks the same.
+    pub fn has_passed(&self) -> bool {
+        self.rest.is_empty()
+    }
 }
 
 /// Appends bodies. It never reopens a segment, so a tail torn by a crash is just unused space.
@@ -471,6 +513,28 @@ mod tests {
 
     fn body(length: usize) -> Vec<u8> {
         (0..length).map(|i| (i % 251) as u8).collect()
+    }
+
+    #[test]
+    fn a_segment_passes_in_pieces_of_any_size_unless_a_bit_is_wrong_or_its_tail_is_torn() {
+        let folder = tempfile::tempdir().unwrap();
+        let bodies = Bodies::open(folder.path()).unwrap();
+        (bodies.writer().write(&[1, PAGE_BYTES + 1, 30].map(body))).unwrap();
+        let segment = bodies.segments().unwrap().remove(0);
+        let passes = |bytes: &[u8], size| {
+            let mut check = SegmentCheck::of(segment.id);
+            bytes.chunks(size).for_each(|piece| check.push(piece));
+            check.has_passed()
+        };
+        let mut bytes = fs::read(&segment.path).unwrap();
+        for at in 0..bytes.len() {
+            assert!(passes(&bytes, at + 1), "{at}");
+            bytes[at] ^= 1;
+            assert!(!passes(&bytes, 1000), "{at}");
+            bytes[at] ^= 1;
+        }
+        assert!(!passes(&bytes[..bytes.len() - 1], 1000));
+        assert!(!passes(&[&bytes[..], &[0; 8]].concat(), 1000));
     }
 
     #[test]

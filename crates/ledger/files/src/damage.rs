@@ -87,6 +87,11 @@ pub fn read_unless_damaged(path: &Path) -> io::Result<Option<Vec<u8>>> {
     unless_damaged(|| std::fs::read(path)).map_err(|error| naming(path, error))
 }
 
+/// Unlike [`Path::exists`], it takes no error for a missing file.
+pub fn is_there(path: &Path) -> io::Result<bool> {
+    path.try_exists().map_err(|error| naming(path, error))
+}
+
 #[cfg(test)]
 mod tests {
     use rustix::io::Errno;

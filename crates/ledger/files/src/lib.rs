@@ -6,10 +6,10 @@ mod folders;
 mod lazy_file;
 mod remote;
 
-pub use bodies::{Bodies, BodyWriter, Location, SEGMENT_BYTES, Segment, sound_parts};
+pub use bodies::{Bodies, BodyWriter, Location, SEGMENT_BYTES, Segment, SegmentCheck, sound_parts};
 pub use damage::{
-    confirming_damage, damaged, has_hole, is_damage, naming, read_twice_if, read_unless_damaged,
-    unless_damaged,
+    confirming_damage, damaged, has_hole, is_damage, is_there, naming, read_twice_if,
+    read_unless_damaged, unless_damaged,
 };
 pub use folders::{create_folder, sync_folder, uncache};
 pub use lazy_file::{LazyFile, MAX_OPEN_FILES};

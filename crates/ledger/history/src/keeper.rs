@@ -1,7 +1,7 @@
 //! The thread that copies segments to the store, drops old ones from the disk, and saves backups.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, VecDeque},
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use tally_archive::Archive;
-use tally_files::{Bodies, Segment};
+use tally_files::{Bodies, Segment, SegmentCheck};
 use tally_node::{
     NodeFolder,
     metrics::{self, Gauge},
@@ -49,6 +49,9 @@ pub struct Keeper<H> {
     fresh: HashMap<u64, u64>,
     /// Those that could not be matched with the store's copy since the last backup, and so stay.
     disputed: HashSet<u64>,
+    /// Those that fail their checksums here and in the store alike, and so stay: the disk may have
+    /// misread both times. A crash's torn tail never passes, so each backup has only one tried again.
+    unsound: VecDeque<u64>,
     /// When the last look was, and the segments that were then closed and out of the log.
     spare: Option<(Instant, HashSet<u64>)>,
     on_disk: Gauge,
@@ -85,6 +88,7 @@ impl<H: Host> Keeper<H> {
             copied: HashMap::new(),
             fresh: HashMap::new(),
             disputed: HashSet::new(),
+            unsound: VecDeque::new(),
             spare: None,
             on_disk: metrics::gauge("store_local_bytes", "Blocks and their indexes on this disk"),
         }
@@ -120,8 +124,14 @@ impl<H: Host> Keeper<H> {
             if !is_copied || bytes <= self.local_bytes || !droppable.contains(&segment.id) {
                 continue;
             }
-            let confirmed = store.confirm_pieces(segment, pieces(segment.bytes));
-            if store.pass_over(confirmed)? == Some(true) {
+            let mut check = SegmentCheck::of(segment.id);
+            let confirmed =
+                store.confirm_pieces(segment, pieces(segment.bytes), |it| check.push(it));
+            if store.pass_over(confirmed)? != Some(true) {
+                self.disputed.insert(segment.id);
+            } else if !check.has_passed() {
+                self.unsound.push_back(segment.id);
+            } else {
                 // The store may have been unmounted meanwhile, and the copy made on the bare folder.
                 store.check_mark()?;
                 bodies.remove(segment)?;
@@ -129,8 +139,6 @@ impl<H: Host> Keeper<H> {
                 self.fresh.remove(&segment.id);
                 bytes -= segment.bytes;
                 self.on_disk.set(bytes as i64);
-            } else {
-                self.disputed.insert(segment.id);
             }
         }
 
@@ -146,6 +154,7 @@ impl<H: Host> Keeper<H> {
         for id in self.disputed.drain() {
             self.copied.remove(&id);
         }
+        self.unsound.pop_front();
         let copied = self
             .segments()?
             .into_iter()
@@ -185,7 +194,7 @@ impl<H: Host> Keeper<H> {
             let fresh = pieces(bytes).filter(|(_, range)| range.end > from);
             if left == 0
                 || store
-                    .pass_over(store.confirm_pieces(&segment, fresh))?
+                    .pass_over(store.confirm_pieces(&segment, fresh, |_| {}))?
                     .is_some()
             {
                 self.fresh.remove(&id);
@@ -249,6 +258,7 @@ impl<H: Host> Keeper<H> {
         let spare: HashSet<_> = (found.iter().filter(is_spare))
             .map(|found| found.segment.id)
             .filter(|id| !in_log.contains(id) && !self.disputed.contains(id))
+            .filter(|id| !self.unsound.contains(id))
             .collect();
         let droppable = before.map_or_else(HashSet::new, |(_, before)| &before & &spare);
         self.spare = Some((Instant::now(), spare));

@@ -53,7 +53,7 @@ impl Scrub {
         }
         let all = (copied.iter()).flat_map(|it| pieces(it.bytes).map(move |piece| (it, piece)));
         for (segment, piece) in self.turn(all, COMPARED_PIECES) {
-            store.pass_over(store.confirm_pieces(segment, [piece]))?;
+            store.pass_over(store.confirm_pieces(segment, [piece], |_| {}))?;
         }
         Ok(true)
     }

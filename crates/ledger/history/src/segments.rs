@@ -94,7 +94,7 @@ impl Store {
         // What is not synced could still change.
         std::fs::File::open(&segment.path)?.sync_data()?;
         let original = Original::on_disk(segment);
-        self.copy_pieces(&original, pieces(segment.bytes), Listed::Trust)
+        self.copy_pieces(&original, pieces(segment.bytes), Listed::Trust, |_| {})
     }
 
     /// Takes what it lacks of another store's segment, and returns how many bytes that was.
@@ -103,18 +103,19 @@ impl Store {
             Original::in_store(other, segment),
             other.stored(segment)?.pieces(),
         );
-        Ok(self.copy_pieces(&original, pieces, listed)?.written_bytes)
+        Ok((self.copy_pieces(&original, pieces, listed, |_| {})?).written_bytes)
     }
 
     /// Reads these pieces of the copy back, and mends them. Returns whether the store now holds
-    /// every byte of them.
+    /// every byte of them. `inspect` is given each as the store holds it.
     pub(crate) fn confirm_pieces(
         &self,
         segment: &Segment,
         pieces: impl IntoIterator<Item = (u64, Range<u64>)>,
+        inspect: impl FnMut(&[u8]),
     ) -> Result<bool> {
         let original = Original::on_disk(segment);
-        let copied = self.copy_pieces(&original, pieces, Listed::Compare)?;
+        let copied = self.copy_pieces(&original, pieces, Listed::Compare, inspect)?;
         if copied.written_bytes > 0 {
             let path = segment.path.display();
             self.report_damage(format!(
@@ -129,6 +130,7 @@ impl Store {
         original: &Original,
         pieces: impl IntoIterator<Item = (u64, Range<u64>)>,
         listed: Listed,
+        mut inspect: impl FnMut(&[u8]),
     ) -> Result<Copied> {
         let (stored, mut copied) = (self.stored(original.id)?, Copied::default());
         for (piece, range) in pieces {
@@ -171,6 +173,7 @@ impl Store {
                 copied.written_bytes += wanted.len() as u64;
                 name = self.put_piece(original.id, piece, wanted.clone(), &stored)?;
             }
+            inspect(&wanted[..own.bytes.len()]);
             match own.holes.is_empty() {
                 true => self.trust(&name),
                 // The sectors may read again.

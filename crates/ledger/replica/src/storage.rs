@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_archive::{Archive, Limits};
 use tally_consensus::{Bodies, CheckpointMissing, LogUnreadable, Position};
 use tally_files::read_twice_if;
-pub use tally_files::{ARCHIVE, BODIES, LEDGER};
+pub use tally_files::{ARCHIVE, BODIES, LEDGER, is_there};
 use tally_history::Store;
 use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError, View};
 use tally_node::NodeFolder;
@@ -145,7 +145,7 @@ impl Storage {
             }
             opened => opened?,
         };
-        let alarm = lost_its_ledger(&dir).then(|| {
+        let alarm = lost_its_ledger(&dir)?.then(|| {
             format!(
                 "the ledger's checkpoint was damaged, and is rebuilt from the log or a peer; \
                  the old files are in {}",
@@ -195,7 +195,7 @@ fn take_ledger_back(data_dir: &Path) -> Result<Option<StorageError>> {
     let ledger = data_dir.join(LEDGER);
     let aside = ledger.with_extension(DAMAGED);
     tally_files::create_folder(&ledger)?;
-    if !lost_its_ledger(data_dir) {
+    if !lost_its_ledger(data_dir)? {
         return Ok(None);
     }
     let verify = |it: Checkpoints| it.latest().map(Checkpoint::verify).transpose();
@@ -218,10 +218,11 @@ pub fn is_ledger_damage(error: &anyhow::Error) -> bool {
 }
 
 /// Whether the ledger was set aside, and has had no checkpoint since.
-pub fn lost_its_ledger(data_dir: &Path) -> bool {
+pub fn lost_its_ledger(data_dir: &Path) -> io::Result<bool> {
     let ledger = data_dir.join(LEDGER);
-    ledger.with_extension(DAMAGED).exists()
-        && fs::read_dir(ledger).is_ok_and(|mut files| files.next().is_none())
+    Ok(is_there(&ledger.with_extension(DAMAGED))?
+        && is_there(&ledger)?
+        && fs::read_dir(ledger)?.next().is_none())
 }
 
 pub fn log_dir(data_dir: &Path) -> PathBuf {

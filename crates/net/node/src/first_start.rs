@@ -50,7 +50,8 @@ impl FirstStart {
 
     /// An old copy of the folder that is put back over it brings the files back, but no leave.
     pub fn is_granted(&self, replica: Peer) -> bool {
-        self.has_file(replica) && !self.path.with_file_name(Self::SEEN_BLOCK).exists()
+        let has_seen_a_block = self.path.with_file_name(Self::SEEN_BLOCK).try_exists();
+        self.has_file(replica) && has_seen_a_block.is_ok_and(|it| !it)
     }
 
     fn has_file(&self, replica: Peer) -> bool {

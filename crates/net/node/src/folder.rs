@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::hmac;
 use serde::de::DeserializeOwned;
+use tally_files::is_there;
 use tally_protocol::{
     Credential, FundedAccount, Genesis, MAX_REPLICAS, SealingKey, SignedCharter, SigningKey,
     hpke::SealingSecret,
@@ -55,7 +56,7 @@ impl NodeFolder {
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let folder = Self::open_to_restore(path)?;
         ensure!(
-            !folder.unfinished_restore().try_exists()?,
+            !is_there(&folder.unfinished_restore())?,
             "a restore of {} did not finish: run `tally backup restore` again, or empty it",
             folder.data_dir().display()
         );
@@ -261,11 +262,13 @@ impl NodeFolder {
             "the pool key in {} is not this network's",
             self.path.display()
         );
-        let paths = (1..).map(|number| self.secret_path(&Self::pool_key_name(number)));
-        let later = paths.take_while(|it| it.exists());
-        std::iter::once(Ok(first))
-            .chain(later.map(|path| Secret::read(&path)))
-            .collect()
+        let mut secrets = vec![first];
+        while let path = self.secret_path(&Self::pool_key_name(secrets.len()))
+            && is_there(&path)?
+        {
+            secrets.push(Secret::read(&path)?);
+        }
+        Ok(secrets)
     }
 
     pub fn pool_key_name(number: usize) -> String {
@@ -352,7 +355,7 @@ fn read_certificate(folder: &Path) -> Result<Certificate> {
 
 fn stored_charter(folder: &Path) -> Result<Option<SignedCharter>> {
     let path = folder.join(CHARTER);
-    (path.try_exists()?.then(|| files::read_json(&path))).transpose()
+    (is_there(&path)?.then(|| files::read_json(&path))).transpose()
 }
 
 fn read_config(folder: &Path) -> Result<NodeConfig> {

@@ -5,11 +5,11 @@ use tally_client::Client;
 use tally_cluster::Operator;
 use tally_dispatch::PoolAdmin;
 use tally_node::{ClientFile, NodeFolder, Peer, Secret};
-use tally_protocol::{Charter, Directive, Genesis};
+use tally_protocol::{Charter, Directive, Genesis, Retired};
 use tokio::time::timeout;
 
 use super::Town;
-use crate::harness::{Network, PATIENCE, eventually, text};
+use crate::harness::{Network, PATIENCE, Ran, eventually, text};
 
 /// Genesis with the charter of a drill that was resumed a minute ago, and then made `change`.
 fn after_a_drill(network: &Network, change: impl FnOnce(&mut Charter)) -> Genesis {
@@ -73,6 +73,37 @@ async fn a_change_of_keys_takes_no_charter_from_a_drills_gateway() {
 
     network.kill(node);
     network.tally(&["credential", "publish"]).await.success();
+}
+
+/// Resumes beside a gateway of a drill that has retired the monitor, and then made `change`.
+async fn resume_beside_a_drill(network: &Network, change: impl FnOnce(&mut Charter)) -> Ran {
+    let drill = after_a_drill(network, |charter| {
+        change(charter);
+        let (node, serial) = ("monitor-0".to_owned(), charter.serial);
+        charter.retired.push(Retired { node, serial });
+    });
+    stray(network, Peer::gateway(1), &drill).await;
+    let resumed = network.tally(&["backup", "resume", "--unnoticed"]).await;
+    let keys = Operator::open(network.dir()).unwrap().genesis().keys();
+    assert!(keys.retired.is_empty(), "it has taken the drill's charter");
+    resumed
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_takes_no_charter_from_a_drills_gateway() {
+    let network = Network::start().await;
+    let refused = resume_beside_a_drill(&network, |_| {}).await;
+    refused.fails_with("If the gateway is a drill's, stop it");
+
+    network.kill(Peer::gateway(1));
+    (network.tally(&["backup", "resume", "--unnoticed"]).await).success();
+}
+
+/// served-2. The serials of 71001ba make no leap after a resume.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it has taken the drill's charter")]
+async fn a_resume_takes_no_charter_from_a_gateway_of_an_earlier_releases_drill() {
+    resume_beside_a_drill(&Network::start().await, |charter| charter.serial = 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

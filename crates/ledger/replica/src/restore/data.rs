@@ -45,7 +45,7 @@ impl Data {
             self.label(chain)?;
         }
         let loss = self.read_loss(chain)?;
-        let is_rebuilding = is_lost && !is_restored && storage::lost_its_ledger(&self.0);
+        let is_rebuilding = is_lost && !is_restored && storage::lost_its_ledger(&self.0)?;
         let mut disk = Disk {
             is_lost,
             has_history,

@@ -7,7 +7,11 @@ use tally_node::{ClientFile, Peer};
 use tally_protocol::{Member, Retired, SignedCharter};
 use tally_timing::{HICCUP, SLOWEST_ANSWER};
 
+use super::{RECORD, Record, disks};
 use crate::{Operator, retry};
+
+/// The most charters that a folder and the replicas are taken to have lost in a row.
+const MOST_LOST: u64 = 256;
 
 impl Operator {
     /// Takes up the newest charter that a gateway's handshake shows. Call it once the replicas have
@@ -17,6 +21,13 @@ impl Operator {
         let Some(shown) = self.later_charter_of_gateways().await? else {
             return Ok(());
         };
+        ensure!(
+            self.follows_known_history(&shown).await?,
+            "a gateway holds charter {}, from after a resume that neither the replicas nor this \
+             folder know of. If the gateway is a drill's, stop it. If not, use the operator's folder \
+             that made the charter. If that is lost, rebuild the other nodes from this one first",
+            shown.serial
+        );
         let own_change = self.being_shut_out_by(&shown)?;
         // A replica that lacks its new keys would stop on hearing of that charter.
         let can_run = |member: &Member| {
@@ -35,6 +46,17 @@ impl Operator {
         );
         self.genesis().adopt(&shown)?;
         self.folder().save_charter()
+    }
+
+    /// The first change after a resume takes that resume's date in seconds for its serial. So a
+    /// drill's charters are far from the newest that is known here, and from each known resume.
+    async fn follows_known_history(&self, shown: &SignedCharter) -> Result<bool> {
+        let disks = disks::ask_members(self.folder()).await;
+        let resumes = (disks.answers()).flat_map(|(_, it)| [it.chain(), it.restored_ms]);
+        let resumes = resumes.chain([self.read_file::<Record>(RECORD)?.restored_ms]);
+        let mut starts =
+            (resumes.map(|ms| ms / 1000)).chain([self.genesis().charter_serial().into()]);
+        Ok(starts.any(|it| (it..=it + MOST_LOST).contains(&shown.serial.into())))
     }
 
     /// Only a resume takes a gateway's charter. It may be a drill's, and this folder would pass it

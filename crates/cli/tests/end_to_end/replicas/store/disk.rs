@@ -2,19 +2,24 @@
 
 use std::{
     fs::{self, File},
+    os::unix::fs::symlink,
     path::{Path, PathBuf},
+    process::Stdio,
 };
 
-use rustix::process::{Pid, Signal, kill_process};
-use tally_node::Peer;
+use rustix::{
+    io::Errno,
+    process::{Pid, Signal, kill_process},
+};
+use tally_node::{FirstStart, NodeFolder, Peer};
 use tempfile::TempDir;
 use tokio::{
     process::{Child, Command},
     time::timeout,
 };
 
-use super::{ALL, Replicas, files_under, objects, settings};
-use crate::harness::{PATIENCE, TALLY, eventually, text};
+use super::{ALL, Paid, Replicas, files_under, flip_a_bit, objects, settings};
+use crate::harness::{PATIENCE, Ran, TALLY, eventually, text};
 
 pub struct Disk(TempDir);
 
@@ -89,46 +94,133 @@ async fn a_store_whose_mount_hangs_raises_its_alarm_and_holds_up_no_start_or_sto
     assert!(stopped.unwrap().unwrap().success());
 }
 
+/// Taking such a file for absent would start a replica on replaced keys, or on half of its data.
+#[tokio::test]
+async fn a_passing_error_in_looking_for_a_file_that_may_be_absent_stops_the_start() {
+    let (disk, replicas) = (Disk::failing().await, Replicas::start().await);
+    let (folder, mut ignored) = (replicas.folder_path(ALL[0]), Vec::new());
+    replicas.kill(ALL[0]);
+    for file in ["/charter.json", "/data/restoring", "/data/ledger.damaged"] {
+        let mut tally = disk.tally(&Errno::STALE.raw_os_error().to_string(), file);
+        tally.args(["replica", "--dir", text(&folder)]);
+        let tally = tally.env("FAULT_ONLY_AT", "1").stderr(Stdio::piped());
+        let mut running = tally.spawn().unwrap();
+        let is_ready = async || replicas.status(ALL[0]).await.ok().filter(|it| it.ready);
+        tokio::select! {
+            ended = running.wait() => assert_eq!(ended.unwrap().code(), Some(1)),
+            _ = eventually("it serves or ends", is_ready) => ignored.push(file),
+        }
+        _ = running.start_kill();
+        let ran = Ran(running.wait_with_output().await.unwrap());
+        if !ignored.contains(&file) {
+            ran.fails_with(file);
+        }
+    }
+    assert!(ignored.is_empty(), "it serves without {ignored:?}");
+}
+
+#[tokio::test]
+async fn an_error_in_looking_for_a_file_hides_no_pool_key_and_gives_no_leave_to_begin() {
+    let replicas = Replicas::start().await;
+    replicas.kill_all();
+    let (operator, spoil) = (replicas.operator().folder(), |path: PathBuf| {
+        _ = fs::remove_file(&path);
+        symlink(&path, &path).unwrap();
+    });
+    let leave = FirstStart::of(operator);
+    leave.grant(ALL[0]).unwrap();
+    spoil(operator.path().join(FirstStart::SEEN_BLOCK));
+    spoil((operator.path().join("secrets")).join(NodeFolder::pool_key_name(1)));
+    let taken_for_absent = [leave.is_granted(ALL[0]), operator.pool_secrets().is_ok()];
+    assert_eq!(taken_for_absent, [false; 2]);
+}
+
+/// Stopped replicas, of which the first drops a segment and a `later` one at its next start.
+struct Due {
+    replicas: Replicas,
+    paid: [Paid; 1],
+    segment: PathBuf,
+    copy: PathBuf,
+    later: PathBuf,
+}
+
+impl Due {
+    async fn new() -> Self {
+        let mut settings = settings(None);
+        settings["store"]["local_bytes"] = (1 << 30).into();
+        let replicas = Replicas::start_with(settings).await;
+        let paid = [replicas.pay(30).await];
+        // The log is then purged of that segment, and the store has all of it.
+        replicas.restart_all().await;
+        replicas.pay_often().await;
+        for _ in 0..3 {
+            replicas.pay_and_back_up().await;
+        }
+        replicas.kill_all();
+        replicas.edit_store_settings(|store| store["local_bytes"] = 0.into());
+        let mut segments = files_under(&replicas.data(ALL[0]).join("bodies"));
+        segments.sort_by_key(|it| it.metadata().unwrap().modified().unwrap());
+        let [segment, .., later] = &segments[..] else {
+            panic!("{segments:?}");
+        };
+        let store = replicas.folder_path(ALL[0]).join("object-store");
+        Self {
+            copy: objects(&store, &format!("segments/{}", id_of(segment))).remove(0),
+            segment: segment.clone(),
+            later: later.clone(),
+            replicas,
+            paid,
+        }
+    }
+
+    async fn wait_until_dropped(&self, segment: &Path) {
+        let has_left = async || {
+            self.replicas.pay(30).await;
+            (!segment.exists()).then_some(())
+        };
+        eventually(&format!("{} leaves", segment.display()), has_left).await;
+    }
+
+    async fn assert_it_leaves_and_is_kept(&self) {
+        self.wait_until_dropped(&self.segment).await;
+        self.replicas.assert_keeps(ALL[0], &self.paid).await;
+        self.replicas.backup("check", ALL[0], &[]).await.success();
+    }
+}
+
+fn id_of(segment: &Path) -> &str {
+    text(segment.file_stem().unwrap().as_ref())
+}
+
 /// The sector is in a segment that is due to leave the disk, or `in_store` in the copy of it.
 async fn assert_a_bad_sector_stops_nothing(in_store: bool) {
-    let mut settings = settings(None);
-    settings["store"]["local_bytes"] = (1 << 30).into();
-    let (disk, replicas) = (Disk::failing().await, Replicas::start_with(settings).await);
-    let paid = [replicas.pay(30).await];
-    // The log is then purged of that segment, and the store has all of it.
-    replicas.restart_all().await;
-    replicas.pay_often().await;
-    for _ in 0..3 {
-        replicas.pay_and_back_up().await;
-    }
-    replicas.kill_all();
-    replicas.edit_store_settings(|store| store["local_bytes"] = 0.into());
-    let mut segments = files_under(&replicas.data(ALL[0]).join("bodies"));
-    segments.sort_by_key(|it| it.metadata().unwrap().modified().unwrap());
-    let [bad, .., later] = &segments[..] else {
-        panic!("{segments:?}");
-    };
-    let id = text(bad.file_stem().unwrap().as_ref());
-    let store = replicas.folder_path(ALL[0]).join("object-store");
-    let copy = objects(&store, &format!("segments/{id}")).remove(0);
-    disk.spoil_a_sector_of(if in_store { &copy } else { bad });
-    let _replica = disk.start(&replicas, ALL[0], "sector", id);
+    let (disk, due) = (Disk::failing().await, Due::new().await);
+    let (replicas, bad) = (&due.replicas, &due.segment);
+    disk.spoil_a_sector_of(if in_store { &due.copy } else { bad });
+    let _replica = disk.start(replicas, ALL[0], "sector", id_of(bad));
     ALL[1..].iter().for_each(|node| replicas.start_node(*node));
 
-    let has_left = async |path: &PathBuf| {
-        replicas.pay(30).await;
-        (!path.exists()).then_some(())
-    };
-    eventually("a later segment leaves", async || has_left(later).await).await;
+    due.wait_until_dropped(&due.later).await;
     replicas.pay_and_back_up().await;
     assert!(in_store || bad.exists());
     disk.recover();
-    eventually("it leaves once it reads again", async || {
-        has_left(bad).await
-    })
-    .await;
-    replicas.assert_keeps(ALL[0], &paid).await;
-    replicas.backup("check", ALL[0], &[]).await.success();
+    due.assert_it_leaves_and_is_kept().await;
+}
+
+#[tokio::test]
+async fn a_segment_that_is_misread_as_it_was_when_it_was_copied_stays_until_it_reads_well() {
+    let due = Due::new().await;
+    let (replicas, sound) = (&due.replicas, fs::read(&due.segment).unwrap());
+    let at = sound.len() as u64 / 2;
+    flip_a_bit(&due.segment, at);
+    flip_a_bit(&due.copy, at);
+    ALL.iter().for_each(|node| replicas.start_node(*node));
+    due.wait_until_dropped(&due.later).await;
+    assert!(due.segment.exists(), "it has left for a wrong copy");
+
+    flip_a_bit(&due.segment, at);
+    due.assert_it_leaves_and_is_kept().await;
+    assert!(fs::read(&due.copy).unwrap() == sound);
 }
 
 #[tokio::test]
