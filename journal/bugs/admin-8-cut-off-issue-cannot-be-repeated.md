@@ -8,7 +8,7 @@
 
 **Fix.** `issuing.json` names the node until the command ends, and the same command goes on with that one. A key that a cut-off try had registered stays in the register as `.old`, and its secret is overwritten.
 
-**What remains.** A half-made monitor's folder must be deleted by hand.
+That left a monitor's half-made folder to be deleted by hand. It is now written under another name, and renamed once it is whole. `a_monitors_folder_is_whole_or_absent_wherever_its_issue_is_killed` fails without that.
 
 **Tried and wrong guesses.** At first the record went once the node was listed, so a kill while wallets were being told still added a second gateway. The test met that only now and then, and a model that reviewed the tests traced it.
 

@@ -9,11 +9,14 @@
 | locks-3 | `replace ticket` from a second copy left the other copy's new dispatcher on the stolen key | It learnt the charter, but kept its old list of nodes | It lists them again, as `renew` does | `a_new_ticket_key_reaches_a_dispatcher_that_another_copy_issued` |
 | locks-4 | `replace prover-0` was killed, and `--finish` then revoked the only key that the provers had | The register had the new key before the prover's folder did, and no status shows an unlisted prover's key | The folder records a first step until it ends, and `--finish` refuses meanwhile. `replace pool` had the same gap | `an_old_key_is_not_ended_after_a_first_step_that_was_cut_off` |
 
-The tester's four scripts pass on real processes.
+The tester's four scripts pass on real processes. With only the check in `replace pool --finish` taken out, the test of locks-4 fails too: that command says that wallets now seal to the new key.
 
 **Ruled out.** For locks-4, looking into the prover's folder: the operator may have moved it away, and it is written in several steps.
 For locks-2, dropping the check from `renew`: it is all that shows a key which 71001ba replaced from another copy, if the prover is silent.
 
-A folder of 71001ba does not say which of its revocations are unconfirmed, so there the refusal of locks-2 stays until the revocation is repeated. The message now says so, and that `renew` takes the other nodes by name.
+**locks-2 in a folder of 71001ba**, which does not say which of its revocations are unconfirmed. Before it refuses, the check now reads the chain, and passes if that lacks the revocation. `nor_is_one_of_71001ba` fails without that.
+
+**What remains.** That attempt fails while the ledger is down, or if the revocation landed just before 71001ba was cut off. Its `list` wrote the same record when it saw another copy's revocation, so nothing tells the two apart, and going on could put a revoked key over a live one.
+The refusal says to repeat the revocation, and that `renew` takes the other nodes by name. `nor_is_one_of_71001ba_while_the_ledger_is_down` is expected to fail.
 
 **Cost.** `keys.json` has one more field. `--without` shuts out a running node too, as its help says.

@@ -10,7 +10,8 @@
 
 **Tried and wrong guesses.** The report suggested `check_upgraded`, which also wants every replica to have been seen. `renew` must work when the certificates have expired and nothing answers, so it gets only the first half of that check.
 
-**What remains.** A prover that the operator's folder does not list is not asked.
+**Unlisted provers.** That fix asked none of them. Since [tools-2](tools-2-old-unlisted-provers-fail-accepted-payments.md) the dispatchers name those that run an older program, and every `--finish` refuses.
+The other commands still do not ask, but end no key or certificate that a prover holds. What remains is in that file.
 
 **Test.** `no_key_is_replaced_while_a_prover_runs_an_older_program` fails on 71001ba.
 

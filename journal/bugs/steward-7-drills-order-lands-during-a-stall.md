@@ -6,10 +6,11 @@
 
 **Cause.** The check before an order passes while no replica shows its chain. Only the check after it saw the other chain.
 
-**Fix.** If the first check could not tell, it is made again before each try that has something to order.
+**Fix.** If the first check could not tell, it is made again before each try that has something to order. That try orders nothing unless a replica has shown its chain. Only the order that records a loss does not wait, since no replica serves before it.
 
-**Tried and wrong guesses.** An order cannot wait for a verdict: a resume orders while no replica serves. So a second stall, just between reading the chain and that check, would still pass.
+**Tried and wrong guesses.** The first fix did not wait, because of that one order, so a second stall between reading the chain and the check still passed.
+Waiting for the whole verdict was ruled out: it reads an old block, and an outage of the store would then hold up a freeze.
 
-**Test.** `a_drills_folder_orders_nothing_although_the_replicas_stall_as_it_starts` fails without the fix.
+**Tests.** `a_drills_folder_orders_nothing_although_the_replicas_stall_as_it_starts` fails without the first fix, and `nothing_is_ordered_until_the_replicas_have_shown_their_chain` without the second.
 
 **Cost.** One more question to the replicas for each such try.

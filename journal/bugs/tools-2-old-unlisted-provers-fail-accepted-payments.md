@@ -9,7 +9,10 @@
 **Fix.** A prover's hello says that it follows keys. Each dispatcher's status names a connected prover that does not, and every `--finish` refuses while there is one.
 
 **Tried and wrong guesses.** The report also suggested that dispatchers turn such provers away once the pool's key has changed. The hello of 71001ba is the same as that of 447d41e, and provers come last in a rolling upgrade, so that would stop a sound pool.
-For the same reason `--finish` refuses provers of 71001ba too. A prover of 447d41e that is started only after `--finish` is not stopped.
+For the same reason `--finish` refuses provers of 71001ba too.
+
+**What remains.** A prover of 447d41e that is started only after `--finish` is not stopped. No fix was built. Turning away every older prover from then on would also stop a pool that went back to 71001ba, and so has the new key.
+`a_prover_of_447d41e_is_turned_away_once_the_pools_key_has_changed` is expected to fail.
 
 **Test.** `the_pools_old_key_is_not_ended_while_an_unlisted_prover_runs_an_older_program` fails on 71001ba.
 

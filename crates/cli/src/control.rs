@@ -55,7 +55,7 @@ pub enum Setting {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let operator = Operator::open(&args.dir)?;
+    let operator = args.folder.open()?;
     let parse = |account: &str| parse_account(&operator.genesis().network(), account.trim());
     let control = match args.command {
         Command::Freeze { account } => Control::Freeze(parse(&account)?),

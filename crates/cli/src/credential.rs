@@ -1,9 +1,6 @@
 //! `tally credential`: issue, list, revoke and replace keys on a running network.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use tally_cluster::{NetworkSpec, Operator};
@@ -11,7 +8,9 @@ use tally_node::{Peer, ProverConfig, Role};
 use tally_page::views::parse_account;
 use tally_protocol::{AccountId, Grant, PublicKey};
 
-pub type Args = crate::network::OperatorArgs<Command>;
+use crate::network::{OperatorArgs, OperatorFolder};
+
+pub type Args = OperatorArgs<Command>;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -85,16 +84,16 @@ pub struct NewNode {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let dir = &args.dir;
+    let folder = &args.folder;
     match args.command {
-        Command::Issue(kind) => issue(dir, kind).await,
+        Command::Issue(kind) => issue(folder, kind).await,
         Command::Replace(args) => {
-            let (mut operator, _turn) = Operator::open_in_turn(dir)?;
+            let (mut operator, _turn) = folder.open_in_turn()?;
             crate::replace::run(&mut operator, args).await
         }
-        Command::Renew { nodes, days } => renew(dir, nodes, days).await,
+        Command::Renew { nodes, days } => renew(folder, nodes, days).await,
         Command::Publish => {
-            let (operator, _turn) = Operator::open_in_turn(dir)?;
+            let (operator, _turn) = folder.open_in_turn()?;
             operator.publish().await?;
             println!("Wallets now learn the present gateways.");
             if operator.end_outgrown_sets().await? {
@@ -102,19 +101,19 @@ pub async fn run(args: Args) -> Result<()> {
             }
             Ok(())
         }
-        Command::List => list(&Operator::open(dir)?).await,
+        Command::List => list(&folder.open()?).await,
         Command::Revoke {
             name_or_key,
             issued_elsewhere,
-        } => revoke(dir, name_or_key.trim(), issued_elsewhere).await,
+        } => revoke(folder, name_or_key.trim(), issued_elsewhere).await,
     }
 }
 
-async fn renew(dir: &Path, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
-    let (mut operator, _turn) = Operator::open_in_turn(dir)?;
+async fn renew(folder: &OperatorFolder, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
+    let (mut operator, _turn) = folder.open_in_turn()?;
     if nodes.is_empty() {
         operator.catch_up_with_nodes().await?;
-        operator.check_lists_every_node(&[])?;
+        operator.check_lists_every_node()?;
         nodes = operator.key_holders()?;
     }
     operator
@@ -128,8 +127,8 @@ async fn renew(dir: &Path, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
     Ok(())
 }
 
-async fn issue(dir: &Path, kind: Kind) -> Result<()> {
-    let (mut operator, _turn) = Operator::open_in_turn(dir)?;
+async fn issue(folder: &OperatorFolder, kind: Kind) -> Result<()> {
+    let (mut operator, _turn) = folder.open_in_turn()?;
     if !matches!(kind, Kind::Device { .. }) {
         let reports = operator.catch_up().await?;
         match kind {
@@ -203,8 +202,8 @@ async fn list(operator: &Operator) -> Result<()> {
 }
 
 /// Nothing undoes a revocation, so it does not wait for another command.
-async fn revoke(dir: &Path, name_or_key: &str, issued_elsewhere: bool) -> Result<()> {
-    let operator = Operator::open(dir)?;
+async fn revoke(folder: &OperatorFolder, name_or_key: &str, issued_elsewhere: bool) -> Result<()> {
+    let operator = folder.open()?;
     let (mut lines, given_key) = (operator.issued()?, name_or_key.parse().ok());
     lines.retain(|line| line.goes_by(name_or_key) || Some(line.key) == given_key);
     let mut keys: Vec<_> = lines.iter().map(|it| (&*it.name, it.key)).collect();
@@ -223,7 +222,7 @@ async fn revoke(dir: &Path, name_or_key: &str, issued_elsewhere: bool) -> Result
         operator.check_knows_keys_of(node).await?;
     }
     if let Some(node) = lines.iter().find_map(|it| it.name.parse::<Peer>().ok()) {
-        let (mut operator, _turn) = Operator::open_in_turn(dir)?;
+        let (mut operator, _turn) = folder.open_in_turn()?;
         operator.forget(node)?;
         if node.role == Role::Gateway {
             announce_gateways(&operator).await?;

@@ -12,9 +12,6 @@ pub struct Args {
     /// End the old key, once every node has the new one. For pool, tls-authority and a prover.
     #[arg(long)]
     finish: bool,
-    /// Go on although this node is silent, stolen or unknown here. If it runs, it is shut out.
-    #[arg(long, value_name = "NODE")]
-    without: Vec<String>,
     /// For issuer: the first owner key of the account that takes over, in place of a new issuer.key.
     #[arg(long, value_name = "PUBLIC_KEY")]
     owner: Option<PublicKey>,
@@ -25,7 +22,6 @@ pub async fn run(
     Args {
         what,
         finish,
-        without,
         owner,
     }: Args,
 ) -> Result<()> {
@@ -43,10 +39,6 @@ pub async fn run(
         what == "issuer" || owner.is_none(),
         "--owner is only for the issuer"
     );
-    ensure!(
-        finish || what == "tls-authority" || without.is_empty(),
-        "--without is only for --finish and tls-authority"
-    );
     let folders = operator.network_dir().display().to_string();
     let copy = |whose: &str| format!("Copy {whose} in {folders} over the running ones.");
     let next = match (what.as_str(), node, finish) {
@@ -55,15 +47,15 @@ pub async fn run(
             .await
             .map(|()| copy("the provers' folders"))?,
         ("pool", _, true) => {
-            operator.finish_pool_key(&without).await?;
+            operator.finish_pool_key().await?;
             "Wallets now seal their witnesses to the new key.".to_owned()
         }
         ("tls-authority", _, false) => {
-            operator.prepare_tls_authority(&without).await?;
+            operator.prepare_tls_authority().await?;
             copy("the nodes' folders") + " Issue monitors' folders again."
         }
         ("tls-authority", _, true) => {
-            operator.finish_tls_authority(&without).await?;
+            operator.finish_tls_authority().await?;
             "Only the new TLS authority is trusted.".to_owned()
         }
         ("ticket", ..) => operator
@@ -76,7 +68,7 @@ pub async fn run(
             copy(&format!("the files of {node}"))
         }
         (_, Some(node), true) => {
-            operator.finish_prover_key(node, &without).await?;
+            operator.finish_prover_key(node).await?;
             format!("The old keys of {node} are revoked.")
         }
         (_, Some(node), false) => {

@@ -40,7 +40,7 @@ pub struct Ports {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (mut operator, _turn) = Operator::open_in_turn(&args.dir)?;
+    let (mut operator, _turn) = args.folder.open_in_turn()?;
     let how_to_run = |operator: &Operator, node| {
         let (host, folder) = (
             &operator.layout().place(node)?.host,

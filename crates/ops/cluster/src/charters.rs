@@ -155,7 +155,8 @@ impl Operator {
             if !report.has_answered() && node.role == Role::Replica && !was_upgraded {
                 ensure!(
                     leaving.contains(&node),
-                    "{node} does not answer, and must first be seen to run this program"
+                    "{node} does not answer, and must first be seen to run this program. If it is \
+                     dead or stolen, replace its keys, move it or remove it"
                 );
                 is_upgraded = false;
             }
@@ -390,7 +391,8 @@ impl Operator {
 fn check_program(report: &NodeReport) -> Result<()> {
     ensure!(
         !report.has_answered() || report.status.directives >= Directive::KINDS,
-        "{} runs an older program: restart every node with this one first",
+        "{0} runs an older program: restart every node with this one first. If it is stolen, give \
+         --without {0}",
         report.node
     );
     Ok(())

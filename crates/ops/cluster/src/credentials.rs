@@ -11,7 +11,7 @@ use tally_node::{NodeConfig, NodeFolder, Peer, ProverConfig, Role, files};
 use tally_pool_link::wire::MAX_DISPATCHERS;
 use tally_protocol::{AccountId, Credential, Grant, PublicKey, SealingKey};
 
-use crate::{Layout, Operator, Place};
+use crate::{Layout, Operator, Place, tls_authority::move_durably};
 
 const ISSUING: &str = "issuing.json";
 const REGISTER: &str = "issued.json";
@@ -176,7 +176,7 @@ impl Operator {
         }
         grown.register_address(node)?;
         grown.save()?;
-        *self = grown;
+        self.go_on_as(grown);
         NodeFolder::inspect(path)
     }
 
@@ -208,8 +208,13 @@ impl Operator {
 
     /// Writes a folder that can read every node's status and metrics, and do nothing else.
     pub fn issue_monitor(&self, out: &Path) -> Result<()> {
-        let folder = self.issue_folder(out, NodeConfig::new(Peer::new(Role::Monitor, 0)))?;
-        Self::create(folder, self.layout().clone())?.save()
+        ensure!(!out.exists(), "{} already exists", out.display());
+        // It gets its name once it is whole, so a command that was cut off can be repeated.
+        let name = out.file_name().unwrap_or_default().display();
+        let draft = out.with_file_name(format!(".{name}.half-made"));
+        let folder = self.write_folder(&draft, NodeConfig::new(Peer::new(Role::Monitor, 0)))?;
+        Self::create(folder, self.layout().clone())?.save()?;
+        move_durably(&draft, out)
     }
 
     /// Drops a node from the list.
@@ -230,7 +235,7 @@ impl Operator {
         let _lock = self.lock()?;
         let mut layout = Self::open(self.folder().path())?.layout().clone();
         change(&mut layout)?;
-        *self = Self::create(self.folder().clone(), layout)?;
+        self.go_on_as(Self::create(self.folder().clone(), layout)?);
         self.save()
     }
 }

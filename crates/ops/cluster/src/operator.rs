@@ -1,6 +1,6 @@
 //! The operator's folder: the authority's keys, and the list of the network's nodes.
 
-use std::{path::Path, time::Duration};
+use std::{fmt::Display, mem, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Serialize, de::DeserializeOwned};
@@ -24,6 +24,7 @@ pub struct Operator {
     folder: NodeFolder,
     layout: Layout,
     scraper: Scraper,
+    left_out: Vec<String>,
     _trust: Reloaded<()>,
 }
 
@@ -51,7 +52,23 @@ impl Operator {
             _trust: folder.keep_trust_current()?,
             folder,
             layout,
+            left_out: Vec::new(),
         })
+    }
+
+    /// Takes these nodes for silent, and waits for none of them. The checks on an order believe each
+    /// node's status, so a thief could otherwise put off its own replacement, or a freeze.
+    pub fn without(self, left_out: Vec<String>) -> Self {
+        Self { left_out, ..self }
+    }
+
+    pub(crate) fn leaves_out(&self, name: impl Display) -> bool {
+        self.left_out.contains(&name.to_string())
+    }
+
+    /// Takes up the folder as `newer` has it.
+    pub(crate) fn go_on_as(&mut self, newer: Self) {
+        *self = newer.without(mem::take(&mut self.left_out));
     }
 
     pub(crate) fn save(&self) -> Result<()> {
@@ -167,6 +184,7 @@ impl Operator {
     }
 
     pub async fn status(&self, node: Peer) -> Result<NodeStatus> {
+        ensure!(!self.leaves_out(node), "{node} is left out");
         let place = self.layout.place(node)?;
         let (address, plain) = (place.metrics_address(), place.is_loopback());
         let status = self.scraper.status(node, &address, plain).await?;

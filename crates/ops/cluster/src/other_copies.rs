@@ -14,6 +14,8 @@ use crate::{
 const LACKS_POOL_KEY: &str = "this folder lacks a key of the pool that another copy has made: copy \
     secrets/pool-*.key into it from that copy, or from a prover. If they are lost, stop every \
     prover and run `tally credential replace pool`";
+const IF_REVOKED: &str = "Revoking the key, with --issued-elsewhere, stops every prover that has it \
+    for good: unless it is stolen, issue and start another prover first";
 
 impl Operator {
     /// Learns the newest charter and revocations, and returns every node's status. Any node may be
@@ -35,7 +37,7 @@ impl Operator {
     /// Also lists the nodes as the newest charter has them.
     pub async fn catch_up_with_nodes(&mut self) -> Result<()> {
         self.catch_up().await?;
-        *self = Self::open(self.folder().path())?;
+        self.go_on_as(Self::open(self.folder().path())?);
         Ok(())
     }
 
@@ -110,13 +112,14 @@ impl Operator {
         if let Some(key) = noted_keys(&charter, own[0].key).find(is_unknown) {
             bail!(
                 "another copy of this folder has given {node} the key {key}, which still holds: use that \
-                 copy, or revoke the key with --issued-elsewhere"
+                 copy. {IF_REVOKED}"
             );
         }
         if let Some(key) = shown.filter(is_unknown) {
             bail!(
                 "{node} says that it has the key {key}, which this folder did not issue and which is \
-                 not revoked: use the copy that issued it, or revoke it with --issued-elsewhere"
+                 not revoked: use the copy that issued it. If {node} is stolen, that key may be \
+                 another prover's. {IF_REVOKED}"
             );
         }
         // 71001ba noted no new key.
@@ -125,7 +128,9 @@ impl Operator {
             self.layout().place(node).is_err()
                 || !revoked.contains(&key)
                 || self.is_revoking(&key)?
-                || self.key_record(|it| it.revoked_here.contains(&key))?,
+                || self.key_record(|it| it.revoked_here.contains(&key))?
+                // Nor did it note which of its revocations were unconfirmed.
+                || (self.read_chain().await).is_ok_and(|it| !it.revoked.contains(&key)),
             "another copy of this folder has revoked the key of {node}, and may have given it another, \
              which still holds: use that copy. If it has not, or release 71001ba was cut off in that \
              revocation here, drop {node} with `tally credential revoke {key}`. Until then, `renew` \
@@ -195,19 +200,18 @@ impl Operator {
     }
 
     /// A command for every node would leave out the replicas and gateways that another copy has added.
-    /// The latter have no names here, so `left_out` gives their addresses.
-    pub fn check_lists_every_node(&self, left_out: &[String]) -> Result<()> {
+    /// The latter have no names here, so they are left out by their addresses.
+    pub fn check_lists_every_node(&self) -> Result<()> {
         let (charter, issued) = (self.genesis().keys(), self.issued()?);
         let members = charter.replicas.iter().map(|it| Peer::replica(it.index));
         let replicas = members.filter(|it| self.layout().place(*it).is_err());
         let gateways = (charter.added_gateways.iter()).filter(|it| is_unknown(it, &issued));
         let mut unlisted =
             (replicas.map(|it| it.to_string())).chain(gateways.map(|it| it.address.clone()));
-        match unlisted.find(|it| !left_out.contains(it)) {
+        match unlisted.find(|it| !self.leaves_out(it)) {
             Some(node) => bail!(
                 "another copy of this folder has added {node}, which would get no certificate from \
-                 this one: use that copy. If it is lost, name the nodes to `renew`, or give \
-                 `replace tls-authority` --without {node}"
+                 this one: use that copy. If it is lost, give --without {node}"
             ),
             None => Ok(()),
         }

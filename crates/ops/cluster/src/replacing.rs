@@ -1,10 +1,11 @@
 //! Renewing certificates, and replacing keys. New files go into the nodes' folders beside the
 //! operator's, which need hold nothing else. A running node takes up what is copied over its own.
 
-use std::{io, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, io, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
+use serde::Deserialize;
 use tally_node::{NodeFolder, Peer, Role, Secret, SecretName};
 use tally_protocol::{AccountId, Charter, Grant, PublicKey, SealingKey};
 
@@ -151,7 +152,7 @@ impl Operator {
     }
 
     /// Has wallets seal their witnesses to the newest pool key.
-    pub async fn finish_pool_key(&self, dead: &[String]) -> Result<()> {
+    pub async fn finish_pool_key(&self) -> Result<()> {
         self.check_is_made(POOL)?;
         let secrets = self.folder().pool_secrets()?;
         let key = SealingKey::from_secret(secrets.last().context("there is a first key")?);
@@ -160,15 +161,13 @@ impl Operator {
             "no new pool key has been made: leave out --finish first"
         );
         self.check_upgraded(&[]).await?;
-        let mut reports = self.catch_up().await?;
-        reports.retain(|it| !dead.contains(&it.node.to_string()));
-        self.check_has_provers_keys(&reports)?;
+        self.check_has_provers_keys(&self.catch_up().await?)?;
         let has_it = |it: &NodeReport| it.status.details["pool_key"] == key.to_string();
         let holds = |it: Peer| match it.role {
             Role::Prover => Holding::Yes,
             _ => Holding::No,
         };
-        self.check_taken_up(holds, dead, has_it).await?;
+        self.check_taken_up(holds, has_it).await?;
         self.amend_charter(|charter| {
             charter.pool = key;
             Ok(())
@@ -205,7 +204,7 @@ impl Operator {
     }
 
     /// Revokes the keys that the prover's folder had before.
-    pub async fn finish_prover_key(&self, node: Peer, dead: &[String]) -> Result<()> {
+    pub async fn finish_prover_key(&self, node: Peer) -> Result<()> {
         self.check_is_made(&node.to_string())?;
         let (issued, name) = (self.issued()?, format!("{node}{OLD}"));
         let old: Vec<_> = issued
@@ -227,7 +226,7 @@ impl Operator {
             Role::Prover => Holding::Perhaps,
             _ => Holding::No,
         };
-        self.check_taken_up(holds, dead, |it| !is_old(it)).await?;
+        self.check_taken_up(holds, |it| !is_old(it)).await?;
         for key in old {
             self.revoke(key).await?;
         }
@@ -285,31 +284,37 @@ impl Operator {
     }
 
     /// Only the dispatchers know the provers that share a folder, such as a scaler's.
-    async fn check_pool_follows_keys(&self, is_believed: impl Fn(Peer) -> bool) -> Result<()> {
-        let mut reports = self.reports().await;
-        reports.retain(|it| is_believed(it.node));
-        let older = (reports.iter()).find_map(|it| it.status.details["older_prover"].as_str());
-        match older {
-            Some(name) => {
-                bail!(
-                    "the prover {name} runs an older program: restart every prover with this one first"
-                )
+    async fn check_pool_follows_keys(&self) -> Result<()> {
+        for NodeReport { status, .. } in self.reports().await {
+            let older =
+                BTreeMap::<String, [String; 2]>::deserialize(&status.details["older_provers"]);
+            for (folder, [first, last]) in older.unwrap_or_default() {
+                // A prover chooses its own name, but not its certificate's.
+                let all = format!("{folder}/older");
+                let name = if self.leaves_out(&first) {
+                    &last
+                } else {
+                    &first
+                };
+                ensure!(
+                    self.leaves_out(&all) || first == last && self.leaves_out(name),
+                    "the prover {name} runs an older program: restart every prover with this one \
+                     first. If the folder of {folder} is stolen, give --without {all}, which passes \
+                     over all its provers that do"
+                );
             }
-            None => Ok(()),
         }
+        Ok(())
     }
 
     /// Waits a little for every listed node that `holds` the key to be on its new files. One that does
-    /// not answer may run on its old keys, even if its port refuses. One that the operator names as
-    /// `dead` is not believed, or a thief could keep a stolen key alive.
+    /// not answer may run on its old keys, even if its port refuses.
     pub(crate) async fn check_taken_up(
         &self,
         holds: impl Fn(Peer) -> Holding,
-        dead: &[String],
         has: impl Fn(&NodeReport) -> bool,
     ) -> Result<()> {
-        let is_kept = |node: Peer| !dead.contains(&node.to_string());
-        self.check_pool_follows_keys(is_kept).await?;
+        self.check_pool_follows_keys().await?;
         let check = async |node: Peer| {
             let is_behind = match self.status(node).await {
                 Ok(status) => !has(&NodeReport::new(node, Ok(status))),
@@ -330,7 +335,7 @@ impl Operator {
             Ok(())
         };
         let check_all = async || {
-            let holders = self.layout().nodes().filter(|it| is_kept(*it));
+            let holders = self.layout().nodes().filter(|it| !self.leaves_out(it));
             let holders = holders.filter(|it| holds(*it) != Holding::No);
             join_all(holders.map(check)).await.into_iter().collect()
         };

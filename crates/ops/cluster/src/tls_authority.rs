@@ -20,10 +20,10 @@ const TLS_AUTHORITY: &str = "tls-authority";
 
 impl Operator {
     /// Has everyone trust a new TLS authority beside the old, and renews every certificate under it.
-    pub async fn prepare_tls_authority(&mut self, dead: &[String]) -> Result<()> {
+    pub async fn prepare_tls_authority(&mut self) -> Result<()> {
         self.check_upgraded(&[]).await?;
         self.catch_up_with_nodes().await?;
-        self.check_lists_every_node(dead)?;
+        self.check_lists_every_node()?;
         self.check_keys_in_folders(&self.key_holders()?).await?;
         let new = self.prepared_authority()?;
         self.amend_charter(|charter| {
@@ -44,14 +44,14 @@ impl Operator {
         })?;
         let path = self.folder().path();
         move_durably(&path.join(PREPARED), &path.join(ORDERED))?;
-        *self = Self::open(path)?;
+        self.go_on_as(Self::open(path)?);
         self.write_certificates(&self.key_holders()?, Self::usual_life())?;
         self.write_client_file()?;
         self.key_record(|it| _ = it.half_made.remove(TLS_AUTHORITY))
     }
 
     /// Ends the trust in every TLS authority but the newest.
-    pub async fn finish_tls_authority(&mut self, dead: &[String]) -> Result<()> {
+    pub async fn finish_tls_authority(&mut self) -> Result<()> {
         const UNFINISHED: &str = "a replacement of the TLS authority was cut off, or was made from \
             another copy of this folder: run it again without --finish first";
         ensure!(!self.prepared().try_exists()?, UNFINISHED);
@@ -62,9 +62,9 @@ impl Operator {
             "no new TLS authority has been made: leave out --finish first"
         );
         self.catch_up_with_nodes().await?;
-        self.check_lists_every_node(dead)?;
+        self.check_lists_every_node()?;
         let is_new = |it: &NodeReport| it.status.certificate >= serial;
-        self.check_taken_up(|_| Holding::Yes, dead, is_new).await?;
+        self.check_taken_up(|_| Holding::Yes, is_new).await?;
         let own = self.own_authority()?;
         self.amend_charter(|charter| {
             ensure!(charter.tls_authorities.first() == Some(&own), UNFINISHED);

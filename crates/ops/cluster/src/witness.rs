@@ -41,6 +41,15 @@ impl Seen {
     }
 }
 
+/// What the replicas have shown to fit this folder.
+#[derive(PartialEq)]
+pub(crate) enum Shown {
+    Nothing,
+    /// It is none before the folder's, but the block could not be read, as when their store is down.
+    Chain,
+    Block,
+}
+
 impl Operator {
     /// Fails if the replicas serve a chain that has lost the block that this folder saw last, and
     /// tells them so unless that block may be a drill's. Otherwise it remembers their tip. It does
@@ -49,18 +58,18 @@ impl Operator {
         self.rules_out_loss().await.map(drop)
     }
 
-    /// The same, and says whether they could show it.
-    pub(crate) async fn rules_out_loss(&self) -> Result<bool> {
+    /// The same, and says how much they could show.
+    pub(crate) async fn rules_out_loss(&self) -> Result<Shown> {
         let seen: Option<Seen> = self.read_file(RECORD)?;
         let Some((mut tip, mut is_proved)) = self.served_tip().await else {
-            return Ok(false);
+            return Ok(Shown::Nothing);
         };
         // `--never-ran` may have been a mistake.
         _ = self.spend_first_start();
         if seen.is_some_and(|seen| tip.place() < seen.place()) {
             sleep(STALEST_TIP).await;
             let Some(later) = self.served_tip().await else {
-                return Ok(false);
+                return Ok(Shown::Nothing);
             };
             (tip, is_proved) = later;
         }
@@ -75,8 +84,8 @@ impl Operator {
             );
             match self.holds(tip, seen).await {
                 Some(true) => {}
-                Some(false) => return self.report_loss(seen).await.map(|()| false),
-                None => return Ok(false),
+                Some(false) => return self.report_loss(seen).await.map(|()| Shown::Chain),
+                None => return Ok(Shown::Chain),
             }
         }
         let remember = |seen: &mut Option<Seen>| {
@@ -86,7 +95,7 @@ impl Operator {
         };
         // A folder that cannot be written goes on witnessing what it has.
         _ = self.amend_file(RECORD, remember);
-        Ok(true)
+        Ok(Shown::Block)
     }
 
     pub(crate) fn has_seen_a_block(&self) -> Result<bool> {

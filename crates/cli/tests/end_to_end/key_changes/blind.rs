@@ -112,7 +112,7 @@ async fn an_old_key_is_ended_without_a_silent_node_only_if_the_operator_names_it
 async fn a_stolen_node_that_answers_keeps_no_old_key_alive_once_it_is_named() {
     let (network, stolen) = (Network::start().await, Peer::prover(0));
     let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
-    status.details["older_prover"] = "any".into();
+    status.details["older_provers"] = serde_json::json!({ "prover-1": ["any", "any"] });
     let _thief = pose_as(&network, stolen, status).await;
     for what in ["prover-0", "pool", "tls-authority"] {
         let replace = ["credential", "replace", what];
@@ -140,23 +140,35 @@ async fn a_named_prover_is_not_believed_about_a_pool_key_of_its_own() {
     finish_without_a_liar(lie).await.success();
 }
 
-/// A known issue, warden-2.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "prover-0 runs an older program")]
 async fn a_named_prover_is_not_believed_about_its_program() {
     (finish_without_a_liar(|it| it.directives = 0).await).success();
 }
 
-/// A known issue, warden-3.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "dispatcher-0 runs an older program")]
-async fn a_stolen_dispatcher_is_replaced_whatever_program_it_claims() {
-    let (network, stolen) = (Network::start().await, Peer::dispatcher(0));
-    let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
-    status.directives = 0;
-    let _thief = pose_as(&network, stolen, status).await;
-    let replace = ["credential", "replace", "dispatcher-0"];
-    network.tally(&replace).await.success();
+async fn a_stolen_node_is_replaced_whatever_program_it_claims_once_it_is_named() {
+    let check = async |stolen: Peer, commands: &[&str]| {
+        let network = Network::start().await;
+        let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
+        status.directives = 0;
+        let _thief = pose_as(&network, stolen, status).await;
+        let freeze = format!("control freeze {}", network.account().id());
+        let (replace, name) = (format!("credential replace {stolen}"), stolen.to_string());
+        for command in [&*freeze, &replace].iter().chain(commands) {
+            let command = Vec::from_iter(command.split(' '));
+            let refusal = format!("{stolen} runs an older program");
+            network.tally(&command).await.fails_with(&refusal);
+            let named = [&command[..], &["--without", &name]].concat();
+            network.tally(&named).await.success();
+        }
+    };
+    let others = [
+        "credential replace ticket",
+        "credential renew",
+        "credential replace tls-authority",
+    ];
+    check(Peer::dispatcher(0), &others).await;
+    check(Peer::replica(2), &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

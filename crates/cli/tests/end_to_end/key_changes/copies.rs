@@ -258,6 +258,36 @@ async fn a_revocation_that_reached_no_replica_is_not_taken_for_another_copys() {
     credential(network.dir(), "renew").await.success();
 }
 
+/// Renews every node after a `revoke prover-1` of 71001ba that reached no replica.
+async fn renew_after_a_cut_off_revocation_of_71001ba(network: &Network) -> Ran {
+    let key = network.folder(Peer::prover(1)).unwrap().credential();
+    let record = serde_json::json!({ "revoked": [key.unwrap().key], "restored_ms": 0 });
+    let path = network.dir().join("operator/directives.json");
+    fs::write(path, record.to_string()).unwrap();
+    credential(network.dir(), "renew").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_is_one_of_71001ba() {
+    let network = Network::start().await;
+    (renew_after_a_cut_off_revocation_of_71001ba(&network).await).success();
+}
+
+/// A known issue, locks-2: 71001ba left the same record when it saw another copy's revocation.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "may have given it another")]
+async fn nor_is_one_of_71001ba_while_the_ledger_is_down() {
+    let network = Network::start().await;
+    network.stop_all().await.unwrap();
+    (renew_after_a_cut_off_revocation_of_71001ba(&network).await).success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_missed_a_provers_new_key_advises_no_revocation_that_stops_the_pool() {
+    let (_network, copy) = copy_that_missed(&["replace prover-0"]).await;
+    (credential(copy.path(), "renew").await).fails_with("issue and start another prover first");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_ticket_key_reaches_a_dispatcher_that_another_copy_issued() {
     let (_network, copy) = copy_that_missed(&[&issue("dispatcher")]).await;

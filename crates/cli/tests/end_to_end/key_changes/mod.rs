@@ -6,6 +6,7 @@ mod moves;
 mod reach;
 mod repeats;
 mod serials;
+mod stalls;
 
 use std::{
     fs::{self, File},

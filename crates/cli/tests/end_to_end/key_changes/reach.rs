@@ -8,12 +8,11 @@ use tally_api::{Call, ReplyBody};
 use tally_cluster::Operator;
 use tally_dispatch::{PoolAdmin, dial::Dialer, frames::exchange};
 use tally_node::{ClientFile, InternalServer, NodeFolder, Peer, Role, files};
-use tally_pool_link::wire::{FromProver, Hello, ToProver, from_prover::Message};
+use tally_pool_link::wire::{FromProver, Hello, ToProver, from_prover::Message, to_prover};
 use tally_protocol::encode;
 use tokio::{
     net::TcpStream,
     sync::{
-        Notify,
         mpsc::{UnboundedReceiver, unbounded_channel},
         oneshot,
     },
@@ -256,39 +255,79 @@ async fn a_gateway_that_is_issued_after_a_revocation_gets_a_standby() {
     network.finish().await;
 }
 
+/// Joins the first dispatcher from the folder of prover-0, as 447d41e would, if it is welcome.
+async fn older_prover(network: &Network, name: &str) -> Option<AbortOnDropHandle<()>> {
+    let folder = network.folder(Peer::prover(0)).unwrap();
+    let dialer = Dialer::new(&folder.tls).unwrap();
+    let link = dialer.dial(0, &folder.config.dispatchers[0]).await.unwrap();
+    let hello = Hello {
+        name: name.to_owned(),
+        slots: 1,
+        credential: encode(&folder.credential().unwrap()).into(),
+        follows_keys: false,
+    };
+    let (greet, mut greeted) = unbounded_channel();
+    let link = AbortOnDropHandle::new(tokio::spawn(async move {
+        let (sender, mut outbox) = unbounded_channel::<FromProver>();
+        sender.send(Message::Hello(hello).into()).unwrap();
+        _ = exchange(link, &mut outbox, |messages: &mut Vec<ToProver>| {
+            let is_echo = |it: &ToProver| matches!(it.message, Some(to_prover::Message::Echo(_)));
+            if messages.iter().any(is_echo) {
+                _ = greet.send(());
+            }
+            Ok(())
+        })
+        .await;
+    }));
+    greeted.recv().await.map(|()| link)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_pools_old_key_is_not_ended_while_an_unlisted_prover_runs_an_older_program() {
     let (network, dispatcher) = (Network::start().await, Peer::dispatcher(0));
     let replace = ["credential", "replace", "pool"];
     let finish = [&replace[..], &["--finish"]].concat();
     network.tally(&replace).await.success();
-    let folder = network.folder(Peer::prover(0)).unwrap();
-    let dialer = Dialer::new(&folder.tls).unwrap();
-    let link = dialer.dial(0, &folder.config.dispatchers[0]).await.unwrap();
-    let hello = Hello {
-        name: "unlisted".to_owned(),
-        slots: 1,
-        credential: encode(&folder.credential().unwrap()).into(),
-        follows_keys: false,
-    };
-    let (sender, mut outbox) = unbounded_channel::<FromProver>();
-    sender.send(Message::Hello(hello).into()).unwrap();
-    let greeted = Notify::new();
-    let link = exchange(link, &mut outbox, |_: &mut Vec<ToProver>| {
-        greeted.notify_one();
-        Ok(())
-    });
-    tokio::select! {
-        ended = link => panic!("the link ended: {ended:?}"),
-        refused = greeted.notified().then(|()| network.tally(&finish)) => {
-            refused.fails_with("the prover unlisted runs an older program");
-        }
-    }
+    let older = older_prover(&network, "unlisted").await.unwrap();
+    (network.tally(&finish).await).fails_with("the prover unlisted runs an older program");
+    drop(older);
     eventually("it is gone", async || {
         let status = network.status(dispatcher).await.unwrap();
-        status.details["older_prover"].as_null()
+        status.details["older_provers"]["prover-0"].as_null()
     })
     .await;
     network.tally(&finish).await.success();
     network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_older_prover_is_passed_over_once_it_is_named_and_hides_no_other() {
+    let network = Network::start().await;
+    let replace = ["credential", "replace", "pool"];
+    network.tally(&replace).await.success();
+    let finish = async |named| {
+        let command = [&replace[..], &["--finish", "--without", named]].concat();
+        network.tally(&command).await
+    };
+    let _stolen = older_prover(&network, "stolen").await.unwrap();
+    finish("stolen").await.success();
+    let _honest = older_prover(&network, "unlisted").await.unwrap();
+    for (named, other) in [("stolen", "unlisted"), ("unlisted", "stolen")] {
+        (finish(named).await).fails_with(&format!("the prover {other} runs an older program"));
+    }
+    finish("prover-0/older").await.success();
+}
+
+/// A known issue, tools-2: its hello is also that of 71001ba, whose provers have the new key.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is let in")]
+async fn a_prover_of_447d41e_is_turned_away_once_the_pools_key_has_changed() {
+    let network = Network::start_with(|shape, _| shape.dispatchers = 1).await;
+    let replace = ["credential", "replace", "pool"];
+    network.tally(&replace).await.success();
+    (network.tally(&[&replace[..], &["--finish"]].concat()).await).success();
+    assert!(
+        older_prover(&network, "late").await.is_none(),
+        "it is let in"
+    );
 }

@@ -182,6 +182,21 @@ async fn an_issue_that_is_killed_at_each_step_and_repeated_adds_one_gateway() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_monitors_folder_is_whole_or_absent_wherever_its_issue_is_killed() {
+    let network = Network::start().await;
+    let (cutter, out) = (Cutter::new(&network).await, network.dir().join("monitor"));
+    let issue = ["credential", "issue", "monitor", "--out", text(&out)];
+    let mut steps = 1..;
+    while !out.exists() {
+        cutter.kill(&issue, "", steps.next().unwrap()).await;
+    }
+    run(["status", "--wait", "60", "--dir", text(&out)])
+        .await
+        .success();
+    assert!(steps.start > 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_issue_does_not_go_on_with_a_cut_off_one_that_was_revoked() {
     let network = Network::start().await;
     let cutter = Cutter::new(&network).await;

@@ -60,7 +60,7 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
                     && !hello.follows_keys
                 {
                     let name = format!("{:.128}", hello.name);
-                    shared.0.lock().older_provers.insert(link, name);
+                    shared.0.lock().older_provers.insert(link, (peer, name));
                 }
                 shared.with(|machine, now| {
                     messages
