@@ -413,6 +413,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - steward-6: [A drill that changes no key still signs a charter](bugs/steward-6-a-drills-resume-signs-a-charter.md)
 - steward-7: [An order from a drill's folder takes effect if the replicas stall as it starts](bugs/steward-7-drills-order-lands-during-a-stall.md)
 - steward-8: [A resume lets replaced keys prove blocks that were made after their replacement](bugs/steward-8-resume-revives-replaced-replica-keys.md)
+- steward-9: [A stale copy's refusal advises revoking the live prover key](bugs/steward-9-a-refusal-advises-revoking-the-live-key.md)
 - storm-1: [A claim that was sent again lost its hold](bugs/storm-1-resent-claim-loses-its-hold.md)
 - storm-2: [A Prove that was repeated quickly outlived its copy](bugs/storm-2-repeated-prove-outlives-its-copy.md)
 - storm-3: [A payment on two claims waited for their twins](bugs/storm-3-payment-on-two-claims-waits-for-their-twins.md)
