@@ -205,6 +205,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - chain-6: [`tally status` from a drill's folder stops production](bugs/chain-6-status-from-a-drills-folder-stops-production.md)
 - chain-7: [The first three replicas, rolled back to before `replicas add`, served a second history](bugs/chain-7-rollback-to-before-an-addition.md)
 - chain-8: [Folders from an older `tally init` do not begin as the alarm says](bugs/chain-8-network-made-by-71001ba-cannot-begin.md)
+- chains-1: [Promises counted on other jobs running out of time](bugs/chains-1-promises-count-on-jobs-running-out-of-time.md)
 - changes-1: [What a refused add, a cut-off add and a cut-off move left behind](bugs/changes-1-cut-off-and-refused-changes-of-replicas.md)
 - changes-2: [`wallet balance` never ends if every answer fails its check](bugs/changes-2-balance-hangs-on-answers-that-fail.md)
 - check-1: [An accepted job loses its nonce to an earlier rival that a peer holds unchecked](bugs/check-1-accepted-loses-to-an-unchecked-rival.md)
@@ -428,7 +429,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - surge-5: [A stopping gateway stays long after its jobs' deadlines](bugs/surge-5-gateway-outstays-a-stopped-network.md)
 - surge-6: [Promised payments ran up their account's clock](bugs/surge-6-promised-payments-run-up-their-accounts-clock.md)
 - surge-7: [Later jobs passed accepted chains that had moved](bugs/surge-7-later-jobs-pass-chains-that-have-moved.md)
-- surge-8: [Long chains are promised more than their share can prove](bugs/surge-8-long-chains-are-promised-too-much.md)
+- surge-8: [Long chains were promised more than their share could prove](bugs/surge-8-long-chains-are-promised-too-much.md)
 - tests-1: [A moment's lag had a change of replicas refused](bugs/tests-1-a-moments-lag-refuses-a-change.md)
 - tests-2: [The links' tests failed when the machine paused](bugs/tests-2-links-tests-depend-on-the-machine.md)
 - tests-3: [Two tests that count a payment's packets depended on the machine](bugs/tests-3-packet-counts-depend-on-the-machine.md)

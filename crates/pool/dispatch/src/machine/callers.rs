@@ -128,7 +128,7 @@ impl Dispatcher {
     /// The expected and the longest, if it is queued.
     fn waits_of(&self, now: Time, key: JobKey) -> Option<[Duration; 2]> {
         let (class, rank) = self.jobs.get(&key)?.queued_as()?;
-        let longest = self.longest_wait(now, class, rank).unwrap_or_default();
+        let longest = self.longest_wait(now, class, rank);
         Some([self.expected_wait(now, class, rank.place), longest])
     }
 

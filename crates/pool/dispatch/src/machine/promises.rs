@@ -1,7 +1,9 @@
 //! Jobs whose phones may have left on the strength of a quote.
 //!
 //! A quote counts those who are ahead when it is made. Later payments pass a claim, and light accounts
-//! a heavy one, so those are also quoted their longest wait, and are promised only if that fits.
+//! a heavy one, so a job is also quoted its longest wait, and is promised only if that fits.
+//! Any number of jobs can come before a heavy payment's place does. So the promised ones take every
+//! other turn once they need it, out of place, and the longest waits of all payments allow for that.
 //!
 //! Tickets and moved jobs still bring earlier places, and the pool may shrink. So a promised job that
 //! has waited for as long as could have been promised is *due*, and leads its class. No payment's
@@ -27,22 +29,30 @@ pub(super) struct Promised {
     in_line: ByClass<ByDue>,
     /// Payments that are due before their places come, since their accounts are beyond their shares.
     beyond_share: ByDue,
+    /// Those payments of `in_line` that are heavy.
+    heavy: ByDue,
 }
 
 impl Promised {
     pub fn insert(&mut self, class: Class, rank: Rank, due: Time, key: JobKey) {
-        self.list(class, rank, due).insert((due, rank.arrival), key);
+        for list in self.lists(class, rank, due) {
+            list.insert((due, rank.arrival), key);
+        }
     }
 
     pub fn remove(&mut self, class: Class, rank: Rank, due: Time) {
-        self.list(class, rank, due).remove(&(due, rank.arrival));
+        for list in self.lists(class, rank, due) {
+            list.remove(&(due, rank.arrival));
+        }
     }
 
-    fn list(&mut self, class: Class, rank: Rank, due: Time) -> &mut ByDue {
-        match class == Class::Payment && rank.place > due {
-            true => &mut self.beyond_share,
-            false => &mut self.in_line[class],
-        }
+    fn lists(&mut self, class: Class, rank: Rank, due: Time) -> impl Iterator<Item = &mut ByDue> {
+        let (list, heavy) = match class {
+            Class::Payment if rank.place > due => (&mut self.beyond_share, None),
+            Class::Payment if rank.is_heavy => (&mut self.in_line[class], Some(&mut self.heavy)),
+            _ => (&mut self.in_line[class], None),
+        };
+        heavy.into_iter().chain([list])
     }
 }
 
@@ -52,23 +62,27 @@ fn first_due(jobs: &ByDue, now: Time) -> Option<JobKey> {
 }
 
 impl Dispatcher {
-    /// The time to a proof if later jobs take every turn that they may. `None` if none may pass it.
-    pub(super) fn longest_wait(&self, now: Time, class: Class, rank: Rank) -> Option<Duration> {
-        let until_its_place = rank.place.saturating_sub(now);
-        let claim_every = f64::from(self.config.claim_every);
-        let share = match class {
-            Class::Payment if !rank.is_heavy && until_its_place.is_zero() => return None,
-            Class::Payment => (claim_every - 1.0).max(1.0) / claim_every,
+    /// The time to a proof if later jobs take every turn that they may, and none ahead runs out of time.
+    pub(super) fn longest_wait(&self, now: Time, class: Class, rank: Rank) -> Duration {
+        let rate = match class {
+            Class::Payment => self.service_rate(class),
             // The two kinds take turns.
-            Class::Claim | Class::BulkClaim => 0.5 / claim_every,
+            Class::Claim | Class::BulkClaim => {
+                self.capacity() * 0.5 / f64::from(self.config.claim_every)
+            }
         };
+        let heavy = self.queue.count_heavy(class);
         let ahead = self.queue.census(class).ahead_of(rank.place);
-        let turns = match rank.is_heavy {
-            true => ahead.max(2 * ahead.min(self.queue.count_heavy(class))),
-            false => ahead,
+        let light = self.queue.census(class).total() - heavy;
+        let turns = match (class, rank.is_heavy) {
+            // Those behind it count too, since they may have been promised without it.
+            (Class::Payment, true) => ahead.min(light) + 2 * heavy,
+            (Class::Payment, false) => ahead.min(light) + ahead.min(heavy),
+            (_, true) => ahead.max(2 * ahead.min(heavy)),
+            (_, false) => ahead,
         };
-        let queueing = Duration::from_secs_f64(turns as f64 / (self.capacity() * share));
-        Some(until_its_place + queueing + self.proof_time)
+        let queueing = Duration::from_secs_f64(turns as f64 / rate);
+        rank.place.saturating_sub(now) + queueing + self.proof_time
     }
 
     pub fn handle_promise(&mut self, now: Time, key: JobKey) {
@@ -117,12 +131,9 @@ impl Dispatcher {
             false => self.config.claim_every,
         };
         let class = self.queue.next_class(claim_every);
-        let beyond_share = || {
-            let key = first_due(&self.promised.beyond_share, now)?;
-            let is_its_turn = class == Class::Payment && self.queue.may_take_heavy(class);
-            (is_its_turn && self.can_spare_a_turn(now)).then_some(key)
-        };
-        let Some(key) = due_in(class).or_else(beyond_share) else {
+        let is_heavy_turn = class == Class::Payment && self.queue.may_take_heavy(class);
+        let out_of_place = || is_heavy_turn.then(|| self.heavy_in_need(now))?;
+        let Some(key) = due_in(class).or_else(out_of_place) else {
             let next = self.queue.next(class);
             next.inspect(|key| self.start_if_in_time(now, prover, *key));
             return next.is_some();
@@ -135,6 +146,16 @@ impl Dispatcher {
             self.queue.count_turn(class, rank);
         }
         true
+    }
+
+    /// The first promised heavy payment, once every other turn would only just prove them all by the
+    /// time that it is due. Or else one that is due beyond its share.
+    fn heavy_in_need(&self, now: Time) -> Option<JobKey> {
+        let turns = 2.0 * self.promised.heavy.len() as f64;
+        let to_prove_all = Duration::from_secs_f64(turns / self.service_rate(Class::Payment));
+        first_due(&self.promised.heavy, now + to_prove_all).or_else(|| {
+            first_due(&self.promised.beyond_share, now).filter(|_| self.can_spare_a_turn(now))
+        })
     }
 
     /// Whether the whole line of payments should have its proofs before any of them is due.

@@ -1,6 +1,6 @@
 //! Jobs whose phones have left.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use tally_dispatch::machine::*;
 use tally_pool_link::{
@@ -285,9 +285,7 @@ fn no_later_job_passes_short_chains_that_have_moved() {
     }
 }
 
-/// surge-8.
 #[test]
-#[should_panic(expected = "promises are broken")]
 fn long_chains_are_promised_no_more_than_their_share_can_prove() {
     let (mut pool, time_left, mut promised) = (Pool::new(10, 1), secs(40), Vec::new());
     (5000..5200).for_each(|it| pool.ask(payment(it)));
@@ -325,4 +323,81 @@ fn long_chains_are_promised_no_more_than_their_share_can_prove() {
         promised.len()
     );
     assert!(count >= 400, "{count}");
+}
+
+/// As a gateway does: up to the first whose longest wait does not fit. Returns those that it promised.
+fn promise_what_fits(pool: &mut Pool, time_left: Duration, chain: &[u64]) -> Vec<u64> {
+    let fits = |it: &&u64| pool.longest_waits.get(*it) <= Some(&longest_promise(time_left));
+    let promised = Vec::from_iter(chain.iter().take_while(fits).copied());
+    for &number in &promised {
+        pool.input(|machine, now| machine.handle_promise(now, number.into()));
+    }
+    promised
+}
+
+/// Each account sends one chain. All are quoted before any is promised, `together` at a time.
+fn offer_chains(
+    pool: &mut Pool,
+    time_left: Duration,
+    accounts: Range<u64>,
+    length: u64,
+    together: usize,
+) -> Vec<u64> {
+    let mut promised = Vec::new();
+    for accounts in Vec::from_iter(accounts).chunks(together) {
+        let chain = |account: u64| Vec::from_iter((0..length).map(|it| 1000 * account + it));
+        for number in accounts.iter().flat_map(|it| chain(*it)) {
+            let request = link(payment(number), number / 1000, number % 1000);
+            pool.ask(checked(time_left, request));
+        }
+        pool.run(ms(20));
+        for &account in accounts {
+            promised.extend(promise_what_fits(pool, time_left, &chain(account)));
+        }
+    }
+    promised
+}
+
+#[test]
+fn no_promise_is_broken_when_bursts_follow_long_chains() {
+    // The chains' length, how many come together, and the later chains' length and time.
+    let cases = [
+        (10, 1, 4, 120),
+        (10, 100, 4, 120),
+        (10, 100, 1, 30),
+        (40, 1, 1, 120),
+        (40, 10, 10, 40),
+    ];
+    for case @ (length, together, later_length, later_secs) in cases {
+        let mut pool = Pool::new(10, 1);
+        (0..200).for_each(|it| pool.ask(payment(it)));
+        let mut promised = offer_chains(&mut pool, secs(40), 1..101, length, together);
+        assert!(promised.len() >= 400, "{case:?}: {}", promised.len());
+        let (time_left, accounts) = (secs(later_secs), 101..101 + 3000 / later_length);
+        promised.extend(offer_chains(
+            &mut pool,
+            time_left,
+            accounts,
+            later_length,
+            3000,
+        ));
+        pool.run(time_left.max(secs(40)));
+        let answers = BTreeMap::from_iter(pool.answers.iter().copied());
+        let is_dropped = |it: &&u64| answers.get(*it) != Some(&Answer::Proved(**it));
+        let dropped = promised.iter().filter(is_dropped).count();
+        assert!(dropped == 0, "{case:?}: {dropped} of {}", promised.len());
+    }
+}
+
+#[test]
+fn no_promise_counts_on_more_jobs_running_out_of_time() {
+    let mut pool = Pool::new(4, 1);
+    offer_chains(&mut pool, secs(8), 1..600, 1, 600);
+    pool.run(secs(9));
+    assert!(pool.figures().counters.out_of_time > 400);
+    let mut promised = offer_chains(&mut pool, secs(8), 600..1200, 1, 5);
+    assert!(promised.len() >= 90, "{}", promised.len());
+    pool.run(secs(8));
+    promised.retain(|it| pool.answer(*it) != Some(Answer::Proved(*it)));
+    assert!(promised.is_empty(), "{} were dropped", promised.len());
 }
