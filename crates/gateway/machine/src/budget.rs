@@ -35,6 +35,11 @@ impl Budget {
         *paid_off = (now.max(*paid_off) + cost).min(now + 2 * self.burst);
     }
 
+    pub fn spend_in_full(&mut self, now: Instant, client: Client, cost: Duration) {
+        let paid_off = self.paid_off.entry(client).or_insert(now);
+        *paid_off = now.max(*paid_off) + cost;
+    }
+
     pub fn forget_paid(&mut self, now: Instant) {
         self.paid_off.retain(|_, at| *at > now);
     }

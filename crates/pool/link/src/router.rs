@@ -175,6 +175,14 @@ impl Router {
                 let refusal = refused.into();
                 self.end(job, Event::Refused { job, refusal });
             }
+            // It crossed the job's withdrawal, and the sender is still to pay for it.
+            Some(Heard::Refused(refused))
+                if refused.cause() == wire::refused::Cause::BadWitness
+                    && !self.jobs.contains_key(&refused.job) =>
+            {
+                let (job, refusal) = (refused.job, refused.into());
+                self.tell(Event::Refused { job, refusal });
+            }
             Some(Heard::Returned(job)) if self.is_at(job, dispatcher) => self.place(now, job),
             Some(Heard::Status(status)) => {
                 self.dispatchers.handle_status(now, dispatcher, status);
@@ -478,6 +486,29 @@ impl From<wire::Refused> for Refusal {
             retry_after: Duration::from_micros(refused.retry_after_us),
             expected_wait: Duration::from_micros(refused.expected_wait_us),
             ticket: refused.ticket,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::refused::Cause::{BadWitness, Full};
+
+    #[test]
+    fn of_a_withdrawn_jobs_refusals_only_a_bad_witness_is_passed_on() {
+        for (cause, is_passed_on) in [(BadWitness, true), (Full, false)] {
+            let mut router = Router::default();
+            router.handle_command(Time::ZERO, Command::Withdraw(7));
+            let message = Some(Heard::Refused(wire::Refused {
+                job: 7,
+                cause: cause.into(),
+                ..Default::default()
+            }));
+            router.handle_message(Time::ZERO, 0, wire::ToGateway { message });
+            let told = router.poll_output();
+            let is_told = matches!(told, Some(Output::Event(Event::Refused { job: 7, .. })));
+            assert_eq!(is_told, is_passed_on);
         }
     }
 }

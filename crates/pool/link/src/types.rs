@@ -69,7 +69,8 @@ pub enum Command {
         /// As in [`Job`]. Its caller's patience may have grown since.
         time_left: Duration,
     },
-    /// Nobody wants the proof any more. Events already on their way may still name the job.
+    /// Nobody wants the proof any more. Events already on their way may still name the job, and
+    /// a bad witness that was found meanwhile is still reported.
     Withdraw(JobId),
     /// Bars the prover. To have the intent proved again, send a new job.
     BadProof(Maker),

@@ -36,6 +36,10 @@ impl<C: Caller> Jobs<C> {
         };
         let id = JobId::from(KeyData::from_ffi(job));
         let Some(job) = self.table.get_mut(id) else {
+            if matches!(event, Event::Refused { refusal, .. } if refusal.cause == pool::Cause::BadWitness)
+            {
+                self.junk.found_late(out.now, id);
+            }
             return;
         };
         let is_check = matches!(event, Event::Checked { .. });
@@ -108,6 +112,9 @@ impl<C: Caller> Jobs<C> {
         self.table.fetch_slots(slots);
         for (id, verdict) in verdicts.0 {
             let (Some(chain), Some(job)) = (chain, self.table.get_mut(id)) else {
+                if verdict.is_err() {
+                    self.junk.found_late(out.now, id);
+                }
                 continue;
             };
             let Stage::Verifying { proof, maker, .. } = job.stage else {

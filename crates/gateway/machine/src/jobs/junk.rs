@@ -1,12 +1,13 @@
 //! Bad proofs and witnesses. A burst is let in before its first verdict, so a client that runs out of
-//! its allowance also loses the jobs that it has under way unchecked.
+//! its allowance also loses the jobs that it has under way unchecked, and pays for those that were
+//! judged before the withdrawal arrived.
 
 use std::time::{Duration, Instant};
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use tally_api::{Cause, Refusal};
 
-use super::{Ending, Jobs};
+use super::{Ending, JobId, Jobs};
 use crate::{
     Caller, Client,
     budget::Budget,
@@ -18,6 +19,9 @@ use crate::{
 /// A purge looks at every job, so with this pause it takes under a tenth of the time.
 const PURGE_PAUSE_PER_JOB: Duration = Duration::from_nanos(200);
 
+/// How long after a purge its jobs' verdicts are still charged.
+const LATE_VERDICTS: Duration = BUDGET_BURST;
+
 /// Pays for every connection's bad jobs.
 const CONNECTIONS: Client = Client::Connection(u64::MAX - 2);
 
@@ -27,6 +31,8 @@ pub(super) struct Junk {
     /// Those that a bad job has taken past their allowance since the last purge.
     offenders: HashSet<Client>,
     next_purge: Option<Instant>,
+    /// Who sent each job that was purged lately, and when it was purged.
+    purged: HashMap<JobId, (Client, Instant)>,
 }
 
 impl Junk {
@@ -43,11 +49,28 @@ impl Junk {
         }
         let shared = Some(client.holder()).filter(|it| *it != client);
         for payer in shared.into_iter().chain([client]) {
-            self.budget.spend(now, payer, JUNK_COST);
+            match payer {
+                // Nobody else can run up its debt.
+                Client::Connection(_) => self.budget.spend_in_full(now, payer, JUNK_COST),
+                Client::Datagram(_) => self.budget.spend(now, payer, JUNK_COST),
+            }
             if self.budget.is_spent(now, payer) {
                 self.offenders.insert(payer);
             }
         }
+    }
+
+    /// A job that has left the table was bad.
+    pub fn found_late(&mut self, now: Instant, id: JobId) {
+        if let Some((client, _)) = self.purged.remove(&id) {
+            self.found(now, client);
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.budget.forget_paid(now);
+        self.purged.retain(|_, (_, at)| now < *at + LATE_VERDICTS);
+        self.purged.shrink_to(2 * self.purged.len());
     }
 
     pub fn refusal(&self, now: Instant, client: Client) -> Option<Refusal> {
@@ -88,7 +111,10 @@ impl<C: Caller> Jobs<C> {
             let senders = job.waiters.iter().filter(|it| it.is_sender);
             match senders.map(|it| it.asker.client).find(|it| !offends(*it)) {
                 Some(other) => self.table.pass_to(id, other),
-                None => self.give_up(chain, out, id, Ending::Refuse(too_much_junk(job.client))),
+                None => {
+                    self.junk.purged.insert(id, (job.client, out.now));
+                    self.give_up(chain, out, id, Ending::Refuse(too_much_junk(job.client)));
+                }
             }
         }
     }

@@ -32,7 +32,7 @@ impl<C: Caller> Jobs<C> {
         if blocks != Blocks::Coming {
             self.margin.blocks_have_stopped(now);
         }
-        self.junk.budget.forget_paid(now);
+        self.junk.tick(now);
         self.suspects.tick(now);
         self.verifying.tick();
         (self.admission).tick(

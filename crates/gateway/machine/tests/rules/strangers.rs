@@ -426,6 +426,24 @@ fn a_burst_of_bad_witnesses_is_withdrawn_at_the_limit_but_not_a_job_that_another
     }
 }
 
+#[test]
+fn a_connection_pays_for_the_verdicts_that_cross_the_withdrawal_of_its_burst() {
+    let mut world = World::new();
+    world.client = STRANGER;
+    // This pool judges them all before the gateway has heard of the first.
+    for account in 100..5100 {
+        world.prove_with(&world.first(account), b"junk", 0);
+    }
+    world.run(1);
+    // The 4,000 beyond the allowance take 20 s to earn.
+    for (pause_ms, cause) in [(19_000, Cause::RateLimited), (1000, Cause::BadWitness)] {
+        world.run(pause_ms);
+        let next = world.prove_with(&world.first(6000), b"junk", 0);
+        world.run(700);
+        assert_eq!(next.cause(), cause);
+    }
+}
+
 /// Each of `connections` sends a burst of `each`, `apart_ms` after the last, and then an owner pays.
 fn bad_witnesses_judged(connections: u32, each: u32, apart_ms: u64) -> usize {
     let (mut world, mut sent) = (World::new(), Vec::new());
