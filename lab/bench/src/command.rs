@@ -242,8 +242,10 @@ impl Args {
         let wallets = (plan.payments.iter()).flat_map(|payment| [payment.payer, payment.payee]);
         let wallets = wallets.filter(|&wallet| part.holds(wallet));
         accounts.ensure_unused(operator, wallets).await?;
+        let mut options = self.generator;
+        options.meets_other_faults = self.existing.faults.is_some();
         let generator =
-            Generator::prepare(operator, accounts, workload, plan, part, self.generator).await?;
+            Generator::prepare(operator, accounts, workload, plan, part, options).await?;
         let start = self.existing.parts.start();
         let clock = Clock::starting_at(start.unwrap_or(SystemTime::now() + COUNTDOWN))?;
         let helpers = generator.pids.clone();

@@ -39,9 +39,9 @@ use shard::{Shard, Task};
 /// Takes tasks with when they are due. `None` is as they come.
 type Inbox = mpsc::UnboundedSender<(Option<Ms>, Task)>;
 
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 pub struct Options {
-    /// Threads for phones [default: by the load and the bursts]
+    /// Threads for phones [default: by the load, the bursts and the faults]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
     shards: Option<u32>,
     /// Lose every datagram of the cold and listening phones, as some networks do.
@@ -50,6 +50,9 @@ pub struct Options {
     /// A phone that is told "accepted" goes offline until that payment's deadline.
     #[arg(long)]
     offline_when_accepted: bool,
+    /// The cluster will meet faults that the workload does not list.
+    #[arg(skip)]
+    pub(crate) meets_other_faults: bool,
 }
 
 /// What all shards share.
@@ -138,7 +141,7 @@ impl Generator {
         part: Part,
         options: Options,
     ) -> Result<Self> {
-        let placement = Placement::new(workload, part, options.shards);
+        let placement = Placement::new(workload, part, options);
         let (inboxes, mail): (Vec<_>, Vec<_>) = (0..placement.shards())
             .map(|_| mpsc::unbounded_channel())
             .unzip();

@@ -8,14 +8,17 @@ use std::{ops::Range, thread};
 
 use tally_proof::PROOF_TIME;
 
+use super::Options;
 use crate::{
     plan::Part,
-    workload::{Burst, FIRST_PHONE, WalletId, Workload},
+    workload::{Action, Burst, FIRST_PHONE, Fault, WalletId, Workload},
 };
 
 /// Keeps a shard under about half a core: a payment with its claim takes it about 0.4 ms.
 const PAYMENTS_A_SHARD: f64 = 1200.0;
 const CLAIMS_A_SHARD: f64 = 2.0 * PAYMENTS_A_SHARD;
+/// The receipts of all payments that an outage has held up come at once.
+const HELD_PAYMENTS_A_SHARD: f64 = 2000.0;
 const READS_A_PAYMENT_COSTS: f64 = 30.0;
 /// A phone that the pool turns away builds its transaction several times.
 const OVERLOAD_COST: f64 = 2.0;
@@ -32,17 +35,24 @@ pub(super) struct Placement {
 }
 
 impl Placement {
-    pub fn new(workload: &Workload, part: Part, phone_shards: Option<u32>) -> Self {
+    pub fn new(workload: &Workload, part: Part, options: Options) -> Self {
+        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        Self::on_cores(workload, part, options, cores)
+    }
+
+    fn on_cores(workload: &Workload, part: Part, options: Options, cores: u32) -> Self {
         let load =
             workload.rate.peak() * (1.0 + workload.reads_per_payment.0 / READS_A_PAYMENT_COSTS);
         let slots = f64::from(workload.provers.start) * f64::from(workload.slots_per_prover.0);
         let overloaded = workload.rate.peak() * PROOF_TIME.as_secs_f64() > slots;
         let load = load * if overloaded { OVERLOAD_COST } else { 1.0 };
         let wanted = (load / f64::from(part.of) / PAYMENTS_A_SHARD).ceil() as u32;
-        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let steady = wanted.clamp(1, (cores * 3).div_ceil(4));
         let for_rush = (claim_rush(workload) / f64::from(part.of) / CLAIMS_A_SHARD) as u32;
-        let phone_shards = phone_shards.unwrap_or((steady + for_rush).min(cores));
+        let held = held_payments(workload, options.meets_other_faults) / f64::from(part.of);
+        let for_outage = (held / HELD_PAYMENTS_A_SHARD) as u32;
+        let phone_shards =
+            (options.shards).unwrap_or((steady + for_rush).max(for_outage).min(cores));
 
         let ranges = workload.payer_skew.iter().chain(&workload.payee_skew);
         let single = ranges
@@ -60,6 +70,7 @@ impl Placement {
             }
         }
         let server_shards = steady
+            .max(for_outage)
             .min(phone_shards)
             .div_ceil(PHONE_SHARDS_A_SERVER_SHARD);
         Self {
@@ -114,6 +125,22 @@ impl Placement {
     }
 }
 
+/// The most payments that one fault may hold up. A fault that is not the workload's may be of any length.
+fn held_payments(workload: &Workload, meets_other_faults: bool) -> f64 {
+    let held_s = |fault: &Fault| {
+        let stops = matches!(
+            fault.action,
+            Action::Kill | Action::Pause | Action::Partition
+        );
+        Some(fault.for_s.filter(|_| stops)?.0 * fault.share.map_or(1.0, |share| share.0))
+    };
+    let lengths = workload.faults.iter().filter_map(held_s);
+    let longest = lengths
+        .chain(meets_other_faults.then_some(f64::INFINITY))
+        .fold(0.0, f64::max);
+    workload.rate.peak() * longest.min(workload.give_up_s.0)
+}
+
 /// About the most claims a second that fall due from bursts. Those of one second land together.
 fn claim_rush(workload: &Workload) -> f64 {
     let rate = |burst: &Burst| -> f64 {
@@ -146,11 +173,37 @@ mod tests {
     }
 
     #[test]
+    fn the_payments_that_an_outage_holds_up_get_threads_for_their_receipts() {
+        let shards = |fault: &str, meets_other_faults, cores| {
+            let text = format!(
+                "rate = [[0, 1000], [60, 1000]]\nprovers = [999, 999, 999]\ngive_up_s = 20\nfault = [{fault}]"
+            );
+            let options = Options {
+                meets_other_faults,
+                ..Options::default()
+            };
+            let workload = Workload::parse(&text, &[]).unwrap();
+            let placement = Placement::on_cores(&workload, Part::WHOLE, options, cores);
+            (placement.phone_shards, placement.server_shards)
+        };
+        let kill = "{ at_s = 5, role = 'leader', action = 'kill', for_s = 16 }";
+        assert_eq!(shards("", false, 32), (1, 1));
+        assert_eq!(shards(&kill.replace("kill", "slow"), false, 32), (1, 1));
+        assert_eq!(shards(kill, false, 32), (8, 3));
+        assert_eq!(shards(kill, false, 2), (2, 1));
+        assert_eq!(shards("", true, 32), (10, 4));
+    }
+
+    #[test]
     fn every_wallet_has_a_slot_of_its_own_in_exactly_one_part() {
         let text = "rate = [[0, 1]]\nwallets = 1234\nbursts = [[0, 7, 1, 0], [0, 1100, 1, 0], [1, 7, 1, 0]]";
         let (workload, mut taken) = (Workload::parse(text, &[]).unwrap(), BTreeSet::new());
+        let options = Options {
+            shards: Some(4),
+            ..Options::default()
+        };
         for index in 0..3 {
-            let placement = Placement::new(&workload, Part { index, of: 3 }, Some(4));
+            let placement = Placement::new(&workload, Part { index, of: 3 }, options);
             for wallet in (0..1234).filter(|&wallet| placement.part.holds(wallet)) {
                 let (shard, slot) = placement.of(wallet);
                 assert!(shard < placement.shards() && slot < placement.slots(shard));
