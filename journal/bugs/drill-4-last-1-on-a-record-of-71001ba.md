@@ -10,4 +10,4 @@
 
 **Test.** `a_resume_keeps_a_lost_control_whose_block_an_earlier_release_did_not_record` fails without the fix.
 
-**Cost.** A folder that has not read the controls since the upgrade imposes its freezes again, even if another copy has lifted them. `tally control show` brings its record up to date.
+**Cost.** A folder that has not read the controls since the upgrade imposes its freezes again, if another copy has lifted them further back than the resume can read, as under last-1. `tally control show` brings its record up to date.

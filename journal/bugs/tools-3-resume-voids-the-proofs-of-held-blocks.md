@@ -29,4 +29,4 @@ Once the network serves, it lowers every end that is above the tip. A replica's 
 
 ## Cost
 
-Such a resume orders up to two more charters, in a drill too. Replaced keys can prove blocks above the tip for the moment between the end of the hold and the last of those.
+Such a resume orders up to two more charters, in a drill too. Replaced keys can prove blocks above the tip [until the last of those](admin-2-cut-off-resume-leaves-replaced-keys-valid.md).

@@ -1,7 +1,9 @@
 """Replicas, and the operator's commands."""
 
 import shutil
+import signal
 
+from harness.mount import hanging_mount
 from harness.network import Network
 from harness.program import until, within
 from harness.verdict import expect, known
@@ -25,3 +27,15 @@ async def test_a_replica_is_moved_while_the_others_wait_for_it(net: Network) -> 
     until(lambda: net.status("replica-0").get("waiting_for") == [2])
     moved = net.attempt("replicas move", "replica-2", "127.0.0.1", net.ports(4))
     expect(not moved.returncode, moved.stderr)
+
+
+@known("reports-2")
+async def test_a_replica_ends_while_a_call_hangs_in_its_stores_mount(net: Network) -> None:
+    net.init().start().ready().stop("replica-0")
+    store = net.folder / "replica-0/object-store"
+    with hanging_mount(store, lambda: net.start("replica-0")) as hangs:
+        until(hangs.is_set)
+        until(lambda: net.status("replica-0").get("ready"))
+        net.signal(signal.SIGTERM, "replica-0")
+        has_ended = within(10, lambda: net.running["replica-0"].poll() is not None)
+    expect(has_ended, "the replica's process does not end")

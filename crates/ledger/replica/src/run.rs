@@ -9,9 +9,11 @@ use tally_consensus::{Config, Consensus, MAX_REPLICAS, ReplicaSet};
 use tally_history::Keeper;
 use tally_node::{InternalServer, NodeFolder, Role, status};
 use tally_proof::Verifier;
+use tally_timing::RETRY_PAUSE;
 use tokio::{
     sync::{mpsc, oneshot},
     task::{JoinSet, spawn_blocking},
+    time::sleep,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -41,9 +43,14 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let mut stages = Stages::default();
     restore::finish_replacing(&folder.data_dir())?;
     foreign::drop_lost_blocks(&folder.data_dir())?;
-    let started = start(&folder, &mut stages, &shutdown, LogFault::None).await;
-    let fault = (started.as_ref().err()).and_then(LogFault::behind);
-    let consensus = match fault {
+    let mut started = start(&folder, &mut stages, &shutdown, LogFault::None).await;
+    let fault_of = |started: &Result<_>| started.as_ref().err().and_then(LogFault::behind);
+    // The peers may admit it at once, and its log is then given up for good.
+    if fault_of(&started) == Some(LogFault::Unreadable) {
+        sleep(RETRY_PAUSE).await;
+        started = start(&folder, &mut stages, &shutdown, LogFault::None).await;
+    }
+    let consensus = match fault_of(&started) {
         Some(fault) => start(&folder, &mut stages, &shutdown, fault).await?,
         None => started?,
     };

@@ -384,6 +384,7 @@ impl World {
                     last_paid: Some(data.block(last_paid)),
                     found: (0..=log.len()).map(|it| data.block(it)).collect(),
                     last_term: data.term * u64::from(!self.lacks(Without::LastTerm)),
+                    chain_before: Some(data.reached().0).filter(|it| *it < data.chain),
                     ..HeldBlocks::default()
                 },
             }

@@ -30,12 +30,13 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Add a backup of a stopped replica to a store. It copies only what the store lacks,
+    /// Add a backup of a stopped replica to a folder. It copies only what the folder lacks,
     /// and reads all of the backup back before it deletes an older one.
     Save {
         /// The replica's folder. Its secrets are not copied.
         #[arg(long)]
         dir: PathBuf,
+        /// The folder of saved backups. It cannot be a bucket.
         #[arg(long)]
         store: PathBuf,
         /// Copy from the running replica, so that the stop for the real backup is short.
@@ -105,6 +106,10 @@ pub async fn run(args: Args) -> Result<()> {
             keep,
             allow_damage,
         } => {
+            ensure!(
+                !store.to_string_lossy().contains("://"),
+                "--store takes a folder. Replicas save to a bucket by themselves: see `tally backup set-store`"
+            );
             let folder = replica(&dir)?;
             let source = BackupSource::create(&store, folder.genesis().network())?;
             if is_warm_up {

@@ -672,7 +672,10 @@ async fn assert_replaced_keys_end_at_the_tip(resume: impl AsyncFnOnce(&Network, 
         .await
         .unwrap()
         .height;
-    assert!(last_height_of_the_first_keys(&network) <= tip.min(ended_at - 1));
+    assert!(
+        last_height_of_the_first_keys(&network) <= tip.min(ended_at - 1),
+        "they prove blocks above the tip"
+    );
     assert_audits(&network).await;
 }
 
@@ -805,16 +808,28 @@ async fn a_resume_orders_again_a_charter_that_only_restarted_gateways_hold() {
     assert!(operator.genesis().keys().has_retired("monitor-0", 0));
 }
 
+/// The resume stops once the replicas serve.
+async fn restore_and_begin_to_resume(network: &Network, store: &Path) {
+    restore(network, &[0, 1, 2], store).await;
+    let client_file = network.dir().join("client.json");
+    fs::remove_file(&client_file).unwrap();
+    fs::create_dir(&client_file).unwrap();
+    (network.tally(&["backup", "resume"]).await).fails_with("client.json");
+    fs::remove_dir(&client_file).unwrap();
+    assert!(network.operator().has_unfinished_resume().unwrap());
+}
+
+/// admin-2.
+#[tokio::test]
+#[should_panic(expected = "they prove blocks above the tip")]
+async fn replaced_keys_prove_nothing_above_the_tip_while_a_resume_is_unfinished() {
+    assert_replaced_keys_end_at_the_tip(restore_and_begin_to_resume).await;
+}
+
 #[tokio::test]
 async fn a_resume_that_stops_once_the_replicas_serve_is_finished_by_its_repeat() {
     let resume = async |network: &Network, store: &Path| {
-        restore(network, &[0, 1, 2], store).await;
-        let client_file = network.dir().join("client.json");
-        fs::remove_file(&client_file).unwrap();
-        fs::create_dir(&client_file).unwrap();
-        (network.tally(&["backup", "resume"]).await).fails_with("client.json");
-        fs::remove_dir(&client_file).unwrap();
-        assert!(network.operator().has_unfinished_resume().unwrap());
+        restore_and_begin_to_resume(network, store).await;
         network.tally(&["backup", "resume"]).await.success();
         (network.tally(&["backup", "resume"]).await).fails_with("no replica is waiting");
     };

@@ -10,7 +10,9 @@ use std::{
 };
 
 use rustix::io::Errno;
-use tally_node::Peer;
+use tally_node::{Peer, files};
+use tally_protocol::{CheckedHeader, decode, encode};
+use tally_replica::rules::{ClockNote, OperatorsNote};
 use tempfile::TempDir;
 use tokio::{
     process::{Child, Command},
@@ -285,6 +287,45 @@ async fn dates_that_are_all_ahead_on_new_machines_wait_for_the_operators_and_are
     let clock_ms = eventually("blocks go on", goes_on).await;
     let passed_ms = tally_timing::unix_ms() - first.time_ms;
     assert!(clock_ms - first.clock_ms <= passed_ms + tally_protocol::CLOCK_TOLERANCE_MS);
+}
+
+#[tokio::test]
+async fn dates_that_are_put_right_as_every_machine_restarts_do_not_move_the_chain_clock() {
+    type Noted = ([u8; 32], ClockNote, Option<OperatorsNote>);
+    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
+    replicas.pass_blocks(2).await;
+    let first = replicas.tip().await;
+    let path = |replica| replicas.folder_path(replica).join("chain-clock");
+    let noted = |replica| -> Option<Noted> {
+        decode("note", files::checked(&fs::read(path(replica)).ok()?)?).ok()
+    };
+    let is_misdated = |tip: &CheckedHeader| tip.time_ms < first.time_ms - 86_400_000;
+    replicas.kill_all();
+    let running = ALL.map(|it| faults.with_date(&replicas, it, -3 * 86_400));
+    let misdated = async || replicas.reader.tip().await.ok().filter(is_misdated);
+    let misdated = eventually("a block has the wrong date", misdated).await;
+    let have_noted = async || {
+        replicas.operator().tell_date(ALL).await;
+        let is_whole = |it: &Noted| it.1.since_ms >= misdated.clock_ms && it.2.is_some();
+        let notes = ALL.map(|it| noted(it).filter(is_whole));
+        notes.into_iter().collect::<Option<Vec<_>>>()
+    };
+    let notes = eventually("each notes the operator's date", have_noted).await;
+    for ((replica, mut running), mut note) in ALL.into_iter().zip(running).zip(notes) {
+        running.kill().await.unwrap();
+        note.1.system.boot ^= 1;
+        fs::write(path(replica), files::with_checksum(encode(&note))).unwrap();
+    }
+
+    ALL.iter().for_each(|it| replicas.start(*it).unwrap());
+    let goes_on = async || {
+        replicas.operator().tell_date(ALL).await;
+        let tip = replicas.reader.tip().await.ok()?;
+        (!is_misdated(&tip)).then_some(tip.clock_ms)
+    };
+    let counted_ms = eventually("blocks go on", goes_on).await - first.clock_ms;
+    let passed_ms = tally_timing::unix_ms() - first.time_ms;
+    assert!(counted_ms <= passed_ms + tally_protocol::CLOCK_TOLERANCE_MS);
 }
 
 #[tokio::test]

@@ -3,7 +3,6 @@
 use std::{fs, io, os::unix::fs::FileExt, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use borsh::BorshDeserialize;
 use rustix::time::{ClockId, clock_gettime};
 use tally_files::read_unless_damaged;
 use tally_node::{NodeFolder, files};
@@ -14,7 +13,7 @@ use tokio::{task::spawn_blocking, time::sleep};
 use crate::{
     Settings,
     driver::Driver,
-    rules::{ClockNote, SystemClocks},
+    rules::{ClockNote, OperatorsNote, SystemClocks},
 };
 
 const FILE: &str = "chain-clock";
@@ -35,9 +34,10 @@ pub fn recall_clock(folder: &NodeFolder, driver: &Driver) -> io::Result<()> {
         driver.tell(|machine, _| machine.trust_outages_up_to(trusted));
     }
     let bytes = read_unless_damaged(&folder.path().join(FILE))?;
-    if let Some(note) = bytes.and_then(|it| parse(&it, folder)) {
+    if let Some((note, operators)) = bytes.and_then(|it| parse(&it, folder)) {
         let reckoning = note.reckon(system_clocks());
         driver.tell(|machine, now| machine.handle_reckoning(now, reckoning));
+        driver.tell(|machine, _| machine.recall_operators_date(operators));
     }
     Ok(())
 }
@@ -56,7 +56,7 @@ pub async fn note_clock(folder: NodeFolder, driver: Arc<Driver>) -> Result<()> {
 /// It is not synced: an older note says the same.
 fn write(folder: &NodeFolder, driver: &Driver) -> io::Result<()> {
     // In this order, a delay between the two can only make an outage seem shorter.
-    let Some(chain) = driver.tell(|machine, now| machine.chain_clock(now)) else {
+    let Some((chain, operators)) = driver.tell(|machine, now| machine.chain_clock(now)) else {
         return Ok(());
     };
     let note = ClockNote {
@@ -64,17 +64,18 @@ fn write(folder: &NodeFolder, driver: &Driver) -> io::Result<()> {
         chain_ms: chain.now_ms,
         system: system_clocks(),
     };
-    let note = (folder.genesis().network(), note);
+    let bytes = files::with_checksum(encode(&(folder.genesis().network(), note, operators)));
     let mut options = fs::File::options();
     let options = options.write(true).create(true).truncate(false);
     let file = options.open(folder.path().join(FILE))?;
-    file.write_all_at(&files::with_checksum(encode(&note)), 0)
+    file.write_all_at(&bytes, 0)?;
+    file.set_len(bytes.len() as u64)
 }
 
-fn parse(bytes: &[u8], folder: &NodeFolder) -> Option<ClockNote> {
+fn parse(bytes: &[u8], folder: &NodeFolder) -> Option<(ClockNote, Option<OperatorsNote>)> {
     // A volume may have served another network.
     let network = encode(&folder.genesis().network());
-    ClockNote::try_from_slice(files::checked(bytes)?.strip_prefix(&network[..])?).ok()
+    borsh::from_slice(files::checked(bytes)?.strip_prefix(&network[..])?).ok()
 }
 
 fn system_clocks() -> SystemClocks {

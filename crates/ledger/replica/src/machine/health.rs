@@ -9,8 +9,8 @@ use tally_timing::{HICCUP, SLOWEST_ANSWER};
 use super::{Output, Permit, Replica};
 use crate::{
     rules::{
-        Behind, Clocks, Delays, Freshness, LOOK_EVERY, PeerReport, Reading, STALLED_AFTER,
-        Slowness, Stall,
+        Behind, Clocks, Delays, Freshness, LOOK_EVERY, OperatorsNote, PeerReport, Reading,
+        STALLED_AFTER, Slowness, Stall,
     },
     wire::{ProgressResponse, Reckoning},
 };
@@ -126,6 +126,10 @@ impl Replica {
         self.health.clocks.handle_reckoning(now, reckoning);
     }
 
+    pub fn recall_operators_date(&mut self, note: Option<OperatorsNote>) {
+        self.health.clocks.recalled_operators = note;
+    }
+
     pub fn trust_outages_up_to(&mut self, length: Duration) {
         self.health.clocks.trusted_outage = length;
     }
@@ -135,8 +139,9 @@ impl Replica {
     }
 
     /// What to note for the next start, once this process has followed the chain clock.
-    pub fn chain_clock(&self, now: Duration) -> Option<Reckoning> {
-        self.timeline.reckoning(now)
+    pub fn chain_clock(&self, now: Duration) -> Option<(Reckoning, Option<OperatorsNote>)> {
+        let chain = self.timeline.reckoning(now)?;
+        Some((chain, self.health.clocks.operators_note(now, chain.now_ms)))
     }
 
     /// `None` if the probe failed.
@@ -312,7 +317,7 @@ impl Replica {
 
 fn doubted_outage(length_ms: u64) -> String {
     format!(
-        "every replica's machine has restarted, and their dates say that the last block is {} s old. \
+        "the replicas' machines have restarted, and their dates say that the last block is {} s old. \
          No block is made until another date bears that out: check the date of the operator's \
          machine, and run `tally status --wait 60` there",
         length_ms / 1000

@@ -55,7 +55,10 @@ impl Restore {
         }
         let blocks = self.blocks.clone().with_logged(logged);
         let held = blocks.held(&asked.heights);
+        let is_sound = !is_damaged && !self.disk().is_damaged;
+        let chain_before = Some(blocks.newest_restored_ms());
         Ok(HeldBlocks {
+            chain_before: chain_before.filter(|it| is_sound && *it < self.chain().0),
             last_term: replayed.last.max(tip.position).map_or(0, |it| it.term),
             key_set_ends: (replayed.key_set_ends).unwrap_or_else(|| key_set_ends(&tip.view)),
             is_damaged,

@@ -8,7 +8,7 @@ use tally_consensus::ReplicaSet;
 use tally_protocol::CLOCK_TOLERANCE_MS;
 use tally_timing::READING_LIFE;
 
-use super::{Age, LastBlock, Reading, TRUSTED_OUTAGE};
+use super::{Age, LastBlock, OperatorsNote, Reading, TRUSTED_OUTAGE};
 use crate::wire::Reckoning;
 
 /// An older reading may be of a clock that has been put right since.
@@ -26,6 +26,8 @@ pub struct Clocks {
     pub trusted_outage: Duration,
     /// The date that the operator last gave, and when.
     operators: Option<(u64, Duration)>,
+    /// The one that it last gave before the start.
+    pub recalled_operators: Option<OperatorsNote>,
 }
 
 impl Clocks {
@@ -52,7 +54,17 @@ impl Clocks {
         let by_now = |(date_ms, at): (u64, _)| {
             date_ms.saturating_add(now.saturating_sub(at).as_millis() as u64)
         };
+        let last = self.recalled_operators.map_or(last, |it| last.dated_by(it));
         last.counted_ms(age, self.trusted_outage, self.operators.map(by_now))
+    }
+
+    /// For the next start. The chain clock reads `chain_ms` now.
+    pub fn operators_note(&self, now: Duration, chain_ms: u64) -> Option<OperatorsNote> {
+        let note = |(date_ms, at)| OperatorsNote {
+            date_ms,
+            chain_ms: chain_ms.saturating_sub(now.saturating_sub(at).as_millis() as u64),
+        };
+        self.operators.map(note).or(self.recalled_operators)
     }
 
     /// By the note from before the start.

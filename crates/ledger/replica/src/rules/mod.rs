@@ -17,7 +17,7 @@ pub use clocks::Clocks;
 pub use closer::{Closer, PoolWait};
 pub use copying::Copying;
 pub use freshness::{FRESH_FOR, Freshness};
-pub use outage::{Age, ClockNote, LastBlock, Reading, SystemClocks, TRUSTED_OUTAGE};
+pub use outage::{Age, ClockNote, LastBlock, OperatorsNote, Reading, SystemClocks, TRUSTED_OUTAGE};
 pub use quorum::{Dissent, Quorum};
 pub use sequencer::{GATHER_FOR, Sequencer};
 pub use slowness::{Delay, Delays, LOOK_EVERY, PeerReport, Slowness};

@@ -19,6 +19,9 @@ use crate::wire::Reckoning;
 /// It outlasts the time for which the system may keep a note from the disk.
 const NOTE_LASTS_MS: u64 = Duration::from_secs(300).as_millis() as u64;
 
+/// The chain clock is taken to drift from a right date by less than one part in this many.
+const DRIFTS_ONE_IN: u64 = 1000;
+
 /// Servers restart within this, so that a site comes back by itself after a short power cut.
 pub const TRUSTED_OUTAGE: Duration = Duration::from_secs(300);
 
@@ -54,6 +57,13 @@ impl ClockNote {
             is_by_date,
         }
     }
+}
+
+/// The date of the operator's machine when the chain clock read `chain_ms`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct OperatorsNote {
+    pub date_ms: u64,
+    pub chain_ms: u64,
 }
 
 /// One replica's word on the time.
@@ -93,25 +103,38 @@ pub enum Age {
     /// By a clock that nobody can set.
     Measured(u64),
     ByDates(u64),
+    /// By the notes' dates, although that of a replica with no recent note shows much less.
+    Disputed(u64),
 }
 
 impl Age {
     pub fn ms(self) -> u64 {
-        let (Self::Measured(ms) | Self::ByDates(ms)) = self;
+        let (Self::Measured(ms) | Self::ByDates(ms) | Self::Disputed(ms)) = self;
         ms
     }
 }
 
 impl LastBlock {
+    /// With the date that the operator's machine had then, if the header's is far from that.
+    pub fn dated_by(self, note: OperatorsNote) -> Self {
+        let date_ms = (note.date_ms.saturating_add(self.chain_ms)).saturating_sub(note.chain_ms);
+        let drift_ms = self.chain_ms.abs_diff(note.chain_ms) / DRIFTS_ONE_IN;
+        match date_ms.abs_diff(self.date_ms) > CLOCK_TOLERANCE_MS + drift_ms {
+            true => Self { date_ms, ..self },
+            false => self,
+        }
+    }
+
     /// What the chain clock is to count of `age`, or `None` until the operator's date is known.
     pub fn counted_ms(self, age: Age, trusted: Duration, operators_ms: Option<u64>) -> Option<u64> {
         match age {
-            Age::ByDates(age_ms) if Duration::from_millis(age_ms) > trusted => {
+            Age::Measured(age_ms) => Some(age_ms),
+            Age::ByDates(age_ms) if Duration::from_millis(age_ms) <= trusted => Some(age_ms),
+            Age::ByDates(age_ms) | Age::Disputed(age_ms) => {
                 let witnessed_ms = operators_ms?.saturating_sub(self.date_ms);
                 let agrees = age_ms.saturating_sub(witnessed_ms) <= CLOCK_TOLERANCE_MS;
                 Some(if agrees { age_ms } else { witnessed_ms })
             }
-            _ => Some(age.ms()),
         }
     }
 
@@ -132,19 +155,26 @@ impl LastBlock {
             return None;
         }
         let notes_suffice = reckonings().count() >= majority;
-        let span = |reading: &Reading| match reckoning(reading) {
-            Some(reckoning) => Some((self.chain_ms, reckoning.now_ms)),
-            None => (!notes_suffice).then_some((self.date_ms, reading.date_ms)),
-        };
-        let mut ages: Vec<u64> = (readings.iter().filter_map(span))
+        let age_by = |reading: &Reading| {
+            let (then, now) = match reckoning(reading) {
+                Some(reckoning) => (self.chain_ms, reckoning.now_ms),
+                None => (self.date_ms, reading.date_ms),
+            };
             // A date from before the block has been set back, and says nothing.
-            .filter(|(then, now)| then.saturating_sub(*now) <= CLOCK_TOLERANCE_MS)
-            .map(|(then, now)| now.saturating_sub(then))
-            .collect();
+            (then.saturating_sub(now) <= CLOCK_TOLERANCE_MS).then(|| now.saturating_sub(then))
+        };
+        let counted = (readings.iter()).filter(|it| !notes_suffice || reckoning(it).is_some());
+        let mut ages: Vec<u64> = counted.filter_map(age_by).collect();
         ages.sort_unstable();
         let shortest = ages.first().copied().unwrap_or(0);
         let reached = ages.into_iter().nth_back(majority - 1);
         let reached = reached.filter(|age| age - shortest <= CLOCK_TOLERANCE_MS);
-        Some(Age::ByDates(reached.unwrap_or(shortest)))
+        let age = reached.unwrap_or(shortest);
+        // A date with no note may have been wrong all along, so it cannot overrule the notes.
+        let disputes = |other| age.saturating_sub(other) > CLOCK_TOLERANCE_MS;
+        Some(match readings.iter().filter_map(age_by).any(disputes) {
+            true => Age::Disputed(age),
+            false => Age::ByDates(age),
+        })
     }
 }

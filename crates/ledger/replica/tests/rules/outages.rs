@@ -1,6 +1,8 @@
 //! How long an outage is taken to have lasted, under every kind of wrong date.
 
-use tally_replica::rules::{ClockNote, LastBlock, Reading, SystemClocks, TRUSTED_OUTAGE};
+use tally_replica::rules::{
+    ClockNote, LastBlock, OperatorsNote, Reading, SystemClocks, TRUSTED_OUTAGE,
+};
 
 const DATE_MS: i64 = 1_800_000_000_000;
 const CHAIN_MS: u64 = 9_000_000;
@@ -142,10 +144,58 @@ fn a_long_outage_waits_for_nobody_while_one_machine_has_stayed_up() {
     assert_eq!(age_ms(0, &[stayed_up]), Some(DAY_MS as u64));
 }
 
+#[test]
+fn a_date_with_no_note_has_the_operator_judge_two_that_jump_a_little() {
+    let bare = |error| Reading {
+        reckoning: None,
+        ..reading(error, error, true)
+    };
+    let (jumps, long) = (reading(0, 200_000, true), OUTAGE_MS + 200_000);
+    assert_eq!(age_ms(0, &[bare(0), jumps, jumps]), None);
+    // The two may also be right about a longer outage, and the third behind.
+    for length in [OUTAGE_MS, long] {
+        let counted = counted_ms(0, &[bare(0), jumps, jumps], Some(length as i64));
+        assert_eq!(counted, Some(length));
+    }
+    for error in [-DAY_MS, 150_000, 200_000, DAY_MS] {
+        assert_eq!(age_ms(0, &[bare(error), jumps, jumps]), Some(long));
+    }
+}
+
+#[test]
+fn the_operators_earlier_date_replaces_a_headers_unless_drift_could_part_them() {
+    let dated = |misdated_ms: i64, noted_ago_ms: u64| {
+        let last = LastBlock {
+            date_ms: (DATE_MS + misdated_ms) as u64,
+            chain_ms: CHAIN_MS + noted_ago_ms,
+        };
+        let note = OperatorsNote {
+            date_ms: DATE_MS as u64 - noted_ago_ms,
+            chain_ms: CHAIN_MS,
+        };
+        last.dated_by(note).date_ms as i64 - DATE_MS
+    };
+    let month_ms = 30 * DAY_MS as u64;
+    for error in [-DATE_MS, -3 * DAY_MS, DAY_MS] {
+        assert_eq!([dated(error, 0), dated(error, month_ms)], [0, 0]);
+    }
+    assert_eq!([dated(600_000, 0), dated(600_000, month_ms)], [0, 600_000]);
+    assert_eq!(dated(-30_000, 0), -30_000);
+}
+
 /// A known issue: the replicas see just what an outage of that length would show them.
 #[test]
 #[should_panic(expected = "the jump is counted")]
 fn dates_that_all_jump_by_less_than_the_trusted_outage_are_not_counted() {
     let readings = [reading(0, 200_000, true); 3];
     assert_eq!(age_ms(0, &readings), Some(OUTAGE_MS), "the jump is counted");
+}
+
+/// A known issue: with no earlier date of the operator's, an outage of three days shows the same.
+#[test]
+#[should_panic(expected = "the old error is counted")]
+fn dates_that_are_put_right_before_the_operator_has_given_one_are_not_counted() {
+    let readings = [reading(-3 * DAY_MS, 0, true); 3];
+    let counted = counted_ms(-3 * DAY_MS, &readings, Some(OUTAGE_MS as i64));
+    assert_eq!(counted, Some(OUTAGE_MS), "the old error is counted");
 }

@@ -124,8 +124,14 @@ impl Disks {
 
     /// The replicas that are on another chain than `me`, each with that chain.
     pub fn strangers_to(&self, me: u32) -> Vec<(u32, u64)> {
+        // The resume that ends this may yet go on from a disk of the chain before.
+        let is_resuming = |disk: &Disk| {
+            let is_unrecorded = disk.chain == Some(disk.loss_ms) && disk.restored_ms < disk.loss_ms;
+            disk.is_leaving || disk.is_held && is_unrecorded
+        };
         // An empty disk is on no chain until it has opened a log.
-        let is_settled = |disk: &&Disk| (disk.has_history || disk.voters != 0) && !disk.is_leaving;
+        let is_settled =
+            |disk: &&Disk| (disk.has_history || disk.voters != 0) && !is_resuming(disk);
         let Some(own) = self.get(me).filter(is_settled).map(least_chain) else {
             return Vec::new();
         };

@@ -31,15 +31,18 @@ impl std::error::Error for Misfit {}
 
 /// A bit for each replica that must set its data aside.
 pub fn disks_to_replace(disks: &[Holdings]) -> Result<u32, Misfit> {
-    let newest_chain = disks.iter().map(|it| it.disk.chain).max();
+    // A resume that was cut off has left some disks on a chain that has served nobody.
+    let served = |it: &Holdings| it.blocks.chain_before.or(it.disk.chain);
+    let newest_chain = disks.iter().filter_map(served).max();
     let may_lead = |it: &&Holdings| {
         let is_extended = |other: &Holdings| other.height() > it.height() && other.goes_on_from(it);
-        Some(it.disk.chain) == newest_chain && !it.disk.is_damaged && !disks.iter().any(is_extended)
+        it.disk.chain >= newest_chain && !it.disk.is_damaged && !disks.iter().any(is_extended)
     };
     let mut sources: Vec<_> = disks.iter().filter(may_lead).collect();
     // A doubted one's last blocks may never have been served.
     sources.sort_by_key(|it| {
         (
+            Reverse(it.disk.chain),
             it.disk.is_doubted,
             Reverse((it.height(), it.blocks.last_term)),
         )

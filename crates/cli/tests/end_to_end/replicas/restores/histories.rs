@@ -2,8 +2,10 @@
 
 use std::{fs, path::Path, time::Duration};
 
+use prost::Message;
+use tally_api::pb::Loss;
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
-use tally_node::{FirstStart, LastBlock, NodeFolder, Peer};
+use tally_node::{FirstStart, LastBlock, NodeFolder, Peer, files};
 use tally_protocol::PublicKey;
 use tokio::time::sleep;
 
@@ -400,6 +402,41 @@ async fn a_resume_names_a_killed_disk_that_has_lost_its_ledger_and_alone_holds_a
     replicas.start(damaged).unwrap();
     alarm_with(&replicas, damaged, "tally backup resume").await;
     resume(&replicas).await.fails_with("its ledger is damaged");
+}
+
+#[tokio::test]
+async fn a_survivor_that_missed_a_cut_off_resume_leads_its_repeat() {
+    let mut replicas = Replicas::start().await;
+    let [survivor, restored @ ..] = ALL;
+    save(&replicas, restored[0]).await;
+    let paid = [replicas.pay(1).await];
+    replicas.assert_keeps(survivor, &paid).await;
+    replicas.kill_all();
+    // The files that the cut leaves, but that the survivor's announcement is gone.
+    let loss = Loss {
+        time_ms: tally_timing::unix_ms(),
+        members: 0b111,
+        ..Loss::default()
+    };
+    for replica in restored {
+        replicas.wipe(replica).unwrap();
+        backup(&replicas, "restore", replica).await;
+        let (data, label) = (replicas.data(replica), loss.time_ms.to_le_bytes());
+        fs::remove_file(data.join("restored")).unwrap();
+        fs::write(data.join("chain"), files::with_checksum(label.into())).unwrap();
+        fs::write(data.join("loss"), loss.encode_to_vec()).unwrap();
+    }
+    fs::write(replicas.data(survivor).join("loss"), "").unwrap();
+    start_all(&replicas);
+    for replica in ALL {
+        let alarm = async || replicas.status(replica).await.ok()?.alarm;
+        let alarm = eventually("it raises an alarm", alarm).await;
+        assert!(!alarm.contains("can never join"), "{alarm}");
+    }
+    resume_and_serve(&mut replicas).await;
+    for replica in ALL {
+        replicas.assert_keeps(replica, &paid).await;
+    }
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 // Spoils a program's reading of the paths that contain FAULT_IN, for as long as the file FAULT_WHILE exists.
 // FAULT is `hang`, `garble`, `sector` (the second of the file that FAULT_WHILE is a link to) or an error's number.
+// `listing` fails the first listing with EIO, and removes FAULT_WHILE.
 // If FAULT_ONLY_AT is set, only the call with that number is spoilt.
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -52,7 +53,11 @@ static ssize_t read_at(int file, char *to, size_t length, off64_t at, int moves)
 
 ssize_t read(int file, void *to, size_t length) { return read_at(file, to, length, lseek64(file, 0, SEEK_CUR), 1); }
 ssize_t pread64(int file, void *to, size_t length, off64_t at) { return read_at(file, to, length, at, 0); }
-DIR *opendir(const char *path) { return fails(hits(path)) ? NULL : REAL(opendir)(path); }
+
+DIR *opendir(const char *path) {
+    if (is("listing") && hits(path) && !unlink(getenv("FAULT_WHILE"))) return errno = EIO, NULL;
+    return fails(hits(path)) ? NULL : REAL(opendir)(path);
+}
 
 int statx(int folder, const char *path, int flags, unsigned mask, struct statx *to) {
     return fails(hits(path)) ? -1 : REAL(statx)(folder, path, flags, mask, to);

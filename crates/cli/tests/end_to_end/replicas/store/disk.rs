@@ -135,6 +135,19 @@ async fn an_error_in_looking_for_a_file_hides_no_pool_key_and_gives_no_leave_to_
     assert_eq!(taken_for_absent, [false; 2]);
 }
 
+#[tokio::test]
+async fn a_passing_error_in_listing_the_logs_index_sets_no_log_aside() {
+    let (disk, replicas) = (Disk::failing().await, Replicas::start().await);
+    let paid = [replicas.pay(1).await];
+    replicas.kill(ALL[0]);
+    let _replica = disk.start(&replicas, ALL[0], "listing", "log/index");
+    let is_ready = async || replicas.status(ALL[0]).await.ok().filter(|it| it.ready);
+    eventually("it serves", is_ready).await;
+    assert!(!disk.path("failing").exists(), "no listing failed");
+    assert!(!replicas.data(ALL[0]).join("log.damaged").exists());
+    replicas.assert_keeps(ALL[0], &paid).await;
+}
+
 /// Stopped replicas, of which the first drops a segment and a `later` one at its next start.
 struct Due {
     replicas: Replicas,

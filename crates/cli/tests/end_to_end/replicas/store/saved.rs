@@ -3,11 +3,28 @@
 use std::{fs, os::unix::fs::MetadataExt, path::PathBuf, process::Command};
 
 use super::{ALL, Replicas, files_under, flip_bits, objects, settings};
-use crate::harness::{run, text};
+use crate::harness::{Ran, TALLY, run, text};
 
 /// The number in "Saved backup N: ...".
 pub fn number(saved: &str) -> String {
     saved.split([' ', ':']).nth(2).unwrap().to_owned()
+}
+
+#[tokio::test]
+async fn a_save_takes_no_buckets_address_for_a_folder() {
+    let replicas = Replicas::start().await;
+    replicas.stop(ALL[0]).await.unwrap();
+    let mut save = Command::new(TALLY);
+    save.args([
+        "backup",
+        "save",
+        "--dir",
+        ".",
+        "--store",
+        "s3://vault/tally",
+    ]);
+    let saved = save.current_dir(replicas.folder_path(ALL[0])).output();
+    Ran(saved.unwrap()).fails_with("--store takes a folder");
 }
 
 #[tokio::test]
