@@ -158,6 +158,9 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - admin-7: [A cut-off `credential replace replica-N` destroys the spare key](bugs/admin-7-cut-off-replace-destroys-the-spare-key.md)
 - admin-8: [A killed `credential issue` cannot be repeated](bugs/admin-8-cut-off-issue-cannot-be-repeated.md)
 - annal-1: [A passing read error on `high-water` or `last-block` lets a rollback be served](bugs/annal-1-passing-error-silences-a-witness.md)
+- anvil-1: [Dates that come back right at a reboot move the chain clock by their old error](bugs/anvil-1-dates-that-are-put-right-move-the-chain-clock.md)
+- anvil-2: [A replica with no recent note has no say in an outage](bugs/anvil-2-replica-with-no-note-has-no-say.md)
+- anvil-3: [One passing error in listing the log's index sets a sound log aside](bugs/anvil-3-passing-error-sets-a-sound-log-aside.md)
 - apps-1: [A request with U+FFFD in its memo made a till call its file damaged](bugs/apps-1-odd-memo-damages-the-till.md)
 - apps-2: [Steady reads starved a till](bugs/apps-2-reads-starve-the-till.md)
 - apps-3: [More connections than `serve` had open files for stopped its wallet](bugs/apps-3-many-connections-stop-the-till.md)
@@ -240,6 +243,8 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - counter-1: [One lost page gave a request another's amount](bugs/counter-1-lost-page-gives-a-request-another-amount.md)
 - counter-2: [25,000/month paid 25, and 13月薪 was refused](bugs/counter-2-thousands-before-a-word.md)
 - counter-3: [Serve named no lost payment unless incoming was called](bugs/counter-3-serve-names-no-loss.md)
+- crane-1: [After a cut-off resume, a survivor that has lost its announcement is refused](bugs/crane-1-resume-refuses-the-survivor-after-a-cut.md)
+- crane-2: [`backup save --store s3://...` writes a local folder](bugs/crane-2-save-to-a-bucket-writes-a-local-folder.md)
 - drill-1: [A rollback to before a resume is served while the leader waits for the date](bugs/drill-1-rollback-before-a-resume-is-served.md)
 - drill-2: [A silent disk from before a loss chooses the chain of a restore](bugs/drill-2-stale-disk-chooses-the-chain-of-a-restore.md)
 - drill-3: [After whole folders go back to before a removal, nothing names the resume](bugs/drill-3-rollback-before-a-removal-names-no-way-out.md)
