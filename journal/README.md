@@ -209,6 +209,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - chain-7: [The first three replicas, rolled back to before `replicas add`, served a second history](bugs/chain-7-rollback-to-before-an-addition.md)
 - chain-8: [Folders from an older `tally init` do not begin as the alarm says](bugs/chain-8-network-made-by-71001ba-cannot-begin.md)
 - chains-1: [Promises counted on other jobs running out of time](bugs/chains-1-promises-count-on-jobs-running-out-of-time.md)
+- chains-2: [A payment that was sent again was promised on an old quote](bugs/chains-2-promised-on-an-old-quote.md)
 - changes-1: [What a refused add, a cut-off add and a cut-off move left behind](bugs/changes-1-cut-off-and-refused-changes-of-replicas.md)
 - changes-2: [`wallet balance` never ends if every answer fails its check](bugs/changes-2-balance-hangs-on-answers-that-fail.md)
 - check-1: [An accepted job loses its nonce to an earlier rival that a peer holds unchecked](bugs/check-1-accepted-loses-to-an-unchecked-rival.md)

@@ -86,7 +86,7 @@ pub enum Event {
     Queued {
         job: JobId,
         wait: Duration,
-        /// The wait if later jobs take every turn that they may. Zero if they would add nothing.
+        /// The wait if later jobs take every turn that they may, and none ahead runs out of time.
         longest_wait: Duration,
     },
     /// The kernel accepts the witness. It may come unasked or twice, and a proof may overtake it.

@@ -127,8 +127,9 @@ impl Dispatcher {
 
     /// The expected and the longest, if it is queued.
     fn waits_of(&self, now: Time, key: JobKey) -> Option<[Duration; 2]> {
-        let (class, rank) = self.jobs.get(&key)?.queued_as()?;
-        let longest = self.longest_wait(now, class, rank);
+        let entry = self.jobs.get(&key)?;
+        let (class, rank) = entry.queued_as()?;
+        let longest = self.longest_wait(now, class, rank, entry.deadline);
         Some([self.expected_wait(now, class, rank.place), longest])
     }
 

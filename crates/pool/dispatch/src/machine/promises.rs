@@ -63,7 +63,13 @@ fn first_due(jobs: &ByDue, now: Time) -> Option<JobKey> {
 
 impl Dispatcher {
     /// The time to a proof if later jobs take every turn that they may, and none ahead runs out of time.
-    pub(super) fn longest_wait(&self, now: Time, class: Class, rank: Rank) -> Duration {
+    pub(super) fn longest_wait(
+        &self,
+        now: Time,
+        class: Class,
+        rank: Rank,
+        deadline: Time,
+    ) -> Duration {
         let rate = match class {
             Class::Payment => self.service_rate(class),
             // The two kinds take turns.
@@ -82,7 +88,14 @@ impl Dispatcher {
             (_, false) => ahead,
         };
         let queueing = Duration::from_secs_f64(turns as f64 / rate);
-        rank.place.saturating_sub(now) + queueing + self.proof_time
+        let wait = rank.place.saturating_sub(now) + queueing + self.proof_time;
+        // Only a promise shields a place that is still to come. A job that gets none now must not get
+        // one later, when what remains of this wait would seem to fit.
+        let time_left = deadline.saturating_sub(now);
+        match rank.place > now && wait > longest_promise(time_left) {
+            true => wait.max(time_left),
+            false => wait,
+        }
     }
 
     pub fn handle_promise(&mut self, now: Time, key: JobKey) {

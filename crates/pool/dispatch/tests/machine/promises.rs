@@ -401,3 +401,32 @@ fn no_promise_counts_on_more_jobs_running_out_of_time() {
     promised.retain(|it| pool.answer(*it) != Some(Answer::Proved(*it)));
     assert!(promised.is_empty(), "{} were dropped", promised.len());
 }
+
+/// A gateway judges a job that is sent again by what remains of its last quote.
+#[test]
+fn no_promise_is_made_on_an_old_quote_that_later_jobs_have_passed() {
+    let mut pool = Pool::new(2, 1);
+    let (mut promised, mut refused) = (Vec::new(), Vec::new());
+    for account in 1..112 {
+        let end = pool.now + secs(30);
+        let at_once = offer_chains(&mut pool, secs(30), account..account + 1, 4, 1);
+        let rest = (at_once.len() as u64..4).map(|it| 1000 * account + it);
+        refused.extend(rest.map(|it| (it, pool.now + pool.longest_waits[&it], end)));
+        promised.extend(at_once);
+    }
+    for _ in 0..27 {
+        pool.run(secs(1));
+        let now = pool.now;
+        let fits = |(_, ready_by, end): &mut (u64, Time, Time)| {
+            (now..=now + longest_promise(*end - now)).contains(ready_by)
+        };
+        for (number, ..) in refused.extract_if(.., fits) {
+            pool.input(|machine, now| machine.handle_promise(now, number.into()));
+            promised.push(number);
+        }
+    }
+    pool.run(secs(3));
+    assert!(promised.len() >= 220, "{}", promised.len());
+    promised.retain(|it| pool.answer(*it) != Some(Answer::Proved(*it)));
+    assert!(promised.is_empty(), "{} were dropped", promised.len());
+}
