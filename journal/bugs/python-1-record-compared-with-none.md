@@ -18,7 +18,7 @@ The package puts a check of the type before each generated `__eq__` ([_equality.
 
 ## Test
 
-`test_a_record_is_compared_with_anything` in [test_wallet.py](../../crates/wallet/ffi/tests/test_wallet.py).
+`test_a_record_is_compared_with_anything` in [test_wallet.py](../../crates/wallet/ffi/tests/test_wallet.py). With the check taken out of the installed wheel, it failed with that AttributeError.
 
 ## Cost
 

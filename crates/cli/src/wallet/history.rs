@@ -9,11 +9,12 @@ use std::{
 
 use anyhow::Result;
 use serde::Serialize;
-use tally_wallet::{Balance, Book, Entry, MovementKind};
+use tally_wallet::{Balance, Book, Entry, Movement, MovementKind, OpenWallet};
 
-use super::{claim::count, format_time, open::WalletArgs, print, print_json};
+use super::{claim::count, format_time, open::WalletArgs, print, print_json, serve::Server};
 
-const STATEMENT_PAGE: usize = 1 << 14;
+/// No more than the wallet's server gives at once.
+const STATEMENT_PAGE: usize = 1 << 13;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -97,7 +98,8 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let first = args.from.map_or(0, |it| *it.start());
     let period = first..=args.to.map_or(u64::MAX, |it| *it.end());
     if args.csv {
-        return print_statement(&book, period);
+        let online = (!args.offline).then_some(wallet);
+        return print_statement(online, &book, period).await;
     }
     if let Some(limit) = args.limit {
         let page = book.history_page(args.cursor.as_deref(), limit.get())?;
@@ -150,9 +152,39 @@ pub fn write_table(out: impl Write, entries: &[Entry]) -> Result<()> {
     Ok(out.flush()?)
 }
 
-fn print_statement(book: &Book, period: RangeInclusive<u64>) -> Result<()> {
-    let mut out = csv::Writer::from_writer(io::stdout().lock());
-    let mut page = book.statement(None, period.clone(), STATEMENT_PAGE)?;
+/// From the file, once the wallet has looked for any note that a gateway may have hidden.
+async fn statement_page(
+    online: Option<&WalletArgs>,
+    book: &Book,
+    after: Option<&str>,
+    period: &RangeInclusive<u64>,
+) -> Result<Vec<Movement>> {
+    let (page, unseen) = book.statement_and_unseen(after, period.clone(), STATEMENT_PAGE)?;
+    let Some(wallet) = online.filter(|_| !unseen.is_empty()) else {
+        return Ok(page);
+    };
+    let Some(server) = Server::of(&wallet.path) else {
+        let (after, period) = (after.map(str::to_owned), period.clone());
+        let read = async |open: &OpenWallet| {
+            open.sync().await?;
+            Ok(open.statement(after, period, STATEMENT_PAGE).await?)
+        };
+        return wallet.with(read).await;
+    };
+    let (from, to) = period.clone().into_inner();
+    let cursor = after.map(|it| format!("&cursor={it}")).unwrap_or_default();
+    let call = format!("statement?from_ms={from}&to_ms={to}&limit={STATEMENT_PAGE}{cursor}");
+    wallet.ask(&server, &call, None).await?;
+    Ok(book.statement(after, period.clone(), STATEMENT_PAGE)?)
+}
+
+async fn print_statement(
+    online: Option<&WalletArgs>,
+    book: &Book,
+    period: RangeInclusive<u64>,
+) -> Result<()> {
+    let mut page = statement_page(online, book, None, &period).await?;
+    let mut out = csv::Writer::from_writer(io::stdout());
     let columns = "time,height,kind,status,amount,address,key,memo,transaction,note,request,revocable,change,balance";
     out.write_record(columns.split(','))?;
     while let Some(last) = page.last() {
@@ -178,7 +210,7 @@ fn print_statement(book: &Book, period: RangeInclusive<u64>) -> Result<()> {
                 row.balance,
             ))?;
         }
-        page = book.statement(Some(&last.cursor), period.clone(), STATEMENT_PAGE)?;
+        page = statement_page(online, book, Some(&last.cursor), &period).await?;
     }
     out.flush()?;
     if let Balance {

@@ -312,6 +312,15 @@ impl Client {
         self.servers().order(wallet)[0]
     }
 
+    /// Rests the server that [`send`](Self::send) tries first, if there is another. Only the caller
+    /// can tell that its answers are wrong.
+    pub fn leave_first_choice(&self) {
+        let servers = self.servers();
+        if let [first, next, ..] = servers.order(servers.seed)[..] {
+            servers.ranking.lock().lost(servers.now(), first, next);
+        }
+    }
+
     /// Like [`send`](Self::send), starting at server `first`, modulo their number.
     pub fn send_from(
         &self,

@@ -184,8 +184,8 @@ impl Wallet {
         Ok(wait(self.0.get()?.order_on(Terms::RETRY, key, action))?.into())
     }
 
-    /// Pays a `tally:` URI on its terms. `amount` and `key` are for a request that has none. With
-    /// `again`, one that has failed or was cancelled is tried again.
+    /// Pays a `tally:` URI on its terms, under `key` or else its own. `amount` is for a request that
+    /// has none. With `again`, one that has failed or was cancelled is tried again.
     #[uniffi::method(default(amount = None, key = None, again = false))]
     fn pay_request(
         &self,
@@ -201,12 +201,17 @@ impl Wallet {
             expires: request.expires,
             ..Terms::default()
         };
+        let open = self.0.get()?;
+        // 71001ba paid under the request's own key whatever was given, and its order still answers.
+        let is_used =
+            |own: Key| wait(open.read(move |book| book.fate(&own))).map(|it| it.is_some());
         let key = match (request.key(), key) {
-            (Some(key), _) => key,
-            (None, Some(key)) => Key::new(&key).map_err(invalid)?,
+            (Some(own), None) => own,
+            (Some(own), Some(_)) if is_used(own.clone())? => own,
+            (_, Some(key)) => Key::new(&key).map_err(invalid)?,
             (None, None) => return Err(invalid("give a key: the request has no id")),
         };
-        Ok(wait(self.0.get()?.order_on(terms, key, action))?.into())
+        Ok(wait(open.order_on(terms, key, action))?.into())
     }
 
     /// Gives back `amount` of the claimed payment `note`, or all that is left. Each `part` of a
@@ -299,9 +304,12 @@ impl Wallet {
     /// The movements of the balance, oldest first, from the start or after one's `cursor`.
     #[uniffi::method(default(cursor = None, limit = 1000))]
     fn statement(&self, cursor: Option<String>, limit: u32) -> Result<Vec<Movement>> {
-        let page =
-            move |book: &Book| book.statement(cursor.as_deref(), 0..=u64::MAX, limit as usize);
-        wait(self.0.get()?.read(page)).map(each)
+        wait(
+            self.0
+                .get()?
+                .statement(cursor, 0..=u64::MAX, limit as usize),
+        )
+        .map(each)
     }
 
     /// All of it, oldest first.

@@ -298,6 +298,22 @@ def test_an_app_sees_its_connection_and_takes_a_new_client_file(tmp_path: Path) 
     assert Wallet.load(str(tmp_path / "shop"), options).sync().unclaimed == 7
 
 
+def test_a_request_is_paid_under_the_key_that_is_given(tmp_path: Path) -> None:
+    payer = funded(tmp_path / "payer", new_phrase())
+    shop = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase())
+    first, second, third = (shop.request(250, id=it) for it in "abc")
+    assert not payer.pay_request(first, key="order-17").repeat
+    assert payer.pay_request(first, key="order-17").repeat
+    for link, key in (second, "order-17"), (first, "order-18"), (first, None):
+        with pytest.raises(WalletError.Invalid):
+            payer.pay_request(link, key=key)
+    assert verify_receipt(NETWORK, payer.receipt("order-17")).request == "a"
+    # As 71001ba paid it, whatever key was given.
+    payer.pay_request(third)
+    assert payer.pay_request(third, key="order-19").repeat
+    assert payer.balance().balance == 500
+
+
 def test_a_record_is_compared_with_anything(tmp_path: Path) -> None:
     wallet = funded(tmp_path / "wallet", new_phrase())
     wallet.pay(Payment(key="tea", to=wallet.address(), amount=1))

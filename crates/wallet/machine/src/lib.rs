@@ -10,7 +10,7 @@ mod request;
 pub use keys::{Generation, Keys, PhraseError, Seed, new_phrase};
 pub use machine::{
     BlockMark, CallId, Change, DeviceJob, Done, Event, Exposure, HeldNote, Limit, List, OpenOrder,
-    Output, Progress, ProgressV1, Proving, Saved, Settled, Wallet,
+    Output, Progress, ProgressV1, Proving, Saved, Settled, Wallet, is_unsound,
 };
 pub use order::{
     Action, Failure, Key, MAX_KEY_BYTES, MAX_ORDERS, Order, OrderError, Payment, Time,

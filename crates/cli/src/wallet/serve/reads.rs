@@ -147,9 +147,8 @@ pub async fn statement(
 ) -> JsonResult {
     let (limit, after) = (page_size(which.limit, USUAL_PAGE)?, which.cursor.clone());
     let period = which.from_ms.unwrap_or(0)..=which.to_ms.unwrap_or(u64::MAX);
-    let movements = api
-        .read(move |book| book.statement(after.as_deref(), period, limit))
-        .await?;
+    api.wallet.sync().await?;
+    let movements = api.wallet.statement(after, period, limit).await?;
     let cursor = movements
         .last()
         .map(|it| &it.cursor)

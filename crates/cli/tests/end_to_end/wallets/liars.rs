@@ -8,6 +8,7 @@ use std::{
     },
 };
 
+use serde_json::json;
 use tally_api::{
     Answer, Call, Cause, Refusal, Request, Response,
     serve::{Handler, Incoming},
@@ -15,10 +16,14 @@ use tally_api::{
 use tally_client::Client;
 use tally_kernel::SealingSecret;
 use tally_node::{Peer, serve_public, testing::loopback_listener};
+use tally_timing::RETRY_PAUSE;
 use tally_wallet::{OpenWallet, Options, PaymentProof};
-use tokio::{task::JoinSet, time::timeout};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
-use super::{Person, Town, merchants::Watch, notices::Notices};
+use super::{Person, Town, merchants::Watch, notices::Notices, serving::Server};
 use crate::harness::{PATIENCE, eventually, text};
 
 /// Stands in front of a real gateway.
@@ -32,6 +37,8 @@ struct Front {
     denies: AtomicBool,
     /// It refuses a reader who has seen a block, as a chain that has lost a long stretch does.
     is_short: AtomicBool,
+    /// It leaves an account's transactions out.
+    omits: AtomicBool,
     hidden: AtomicUsize,
     blocks_read: AtomicUsize,
 }
@@ -46,7 +53,15 @@ impl Front {
         if matches!(request.call, Call::Block { .. }) {
             self.blocks_read.fetch_add(1, Relaxed);
         }
-        let mut response = self.behind.call(request).await?;
+        let mut response = loop {
+            match self.behind.call(request.clone()).await {
+                // A wallet would do without this listing, however honest.
+                Err(_) if matches!(request.call, Call::NotePositions { .. }) => {
+                    sleep(RETRY_PAUSE).await
+                }
+                response => break response?,
+            }
+        };
         let hides_below = self.hides_below.load(Relaxed);
         match &mut response.answer {
             Answer::Notes(page) if reads_mailbox || self.denies.load(Relaxed) => {
@@ -55,6 +70,7 @@ impl Front {
                 page.blocks.retain(|it| it.header.height >= hides_below);
             }
             Answer::NotePositions(page) if hides_below > 0 => page.positions.clear(),
+            Answer::Transactions(page) if self.omits.load(Relaxed) => page.transactions.clear(),
             _ => {}
         }
         Ok(response)
@@ -87,6 +103,7 @@ impl Fronts {
                 lags: (index == 1).into(),
                 denies: false.into(),
                 is_short: false.into(),
+                omits: false.into(),
                 hidden: 0.into(),
                 blocks_read: 0.into(),
             });
@@ -199,6 +216,78 @@ async fn a_tills_only_gateway_cannot_make_it_skip_a_payment() {
     for amount in [700, 5] {
         assert_eq!(watch.next().await["amount"], amount);
     }
+}
+
+/// A till that has read a page of the liar's, and will not list its mailbox by itself for a minute.
+async fn deceived_till(town: &Town, shop: &Person, pay: impl Future) -> (Server, Fronts) {
+    let fronts = Fronts::serve(town, shop).await;
+    let till = Server::start(shop).await;
+    till.ok("GET /v1/balance", json!({})).await;
+    pay.await;
+    fronts.hide_from(shop).await;
+    (till, fronts)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_whose_payment_a_gateway_hid_does_not_expire() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let terms = ["request", "250", "--id", "lamp", "--expires-in", "0"];
+    shop.json(&terms).await;
+    // With no expiry, so that a slow machine pays it too.
+    let link = format!("tally:{}?id=lamp&amount=250", shop.address);
+    let (till, _fronts) = deceived_till(&town, &shop, issuer.json(&["pay", &link])).await;
+    let is_paid = async || {
+        let found = till.ok("GET /v1/requests?id=lamp", json!({})).await;
+        assert_ne!(found["status"], "expired");
+        (found["status"] == "paid").then_some(())
+    };
+    eventually("the request is paid", is_paid).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_statement_has_each_note_that_a_gateway_hid_and_another_device_claimed() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let tablet = town.restore("tablet", &shop).await;
+    let pay = async || {
+        issuer.pay(&shop, 700, &[]).await;
+        issuer.pay(&shop, 300, &[]).await;
+        tablet.json(&["claim"]).await;
+    };
+    let (till, fronts) = deceived_till(&town, &shop, pay()).await;
+    let page = till.ok("GET /v1/statement", json!({})).await;
+    assert_eq!(
+        [0, 1].map(|it| &page["movements"][it]["amount"]),
+        [700, 300]
+    );
+
+    fronts.other.lags.store(true, Relaxed);
+    pay().await;
+    let csv = ["history", "--csv"];
+    let [own, other] = [shop.run(&csv).await, tablet.run(&csv).await];
+    assert_eq!(own.success(), other.success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_leaves_a_gateway_that_omits_a_transaction_and_gives_up_if_all_do() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.funded(&issuer, "phone", 50).await;
+    let tablet = town.restore("tablet", &phone).await;
+    let Fronts { liar, other, .. } = &Fronts::serve(&town, &phone).await;
+    other.lags.store(false, Relaxed);
+    // Whichever it likes best, one of the two rounds begins at the one that omits.
+    for (balance, omits) in [(49, [true, false]), (48, [false, true])] {
+        tablet.pay(&issuer, 1, &[]).await;
+        liar.omits.store(omits[0], Relaxed);
+        other.omits.store(omits[1], Relaxed);
+        assert_eq!(phone.json(&["balance"]).await["balance"], balance);
+    }
+    tablet.pay(&issuer, 1, &[]).await;
+    liar.omits.store(true, Relaxed);
+    let (_, refusal) = phone.refusal(&["balance", "--timeout", "1"]).await;
+    assert_eq!(refusal["code"], "unavailable");
+    town.network.finish().await;
 }
 
 /// A block can be too long for a slow link.

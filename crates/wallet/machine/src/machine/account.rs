@@ -24,12 +24,20 @@ pub(super) struct AccountReader {
     read_at: Option<Time>,
     pub reclaim_when_located: BTreeSet<Hash>,
     walk: Option<Walk>,
+    /// The lowest nonce at which a walk has failed since the wallet last caught up.
+    stuck_at: Option<u64>,
 }
 
 impl AccountReader {
     /// While it is, nothing is built.
     pub fn is_behind(&self) -> bool {
         self.checked < self.needed || self.walk.is_some()
+    }
+
+    /// Whether it only goes again over what a failed walk had read.
+    pub fn is_repeating(&self) -> bool {
+        let is_past = |at| self.walk.as_ref().is_some_and(|it| it.nonce < at);
+        self.stuck_at.is_some_and(|at| !is_past(at))
     }
 
     pub fn read_by(&mut self, time: Time) {
@@ -191,7 +199,10 @@ impl Step<'_> {
                 unsound("it leaves out a transaction"),
                 self.core.keys.account(),
             );
-            self.work.account.walk = None;
+            let at = walk
+                .nonce
+                .min(self.work.account.stuck_at.unwrap_or(u64::MAX));
+            (self.work.account.walk, self.work.account.stuck_at) = (None, Some(at));
             self.work.mark_stale(self.core);
             let question = self.question(Lane::Account, Call::Account(account));
             self.retry(question, &refusal);
@@ -210,6 +221,7 @@ impl Step<'_> {
     /// Up to the reading's tip, the account has no transaction that is still unread.
     fn caught_up(&mut self, reading: &Reading) {
         self.work.account.checked = reading.call;
+        self.work.account.stuck_at = None;
         let clock_ms = self.genesis().clock_at(&reading.tip);
         self.give_verdicts(reading.call, clock_ms, reading.asked_at);
         let spent = self.core.notes.spent();

@@ -51,7 +51,7 @@ use self::{
     orders::{Pending, Stage, Voiding},
     work::{Step, Work},
 };
-pub use self::{lists::List, saved::*, types::*};
+pub use self::{lists::List, saved::*, types::*, work::is_unsound};
 use crate::{Failure, Generation, Key, Keys, MAX_ORDERS, Order, OrderError, Seed, Time};
 
 /// One device's view of one account. It holds no history: see [`Wallet::order`].
@@ -400,8 +400,8 @@ impl Wallet {
             .make_due(|it| !it.incoming && it.reclaim_ms <= seen_ms);
     }
 
-    /// A reply that is late, repeated or unasked for does no harm. Returns false for a refusal, and
-    /// for an answer that fails its checks.
+    /// A reply that is late, repeated or unasked for does no harm. Returns false for a refusal, for
+    /// an answer that fails its checks, and for one that such a failure made it ask for again.
     pub fn handle_reply(
         &mut self,
         now: Time,

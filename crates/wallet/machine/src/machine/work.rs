@@ -20,6 +20,8 @@ use super::{
 };
 use crate::{Action, Time};
 
+const UNSOUND: &str = "a server's answer failed its check";
+
 #[derive(Clone, Default)]
 pub(super) struct Work {
     /// These go out first, then the progress if it has changed, and then `outputs`.
@@ -144,14 +146,15 @@ impl<'a> Step<'a> {
             return reply.is_ok();
         };
         let handled = reply.and_then(|response| self.answer(&question, response.answer));
-        let is_sound = handled.is_ok();
+        let is_repeat = question.lane == Lane::Account && self.work.account.is_repeating();
+        let is_progress = handled.is_ok() && !is_repeat;
         if let Err(refusal) = handled
             && !self.work.checks.voids(call)
         {
             self.refused(question, refusal);
         }
         self.settle_receipts();
-        is_sound
+        is_progress
     }
 
     fn answer(&mut self, question: &Question, answer: Answer) -> Result<(), Refusal> {
@@ -298,6 +301,11 @@ impl<'a> Step<'a> {
 
 /// An answer that fails its check counts as no answer.
 pub(super) fn unsound(why: impl std::fmt::Display) -> Refusal {
-    let message = format!("a server's answer failed its check: {why}");
-    Refusal::new(Cause::Unavailable, message)
+    Refusal::new(Cause::Unavailable, format!("{UNSOUND}: {why}"))
+}
+
+/// Whether a [`Setback`](Event::Setback) is an answer that failed its check, so that another server
+/// may do better.
+pub fn is_unsound(setback: &Refusal) -> bool {
+    setback.message.starts_with(UNSOUND)
 }

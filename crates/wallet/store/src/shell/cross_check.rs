@@ -4,7 +4,7 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::{Range, RangeInclusive},
     sync::mpsc::Sender,
     time::Duration,
 };
@@ -23,7 +23,7 @@ use super::{
     live::unreachable,
     run_on,
 };
-use crate::{Error, Incoming, Time};
+use crate::{Book, Error, Incoming, Movement, Time};
 
 /// One more than may lie.
 const GATEWAYS: usize = 2;
@@ -44,6 +44,10 @@ impl Listed {
         let mut ends: Vec<_> = self.0.values().copied().collect();
         ends.sort_unstable();
         ends.into_iter().nth_back(GATEWAYS - 1).unwrap_or(0)
+    }
+
+    fn furthest(&self) -> u64 {
+        self.0.values().copied().max().unwrap_or(0)
     }
 
     fn next_for(&self, gateway: &str) -> u64 {
@@ -71,29 +75,71 @@ impl OpenWallet {
         Ok(matches!(timeout(wait, check).await, Ok(Ok(true))))
     }
 
-    /// A reader's cursor never goes back, so it passes another device's claim of a note that this
-    /// one has not seen only once two gateways have listed that part, or its block has shown it.
+    /// Returns once two gateways have listed all that the wallet has read, or all that it reaches have.
+    pub(super) async fn finish_cross_check(&self) -> Result<(), Error> {
+        let end = self.with(|it| Ok(it.wallet.progress().cursor)).await?;
+        let (height, _) = self.newest_block().await?;
+        let listings = async {
+            for links in shuffled_links(&self.client()).chunks(GATEWAYS) {
+                join_all(links.iter().map(|it| list_again(&self.inputs, it, height))).await;
+                if (self.with(move |it| Ok(it.store.listed.agreed() >= end))).await? {
+                    return Ok(());
+                }
+            }
+            let is_listed = self.with(move |it| Ok(it.store.listed.furthest() >= end));
+            let why = "no gateway lists the mailbox";
+            is_listed.await?.then_some(()).ok_or(unreachable(why))
+        };
+        self.patiently(listings).await
+    }
+
     pub(super) async fn checked_incoming(
         &self,
         cursor: u64,
         limit: usize,
     ) -> Result<Vec<Incoming>, Error> {
+        self.with_claimed_notes(move |book, agreed| {
+            let page = book.incoming(cursor, limit)?;
+            let end = page.last().map_or(0, |it| it.cursor);
+            let mut unseen = book.unseen_between(cursor, end)?;
+            unseen.retain(|at| *at >= agreed);
+            let has_room = page.len() < limit;
+            let end = if has_room { i64::MAX as u64 } else { end };
+            unseen.extend(book.unseen_with_marks(cursor..end)?);
+            Ok((page, unseen))
+        })
+        .await
+    }
+
+    /// [`Book::statement`]. It uses the network only for a note that a gateway may have hidden.
+    pub async fn statement(
+        &self,
+        after: Option<String>,
+        period: RangeInclusive<u64>,
+        limit: usize,
+    ) -> Result<Vec<Movement>, Error> {
+        self.with_claimed_notes(move |book, agreed| {
+            let (page, mut unseen) =
+                book.statement_and_unseen(after.as_deref(), period.clone(), limit)?;
+            unseen.retain(|at| *at >= agreed);
+            Ok((page, unseen))
+        })
+        .await
+    }
+
+    /// A reader's cursor never goes back, so it passes another device's claim of a note that this
+    /// one has not seen only once two gateways have listed that part, or its block has shown it.
+    /// `read` is told how far they have listed, and gives its page and the notes to fetch first.
+    async fn with_claimed_notes<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Book, u64) -> Result<(T, Vec<u64>), Error> + Clone + Send + 'static,
+    ) -> Result<T, Error> {
         let mut shown = BTreeSet::new();
         loop {
-            let read = self.with(move |driver| {
-                let book = driver.store.book();
-                let page = book.incoming(cursor, limit)?;
-                let end = page.last().map_or(0, |it| it.cursor);
-                let agreed = driver.store.listed.agreed();
-                let mut unseen = BTreeSet::from_iter(book.unseen_between(cursor, end)?);
-                unseen.retain(|at| *at >= agreed);
-                let has_room = page.len() < limit;
-                let end = if has_room { i64::MAX as u64 } else { end };
-                unseen.extend(book.unseen_with_marks(cursor..end)?);
-                Ok((unseen, page))
-            });
-            let (unseen, page) = read.await?;
-            let unseen = Vec::from_iter(unseen.difference(&shown).copied());
+            let read = read.clone();
+            let read = self.with(|it| read(it.store.book(), it.store.listed.agreed()));
+            let (page, unseen) = read.await?;
+            let unseen = Vec::from_iter(&BTreeSet::from_iter(unseen) - &shown);
             if unseen.is_empty() {
                 return Ok(page);
             }
@@ -179,10 +225,16 @@ impl OpenWallet {
     }
 }
 
-fn some_links(client: &Client) -> Vec<Link> {
+/// Those that have failed come last.
+fn shuffled_links(client: &Client) -> Vec<Link> {
     let mut links = client.links().to_vec();
     links.shuffle(&mut rand::rng());
     links.sort_by_key(|link| link.failure().is_some());
+    links
+}
+
+fn some_links(client: &Client) -> Vec<Link> {
+    let mut links = shuffled_links(client);
     links.truncate(GATEWAYS);
     links
 }
@@ -193,7 +245,7 @@ impl Driver {
         let links = some_links(&self.handles.client);
         let inputs = self.handles.inputs.clone();
         async move {
-            let lists = links.iter().map(|link| list_again(&inputs, link));
+            let lists = links.iter().map(|link| list_again(&inputs, link, 0));
             join_all(lists).await.contains(&true)
         }
     }
@@ -261,10 +313,9 @@ impl Driver {
                 return Ok(true);
             }
         }
-        self.store
-            .listed
-            .0
-            .insert(gateway.to_owned(), stretch.range.end);
+        // Another listing by the same gateway may have overtaken this one.
+        let end = self.store.listed.0.entry(gateway.to_owned()).or_default();
+        *end = stretch.range.end.max(*end);
         // An empty stretch costs less to list again than to save.
         self.store.has_new_listing |= stretch.has_notes;
         Ok(false)
@@ -272,8 +323,8 @@ impl Driver {
 }
 
 /// Whether it found a note. Any trouble leaves the rest for the next time.
-async fn list_again(inputs: &Sender<Input>, link: &Link) -> bool {
-    let ask = async |call: Call| Some(link.call(call.at_least(0)).await.ok()?.answer);
+async fn list_again(inputs: &Sender<Input>, link: &Link, min_height: u64) -> bool {
+    let ask = async |call: Call| Some(link.call(call.at_least(min_height)).await.ok()?.answer);
     let page = async || {
         let [first, second, third] = [link.clone(), link.clone(), link.clone()];
         let call = run_on(inputs, move |it| Ok(it.next_to_list(first.address())));

@@ -108,8 +108,20 @@ impl OpenWallet {
             // A sync reads the mailbox at least up to the block that was newest before it.
             let (_, read_to_ms) = self.newest_block().await?;
             self.sync().await?;
-            let id = id.to_owned();
-            let Some(found) = self.read(move |book| book.requested(&id)).await? else {
+            let look_up = async || {
+                let id = id.to_owned();
+                self.read(move |book| book.requested(&id)).await
+            };
+            let mut found = look_up().await?;
+            // One gateway may have hidden its payment.
+            if found
+                .as_ref()
+                .is_some_and(|it| it.has_lapsed_by(read_to_ms))
+            {
+                self.finish_cross_check().await?;
+                found = look_up().await?;
+            }
+            let Some(found) = found else {
                 return Ok(None);
             };
             let has_lapsed = found.has_lapsed_by(read_to_ms);

@@ -120,6 +120,17 @@ impl Book {
         period: RangeInclusive<u64>,
         limit: usize,
     ) -> Result<Vec<Movement>, Error> {
+        Ok(self.statement_and_unseen(after, period, limit)?.0)
+    }
+
+    /// Also gives the positions of the notes that those transactions claimed, and that the file lacks.
+    /// If a gateway has hidden one, [`OpenWallet::statement`](crate::OpenWallet::statement) gives other rows.
+    pub fn statement_and_unseen(
+        &self,
+        after: Option<&str>,
+        period: RangeInclusive<u64>,
+        limit: usize,
+    ) -> Result<(Vec<Movement>, Vec<u64>), Error> {
         let _snapshot = self.whole_snapshot()?;
         if self.lacks_summaries()? {
             return Err(Error::NotRead);
@@ -133,6 +144,7 @@ impl Book {
                 WHERE this.nonce >= ? AND this.time_ms BETWEEN ? AND ? ORDER BY this.nonce",
         )?;
         let (mut rows, mut found) = (query.query(params![nonce, from, to])?, Vec::new());
+        let mut unseen = Vec::new();
         while found.len() < limit
             && let Some(row) = rows.next()?
         {
@@ -141,14 +153,14 @@ impl Book {
                 .get::<_, Option<Vec<u8>>>(1)?
                 .map(|it| unpack::<StatementRow>(&it));
             let before = last.transpose()?.map_or(0, |it| it.balance);
-            let movements = match self.movements(&summary, before) {
+            let movements = match self.movements(&summary, before, &mut unseen) {
                 Err(Error::NotRead) if !found.is_empty() => break,
                 movements => movements?,
             };
             let passed = if summary.nonce == nonce { passed } else { 0 };
             found.extend(movements.into_iter().skip(passed).take(limit - found.len()));
         }
-        Ok(found)
+        Ok((found, unseen))
     }
 
     /// Its transaction's nonce, and how many of that one's movements it is past. A cursor from a
@@ -167,11 +179,16 @@ impl Book {
     }
 
     /// Money comes in before it goes out, so that no balance is below 0.
-    fn movements(&self, summary: &StatementRow, before: u64) -> Result<Vec<Movement>, Error> {
+    fn movements(
+        &self,
+        summary: &StatementRow,
+        before: u64,
+        unseen: &mut Vec<u64>,
+    ) -> Result<Vec<Movement>, Error> {
         let opening =
             (summary.opening > 0).then(|| summary.movement(MovementKind::Opening, summary.opening));
         let mut movements = Vec::from_iter(opening);
-        movements.extend(self.notes_taken_in(summary)?);
+        movements.extend(self.notes_taken_in(summary, unseen)?);
         let (taken_in, ordered) = (movements.len(), self.orders_carried_out(summary)?);
         movements.extend(ordered);
         let known: i128 = movements.iter().map(Movement::change).sum();
@@ -191,7 +208,11 @@ impl Book {
         Ok(movements)
     }
 
-    fn notes_taken_in(&self, summary: &StatementRow) -> Result<Vec<Movement>, Error> {
+    fn notes_taken_in(
+        &self,
+        summary: &StatementRow,
+        unseen: &mut Vec<u64>,
+    ) -> Result<Vec<Movement>, Error> {
         let (account, mut movements) = (self.address()?.account, Vec::new());
         let mut query = self.connection.prepare_cached(
             "SELECT position, body FROM consumed LEFT JOIN notes USING (position)
@@ -200,10 +221,12 @@ impl Book {
         let mut rows = query.query(summary.cursors)?;
         while let Some(row) = rows.next()? {
             let Some(body) = row.get::<_, Option<Vec<u8>>>(1)? else {
-                match row.get::<_, u64>(0)? < self.read_up_to()? {
-                    true => continue,
-                    false => return Err(Error::NotRead),
+                let position = row.get(0)?;
+                if position >= self.read_up_to()? {
+                    return Err(Error::NotRead);
                 }
+                unseen.push(position);
+                continue;
             };
             let HeldNote {
                 note, commitment, ..

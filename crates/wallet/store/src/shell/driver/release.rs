@@ -7,7 +7,8 @@ use tally_proof::Effort;
 
 use super::{Driver, Input};
 use crate::{
-    Commit, DeviceJob, Error, Event, Failure, OrderError, Output, Time, shell::waiters::Consumer,
+    Commit, DeviceJob, Error, Event, Failure, OrderError, Output, Time, is_unsound,
+    shell::waiters::Consumer,
 };
 
 impl Driver {
@@ -57,7 +58,12 @@ impl Driver {
                     self.soon(|it| it.begin_sync(false));
                 }
             }
-            Event::Setback(refusal) => self.waiters.setback(now, refusal),
+            Event::Setback(refusal) => {
+                if is_unsound(&refusal) {
+                    self.handles.client.leave_first_choice();
+                }
+                self.waiters.setback(now, refusal);
+            }
             Event::Waiting { expected } | Event::Accepted { expected, .. } => {
                 self.waiters.quoted(now, expected)
             }
