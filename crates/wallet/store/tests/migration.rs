@@ -222,6 +222,20 @@ fn a_row_that_gave_up_under_an_earlier_release_is_still_in_the_file() {
     assert!(is_kept, "a cancel cannot find it");
 }
 
+/// basket-5. The file is then just as if the payer had taken the note back.
+#[test]
+#[should_panic(expected = "the note is hidden")]
+fn a_revocable_note_that_an_earlier_release_half_saved_is_kept_or_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    fs::write(&path, released("release-2/wallet-4")).unwrap();
+    let file = rusqlite::Connection::open(&path).unwrap();
+    assert_eq!(file.execute("DELETE FROM open_notes", []), Ok(2));
+    if let Ok(sums) = Book::open(&path).and_then(|it| it.balance()) {
+        assert!(sums.revocable == 7, "the note is hidden");
+    }
+}
+
 /// `voids/wallet-6` is `wallet-5`, as 1c8e7297 left it.
 #[test]
 fn a_wallet_of_version_6_opens_whole_and_keeps_an_order_that_is_dropped() {
