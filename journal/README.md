@@ -195,6 +195,11 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - backup-20: [A resume takes a block that it cannot read for agreement](bugs/backup-20-resume-takes-a-damaged-block-for-agreement.md)
 - backup-21: [The name of a stray object in the store sizes a buffer](bugs/backup-21-stray-object-sizes-a-buffer.md)
 - backup-22: [A stop briefly raises an alarm about the store](bugs/backup-22-stop-raises-a-store-alarm.md)
+- basket-1: [A request whose payment one gateway hid read `expired`, and then `paid`](bugs/basket-1-hidden-payment-reads-expired.md)
+- basket-2: [A reader of the statement booked a hidden payment twice](bugs/basket-2-statement-books-a-hidden-payment-twice.md)
+- basket-3: [`balance` never ended beside a gateway that left a transaction out](bugs/basket-3-balance-hangs-on-an-omitted-transaction.md)
+- basket-4: [The bindings' `pay_request` dropped the caller's key](bugs/basket-4-pay-request-drops-the-key.md)
+- basket-5: [A half-written file of 71001ba can hide a revocable payment](bugs/basket-5-half-written-file-of-71001ba.md)
 - batch-1: [A long batch was paid out of its order](bugs/batch-1-long-batch-is-paid-out-of-order.md)
 - bolt-1: [On a slow link, each sync waits for a marked note's block](bugs/bolt-1-sync-waits-for-a-marked-notes-block.md)
 - cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](bugs/cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
