@@ -26,6 +26,7 @@ use crate::{
     driver::Driver,
     links::Links,
     machine::Replica,
+    salvage::SetAside,
     wire::{
         BlockEnd, BlockPart, Entry, FetchRequest, block_part::Part, blocks_client::BlocksClient,
     },
@@ -36,13 +37,13 @@ const LOOK_EVERY: Duration = HICCUP;
 const PART_TIMEOUT: Duration =
     Duration::from_secs(MAX_BATCH_BYTES as u64 / SLOWEST_BYTES_PER_SECOND);
 /// On a slow link, whole blocks are stored as soon as they come to this much.
-const STORED_BYTES: usize = 1 << 20;
+pub const STORED_BYTES: usize = 1 << 20;
 /// Or once they have waited this long, so that slow progress is not taken for none.
 const STORED_AFTER: Duration = READING_LIFE;
 /// A stop waits for this many blocks to be read again.
 const TAKEN_BACK_BLOCKS: u64 = 256;
 
-type Fetched = (Vec<Entry>, BlockEnd);
+pub type Fetched = (Vec<Entry>, BlockEnd);
 
 /// The entries so far of a block whose end has not come. Any peer can send the rest.
 #[derive(Default)]
@@ -60,6 +61,7 @@ pub struct Backfill {
     pub verifier: Arc<Verifier>,
     pub archive: Arc<Archive>,
     pub driver: Arc<Driver>,
+    pub set_aside: SetAside,
 }
 
 pub fn count(gaps: &[Range<u64>]) -> u64 {
@@ -98,7 +100,9 @@ impl Backfill {
                 Err(error) => {
                     tracing::debug!(peer, ?gap, "cannot fetch blocks: {error:#}");
                     failures += 1;
-                    if failures % peers.len() == 0 && self.take_back(gap).await? {
+                    if failures % peers.len() == 0
+                        && (self.take_back(gap).await? || self.salvage(gap).await?)
+                    {
                         failures -= peers.len();
                     }
                 }
@@ -122,6 +126,18 @@ impl Backfill {
         }
         sleep(start.elapsed()).await;
         Ok(count > 0)
+    }
+
+    /// Returns whether the data that a resume has set aside fills the top of `gap`.
+    async fn salvage(self: &Arc<Self>, gap: &Range<u64>) -> Result<bool> {
+        let mut top = gap.start.max(gap.end.saturating_sub(TAKEN_BACK_BLOCKS))..gap.end;
+        let (this, asked) = (self.clone(), top.clone());
+        let read = move || tally_files::with_remote_reads(|| this.set_aside.blocks(asked));
+        let found = spawn_blocking(read).await?.unwrap_or_default();
+        match self.store(&mut top, found).await {
+            Err(error) if error.is::<NotStored>() => Err(error),
+            _ => Ok(top.end < gap.end),
+        }
     }
 
     /// Fills the top of `gap`. Whatever arrived is kept, even if the stream then breaks.
@@ -365,6 +381,10 @@ mod tests {
             verifier: Arc::new(Verifier::new(genesis.clone())),
             archive: Arc::new(archive.unwrap()),
             driver,
+            set_aside: SetAside {
+                folder: dir.join("replaced"),
+                store: None,
+            },
         });
 
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

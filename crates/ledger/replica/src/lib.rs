@@ -33,6 +33,7 @@ mod reads;
 mod restore;
 pub mod rules;
 mod run;
+mod salvage;
 mod service;
 mod settings;
 mod storage;

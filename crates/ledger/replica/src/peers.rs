@@ -1,13 +1,13 @@
 //! Both ends of the `Blocks` service, which replicas call on each other.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
-use tally_archive::Archive;
+use tally_archive::{Archive, StoredBlock};
 use tally_files::with_remote_reads;
-use tally_protocol::encode;
+use tally_protocol::{Hash, encode};
 use tally_timing::unix_ms;
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -181,30 +181,37 @@ fn send_blocks(
 ) -> Option<()> {
     let (mut sent_bytes, mut from_entry) = (0, request.from_entry as usize);
     for height in (request.oldest..=request.newest).rev().take(FETCH_BLOCKS) {
-        let head = archive.read(height, |block| {
-            Ok((encode(block.signed()), block.entry_count()))
-        });
-        let (header, entry_count) = head.ok()?;
+        let entry_count = archive.read(height, |block| Ok(block.entry_count())).ok()?;
         for number in std::mem::take(&mut from_entry)..entry_count {
-            let (entry, accepted) = archive.read(height, |block| block.entry(number)).ok()?;
-            sent_bytes += entry.len();
-            let (accepted, number) = (accepted.into(), number as u32);
-            send(Part::Entry(Entry {
-                entry,
-                accepted,
-                number,
-            }))?;
+            let entry = archive.read(height, |block| entry_of(block, number)).ok()?;
+            sent_bytes += entry.entry.len();
+            send(Part::Entry(entry))?;
         }
         let peaks = archive.chain_peaks(height).unwrap_or_default();
-        let links = archive.read(height, |block| block.links()).ok()?;
-        send(Part::End(BlockEnd {
-            links: links.iter().map(|link| height - link).collect(),
-            header: header.into(),
-            chain_peaks: Bytes::copy_from_slice(bytemuck::cast_slice(&peaks)),
-        }))?;
+        send(Part::End(
+            archive.read(height, |block| end_of(block, &peaks)).ok()?,
+        ))?;
         if sent_bytes >= FETCH_BYTES {
             break;
         }
     }
     Some(())
+}
+
+pub fn entry_of(block: &StoredBlock, number: usize) -> io::Result<Entry> {
+    let (entry, accepted) = block.entry(number)?;
+    Ok(Entry {
+        entry,
+        accepted: accepted.into(),
+        number: number as u32,
+    })
+}
+
+pub fn end_of(block: &StoredBlock, chain_peaks: &[Hash]) -> io::Result<BlockEnd> {
+    let height = block.header().height;
+    Ok(BlockEnd {
+        links: block.links()?.iter().map(|link| height - link).collect(),
+        header: encode(block.signed()).into(),
+        chain_peaks: Bytes::copy_from_slice(bytemuck::cast_slice(chain_peaks)),
+    })
 }

@@ -33,6 +33,7 @@ use crate::{
     publish::{Event, Publisher},
     reads::Reads,
     restore::{self, Restore, StartOver},
+    salvage::SetAside,
     service::{self, Service},
     storage::{self, LogFault, Storage},
 };
@@ -200,7 +201,7 @@ async fn start(
         ));
     }
 
-    if let Some(store) = storage.store {
+    if let Some(store) = storage.store.clone() {
         let host = history::Host {
             consensus: consensus.clone(),
             driver: driver.clone(),
@@ -244,6 +245,10 @@ async fn start(
         verifier: verifier.clone(),
         archive: archive.clone(),
         driver: driver.clone(),
+        set_aside: SetAside {
+            folder: folder.data_dir().join(restore::REPLACED),
+            store: storage.store,
+        },
     };
     stages.task(Arc::new(backfill).run(new_links()));
     let search = foreign::Search {

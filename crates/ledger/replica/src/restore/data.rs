@@ -20,7 +20,7 @@ use crate::{LoggedBlocks, machine::Tip, storage};
 /// In a data folder that was lost, from when its replica joins until its log has caught up.
 const CATCHING_UP: &str = "catching-up";
 /// What the folder held until a resume went on without it, for an operator to look at.
-const REPLACED: &str = "replaced";
+pub const REPLACED: &str = "replaced";
 /// The same, while it is being filled.
 const REPLACING: &str = "replacing";
 /// No message begins so, and a damaged note cannot pass for an earlier release's bare [`Loss`].

@@ -29,7 +29,7 @@ use tally_node::{Chain, LastBlock, NodeFolder, Role, disks::Joining};
 use tally_protocol::{CheckedHeader, PublicKey, SignedHeader};
 use tokio::{sync::watch, time::sleep};
 
-pub use self::data::{finish_replacing, keep_only_doubt};
+pub use self::data::{REPLACED, finish_replacing, keep_only_doubt};
 use self::{blocks::Blocks, data::Data};
 use crate::{
     driver::Driver,

@@ -276,6 +276,62 @@ async fn a_later_snapshot_wins_although_it_reaches_no_rolled_back_replica_as_it_
     assert_later_blocks_win(put_back).await;
 }
 
+#[tokio::test]
+async fn an_old_block_that_only_the_replaced_disks_have_is_kept() {
+    let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 10 }).await;
+    let copy_of = |name: &str, replica: Peer| replicas.dir().join(format!("{name}-{replica}"));
+    let mut paid = vec![replicas.pay(1).await];
+    replicas.pass_blocks(40).await;
+    for replica in ALL {
+        replicas.assert_keeps(replica, &paid).await;
+    }
+    replicas.stop_all().await.unwrap();
+    (ALL.iter()).for_each(|it| copy_folder(&replicas.data(*it), &copy_of("old", *it)));
+    start_all(&replicas);
+    replicas.wait_ready(&ALL).await.unwrap();
+    paid.push(replicas.pay(1).await);
+    replicas.pass_blocks(40).await;
+    replicas.assert_keeps(ALL[0], &paid).await;
+    replicas.stop_all().await.unwrap();
+
+    let later = copy_of("later", ALL[0]);
+    copy_folder(&replicas.data(ALL[0]), &later);
+    let note = paid[0].0.outputs().next().unwrap().commitment.0;
+    let rot = |segment: std::io::Result<fs::DirEntry>| {
+        let path = segment.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        let at = bytes.windows(note.len()).position(|it| it == note)?;
+        bytes[at] ^= 1;
+        fs::write(path, bytes).ok()
+    };
+    assert!(
+        later
+            .join("bodies")
+            .read_dir()
+            .unwrap()
+            .filter_map(rot)
+            .count()
+            > 0
+    );
+    (ALL.iter()).for_each(|it| copy_folder(&copy_of("old", *it), &replicas.data(*it)));
+    start_all(&replicas);
+    for replica in ALL {
+        alarm_with(&replicas, replica, "tally backup resume").await;
+    }
+    replicas.kill(ALL[0]);
+    copy_folder(&later, &replicas.data(ALL[0]));
+    replicas.start(ALL[0]).unwrap();
+    resume_and_serve(&mut replicas).await;
+
+    assert!(replicas.data(ALL[1]).join("replaced/archive").is_dir());
+    for replica in ALL.into_iter().rev() {
+        let reader = replicas.only(replica);
+        let has_it = async || reader.block(paid[0].1.height()).await.ok();
+        eventually("it has the old block", has_it).await;
+    }
+    replicas.assert_keeps(ALL[0], &paid).await;
+}
+
 /// Empty ones, which nobody is served.
 async fn pass_held_blocks(replicas: &Replicas, blocks: u64) {
     let height = async || replicas.status(ALL[2]).await.ok()?.height;
