@@ -251,6 +251,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - counter-3: [Serve named no lost payment unless incoming was called](bugs/counter-3-serve-names-no-loss.md)
 - crane-1: [After a cut-off resume, a survivor that has lost its announcement is refused](bugs/crane-1-resume-refuses-the-survivor-after-a-cut.md)
 - crane-2: [`backup save --store s3://...` writes a local folder](bugs/crane-2-save-to-a-bucket-writes-a-local-folder.md)
+- crane-3: [A resume sets aside the only disks that have an old block](bugs/crane-3-resume-sets-aside-the-only-old-blocks.md)
 - drill-1: [A rollback to before a resume is served while the leader waits for the date](bugs/drill-1-rollback-before-a-resume-is-served.md)
 - drill-2: [A silent disk from before a loss chooses the chain of a restore](bugs/drill-2-stale-disk-chooses-the-chain-of-a-restore.md)
 - drill-3: [After whole folders go back to before a removal, nothing names the resume](bugs/drill-3-rollback-before-a-removal-names-no-way-out.md)
