@@ -167,6 +167,7 @@ fn a_bad_payroll_names_the_row_and_the_cause() {
         ),
         ("@1,5,\n,5,", "row 3: the address is missing"),
         ("@1x,5,", "row 2: the address is mistyped"),
+        ("@1,5,hi\u{1f}y", "row 2: a memo may not hold the character"),
         ("@1,,", "row 2: the amount is missing"),
         (
             &format!("@1,5,{}", "m".repeat(141)),

@@ -13,7 +13,7 @@ use super::{
     currency::find_second_currency,
     parse_amount,
 };
-use crate::{MAX_ORDERS, OrderError, Payment};
+use crate::{MAX_ORDERS, OrderError, Payment, PaymentRequest, RequestError};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many rows.
@@ -274,6 +274,9 @@ impl Columns {
         }
         if memo.len() > MAX_MEMO_BYTES {
             return Err(OrderError::MemoTooLong(memo.len()).to_string());
+        }
+        if PaymentRequest::without_ids(&memo) != memo {
+            return Err(RequestError::MarkInMemo.to_string());
         }
         let payment = Payment {
             memo,
