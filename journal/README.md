@@ -200,6 +200,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - basket-3: [`balance` never ended beside a gateway that left a transaction out](bugs/basket-3-balance-hangs-on-an-omitted-transaction.md)
 - basket-4: [The bindings' `pay_request` dropped the caller's key](bugs/basket-4-pay-request-drops-the-key.md)
 - basket-5: [A half-written file of 71001ba can hide a revocable payment](bugs/basket-5-half-written-file-of-71001ba.md)
+- basket-6: [A payroll's memo could name a request](bugs/basket-6-payout-memo-names-a-request.md)
 - batch-1: [A long batch was paid out of its order](bugs/batch-1-long-batch-is-paid-out-of-order.md)
 - bolt-1: [On a slow link, each sync waits for a marked note's block](bugs/bolt-1-sync-waits-for-a-marked-notes-block.md)
 - cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](bugs/cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
