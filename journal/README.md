@@ -202,6 +202,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - basket-5: [A half-written file of 71001ba can hide a revocable payment](bugs/basket-5-half-written-file-of-71001ba.md)
 - basket-6: [A payroll's memo could name a request](bugs/basket-6-payout-memo-names-a-request.md)
 - batch-1: [A long batch was paid out of its order](bugs/batch-1-long-batch-is-paid-out-of-order.md)
+- bench-1: [The benchmark's generator was late after an outage, beside idle cores](bugs/bench-1-generator-is-late-after-an-outage.md)
 - bolt-1: [On a slow link, each sync waits for a marked note's block](bugs/bolt-1-sync-waits-for-a-marked-notes-block.md)
 - cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](bugs/cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
 - cancel-2: [A cancel was answered before its mark was in the ledger](bugs/cancel-2-cancel-answers-before-its-mark.md)

@@ -131,6 +131,7 @@ No process crashed, and no alarm was left.
 
 - **Every late outcome was a commit.** All but 30 fell just after the outage of the replicas, when the generator was at its latest. Those 30 followed the kill of every gateway, and were up to 1.2 s late while the generator was up to 0.9 s late.
   The generator is the likely cause, but a slowness of the product could hide behind it, so the failure stands.
+  [It ran all its phones on one thread](bugs/bench-1-generator-is-late-after-an-outage.md). That is mended, and the check was not run again.
 - **Every unpaid tap was made within 10 s of the outage's start.** A payment has 20 s, so this is what is left of [record-1](bugs/record-1-outcomes-come-late-after-an-outage.md).
 
 ## What the runs do not show

@@ -40,7 +40,7 @@ On an idle virtual AMD EPYC with 32 threads, with timer proofs. Both programs ha
 Every other count of the audit was 0. With the fix, taps from the third second after the first block on had a p99 of under 0.7 s, in the 13 s that we looked at.
 Receipts stood still for 16.9 to 18.1 s, and a payment has 20 s. Nearly all unpaid taps were made from 19 to 22 s.
 
-The command still exits with 1, as the generator is over 100 ms late in 6 to 8 seconds, by up to 1.1 s, while it takes 170,000 receipts and builds their claims. So the runs measure no speed.
+The command still exits with 1, as the generator is over 100 ms late in 6 to 8 seconds, by up to 1.1 s, while it takes 170,000 receipts and builds their claims. So the runs measure no speed. It had [too few threads](bench-1-generator-is-late-after-an-outage.md), and is now late in 2 or 3.
 
 ## The accepted payments that never committed
 

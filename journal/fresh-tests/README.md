@@ -22,7 +22,7 @@ That audit, by a model that wrote none of the fixes, ran the script of every bug
 
 On 3ed6054d all modes but two were run again. history-2 ran at its full size, and lost none of 454,106 accepted payments. client-7 and gateway-4 were as before.
 **gateway-12 was wrong in one run of two**: provers judged 7,420 and 6,328 bad witnesses, where the limit allows about 4,850 and the script half as many again. One run of 1c8e7297 gave 4,800.
-Other tests ran beside them. The shared allowance of record-8's fix came in between, and we have not traced it.
+Other tests ran beside them. The shared allowance of record-8's fix came in between, but was not the cause. It is [traced and fixed](../bugs/gateway-12-burst-passes-the-limit-on-bad-witnesses.md#the-first-fix-was-not-whole).
 
 ## Payroll files
 
