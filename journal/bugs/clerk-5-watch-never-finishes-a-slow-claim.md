@@ -18,7 +18,7 @@ With notes waiting, [a turn](../../crates/cli/src/wallet/watch.rs) lasts until o
 
 ## Tried and wrong guesses
 
-Weighed and left: no limit, with which another command's minute of waiting could run out. So a claim that needs over 30 s on its link can still starve beside steady commands.
+Tried and undone: no limit. With 600 payments at 8 kB/s, `watch` then printed after about 70 s, but another command failed after its minute. A claim that never gets through would keep out every command, a `cancel` too. So a claim that needs over 30 s on its link can still starve beside steady commands.
 
 ## Test
 

@@ -177,17 +177,22 @@ fn the_mark_of_a_row_that_an_earlier_release_cancelled_is_owed() {
         give_up_ms: 0,
         limit,
     };
-    for (fate, marks) in [
-        (Fate::Failed(Failure::Cancelled), 1),
-        (Fate::Failed(Failure::GaveUp), 0),
-        (pending(Limit::Cancelled), 1),
-        (pending(Limit::Unmeasured), 0),
+    for (fate, is_finished, marks) in [
+        (Fate::Failed(Failure::Cancelled), false, 1),
+        (Fate::Failed(Failure::Cancelled), true, 1),
+        (Fate::Failed(Failure::GaveUp), false, 0),
+        (pending(Limit::Cancelled), false, 1),
+        (pending(Limit::Unmeasured), false, 0),
     ] {
         let dir = tempfile::tempdir().unwrap();
         let path = with_a_row(dir.path(), fate);
+        let file = rusqlite::Connection::open(&path).unwrap();
+        if is_finished {
+            let sql = "DELETE FROM settings WHERE name = 'payout'";
+            assert_eq!(file.execute(sql, []), Ok(1));
+        }
         Store::open(&path, None).unwrap();
         let sql = "SELECT count(*) FROM voided WHERE key LIKE 'cancelled row %' AND owed > 0";
-        let file = rusqlite::Connection::open(&path).unwrap();
         assert_eq!(file.query_one(sql, [], |row| row.get(0)), Ok(marks));
     }
 }

@@ -29,20 +29,14 @@ pub(super) fn name_earlier_ones(book: &Book) -> Result<(), Error> {
 }
 
 /// An earlier release did not void the marks of the rows that it cancelled or was cancelling, which
-/// another device needs if it is to finish the payout.
+/// another device needs if it is to finish, mend or extend their payout.
 pub(super) fn owe_earlier_marks(book: &Book) -> Result<(), Error> {
-    let Some(unfinished) = book.unfinished_payout()? else {
-        return Ok(());
-    };
     for StoredOrder { key, action, fate } in uncommitted(book)? {
         let is_cancelled = match fate {
             Fate::Pending { limit, .. } => limit == Limit::Cancelled,
             ended => ended == Fate::Failed(Failure::Cancelled),
         };
-        if is_cancelled
-            && payout_of(&key) == Some(&unfinished)
-            && let Some(mark) = mark_of(&key, &action)
-        {
+        if is_cancelled && let Some(mark) = mark_of(&key, &action) {
             owe_void(&book.connection, &mark)?;
         }
     }
