@@ -234,9 +234,9 @@ async fn start(
         _ = stopped.steps.send(Step::Stop);
         _ = stopped.events.send(Event::Stop);
     });
-    let (synced, log) = (archive.clone(), consensus.clone());
+    let (tip, synced, log) = (driver.tip.subscribe(), archive.clone(), consensus.clone());
     stages.thread("checkpoint", move || {
-        checkpoints.write_all(orders, &synced, &log)?;
+        checkpoints.write_all(orders, tip, &synced, &log)?;
         Ok(synced.sync()?)
     });
 

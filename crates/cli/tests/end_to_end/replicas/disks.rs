@@ -256,6 +256,36 @@ async fn replicas_whose_checkpoints_have_rotted_mend_them_and_rebuild_an_empty_o
     replicas.finish().await;
 }
 
+/// With a checkpoint after each block, the one that is written again is as a rule of the same block.
+#[tokio::test]
+async fn a_rotten_checkpoint_is_mended_although_blocks_wait_for_the_follower_that_needs_it() {
+    let mend = async |blocks: i64| {
+        let settings = toml::toml! {
+            checkpoint_blocks = blocks
+            retained_log_bytes = 2000
+        };
+        let replicas = Replicas::start_with(settings).await;
+        let [rotten, dead, behind] = replicas.roles().await;
+        replicas.pause(behind).unwrap();
+        let paid = pay_during(&replicas, replicas.pass_blocks(80)).await;
+        replicas.kill(dead);
+        let is_stalled = async || replicas.status(rotten).await.ok().filter(|it| !it.ready);
+        eventually("no block comes", is_stalled).await;
+        replicas.pause(rotten).unwrap();
+        (ledger_files(&replicas, rotten, "run").iter()).for_each(|path| scramble(path));
+        replicas.resume(rotten).unwrap();
+        replicas.resume(behind).unwrap();
+
+        replicas.pass_blocks(3).await;
+        replicas.assert_keeps(behind, &paid).await;
+        replicas.kill_all();
+        ALL.iter().for_each(|it| replicas.start(*it).unwrap());
+        replicas.assert_keeps(rotten, &paid).await;
+    };
+    mend(20).await;
+    mend(1).await;
+}
+
 /// A limit on the size of files fails writes the way a full disk does, and needs no privilege.
 #[tokio::test]
 async fn a_replica_with_a_full_disk_stops_and_says_why_and_resumes_once_there_is_room() {

@@ -4,7 +4,10 @@ mod mend;
 
 use std::{
     path::Path,
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -16,7 +19,7 @@ use tally_consensus::{Consensus, Position};
 use tally_ledger::{Checkpoint, Checkpoints, StorageError};
 use tally_node::metrics;
 use tally_protocol::{Genesis, decode, encode};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::watch};
 
 use self::mend::Mender;
 use crate::{
@@ -31,6 +34,8 @@ const PRESSING_LOG_BYTES: u64 = 8 << 20;
 /// A checkpoint gives way for at most this many pauses at a time, so that it ends in any flood.
 const MOST_PAUSES: usize = 20;
 const PAUSE: Duration = Duration::from_millis(10);
+/// Outlasts an election, and spaces the tries to mend what cannot be mended.
+const STILL_FOR: Duration = Duration::from_secs(5);
 
 /// A tip to save, and the position of its close.
 pub type Order = (Arc<Tip>, Position);
@@ -90,6 +95,7 @@ impl CheckpointStore {
     pub fn write_all(
         self: Arc<Self>,
         orders: mpsc::Receiver<Order>,
+        tip: watch::Receiver<Arc<Tip>>,
         archive: &Archive,
         consensus: &Consensus,
     ) -> Result<()> {
@@ -100,7 +106,7 @@ impl CheckpointStore {
             pauses.for_each(|_| thread::sleep(PAUSE));
         });
         let mender = Mender::start(self.clone(), consensus.clone())?;
-        for order in orders {
+        while let Some(order) = next_order(&orders, &tip, &mender) {
             let start = Instant::now();
             // The log before a checkpoint may go, and is then no way to get its blocks back.
             archive.sync()?;
@@ -151,5 +157,28 @@ impl CheckpointStore {
         consensus.checkpointed(tally_consensus::Checkpoint { position, files });
         *self.fresh.lock() = Some(checkpoint);
         Ok(checkpoints.prune()?)
+    }
+}
+
+/// Damage does not wait for the next checkpoint while the tip stands still, since blocks may be
+/// waiting for a follower that needs this one. `None` once the replica stops.
+fn next_order(
+    orders: &mpsc::Receiver<Order>,
+    tip: &watch::Receiver<Arc<Tip>>,
+    mender: &Mender,
+) -> Option<Order> {
+    loop {
+        let height = tip.borrow().header.height;
+        match orders.recv_timeout(STILL_FOR) {
+            Err(RecvTimeoutError::Timeout) => {}
+            order => return order.ok(),
+        }
+        let tip = tip.borrow().clone();
+        if let Some(position) = tip.position
+            && tip.header.height == height
+            && mender.has_damage()
+        {
+            return Some((tip, position));
+        }
     }
 }
