@@ -161,6 +161,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - anvil-1: [Dates that come back right at a reboot move the chain clock by their old error](bugs/anvil-1-dates-that-are-put-right-move-the-chain-clock.md)
 - anvil-2: [A replica with no recent note has no say in an outage](bugs/anvil-2-replica-with-no-note-has-no-say.md)
 - anvil-3: [One passing error in listing the log's index sets a sound log aside](bugs/anvil-3-passing-error-sets-a-sound-log-aside.md)
+- anvil-4: [A damaged checkpoint is mended only after more blocks, which wait for it](bugs/anvil-4-damaged-checkpoint-waits-for-blocks.md)
 - apps-1: [A request with U+FFFD in its memo made a till call its file damaged](bugs/apps-1-odd-memo-damages-the-till.md)
 - apps-2: [Steady reads starved a till](bugs/apps-2-reads-starve-the-till.md)
 - apps-3: [More connections than `serve` had open files for stopped its wallet](bugs/apps-3-many-connections-stop-the-till.md)
