@@ -83,7 +83,7 @@ impl Catalog {
     /// Forgets the blocks from `end` on, and lists all earlier ones as held.
     pub fn cut_back(&self, end: u64) -> io::Result<()> {
         self.listings.truncate(end)?;
-        self.save_held(&RangeSet::from_iter(std::iter::once(0..end)))
+        self.save_held(&(end > 0).then_some(0..end).into_iter().collect())
     }
 
     fn read_held(&self) -> io::Result<RangeSet<u64>> {

@@ -79,7 +79,7 @@ impl ChainTree {
 
     /// Forgets every node that covers a block from `end` on.
     pub fn cut_back(&self, end: u64) -> io::Result<()> {
-        for level in 0..=end.ilog2() + 1 {
+        for level in 0..=end.max(1).ilog2() + 1 {
             self.nodes.clear(slot_of(level, end >> level))?;
         }
         self.nodes.truncate(slot_of(0, end))?;

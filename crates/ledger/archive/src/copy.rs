@@ -36,10 +36,9 @@ pub fn finished_files(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(runs.into_iter().map(|(path, _)| path).collect())
 }
 
-/// Makes a copy hold the blocks up to `height`, which the original had synced, and no trace of a
+/// Makes a copy hold the blocks below `end`, which the original had synced, and no trace of a
 /// later one: the chain may go another way from there.
-pub fn cut_back(dir: &Path, height: u64) -> io::Result<()> {
-    let end = height + 1;
+pub fn cut_back(dir: &Path, end: u64) -> io::Result<()> {
     Catalog::open(dir)?.cut_back(end)?;
     ChainTree::open(&dir.join(chain::FILE))?.cut_back(end)?;
     delete_runs(dir, end..u64::MAX)

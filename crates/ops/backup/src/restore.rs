@@ -109,11 +109,11 @@ fn fill(
         } else if data.join(LOG_SERVED).try_exists()? {
             fs::remove_file(data.join(LOG_SERVED))?;
         }
-        tally_archive::cut_back(&data.join(ARCHIVE), verdict.last_archived)?;
+        tally_archive::cut_back(&data.join(ARCHIVE), verdict.archived_end)?;
     } else if !manifest.has_log {
         let checkpoints = Checkpoints::open(data.join(LEDGER))?;
         let checkpoint = checkpoints.latest().context("it has no checkpoint")?;
-        tally_archive::cut_back(&data.join(ARCHIVE), checkpoint.height())?;
+        tally_archive::cut_back(&data.join(ARCHIVE), checkpoint.height() + 1)?;
     }
     files::write_public(&data.join(RESTORED_MARK), [])?;
     Ok(verdict)

@@ -42,8 +42,8 @@ pub struct Verdict {
     /// The log is damaged, or ends before the archive does. A replica would make the later blocks
     /// anew, and differently.
     pub is_cut: bool,
-    /// The archive's last block that a replica would keep.
-    pub last_archived: u64,
+    /// A replica would keep the archive's blocks below this height.
+    pub archived_end: u64,
     /// The latest loss that its checkpoint or its log records, or 0.
     pub restored_ms: u64,
 }
@@ -151,7 +151,7 @@ impl OpenBackup {
             coverage,
             log,
             is_cut,
-            last_archived: end.saturating_sub(1),
+            archived_end: end,
         })
     }
 }

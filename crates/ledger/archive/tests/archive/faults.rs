@@ -194,12 +194,24 @@ fn a_file_of_a_later_version_is_refused_and_left_alone() {
 }
 
 #[test]
+fn a_copy_that_had_synced_no_block_makes_the_first_again_when_it_is_cut_back() {
+    let (dir, chain) = (tempdir().unwrap(), Chain::new(5, [25; 3]));
+    fs::create_dir(dir.path().join("archive")).unwrap();
+    tally_archive::cut_back(&dir.path().join("archive"), 0).unwrap();
+    let archive = chain.open(dir.path(), ON_DISK);
+    chain.append(dir.path(), &archive, 1..chain.end());
+    archive.sync().unwrap();
+    archive.verify(0).unwrap();
+    assert_eq!(archive.damage_count(), 0);
+}
+
+#[test]
 fn a_copy_that_is_cut_back_keeps_no_trace_of_the_blocks_after() {
     let (whole, lost) = (tempdir().unwrap(), Chain::new(5, [25; 20]));
     store(&lost, whole.path(), 1..lost.end());
     for height in [4, 7, 8, 10, 15] {
         let dir = copy(whole.path());
-        tally_archive::cut_back(&dir.path().join("archive"), height as u64).unwrap();
+        tally_archive::cut_back(&dir.path().join("archive"), height as u64 + 1).unwrap();
         // Without its list of heights, it trusts every slot of the catalog.
         if height % 2 == 0 {
             fs::remove_file(dir.path().join("archive/held")).unwrap();
