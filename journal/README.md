@@ -262,6 +262,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - drill-5: [An upgrade just after an old resume splits the replicas into two chains](bugs/drill-5-upgrade-just-after-an-old-resume.md)
 - drill-6: [`replicas move` is refused while the others wait for that replica (open)](bugs/drill-6-move-is-refused-at-the-gate.md)
 - drill-7: [No witness was heard after a rollback to before a change of replicas' keys](bugs/drill-7-witness-is-deaf-across-a-change-of-keys.md)
+- ferry-1: [Later long chains passed accepted payments](bugs/ferry-1-later-chains-pass-accepted-payments.md)
 - file-1: [Version 6 of the wallet file was changed in place](bugs/file-1-version-6-changed-in-place.md)
 - gateway-1: [Any account holder could abort a quiet gateway](bugs/gateway-1-late-jobs-abort-the-gateway.md)
 - gateway-2: [A longer patience was accepted and ignored](bugs/gateway-2-longer-patience-is-accepted-and-ignored.md)

@@ -166,7 +166,11 @@ impl Dispatcher {
     fn heavy_in_need(&self, now: Time) -> Option<JobKey> {
         let turns = 2.0 * self.promised.heavy.len() as f64;
         let to_prove_all = Duration::from_secs_f64(turns / self.service_rate(Class::Payment));
-        first_due(&self.promised.heavy, now + to_prove_all).or_else(|| {
+        // It passes no light job that came before it, and so was quoted without it.
+        let light = self.queue.first_light(Class::Payment);
+        let may_pass = |key: &JobKey| light.is_none_or(|it| self.jobs[key].arrival < it.arrival);
+        let in_need = first_due(&self.promised.heavy, now + to_prove_all);
+        in_need.filter(may_pass).or_else(|| {
             first_due(&self.promised.beyond_share, now).filter(|_| self.can_spare_a_turn(now))
         })
     }

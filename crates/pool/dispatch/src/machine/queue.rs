@@ -78,6 +78,11 @@ impl Queue {
         light.is_empty() || !self.last_was_heavy[class]
     }
 
+    pub fn first_light(&self, class: Class) -> Option<Rank> {
+        let [light, _] = &self.jobs[class];
+        light.keys().next().copied()
+    }
+
     /// The job of this class whose turn it is.
     pub fn next(&self, class: Class) -> Option<JobKey> {
         let [light, heavy] = self.jobs[class].each_ref().map(BTreeMap::first_key_value);

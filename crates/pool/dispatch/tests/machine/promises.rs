@@ -430,3 +430,16 @@ fn no_promise_is_made_on_an_old_quote_that_later_jobs_have_passed() {
     promised.retain(|it| pool.answer(*it) != Some(Answer::Proved(*it)));
     assert!(promised.is_empty(), "{} were dropped", promised.len());
 }
+
+#[test]
+fn long_chains_take_no_turn_from_payments_that_were_promised_before_they_came() {
+    let mut pool = Pool::new(10, 1);
+    let mut promised = offer_chains(&mut pool, secs(20), 1..681, 1, 680);
+    assert!(promised.len() >= 600, "{}", promised.len());
+    pool.run(ms(700));
+    promised.extend(offer_chains(&mut pool, secs(60), 700..760, 10, 1));
+    promised.extend(offer_chains(&mut pool, secs(120), 800..820, 60, 1));
+    pool.run(secs(120));
+    promised.retain(|it| pool.answer(*it) != Some(Answer::Proved(*it)));
+    assert!(promised.is_empty(), "{} were dropped", promised.len());
+}
