@@ -15,6 +15,6 @@ The flag is now heeded in one place, `Operator::status`, and no check passes it 
 - Passing over the node that `replace` names. An honest dispatcher of 447d41e would be shut out unasked, and could not take up its new files.
 - Passing over a node whose certificate is retired. Its status is what gives the serial, and 447d41e gives none. Off loopback TLS refuses such a node anyway.
 - Letting `--without prover-0` cover that folder's other provers. It is also given when the listed prover is merely stopped, which would bring [tools-2](tools-2-old-unlisted-provers-fail-accepted-payments.md) back.
-- Letting the flag excuse a replica that has never been seen on a later program. Two honest ones of 447d41e would part from the third. It counts as silent, so it can be replaced, moved or removed.
+- Letting the flag excuse a replica that has never been seen on a later program. Two honest ones of 447d41e would part from the third. It counts as silent, so it can be replaced, moved or removed, [as one of a minority](latch-2-removing-named-older-replicas-splits-the-chain.md) and [unless it leads](latch-1-named-older-leader-blocks-its-replacement.md).
 
 **Cost.** After a cut-off first step, `replace tls-authority` must be repeated before `--finish`, even if `renew` has written the certificates. An honest node of 447d41e that the operator names may stop until it is restarted with this program.

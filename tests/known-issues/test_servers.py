@@ -1,7 +1,10 @@
 """Replicas, and the operator's commands."""
 
+import os
 import shutil
 import signal
+
+import pytest
 
 from harness.mount import hanging_mount
 from harness.network import Network
@@ -39,3 +42,16 @@ async def test_a_replica_ends_while_a_call_hangs_in_its_stores_mount(net: Networ
         net.signal(signal.SIGTERM, "replica-0")
         has_ended = within(10, lambda: net.running["replica-0"].poll() is not None)
     expect(has_ended, "the replica's process does not end")
+
+
+@known("latch-1")
+@pytest.mark.skipif("TALLY_447D41E" not in os.environ, reason="TALLY_447D41E names no program")
+async def test_a_named_leader_of_447d41e_is_replaced(net: Network) -> None:
+    net.program = older = (os.environ["TALLY_447D41E"],)
+    net.init().start(program=older).ready()
+    leader = until(lambda: [it for it in net.all("replica") if net.status(it).get("leader")])[0]
+    for node in net.nodes.keys() - {leader}:
+        net.stop(node)
+        net.start(node).ready()
+    replaced = net.attempt("credential replace", leader, f"--without={leader}")
+    expect(not replaced.returncode, replaced.stderr)

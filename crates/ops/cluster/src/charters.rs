@@ -146,7 +146,7 @@ impl Operator {
     /// dispatcher could not follow the chain. `leaving` may be dead, as they are about to be shut out.
     pub async fn check_upgraded(&self, leaving: &[Peer]) -> Result<()> {
         let was_upgraded = self.key_record(|record| record.is_upgraded)?;
-        let mut is_upgraded = true;
+        let mut unseen = 0;
         let reports = self.reports().await;
         self.spend_serials_of(&reports)?;
         for report in reports {
@@ -158,10 +158,16 @@ impl Operator {
                     "{node} does not answer, and must first be seen to run this program. If it is \
                      dead or stolen, replace its keys, move it or remove it"
                 );
-                is_upgraded = false;
+                unseen += 1;
             }
         }
-        self.key_record(|record| record.is_upgraded |= is_upgraded)
+        // They may run although they are silent here, and a majority of them would attest a chain.
+        ensure!(
+            2 * unseen < self.layout().of(Role::Replica).count(),
+            "most replicas must first be seen to run this program, also if they are to be removed: \
+             restart them with it, and name fewer by --without"
+        );
+        self.key_record(|record| record.is_upgraded |= unseen == 0)
     }
 
     /// Another copy of the folder may have given a certificate a serial that no charter has yet.

@@ -172,6 +172,22 @@ async fn a_stolen_node_is_replaced_whatever_program_it_claims_once_it_is_named()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn named_replicas_that_may_run_an_older_program_are_removed_only_as_a_minority() {
+    let network = Network::start_with(|shape, _| shape.replicas = 5).await;
+    // The operator's folder of an older network has no record of any upgrade.
+    std::fs::remove_file(network.dir().join("operator/keys.json")).unwrap();
+    let remove = async |named: &[&str]| {
+        let all = named.join(",");
+        let without = named.iter().flat_map(|it| ["--without", it]);
+        let command = ["replicas", "remove", &all].into_iter().chain(without);
+        network.tally(&Vec::from_iter(command)).await
+    };
+    let named = ["replica-2", "replica-3", "replica-4"];
+    (remove(&named).await).fails_with("most replicas must first be seen to run this program");
+    remove(&named[1..]).await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_fails_in_tls_is_called_behind_and_not_silent() {
     let (network, prover) = (Network::start().await, Peer::prover(0));
     // A status page is asked in TLS unless its host is plainly loopback, which this form is not.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep};
 
-use super::{Action, Gate, Own, copy};
+use super::{Action, Gate, Own, POLL_INTERVAL, copy};
 use crate::log::Vote;
 use crate::node::Node;
 use crate::wire::Report;
@@ -43,6 +43,8 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
                 node.member.lock().phase = Phase::Copying;
                 if let Err(error) = copy::copy_log(&node, source, report).await {
                     tracing::info!(source, "stopped copying the log: {error:#}");
+                    // A source that refuses does so at once, and the next round finds it again.
+                    sleep(POLL_INTERVAL).await;
                 }
                 gate.handle_copy_ended();
             }

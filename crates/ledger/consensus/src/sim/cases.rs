@@ -1,6 +1,9 @@
 //! The histories that simpler gates get wrong.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tally_timing::HICCUP;
 
 use super::disk::Image;
 use super::network::Message;
@@ -343,28 +346,56 @@ fn one_dead_replica_of_five_does_not_keep_a_wiped_one_out() {
     });
 }
 
+/// Restarts all with no election, and only `wiped` needs a checkpoint. Gives the last commit.
+async fn restart_purged(world: &Arc<World>, [a, b, wiped]: [ReplicaIndex; 3]) -> Position {
+    for _ in 0..20 {
+        world.commit().await;
+    }
+    for index in [a, b] {
+        world.checkpoint(index);
+        world
+            .until("a purge", || world.backup(index).log.purged.is_some())
+            .await;
+    }
+    let last = world.commit().await;
+
+    world.blackout();
+    world.drop_messages(|message| message.topic == Vote);
+    world.roll_back(wiped, Image::default());
+    world.boot_all();
+    last
+}
+
 #[test]
 fn with_no_leader_an_empty_replica_copies_a_checkpoint_and_the_log_after_it() {
     script(async |world, [a, b, wiped]| {
-        for _ in 0..20 {
-            world.commit().await;
-        }
-        for index in [a, b] {
-            world.checkpoint(index);
-            world
-                .until("a purge", || world.backup(index).log.purged.is_some())
-                .await;
-        }
-        let last = world.commit().await;
-
-        world.blackout();
-        world.drop_messages(|message| message.topic == Vote);
-        world.roll_back(wiped, Image::default());
-        world.boot_all();
+        let last = restart_purged(world, [a, b, wiped]).await;
         world
             .until("it to open", || world.status(wiped).phase == Phase::Open)
             .await;
         assert_eq!(last_durable(world, wiped), Some(last));
         assert!(world.backup(wiped).checkpoint.is_some() && !world.status(wiped).caught_up);
+    });
+}
+
+#[test]
+fn a_replica_pauses_before_it_asks_again_for_a_withheld_checkpoint() {
+    script(async |world, [a, b, wiped]| {
+        let withhold = |is_withheld| {
+            for source in [a, b].map(|it| world.consensus(it).unwrap().0) {
+                source.soundness.is_withheld.store(is_withheld, Relaxed);
+            }
+        };
+        restart_purged(world, [a, b, wiped]).await;
+        withhold(true);
+        world.wait(A_WHILE_MS).await;
+        let asked = world.counts.lock()["checkpoints withheld"];
+        let most = A_WHILE_MS / HICCUP.as_millis() as u64;
+        assert!((2..=most).contains(&asked), "it asked {asked} times");
+
+        withhold(false);
+        world
+            .until("it to open", || world.status(wiped).phase == Phase::Open)
+            .await;
     });
 }

@@ -239,6 +239,10 @@ impl Transport for SimTransport {
                 return silence().await;
             }
             let (_, node) = world.process(peer).context("connection refused")?;
+            if node.soundness.is_withheld.load(Relaxed) {
+                world.count("checkpoints withheld");
+                return Err(anyhow!("its checkpoint is damaged"));
+            }
             let position = node
                 .log
                 .state

@@ -115,11 +115,12 @@ impl Age {
 }
 
 impl LastBlock {
-    /// With the date that the operator's machine had then, if the header's is far from that.
+    /// With the date that the operator's machine had then, if the header's is far behind that.
+    /// Either may be the wrong one, and the later of the two ends no reclaim window early.
     pub fn dated_by(self, note: OperatorsNote) -> Self {
         let date_ms = (note.date_ms.saturating_add(self.chain_ms)).saturating_sub(note.chain_ms);
         let drift_ms = self.chain_ms.abs_diff(note.chain_ms) / DRIFTS_ONE_IN;
-        match date_ms.abs_diff(self.date_ms) > CLOCK_TOLERANCE_MS + drift_ms {
+        match date_ms.saturating_sub(self.date_ms) > CLOCK_TOLERANCE_MS + drift_ms {
             true => Self { date_ms, ..self },
             false => self,
         }

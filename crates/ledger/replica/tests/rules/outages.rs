@@ -162,8 +162,36 @@ fn a_date_with_no_note_has_the_operator_judge_two_that_jump_a_little() {
     }
 }
 
+/// Among replicas whose dates were off by `before`, and are off by `after`. The operator's was off
+/// by `noted` when it was last given, and is right now.
+fn counted_with_note_ms(before: i64, after: i64, noted: i64, length_ms: i64) -> Option<u64> {
+    let last = LastBlock {
+        date_ms: (DATE_MS + before) as u64,
+        chain_ms: CHAIN_MS,
+    };
+    let last = last.dated_by(OperatorsNote {
+        date_ms: (DATE_MS + noted) as u64,
+        chain_ms: CHAIN_MS,
+    });
+    let reading = reading(before, after + length_ms - OUTAGE_MS as i64, true);
+    let operators_ms = Some((DATE_MS + length_ms) as u64);
+    last.counted_ms(last.age(&[reading; 3], 2, 3)?, TRUSTED_OUTAGE, operators_ms)
+}
+
 #[test]
-fn the_operators_earlier_date_replaces_a_headers_unless_drift_could_part_them() {
+fn one_right_date_from_before_an_outage_keeps_it_from_counting_long() {
+    for (wrong, after) in pairs() {
+        for (before, noted) in [(wrong, 0), (0, wrong)] {
+            let counted = counted_with_note_ms(before, after, noted, DAY_MS).unwrap();
+            // Dates within the tolerance count as equal, at the outage's start and at its end.
+            let most = DAY_MS as u64 + 2 * tally_protocol::CLOCK_TOLERANCE_MS;
+            assert!(counted <= most, "{before}, {after} and {noted}: {counted}");
+        }
+    }
+}
+
+#[test]
+fn the_operators_earlier_date_replaces_a_header_that_is_behind_unless_drift_could_part_them() {
     let dated = |misdated_ms: i64, noted_ago_ms: u64| {
         let last = LastBlock {
             date_ms: (DATE_MS + misdated_ms) as u64,
@@ -176,11 +204,16 @@ fn the_operators_earlier_date_replaces_a_headers_unless_drift_could_part_them() 
         last.dated_by(note).date_ms as i64 - DATE_MS
     };
     let month_ms = 30 * DAY_MS as u64;
-    for error in [-DATE_MS, -3 * DAY_MS, DAY_MS] {
+    for error in [-DATE_MS, -3 * DAY_MS, -DAY_MS] {
         assert_eq!([dated(error, 0), dated(error, month_ms)], [0, 0]);
     }
-    assert_eq!([dated(600_000, 0), dated(600_000, month_ms)], [0, 600_000]);
-    assert_eq!(dated(-30_000, 0), -30_000);
+    assert_eq!(
+        [dated(-600_000, 0), dated(-600_000, month_ms)],
+        [0, -600_000]
+    );
+    for error in [-30_000, 600_000, DAY_MS] {
+        assert_eq!(dated(error, 0), error);
+    }
 }
 
 /// A known issue: the replicas see just what an outage of that length would show them.
@@ -198,4 +231,16 @@ fn dates_that_are_put_right_before_the_operator_has_given_one_are_not_counted() 
     let readings = [reading(-3 * DAY_MS, 0, true); 3];
     let counted = counted_ms(-3 * DAY_MS, &readings, Some(OUTAGE_MS as i64));
     assert_eq!(counted, Some(OUTAGE_MS), "the old error is counted");
+}
+
+/// A known issue: either shows just what a shorter outage would, with dates that jump ahead.
+#[test]
+#[should_panic(expected = "it is counted short")]
+fn a_long_outage_counts_in_full_although_a_date_from_before_it_was_ahead() {
+    let counted = [(600_000, 0), (0, 600_000)]
+        .map(|(replicas, noted)| counted_with_note_ms(replicas, replicas, noted, DAY_MS));
+    assert!(
+        counted.contains(&Some(DAY_MS as u64)),
+        "it is counted short"
+    );
 }
