@@ -263,6 +263,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - drill-6: [`replicas move` is refused while the others wait for that replica (open)](bugs/drill-6-move-is-refused-at-the-gate.md)
 - drill-7: [No witness was heard after a rollback to before a change of replicas' keys](bugs/drill-7-witness-is-deaf-across-a-change-of-keys.md)
 - ferry-1: [Later long chains passed accepted payments](bugs/ferry-1-later-chains-pass-accepted-payments.md)
+- ferry-2: [One wrong date of the operator's, long put right, ends reclaim windows early at a later reboot](bugs/ferry-2-one-wrong-date-of-the-operator-is-kept.md)
 - file-1: [Version 6 of the wallet file was changed in place](bugs/file-1-version-6-changed-in-place.md)
 - gateway-1: [Any account holder could abort a quiet gateway](bugs/gateway-1-late-jobs-abort-the-gateway.md)
 - gateway-2: [A longer patience was accepted and ignored](bugs/gateway-2-longer-patience-is-accepted-and-ignored.md)
@@ -289,6 +290,8 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - last-3: [A killed replica's backup is pruned or passed over for one that holds less](bugs/last-3-killed-replicas-backup-is-passed-over.md)
 - last-4: [A `reclaim` with no key ended at a loss of blocks, with nothing taken back](bugs/last-4-reclaim-of-all-ends-at-a-loss.md)
 - last-5: [Holds on nonces outlive their jobs, and erase each other](bugs/last-5-holds-outlive-or-erase-each-other.md)
+- latch-1: [A replica of 447d41e that leads blocks its own replacement, although it is named](bugs/latch-1-named-older-leader-blocks-its-replacement.md)
+- latch-2: [Removing three named replicas of 447d41e out of five splits the chain](bugs/latch-2-removing-named-older-replicas-splits-the-chain.md)
 - latest-1: [A note that is read from its marks is listed twice, or only after `watch`](bugs/latest-1-notes-from-marks.md)
 - latest-3: [A memo such as `401k` needs quotation marks](bugs/latest-3-memo-of-three-digits-and-a-word.md)
 - ledger-1: [Replicas that were rolled back to snapshots went on with no alarm and no record](bugs/ledger-1-rollback-goes-unrecorded.md)
