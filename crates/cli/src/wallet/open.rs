@@ -14,7 +14,10 @@ use tally_node::{CertifiedKey, files};
 use tally_timing::RETRY_PAUSE;
 use tally_wallet::{Book, DeviceProver, Error, Event, Key, Loss, OpenWallet, Options};
 use tokio::{
-    sync::broadcast::{Receiver, error::RecvError},
+    sync::{
+        OnceCell,
+        broadcast::{Receiver, error::RecvError},
+    },
     time::{sleep, timeout},
 };
 use zeroize::Zeroizing;
@@ -58,6 +61,9 @@ pub struct WalletArgs {
     /// Stop waiting when the network has not answered for this many seconds.
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = Options::default().patience.as_secs())]
     timeout: u64,
+    /// A command may open the wallet several times, and a pipe can be read only once.
+    #[arg(skip)]
+    given_passphrase: OnceCell<Option<Zeroizing<String>>>,
 }
 
 impl WalletArgs {
@@ -71,7 +77,9 @@ impl WalletArgs {
 
     /// Opens the wallet for `work`, and leaves its file whole and free afterwards.
     pub async fn with<T>(&self, work: impl AsyncFnOnce(&OpenWallet) -> Result<T>) -> Result<T> {
-        let (options, given_at) = (self.options(self.passphrase()?)?, Instant::now());
+        let read = || async { self.passphrase() };
+        let passphrase = self.given_passphrase.get_or_try_init(read).await?;
+        let (options, given_at) = (self.options(passphrase.clone())?, Instant::now());
         let open = self.open(options).await?;
         open.backdate(given_at.elapsed()).await?;
         let result = work(&open).await;

@@ -101,6 +101,22 @@ async fn after_a_theft_the_owner_rotates_the_key_and_keeps_the_account() {
     town.network.finish().await;
 }
 
+/// The statement opens the wallet again for a note that this device cannot read.
+#[tokio::test]
+async fn a_command_that_opens_the_wallet_twice_reads_a_piped_passphrase_once() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let till = town.restore("till", &shop).await;
+    town.claim_without_marks(&issuer, &shop).await;
+    let file = town.write("passphrase", "open sesame");
+    till.json(&["passphrase", "--new-passphrase-file", &file])
+        .await;
+    let csv = ["history", "--csv", "--passphrase-file", "/dev/stdin"];
+    let statement = till.typing("open sesame", &csv).await.success();
+    assert!(statement.trim_end().ends_with(",50,60"), "{statement}");
+    town.network.finish().await;
+}
+
 #[tokio::test]
 async fn a_passphrase_guards_the_keys_and_the_phrase_is_in_no_file() {
     let (town, issuer) = Town::start().await;

@@ -112,6 +112,19 @@ impl Town {
             payer.run(&["receipt", "garbled"]).await.success(),
         )
     }
+
+    /// Claims such a payment as 71001ba does, so that other devices cannot read it.
+    pub(super) async fn claim_without_marks(&self, payer: &Person, payee: &Person) {
+        let receipt = std::fs::read_to_string(self.wrongly_sealed(payer, payee).await).unwrap();
+        let alone = Options {
+            alone: true,
+            ..Options::default()
+        };
+        let open = OpenWallet::open(&payee.file, alone).await.unwrap();
+        let receipt = PaymentProof::from_json(&receipt).unwrap();
+        open.claim_receipt(&receipt).await.unwrap();
+        open.close().await;
+    }
 }
 
 #[tokio::test]
