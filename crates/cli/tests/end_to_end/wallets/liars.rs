@@ -39,6 +39,8 @@ struct Front {
     is_short: AtomicBool,
     /// It leaves an account's transactions out.
     omits: AtomicBool,
+    /// A block never arrives, as on a link that is too slow for it.
+    holds_blocks: AtomicBool,
     hidden: AtomicUsize,
     blocks_read: AtomicUsize,
 }
@@ -52,6 +54,9 @@ impl Front {
         }
         if matches!(request.call, Call::Block { .. }) {
             self.blocks_read.fetch_add(1, Relaxed);
+            if self.holds_blocks.load(Relaxed) {
+                return std::future::pending().await;
+            }
         }
         let mut response = loop {
             match self.behind.call(request.clone()).await {
@@ -104,6 +109,7 @@ impl Fronts {
                 denies: false.into(),
                 is_short: false.into(),
                 omits: false.into(),
+                holds_blocks: false.into(),
                 hidden: 0.into(),
                 blocks_read: 0.into(),
             });
@@ -191,18 +197,22 @@ async fn a_note_that_two_gateways_hid_is_found_by_a_restore() {
     town.network.finish().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_tills_only_gateway_cannot_make_it_skip_a_payment() {
-    let (town, issuer) = Town::start().await;
-    let till = town.person("till").await;
-    let tablet = town.restore("tablet", &till).await;
-    let Fronts { liar, .. } = &Fronts::serve(&town, &till).await;
+async fn keep_only_the_liar(town: &Town, till: &Person) {
     let path = town.path("fronts.json");
     let mut file = tally_node::ClientFile::read(&path).unwrap();
     file.gateways.truncate(1);
     file.gateway_keys.truncate(1);
     file.write(&path).unwrap();
     till.json(&["network", text(&path)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tills_only_gateway_cannot_make_it_skip_a_payment() {
+    let (town, issuer) = Town::start().await;
+    let till = town.person("till").await;
+    let tablet = town.restore("tablet", &till).await;
+    let Fronts { liar, .. } = &Fronts::serve(&town, &till).await;
+    keep_only_the_liar(&town, &till).await;
     let height = issuer.pay(&till, 700, &[]).await["height"].as_u64();
     liar.hides_below.store(height.unwrap() + 1, Relaxed);
     liar.denies.store(true, Relaxed);
@@ -267,6 +277,44 @@ async fn the_statement_has_each_note_that_a_gateway_hid_and_another_device_claim
     let csv = ["history", "--csv"];
     let [own, other] = [shop.run(&csv).await, tablet.run(&csv).await];
     assert_eq!(own.success(), other.success());
+}
+
+/// Two honest gateways, from which no block arrives.
+async fn too_slow_for_blocks(town: &Town, person: &Person) -> Fronts {
+    let fronts = Fronts::serve(town, person).await;
+    for front in [&fronts.liar, &fronts.other] {
+        front.hides_below.store(0, Relaxed);
+        front.lags.store(false, Relaxed);
+        front.holds_blocks.store(true, Relaxed);
+    }
+    fronts
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_statement_needs_no_block_if_two_gateways_can_list_the_mailbox() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let till = town.restore("till", &shop).await;
+    let _fronts = too_slow_for_blocks(&town, &till).await;
+    let till = Server::start(&till).await;
+    till.ok("GET /v1/balance", json!({})).await;
+    town.claim_without_marks(&issuer, &shop).await;
+    let page = till.ok("GET /v1/statement", json!({})).await;
+    assert_eq!(page["movements"][1]["amount"], 50);
+}
+
+/// grocer-2. Only the block shows that the gateway has not garbled the note itself.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "there is no statement")]
+async fn the_statement_needs_no_block_from_a_wallets_only_gateway() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let till = town.restore("till", &shop).await;
+    let _fronts = too_slow_for_blocks(&town, &till).await;
+    keep_only_the_liar(&town, &till).await;
+    town.claim_without_marks(&issuer, &shop).await;
+    let ran = till.run(&["history", "--csv", "--timeout", "2"]).await;
+    assert!(ran.0.status.success(), "there is no statement");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,12 +5,13 @@ use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
+    pin::pin,
     sync::mpsc::Sender,
     time::Duration,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 use rand::seq::SliceRandom;
 use tally_api::{Call, NotesPage, PositionsPage};
 use tally_client::{Client, Link};
@@ -118,13 +119,37 @@ impl OpenWallet {
         period: RangeInclusive<u64>,
         limit: usize,
     ) -> Result<Vec<Movement>, Error> {
-        self.with_claimed_notes(move |book, agreed| {
+        let read = move |book: &Book, agreed| {
             let (page, mut unseen) =
                 book.statement_and_unseen(after.as_deref(), period.clone(), limit)?;
             unseen.retain(|at| *at >= agreed);
             Ok((page, unseen))
-        })
-        .await
+        };
+        let (page, unseen) = self.read_listed(read.clone()).await?;
+        if unseen.is_empty() {
+            return Ok(page);
+        }
+        // Either will do. A block can be too long for the link, and a second gateway can be silent.
+        let fetched = pin!(self.with_claimed_notes(read.clone()));
+        let listed = pin!(async {
+            self.finish_cross_check().await.ok()?;
+            let (page, unseen) = self.read_listed(read).await.ok()?;
+            unseen.is_empty().then_some(page)
+        });
+        match select(fetched, listed).await {
+            Either::Left((Ok(page), _)) | Either::Right((Some(page), _)) => Ok(page),
+            Either::Left((Err(why), listed)) => listed.await.ok_or(why),
+            Either::Right((None, fetched)) => fetched.await,
+        }
+    }
+
+    /// `read` is told how far two gateways have listed the mailbox.
+    async fn read_listed<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Book, u64) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.with(|it| read(it.store.book(), it.store.listed.agreed()))
+            .await
     }
 
     /// A reader's cursor never goes back, so it passes another device's claim of a note that this
@@ -136,9 +161,7 @@ impl OpenWallet {
     ) -> Result<T, Error> {
         let mut shown = BTreeSet::new();
         loop {
-            let read = read.clone();
-            let read = self.with(|it| read(it.store.book(), it.store.listed.agreed()));
-            let (page, unseen) = read.await?;
+            let (page, unseen) = self.read_listed(read.clone()).await?;
             let unseen = Vec::from_iter(&BTreeSet::from_iter(unseen) - &shown);
             if unseen.is_empty() {
                 return Ok(page);
