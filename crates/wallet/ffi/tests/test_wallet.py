@@ -314,6 +314,24 @@ def test_a_request_is_paid_under_the_key_that_is_given(tmp_path: Path) -> None:
     assert payer.balance().balance == 500
 
 
+def test_a_new_try_of_a_request_is_under_the_key_that_is_given(tmp_path: Path) -> None:
+    payer = funded(tmp_path / "payer", new_phrase())
+    shop = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase())
+    first, second = shop.request(1500, id="a"), shop.request(100, id="b")
+    for key in None, "order-17":
+        with pytest.raises(WalletError.Failed):
+            payer.pay_request(first, key=key)
+    subprocess.run([os.environ["TALLY"], "wallet", "pay", payer.address(), "1000"], check=True)
+    payer.claim()
+    assert not payer.pay_request(first, key="order-17", again=True).repeat
+    assert payer.pay_request(first, key="order-17").repeat
+    for link, key in (second, "order-17"), (first, "order-18"), (first, None):
+        with pytest.raises(WalletError.Invalid):
+            payer.pay_request(link, key=key, again=True)
+    assert verify_receipt(NETWORK, payer.receipt("order-17")).request == "a"
+    assert payer.balance().balance == 500
+
+
 def test_a_record_is_compared_with_anything(tmp_path: Path) -> None:
     wallet = funded(tmp_path / "wallet", new_phrase())
     wallet.pay(Payment(key="tea", to=wallet.address(), amount=1))
