@@ -399,6 +399,39 @@ fn a_comma_that_could_set_off_thousands_is_refused_whatever_follows_them() {
 }
 
 #[test]
+fn a_rate_with_a_decimal_comma_is_refused_and_a_date_is_a_memo() {
+    let read = |memo| sheet(&format!("address,amount,memo\n@1,12,{memo}"));
+    for end in ["50/h", "5 / Std.", "50 €/hour", "50 EUR/day", "50元/小时"] {
+        let why = read(end).unwrap_err().to_string();
+        assert!(why.contains("may be one number or two"), "{why}");
+    }
+    for memo in [
+        "2024 bonus",
+        "12 March",
+        "12-Mar",
+        "12/03 salary",
+        "12/Mar/2024",
+        "12 March/April",
+        "5月/6月",
+        "5月/奖金",
+        "1st half",
+        "10% bonus",
+    ] {
+        let paid = read(memo).unwrap().remove(0);
+        assert_eq!((paid.amount, &*paid.memo), (12, memo));
+    }
+}
+
+/// counter-2. The row has the shape of `12,12 March`.
+#[test]
+#[should_panic(expected = "it pays 12")]
+fn a_decimal_comma_before_any_word_is_refused() {
+    if let Ok(paid) = sheet("address,amount,memo\n@1,12,50 net") {
+        panic!("it pays {}", paid[0].amount);
+    }
+}
+
+#[test]
 fn a_payroll_in_two_currencies_is_refused() {
     for (column, first, second, is_mixed) in [
         ("currency", "EUR", "JPY", true),

@@ -87,7 +87,9 @@ impl Cells {
         left.ends_with(|it: char| it.is_ascii_digit())
             && !left.contains(char::is_alphabetic)
             && match digits {
-                1 | 2 => is_unit(&right[digits..]) && !is_date(right.split_at(digits)),
+                1 | 2 => {
+                    is_unit(without_rate(&right[digits..])) && !is_date(right.split_at(digits))
+                }
                 // Any text at all can follow a number, so none shows that these are no thousands.
                 3 => first_group.len() <= 3,
                 _ => false,
@@ -99,6 +101,14 @@ impl Cells {
 fn is_date((number, text): (&str, &str)) -> bool {
     let (text, is_month) = (text.trim_start(), matches!(number.parse(), Ok(1..=16)));
     text.starts_with(['年', '년']) || (is_month && text.starts_with(['月', '월']))
+}
+
+/// What stands before the slash of a rate, as in €/h. A date such as 12/03 or 12/Mar/2024 is none.
+fn without_rate(text: &str) -> &str {
+    match text.split_once('/') {
+        Some((unit, per)) if !per.contains(char::is_numeric) => unit.trim_end(),
+        _ => text,
+    }
 }
 
 /// Whether `text` is nothing, or may stand after an amount: a sign such as €, or a code such as EUR.
