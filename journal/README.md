@@ -278,6 +278,10 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - gateway-11: [After one kill or restart, the whole pool proved an accepted chain's tail for ever](bugs/gateway-11-chain-livelocks-the-pool.md)
 - gateway-12: [A burst passed the limit on bad witnesses](bugs/gateway-12-burst-passes-the-limit-on-bad-witnesses.md)
 - gateway-13: [When a queue moved, an account's first payment was put behind its second](bugs/gateway-13-first-tap-loses-its-place.md)
+- grocer-1: [`history --csv` read the passphrase twice](bugs/grocer-1-statement-reads-the-passphrase-twice.md)
+- grocer-2: [On a slow link, the statement failed while it waited for a note's block](bugs/grocer-2-statement-waits-for-a-block.md)
+- grocer-3: [`pay_request` made a new try under the link's key, not the caller's](bugs/grocer-3-pay-request-still-drops-the-key.md)
+- grocer-4: [After the update, reads wait for an old cancel's mark while the provers are down](bugs/grocer-4-reads-wait-for-old-marks.md)
 - history-1: [Catching up from a peer's checkpoint spoilt the trees of spent notes](bugs/history-1-twin-checkpoint-file.md)
 - history-2: [A rolling restart during a backlog dropped accepted payments](bugs/history-2-rolling-restart-drops-accepted.md)
 - inputs-1: [A search for inputs that make a server panic](bugs/inputs-1-search-for-panics.md)

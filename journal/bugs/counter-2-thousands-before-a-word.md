@@ -20,12 +20,14 @@ One rule: a comma with one to three digits before it and exactly three after it 
 
 The first fix spared text with a further digit, for invoice numbers such as `123-456`. So `25,000/12` and `25,000Q1` still paid 25. No list of endings can be right, since `25,123-456` has both readings.
 
-The check for a decimal comma, as in `12,50 €`, still goes by a list of units. An amount has no decimals, so such a row has only one valid reading, and `1,12 May` or [`25000,5月工资`](payer-2-month-in-the-memo.md) must pass. `12,50/h` thus pays 12, with the memo `50/h`.
+The check for a decimal comma, as in `12,50 €`, still goes by a list of units. An amount has no decimals, so such a row has only one valid reading, and `1,12 May` or [`25000,5月工资`](payer-2-month-in-the-memo.md) must pass. `12,50/h` thus paid 12, with the memo `50/h`. Now the unit ends at a slash that no digit follows, so such a rate is refused, and `12/03 salary` passes.
+
+That part stays open: `12,50 net` and `12,50 per hour` pay 12. No rule without a list of words can refuse them and pass `12,12 March`, since `12,12 net` has the same shape. Weighed and left: refusing every memo that begins with one or two digits, which stops ordinary payrolls; passing only numbers up to 31, which still pays `12,25 net` and stops `40 hours`; and refusing any sign after the digits, which stops `12-Mar` and `10% bonus`.
 
 ## Test
 
-`a_memo_that_begins_with_a_month_or_a_year_is_no_end_of_an_amount` in [formats.rs](../../crates/wallet/store/tests/formats.rs). Each half was seen to fail without its fix, and so was `a_comma_that_could_set_off_thousands_is_refused_whatever_follows_them`.
+`a_memo_that_begins_with_a_month_or_a_year_is_no_end_of_an_amount` in [formats.rs](../../crates/wallet/store/tests/formats.rs). Each half was seen to fail without its fix, and so was `a_comma_that_could_set_off_thousands_is_refused_whatever_follows_them`. So was `a_rate_with_a_decimal_comma_is_refused_and_a_date_is_a_memo`. `a_decimal_comma_before_any_word_is_refused` is expected to fail.
 
 ## Cost
 
-After an amount under 1,000, a memo such as `101A` or `123-456` needs quotation marks.
+After an amount under 1,000, a memo such as `101A` or `123-456` needs quotation marks. So does `12/Mar` after any amount.

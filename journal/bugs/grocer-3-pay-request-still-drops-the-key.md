@@ -1,6 +1,6 @@
 # grocer-3: `pay_request` made a new try under the link's key, not the caller's
 
-It is what [basket-4](basket-4-pay-request-drops-the-callers-key.md) left.
+It is what [basket-4](basket-4-pay-request-drops-the-key.md) left.
 
 **Found by** a model that tested the latest fixes to wallets, on real processes.
 
