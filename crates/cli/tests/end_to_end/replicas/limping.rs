@@ -51,11 +51,12 @@ async fn a_leader_that_is_frozen_nine_tenths_of_the_time_hands_over() {
         }
     };
     // On a busy machine an election can come first. It does not count, and its winner limps next.
+    // Nor does it count if that winner yields the lead "to catch up first".
     let handed_over = async || {
-        let [leader, ..] = replicas.roles().await;
+        let leader = replicas.leader().await;
         let log = fs::read_to_string(replicas.log_path(limping.get())).unwrap();
-        let has_handed_over = log.contains("handing over the lead");
-        if !has_handed_over {
+        let has_handed_over = log.contains("handing over the lead, since");
+        if !has_handed_over && let Some(leader) = leader {
             limping.set(leader);
         }
         has_handed_over.then_some(())
