@@ -147,7 +147,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 ## Bugs
 
 One file for each bug that was fixed or tried: who found it, its cause, the fix, the wrong guesses, its test and its cost. Each is named for the test that found it.
-See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes cost](cost-of-the-fixes.md), and the reviews of the tests that they changed, [early](changed-tests-2.md) and [late](changed-tests-3.md).
+See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes cost](cost-of-the-fixes.md), and the reviews of the tests that they changed, [early](changed-tests-2.md), [late](changed-tests-3.md) and [last](changed-tests-4.md).
 
 - admin-1: [A repeated `replicas move` writes a folder that cannot start](bugs/admin-1-repeated-move-keeps-an-unnamed-key.md)
 - admin-2: [After a resume that was cut off, replaced keys proved blocks above the tip](bugs/admin-2-cut-off-resume-leaves-replaced-keys-valid.md)
