@@ -23,4 +23,4 @@ If a job's place is still to come and its longest wait does not fit, that wait i
 
 ## Cost
 
-Such a job's caller stays until it commits, unless the pool quotes it anew or its patience grows. In the runs above about 36 heard `accepted` when they asked again, and not 70.
+Such a job's caller stays until it commits, unless the pool quotes it anew. More patience was a way round this, and [a bug](ferry-3-raised-patience-is-promised-on-an-old-quote.md). In the runs above about 36 heard `accepted` when they asked again, and not 70.

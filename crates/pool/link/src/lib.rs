@@ -3,6 +3,7 @@
 
 mod claims;
 mod health;
+mod homecoming;
 mod recalls;
 mod route;
 mod router;

@@ -12,6 +12,7 @@ use tally_timing::{PROOF, RETRY_PAUSE};
 
 use crate::claims::ClaimPace;
 use crate::health::{CLOGGED_AFTER, Dispatchers, Fault};
+use crate::homecoming::Homecoming;
 use crate::recalls::Recalls;
 use crate::wire::{self, WHOLE_SHARE, from_gateway::Message as Sent, to_gateway::Message as Heard};
 use crate::{
@@ -72,6 +73,7 @@ pub struct Router {
     unplaced: BTreeSet<JobId>,
     claims: ClaimPace,
     recalls: Recalls,
+    homecoming: Homecoming,
     bytes_this_round: usize,
     /// On the main lanes, smoothed.
     bytes_a_round: usize,
@@ -207,6 +209,7 @@ impl Router {
             }
         }
         self.place_the_waiting(now);
+        self.bring_home(now);
         self.drop_the_overdue(now);
         self.ping(now);
         self.claims.tick(self.dispatchers.share_of(|it| it.slots));
@@ -259,11 +262,40 @@ impl Router {
             return Some(near);
         }
         let in_use = self.dispatchers.in_use();
-        let home = route::choose(account, in_use.clone().map(weigh))
-            .or_else(|| route::choose(account, in_use.clone().map(|(at, _)| (at, 1))))?;
+        let home = self.home(account)?;
         let with_room = in_use.filter(|(_, it)| it.free_slots > 0);
         let best = with_room.max_by_key(|(at, it)| (*at == home, it.free_slots));
         Some(best.map_or_else(|| self.queue_for(home), |(at, _)| at))
+    }
+
+    fn home(&self, account: u64) -> Option<u32> {
+        let weigh = |(at, it)| (at, self.dispatchers.weight(at, it));
+        let in_use = self.dispatchers.in_use();
+        route::choose(account, in_use.clone().map(weigh))
+            .or_else(|| route::choose(account, in_use.map(|(at, _)| (at, 1))))
+    }
+
+    fn queues_away_from_home(&self, tracked: &Tracked) -> bool {
+        let home = || self.home(route::account_digest(&tracked.job.intent.account()));
+        tracked.was_queued && (tracked.at).is_some_and(|(at, _)| home().is_some_and(|it| it != at))
+    }
+
+    fn bring_home(&mut self, now: Time) {
+        if self.homecoming.observe(now, &self.dispatchers) {
+            let away = (self.jobs.iter()).filter(|(_, it)| self.queues_away_from_home(it));
+            self.homecoming.jobs = self.oldest_first(away.map(|(id, _)| *id)).into();
+        }
+        for id in self.homecoming.due(&self.dispatchers) {
+            // `choose` may prefer a free slot where it is, and there it is about to start.
+            let moves = |it: &Tracked| {
+                let to = self.choose(route::account_digest(&it.job.intent.account()));
+                self.queues_away_from_home(it) && to.is_some_and(|to| !it.is_at(to))
+            };
+            if self.jobs.get(&id).is_some_and(moves) {
+                self.amend(id, Sent::Withdraw(id), |_| {});
+                self.place(now, id);
+            }
+        }
     }
 
     /// An outage leaves equal queues, which machines work off at unequal rates.

@@ -19,6 +19,8 @@ use super::{ByClass, Class, Dispatcher, JobKey, LinkId, Time};
 
 /// While a claim is due, one proof in this many may go to a claim.
 const DUE_CLAIM_EVERY: u32 = 8;
+/// Far beyond any patience, however often that is renewed.
+const NEVER_FITS: Duration = Duration::from_secs(24 * 3600);
 
 /// Jobs by when they are due, and by arrival.
 type ByDue = BTreeMap<(Time, u64), JobKey>;
@@ -90,10 +92,10 @@ impl Dispatcher {
         let queueing = Duration::from_secs_f64(turns as f64 / rate);
         let wait = rank.place.saturating_sub(now) + queueing + self.proof_time;
         // Only a promise shields a place that is still to come. A job that gets none now must not get
-        // one later, when what remains of this wait would seem to fit.
+        // one later, when what remains of this wait would seem to fit, or its patience has grown.
         let time_left = deadline.saturating_sub(now);
         match rank.place > now && wait > longest_promise(time_left) {
-            true => wait.max(time_left),
+            true => wait.max(NEVER_FITS),
             false => wait,
         }
     }

@@ -443,3 +443,14 @@ fn long_chains_take_no_turn_from_payments_that_were_promised_before_they_came() 
     promised.retain(|it| pool.answer(*it) != Some(Answer::Proved(*it)));
     assert!(promised.is_empty(), "{} were dropped", promised.len());
 }
+
+/// A gateway asks for no new quote when a job's patience grows.
+#[test]
+fn a_quote_that_later_jobs_may_pass_fits_no_longer_patience() {
+    let mut pool = Pool::new(2, 1);
+    let promised = offer_chains(&mut pool, secs(15), 1..61, 4, 1);
+    let last = 60_003;
+    assert!(!promised.contains(&last));
+    let (wait, patience) = (pool.longest_waits[&last], secs(3600));
+    assert!(wait > patience + longest_promise(patience), "{wait:?}");
+}

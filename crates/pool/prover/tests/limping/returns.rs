@@ -134,3 +134,22 @@ fn one_machine_of_distant_provers_does_not_make_the_pool_look_slow() {
     }
     assert_eq!(world.resets.len(), 0);
 }
+
+/// Its jobs were quoted on the whole pool, and their phones may have left.
+#[test]
+fn a_backlog_keeps_the_whole_pool_when_a_dispatcher_returns_in_an_overload() {
+    for (dispatchers, provers) in [(2, 6), (3, 6), (2, 60)] {
+        let (mut world, pool) = (World::new(dispatchers, provers.into()), provers * 20);
+        world.run(secs(2));
+        world.set_fault(0, Fault::Frozen);
+        world.rate = 3 * pool;
+        world.run(secs(8));
+        let backlog = world.waits.len();
+        world.set_fault(0, Fault::None);
+        world.rate = 2 * pool;
+        world.run(secs(18));
+        assert!(world.slots()[0] > 0);
+        let waiting = world.waits[..backlog].iter().filter(|it| it.1.is_none());
+        assert_eq!(waiting.count(), 0, "{dispatchers} and {provers}");
+    }
+}
