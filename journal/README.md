@@ -264,6 +264,8 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - drill-7: [No witness was heard after a rollback to before a change of replicas' keys](bugs/drill-7-witness-is-deaf-across-a-change-of-keys.md)
 - ferry-1: [Later long chains passed accepted payments](bugs/ferry-1-later-chains-pass-accepted-payments.md)
 - ferry-2: [One wrong date of the operator's, long put right, ends reclaim windows early at a later reboot](bugs/ferry-2-one-wrong-date-of-the-operator-is-kept.md)
+- ferry-3: [A payment whose patience was raised was promised on an old quote](bugs/ferry-3-raised-patience-is-promised-on-an-old-quote.md)
+- ferry-4: [A dispatcher that returned in an overload cost accepted payments](bugs/ferry-4-a-returning-dispatcher-halves-a-backlogs-pool.md)
 - file-1: [Version 6 of the wallet file was changed in place](bugs/file-1-version-6-changed-in-place.md)
 - gateway-1: [Any account holder could abort a quiet gateway](bugs/gateway-1-late-jobs-abort-the-gateway.md)
 - gateway-2: [A longer patience was accepted and ignored](bugs/gateway-2-longer-patience-is-accepted-and-ignored.md)
