@@ -95,11 +95,12 @@ fn start_over() -> Result<Infallible> {
     logs::flush();
     let for_c = |text: OsString| CString::new(text.into_vec());
     let args = env::args_os().map(for_c).collect::<Result<Vec<_>, _>>()?;
+    // An upgrade may have replaced the program's file. The link still leads to this program, but
+    // would make "exe" the process's name.
+    let program = Some(env::current_exe()?).filter(|it| it.exists());
+    let program = program.unwrap_or_else(|| "/proc/self/exe".into());
     // `Command::exec` would first let SIGPIPE kill the process, whose threads still write to sockets.
-    Ok(nix::unistd::execv(
-        &for_c(env::current_exe()?.into())?,
-        &args,
-    )?)
+    Ok(nix::unistd::execv(&for_c(program.into())?, &args)?)
 }
 
 /// For the roles that have a home thread. A payment waits for half a turn each time that it enters

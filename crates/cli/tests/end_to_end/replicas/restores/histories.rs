@@ -1,13 +1,13 @@
 //! A network begins once, and disks of different histories never mix.
 
-use std::{fs, path::Path, time::Duration};
+use std::{fs, path::Path, process::Stdio, time::Duration};
 
 use prost::Message;
 use tally_api::pb::Loss;
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
 use tally_node::{FirstStart, LastBlock, NodeFolder, Peer, files};
 use tally_protocol::PublicKey;
-use tokio::time::sleep;
+use tokio::{process::Command, time::sleep};
 
 use super::{ALL, Replicas, assert_waiting, backup, resume};
 use crate::harness::{PATIENCE, TALLY, copy_folder, eventually, run, text, turn};
@@ -328,6 +328,30 @@ async fn an_old_block_that_only_the_replaced_disks_have_is_kept() {
         let reader = replicas.only(replica);
         let has_it = async || reader.block(paid[0].1.height()).await.ok();
         eventually("it has the old block", has_it).await;
+    }
+    replicas.assert_keeps(ALL[0], &paid).await;
+}
+
+/// As when a package has been upgraded, and the replica has yet to be restarted.
+#[tokio::test]
+async fn a_replica_whose_program_has_left_the_disk_goes_through_a_resume() {
+    let replicas = Replicas::start().await;
+    let paid = [replicas.pay(1).await];
+    replicas.kill(ALL[0]);
+    let installed = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = installed.path().join("tally");
+    fs::hard_link(TALLY, &program).unwrap();
+    let mut command = Command::new(program);
+    command.args(["replica", "--dir", text(&replicas.folder_path(ALL[0]))]);
+    let command = command.stderr(Stdio::null()).kill_on_drop(true);
+    let mut running = command.spawn().unwrap();
+    replicas.assert_keeps(ALL[0], &paid).await;
+    installed.close().unwrap();
+
+    let dir = text(replicas.dir());
+    tokio::select! {
+        ended = running.wait() => panic!("it has ended: {ended:?}"),
+        resumed = run(["backup", "resume", "--unnoticed", "--dir", dir]) => drop(resumed.success()),
     }
     replicas.assert_keeps(ALL[0], &paid).await;
 }
