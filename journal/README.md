@@ -460,6 +460,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - tests-3: [Two tests that count a payment's packets depended on the machine](bugs/tests-3-packet-counts-depend-on-the-machine.md)
 - tests-4: [The test of a limping leader failed if an election came first](bugs/tests-4-an-election-outruns-the-hand-over.md)
 - tests-5: [A restore listed block 0 as held by an archive that had no block](bugs/tests-5-restore-lists-a-block-that-it-lacks.md)
+- tests-6: [A replica ended in a resume if its program's file had been replaced](bugs/tests-6-replica-ends-once-its-program-is-replaced.md)
 - tide-1: [Twins-2 still showed if the claim just below the payment had no quote](bugs/tide-1-payment-on-an-unquoted-claim-is-accepted.md)
 - tide-2: [A standby dropped a dead gateway's accepted job when another gateway came back](bugs/tide-2-standby-puts-back-a-last-copy.md)
 - tide-3: [A burst of short chains was promised more than the pool could prove](bugs/tide-3-short-chains-are-promised-too-much.md)

@@ -24,7 +24,8 @@ The other edits move code into a shared function, add assertions, or follow a ch
 
 ## Races in the new tests
 
-We read each new test since 5a1d0032, and ran 26 new or changed end-to-end tests three times, ten at once on 8 cores of a busy machine.
+We read each new test since 5a1d0032. We ran 37 new or changed end-to-end tests three to five times, eight or ten at once on 8 cores of a busy machine, and once more, four at once on 2 cores. We did not run the Python cases or `.ci/run`.
 
-- **`a_resume_takes_no_charter_from_a_drills_gateway` failed once**, since a build replaced the program while it ran. It passed 48 more runs, and the 8 that met another build all failed alike.
-- **The limping leader's test needs some CPU.** The replica must catch up while it is still frozen, as it always had to. With 24 networks on 8 cores and a load of 400, it did not in 2 runs of 90. We left that demand as it is.
+- **`a_resume_takes_no_charter_from_a_drills_gateway` failed once, and the product was wrong.** A build had replaced the program's file, and [the replicas could not start again](bugs/tests-6-replica-ends-once-its-program-is-replaced.md). That is mended. It passed 48 more runs that met no build.
+- **The limping leader's test needs some CPU.** The replica must catch up while it is still frozen, as it always had to. With 24 networks on 8 cores and a load near 400, it did not in 1 run of 60, and in 1 of 30 before this review's change.
+  We left that demand as it is. It passed 30 runs of 30 with ten at once on 4 cores, and 12 of 12 with four networks at once on 2.

@@ -22,6 +22,8 @@ The first guess was that the followers were kept waiting too, so that nobody cou
 
 Passing on an election too would have been simpler, but the test would then pass with no hand-over in the product at all.
 
+The first version still counted a winner that yields the lead to catch up. [A review](../changed-tests-4.md) found that, and it no longer does.
+
 ## Test
 
 [limping.rs](../../crates/cli/tests/end_to_end/replicas/limping.rs). It passed in 50 runs of 50, ten at a time on three cores of the same busy machine.
