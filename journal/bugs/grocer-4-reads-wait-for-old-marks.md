@@ -10,4 +10,4 @@ It is a cost of the fix of [phone-4](phone-4-other-device-pays-a-cancelled-row.m
 
 **Why it stays.** A device that only runs short commands makes its marks in that wait and nowhere else. Without them another device pays a cancelled row that has moved, which is worse. The wait ends at `--timeout`, `--offline` has none, and there is no more of it once the marks are made. The changelog says so. No change to the code was tried.
 
-**Test.** None was added. `the_mark_of_a_row_that_an_earlier_release_cancelled_is_owed` holds that the marks are owed.
+**Test.** `test_a_balance_needs_no_prover_after_a_cancel_of_71001ba` in [test_wallets.py](../../tests/known-issues/test_wallets.py) is expected to fail. It needs that release's program, and is skipped without it. `the_mark_of_a_row_that_an_earlier_release_cancelled_is_owed` holds that the marks are owed.

@@ -14,6 +14,7 @@ class Device:
         self.net, self.name, self.phrase = net, name, ""
         self.log = net.scratch / f"{name}.log"
         self.path = net.scratch / f"{name}.wallet"
+        self.program = (TALLY,)
         self._words = ["wallet", "--json", f"--wallet={self.path}"]
 
     def new(self, *options: str, client: Path | None = None) -> Self:
@@ -27,17 +28,17 @@ class Device:
         return twin
 
     def attempt(self, *words: object) -> subprocess.CompletedProcess[str]:
-        return tally(*self._words, *words, check=False)
+        return tally(*self._words, *words, check=False, program=self.program)
 
     def lines(self, *words: object, stdin: str = "") -> list[Any]:
-        done = tally(*self._words, f"--timeout={PATIENCE_S}", *words, stdin=stdin)
-        return json_lines(done.stdout)
+        line = (*self._words, f"--timeout={PATIENCE_S}", *words)
+        return json_lines(tally(*line, stdin=stdin, program=self.program).stdout)
 
     def __call__(self, *words: object, stdin: str = "") -> Any:
         return self.lines(*words, stdin=stdin)[0]
 
     def spawn(self, *words: object) -> subprocess.Popen[bytes]:
-        return self.net.spawn(TALLY, *self._words, *words, log=self.name)
+        return self.net.spawn(*self.program, *self._words, *words, log=self.name)
 
     @property
     def address(self) -> str:
