@@ -152,9 +152,11 @@ impl Operator {
         for report in reports {
             let node = report.node;
             check_program(&report)?;
-            if !report.has_answered() && node.role == Role::Replica && !was_upgraded {
+            // One that is named may have gone back to an older program since it was seen.
+            let is_unknown = !was_upgraded || self.leaves_out(node);
+            if !report.has_answered() && node.role == Role::Replica && is_unknown {
                 ensure!(
-                    leaving.contains(&node),
+                    was_upgraded || leaving.contains(&node),
                     "{node} does not answer, and must first be seen to run this program. If it is \
                      dead or stolen, replace its keys, move it or remove it"
                 );

@@ -188,6 +188,15 @@ async fn named_replicas_that_may_run_an_older_program_are_removed_only_as_a_mino
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_order_passes_over_most_replicas_although_all_were_once_seen_upgraded() {
+    let network = Network::start().await;
+    let order = ["control", "permits", "off", "--without", "replica-1"];
+    let most = [&order[..], &["--without", "replica-2"]].concat();
+    (network.tally(&most).await).fails_with("most replicas must first be seen to run this program");
+    network.tally(&order).await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_fails_in_tls_is_called_behind_and_not_silent() {
     let (network, prover) = (Network::start().await, Peer::prover(0));
     // A status page is asked in TLS unless its host is plainly loopback, which this form is not.
