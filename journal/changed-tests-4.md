@@ -1,6 +1,6 @@
 # Tests that changed after 72cfdfea
 
-A model that wrote none of the changes read each against what it replaced, up to ca1f17d8. [The review before](changed-tests-3.md) ends at 72cfdfea.
+A model that wrote none of the changes read each against what it replaced, up to 10c127de. [The review before](changed-tests-3.md) ends at 72cfdfea.
 
 | Test | What had changed | Verdict | Now |
 |---|---|---|---|
@@ -18,14 +18,17 @@ A model that wrote none of the changes read each against what it replaced, up to
 | `the_mark_of_a_row_that_an_earlier_release…` | Five cases for two | **Stricter** | Unchanged |
 | The disks' model | Its disks name the chain before a cut-off resume, as real ones do | **As strict.** No step, seed or check changed | Unchanged |
 | `the_operators_earlier_date_replaces…` | A header that is ahead of the operator's note now stands | **Reversed on purpose**, as the old answer was [ferry-2](bugs/ferry-2-one-wrong-date-of-the-operator-is-kept.md). What it gave up is now an expected failure | Unchanged |
+| The known issues' `Device` | It can run another program | **As strict.** The default is the same program, with the same time-out | Unchanged |
 | `.ci/run` | The known issues run beside four other checks | **As strict.** `wait` passes their failure on, and both sides reserve their ports. They ignore SIGINT there, and none sends it | Unchanged |
 
 The other edits move code into a shared function, add assertions, or follow a changed signature.
 
 ## Races in the new tests
 
-We read each new test since 5a1d0032. We ran 37 new or changed end-to-end tests three to five times, eight or ten at once on 8 cores of a busy machine, and once more, four at once on 2 cores. We did not run the Python cases or `.ci/run`.
+We read each new test since 5a1d0032. We ran 37 new or changed end-to-end tests three to five times, eight or ten at once on 8 cores of a busy machine, and once more, four at once on 2 cores. The last new one, `no_order_passes_over_most_replicas…`, passed 10 runs on 8 cores. We did not run the Python cases or `.ci/run`.
 
 - **`a_resume_takes_no_charter_from_a_drills_gateway` failed once, and the product was wrong.** A build had replaced the program's file, and [the replicas could not start again](bugs/tests-6-replica-ends-once-its-program-is-replaced.md). That is mended. It passed 48 more runs that met no build.
 - **The limping leader's test needs some CPU.** The replica must catch up while it is still frozen, as it always had to. With 24 networks on 8 cores and a load near 400, it did not in 1 run of 60, and in 1 of 30 before this review's change.
   We left that demand as it is. It passed 30 runs of 30 with ten at once on 4 cores, and 12 of 12 with four networks at once on 2.
+
+The model that reviewed also wrote the mend of the limping leader's test and the fix of tests-6. No other model has read those two.
