@@ -204,3 +204,40 @@ The same kind of machine, and [record-1's command](bugs/record-1-outcomes-come-l
 | New 2 | Clean; 0 | 164,395 | 0 | 0.003% | 372; 16,664 | 207 |
 | Old 3 | Failed; 169 | 174,080 | 3 | 0.034% | 382; 17,360 | 219 |
 | New 3 | Clean; 0 | 168,527 | **1** | 0.009% | 383; 16,866 | **262** |
+
+### 81bb9666
+
+This follows the fixes of surge-8, chains-1, chains-2 and ferry-1, which changed the dispatcher's quotes and order of turns. It comes before 15e1a328, which changed the pool again and was not timed here.
+The same kind of machine, and the same commands for the evening peak and the surge, one after the other in each run. Neither has a fault, so the generator's added threads for outages play no part.
+Every run was valid, with no late second and a clean audit. **The machine's CPUs waited for the host's for 136 s in old run 2 and 92 s in new run 2**, and under 1 s in the others.
+
+No peak had an unpaid tap. Each had 274,169 to 274,172 taps, of which 243,439 were ordinary.
+
+| Peak | Ordinary p50; p99; p99.9; longest, ms | Worst 10 s: p99 | All taps: p50; p99; p99.9; longest | Claim lag p99 of phones; of the busiest merchant | Transactions/s on the plateau | Longest stall, ms | Servers' CPU, µs |
+|---|---|---|---|---|---|---|---|
+| Old 1 | 345; 504; 615; 959 | 508 | 345; 510; 632; 1,243 | 700; 349 | 8,723 | 108 | 240.2 |
+| New 1 | 344; 505; 617; **979** | 512 | 344; 511; 631; 1,235 | 699; 246 | 8,717 | 90 | 246.4 |
+| Old 2 | 348; 508; 620; 953 | 520 | 349; 514; 631; 1,258 | 705; 370 | 8,690 | 49 | 265.5 |
+| New 2 | **353; 514; 627**; 944 | **529** | **353; 519; 639**; 1,242 | **711; 374** | 8,699 | 80 | **279.3** |
+| Old 3 | 342; 501; 615; 961 | 504 | 342; 507; 624; 1,240 | 695; 247 | 8,718 | 69 | 216.1 |
+| New 3 | 344; 503; 615; **973** | 508 | 344; 508; 628; 1,237 | 697; 247 | 8,717 | 68 | 237.9 |
+
+Each surge had 92,973 taps, and 1,791 to 1,801 transactions/s on the plateau. The median of all its taps was 30.0 to 30.1 s.
+
+| Surge | Heard "accepted" | Of those, never committed | Taps unpaid | Ordinary taps | Their p50; p99; p99.9; longest, ms | Worst 10 s: p99 (its taps) | Claim lag of phones: p50; p99 | Servers' CPU, µs |
+|---|---|---|---|---|---|---|---|---|
+| Old 1 | 49,523 | 38 | 1.426% | 21,148 | 393; 1,089; 1,682; 7,170 | 7,170 (11) | 4,422; 46,403 | 794 |
+| New 1 | 45,729 | 0 | 1.413% | 21,573 | 395; **1,879; 7,195; 10,878** | **10,878** (50) | **5,599**; 46,020 | 779 |
+| Old 2 | 49,495 | 36 | 1.422% | 21,173 | 395; 1,081; 1,591; 7,149 | 7,149 (5) | 4,423; 46,287 | 829 |
+| New 2 | 45,626 | 0 | 1.419% | 21,676 | 394; **1,742; 6,367; 9,669** | **9,669** (75) | **5,634**; 45,990 | 791 |
+| Old 3 | 49,532 | 35 | 1.428% | 21,157 | 389; 1,069; 1,572; 7,540 | 7,540 (3) | 4,413; 46,435 | 672 |
+| New 3 | 45,631 | 0 | 1.422% | 21,667 | 394; **1,662; 6,184; 9,626** | **9,626** (92) | **5,612**; 45,569 | 726 |
+
+- **The peak's percentiles are unchanged**: the ordinary p50, p99 and p99.9 have medians of 344, 505 and 617 ms against 345, 504 and 615. New run 2, on a busy host, is 5 to 7 ms above the old range.
+  The longest wait, which is one tap, is above it in the other two, by 12 and 18 ms.
+- **The servers may use more CPU at the peak**: a median of 246.4 µs against 240.2, or 2.6%. Each new run is 3 to 10% above the old run before it, but the old runs differ by 23% among themselves.
+- The peak's longer stall did not show again: 68 to 90 ms against 49 to 108.
+- **No accepted payment was lost in the surge**, against 35 to 38. About 8% fewer hear "accepted".
+- **The surge's ordinary p99 is 1.7 to 1.9 s against 1.1**, and its p99.9 is 6.2 to 7.2 s against 1.6 to 1.7. About 500 more taps count as ordinary. All this is much as at 062b8f39, so these four fixes show no further cost in these figures.
+- **In the surge a phone's claim lags 5.6 s at the median against 4.4**, over about 1,000 more claims. The earlier sections do not give this figure, so we cannot say since when. We did not trace it.
+- The command line, payrolls and outages were not timed again.
