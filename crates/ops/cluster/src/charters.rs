@@ -146,6 +146,12 @@ impl Operator {
     /// dispatcher could not follow the chain. `leaving` may be dead, as they are about to be shut out.
     pub async fn check_upgraded(&self, leaving: &[Peer]) -> Result<()> {
         let was_upgraded = self.key_record(|record| record.is_upgraded)?;
+        // An older replica can stop sound ones as it parts from them, so a name excuses none.
+        let asking_all = self.clone().without(Vec::new());
+        let named = (self.layout().of(Role::Replica)).filter(|it| self.leaves_out(it.node));
+        for node in named.map(|it| it.node) {
+            check_program(&NodeReport::new(node, asking_all.status(node).await))?;
+        }
         let mut unseen = 0;
         let reports = self.reports().await;
         self.spend_serials_of(&reports)?;
@@ -397,11 +403,14 @@ impl Operator {
 }
 
 fn check_program(report: &NodeReport) -> Result<()> {
+    let node = report.node;
+    let remedy = match node.role {
+        Role::Replica => "stop it or cut it off".to_owned(),
+        _ => format!("give --without {node}"),
+    };
     ensure!(
         !report.has_answered() || report.status.directives >= Directive::KINDS,
-        "{0} runs an older program: restart every node with this one first. If it is stolen, give \
-         --without {0}",
-        report.node
+        "{node} runs an older program: restart every node with this one first. If it is stolen, {remedy}"
     );
     Ok(())
 }

@@ -145,30 +145,43 @@ async fn a_named_prover_is_not_believed_about_its_program() {
     (finish_without_a_liar(|it| it.directives = 0).await).success();
 }
 
+/// Runs each command beside a node that claims an older program, and then again with its name.
+async fn name_a_thief(stolen: Peer, commands: &[&str], check: impl Fn(Ran)) {
+    let network = Network::start().await;
+    let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
+    status.directives = 0;
+    let _thief = pose_as(&network, stolen, status).await;
+    let freeze = format!("control freeze {}", network.account().id());
+    let (replace, name) = (format!("credential replace {stolen}"), stolen.to_string());
+    for command in [&*freeze, &replace].iter().chain(commands) {
+        let command = Vec::from_iter(command.split(' '));
+        let refusal = format!("{stolen} runs an older program");
+        network.tally(&command).await.fails_with(&refusal);
+        let named = [&command[..], &["--without", &name]].concat();
+        check(network.tally(&named).await);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stolen_node_is_replaced_whatever_program_it_claims_once_it_is_named() {
-    let check = async |stolen: Peer, commands: &[&str]| {
-        let network = Network::start().await;
-        let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
-        status.directives = 0;
-        let _thief = pose_as(&network, stolen, status).await;
-        let freeze = format!("control freeze {}", network.account().id());
-        let (replace, name) = (format!("credential replace {stolen}"), stolen.to_string());
-        for command in [&*freeze, &replace].iter().chain(commands) {
-            let command = Vec::from_iter(command.split(' '));
-            let refusal = format!("{stolen} runs an older program");
-            network.tally(&command).await.fails_with(&refusal);
-            let named = [&command[..], &["--without", &name]].concat();
-            network.tally(&named).await.success();
-        }
-    };
+async fn a_stolen_dispatcher_is_replaced_whatever_program_it_claims_once_it_is_named() {
     let others = [
         "credential replace ticket",
         "credential renew",
         "credential replace tls-authority",
     ];
-    check(Peer::dispatcher(0), &others).await;
-    check(Peer::replica(2), &[]).await;
+    name_a_thief(Peer::dispatcher(0), &others, |it| drop(it.success())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "replica-2 runs an older program")]
+async fn a_stolen_replica_is_replaced_whatever_program_it_claims_once_it_is_named() {
+    name_a_thief(Peer::replica(2), &[], |it| drop(it.success())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_order_passes_over_a_replica_that_answers_with_an_older_program() {
+    let is_refused = |it: Ran| it.fails_with("stop it or cut it off");
+    name_a_thief(Peer::replica(2), &["replicas remove replica-2"], is_refused).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
