@@ -8,7 +8,7 @@ import pytest
 
 from harness.mount import hanging_mount
 from harness.network import Network
-from harness.program import until, within
+from harness.program import TALLY, until, within
 from harness.verdict import expect, known
 
 
@@ -55,3 +55,40 @@ async def test_a_named_leader_of_447d41e_is_replaced(net: Network) -> None:
         net.start(node).ready()
     replaced = net.attempt("credential replace", leader, f"--without={leader}")
     expect(not replaced.returncode, replaced.stderr)
+
+
+@known("latch-1")
+@pytest.mark.skipif("TALLY_447D41E" not in os.environ, reason="TALLY_447D41E names no program")
+async def test_no_alarm_stays_once_a_named_follower_of_447d41e_is_replaced(net: Network) -> None:
+    net.program = older = (os.environ["TALLY_447D41E"],)
+    net.init().start(program=older).ready()
+    for node in net.nodes.keys() - {"replica-2"}:
+        net.stop(node)
+        net.start(node).ready()
+    net.stop("replica-2")
+    until(lambda: any(net.status(it).get("leader") for it in net.all("replica")))
+    net.start("replica-2", program=older).ready()
+    net.program = (TALLY,)
+    net.operate("credential replace", "replica-2", "--without=replica-2")
+    net.kill("replica-2")
+    net.start("replica-2")
+    status = net.attempt("status", "--wait=20")
+    said = status.stdout + status.stderr
+    expect("attested another header" not in said, said)
+
+
+@known("latch-1")
+async def test_a_without_counts_on_each_side_of_the_subcommand(net: Network) -> None:
+    net.init().start().ready().kill("gateway-0", "dispatcher-0")
+    before, after = "--without=gateway-0", "--without=dispatcher-0"
+    net.operate("credential replace", "tls-authority", before, after)
+    split = net.attempt(f"credential {before} replace", "tls-authority", "--finish", after)
+    expect(not split.returncode, split.stderr)
+
+
+@known("admin-8")
+@pytest.mark.parametrize("out", ["monitor/.", "m" * 250], ids=["dot", "long"])
+async def test_a_monitor_is_issued_into_any_new_folder(net: Network, out: str) -> None:
+    net.init().start().ready()
+    issued = net.attempt("credential issue", "monitor", f"--out={net.scratch}/{out}")
+    expect(not issued.returncode, issued.stderr)

@@ -10,6 +10,7 @@ use tally_dispatch::{PoolAdmin, dial::Dialer, frames::exchange};
 use tally_node::{ClientFile, InternalServer, NodeFolder, Peer, Role, files};
 use tally_pool_link::wire::{FromProver, Hello, ToProver, from_prover::Message, to_prover};
 use tally_protocol::encode;
+use tally_timing::RESTART;
 use tokio::{
     net::TcpStream,
     sync::{
@@ -69,12 +70,12 @@ async fn a_link_to_a_dispatcher_ends_when_its_key_is_replaced() {
     network.finish().await;
 }
 
-/// Replaces the only dispatcher, and tells the only prover's folder nothing. Meanwhile a thief's
-/// program has the dispatcher's address, and keeps every link open. Gives the task that holds the
-/// address, and word of the prover's next calls there.
-async fn replace_under_a_thief() -> (Network, AbortOnDropHandle<()>, UnboundedReceiver<()>) {
-    let network = Network::start_with(|shape, _| (shape.dispatchers, shape.provers) = (1, 1)).await;
-    let (dispatcher, copy) = (Peer::dispatcher(0), copy_of_operator(network.dir()));
+/// A thief's program takes the dispatcher's address and the prover's link, and keeps every link open.
+/// Gives the task that holds the address, and word of the prover's next calls there.
+async fn steal(
+    network: &Network,
+    dispatcher: Peer,
+) -> (AbortOnDropHandle<()>, UnboundedReceiver<()>) {
     let (stolen, _dir) = on_its_machine(&network.folder_path(dispatcher));
     network.kill(dispatcher);
     let mut server = InternalServer::new(&stolen.tls);
@@ -93,6 +94,14 @@ async fn replace_under_a_thief() -> (Network, AbortOnDropHandle<()>, UnboundedRe
         }
     });
     calls.recv().await.unwrap();
+    (server, calls)
+}
+
+/// Replaces the only dispatcher once it is stolen, and tells the only prover's folder nothing.
+async fn replace_under_a_thief() -> (Network, AbortOnDropHandle<()>, UnboundedReceiver<()>) {
+    let network = Network::start_with(|shape, _| (shape.dispatchers, shape.provers) = (1, 1)).await;
+    let (dispatcher, copy) = (Peer::dispatcher(0), copy_of_operator(network.dir()));
+    let (server, calls) = steal(&network, dispatcher).await;
     let replace = ["credential", "replace", "dispatcher-0", "--dir"];
     (run([&replace[..], &[text(copy.path())]].concat()).await).success();
     copy_over(
@@ -127,6 +136,44 @@ async fn a_prover_leaves_a_thief_who_keeps_the_address_of_its_only_dispatcher() 
     let status = async || network.status(Peer::prover(0)).await.ok();
     let status = eventually("it answers", status).await;
     assert!(status.charter > 0, "it asks only the thief");
+}
+
+/// A known issue, operator-15: a prover that lists several dispatchers calls none of them afresh.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it stays with the thief")]
+async fn a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatchers() {
+    // A stall of the machine can break a link, and so free the prover once by chance.
+    for _ in 0..5 {
+        let network =
+            Network::start_with(|shape, _| (shape.dispatchers, shape.provers) = (2, 1)).await;
+        let (dispatchers, copy) = (
+            [0, 1].map(Peer::dispatcher),
+            copy_of_operator(network.dir()),
+        );
+        let mut thieves = Vec::new();
+        for dispatcher in dispatchers {
+            thieves.push(steal(&network, dispatcher).await);
+        }
+        for name in dispatchers.map(|it| it.to_string()) {
+            let replace = ["credential", "replace", &name, "--dir", text(copy.path())];
+            run(replace).await.success();
+        }
+        drop(thieves);
+        for dispatcher in dispatchers {
+            let replaced = copy.path().join(dispatcher.to_string());
+            copy_over(&replaced, &network.folder_path(dispatcher));
+            let address = network.folder(dispatcher).unwrap().config.listen.unwrap();
+            let is_free = async || TcpStream::connect(address).await.err();
+            eventually("the thief has lost the address", is_free).await;
+            network.start(dispatcher).unwrap();
+        }
+        let learns = eventually("the prover has the charter", async || {
+            let status = network.status(Peer::prover(0)).await.ok()?;
+            (status.charter > 0).then_some(())
+        });
+        let has_left = timeout(RESTART * 3 / 2, learns).await.is_ok();
+        assert!(has_left, "it stays with the thief");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -317,6 +317,22 @@ async fn the_statement_needs_no_block_from_a_wallets_only_gateway() {
     assert!(ran.0.status.success(), "there is no statement");
 }
 
+/// record-7. Only the payer and the device that claimed the note can read it.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the other device misses it")]
+async fn every_device_prints_a_wrongly_sealed_note_that_was_claimed_without_marks() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let till = town.restore("till", &shop).await;
+    town.claim_without_marks(&issuer, &shop).await;
+    let prints_it = async |device: &Person| {
+        let printed = device.run(&["watch", "--once"]).await.success();
+        printed.contains(r#""amount":50"#)
+    };
+    assert!(prints_it(&shop).await);
+    assert!(prints_it(&till).await, "the other device misses it");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wallet_leaves_a_gateway_that_omits_a_transaction_and_gives_up_if_all_do() {
     let (town, issuer) = Town::start().await;
