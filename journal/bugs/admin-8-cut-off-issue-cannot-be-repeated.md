@@ -14,4 +14,7 @@ That left a monitor's half-made folder to be deleted by hand. It is now written 
 
 **Test.** `an_issue_that_is_killed_at_each_step_and_repeated_adds_one_gateway` fails without it.
 
-**Cost.** None.
+**What remains.** The rename broke two kinds of `--out` that 71001ba takes, as a model that tested the latest fixes to keys found. A folder cannot be renamed to `x/.`, and the draft's name is 11 bytes longer, which is too long for a name of 250.
+The command fails with an error, and another path works. No fix was tried. `test_a_monitor_is_issued_into_any_new_folder` in [test_servers.py](../../tests/known-issues/test_servers.py) is expected to fail for both.
+
+**Cost.** None besides.

@@ -43,6 +43,7 @@ In the last of those runs the machine's CPUs waited 254 s for the host's. In the
 
 At the full peak the generator has a thread for each core, and it and the cluster keep 27 or 28 of the 32 busy, averaged over a second. We infer that it lacks cores in the first moments of the rush.
 We had no larger machine to show that on. The independent check was not run again.
+This remainder has no expected failure: on a shared or smaller machine the generator would be late for other reasons.
 
 ## Ruled out
 

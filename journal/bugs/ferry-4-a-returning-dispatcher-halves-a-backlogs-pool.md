@@ -29,4 +29,7 @@ On real processes with the fix, three runs lost none of about 1,170 accepted pay
 
 The newcomer's share of the backlog crosses the links once more and is checked again. A job that had just started may be proved twice. Nothing was measured at the size of the surge.
 
+## What remains
+
 A backlog of minutes takes a while to move, and meanwhile the newcomer's quotes do not count the part that is still to come. Gateways of 71001ba move nothing.
+In both cases accepted payments could expire. Both follow from the design: neither was run, and neither has an expected failure.

@@ -11,4 +11,5 @@
 **Also seen.** If the named replica follows, it attests one other header before it is shut out. The others report that truly, and keep the alarm until they restart.
 A `--without` before the subcommand is dropped if another comes after it. That node is then checked as usual.
 
-**Test.** `test_a_named_leader_of_447d41e_is_replaced` in [test_servers.py](../../tests/known-issues/test_servers.py) is expected to fail. It is skipped unless `TALLY_447D41E` names that release's program.
+**Test.** `test_a_named_leader_of_447d41e_is_replaced` in [test_servers.py](../../tests/known-issues/test_servers.py) is expected to fail. So are `test_no_alarm_stays_once_a_named_follower_of_447d41e_is_replaced` and `test_a_without_counts_on_each_side_of_the_subcommand`, for the two other finds, which no fix was tried for.
+The first two are skipped unless `TALLY_447D41E` names that release's program.

@@ -34,6 +34,8 @@ A new field in the claim's record would stop the devices of 71001ba. The test fi
 
 `every_device_prints_a_wrongly_sealed_note_that_one_has_claimed` in [merchants.rs](../../crates/cli/tests/end_to_end/wallets/merchants.rs) was seen to fail without the fix.
 `test_a_committed_note_can_be_found_however_it_was_sealed` is expected to fail.
+So is `every_device_prints_a_wrongly_sealed_note_that_was_claimed_without_marks` in [liars.rs](../../crates/cli/tests/end_to_end/wallets/liars.rs), which claims with `Options.alone` in place of 71001ba.
+The note that opens an account has no expected failure, since a device must read just between the claim and the rest of its marks.
 
 ## Cost
 

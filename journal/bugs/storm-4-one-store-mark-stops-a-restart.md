@@ -18,5 +18,6 @@ Gateways cannot vouch for the first, since they may have gone back as well. The 
 
 **Test.** `a_damaged_mark_or_list_of_segments_stops_no_start_and_no_backup`. The find's script now serves after 1.2 s.
 A deleted checkpoint held up a restart in the same way, and now counts as damage: `one_deleted_checkpoint_does_not_keep_the_others_down_after_all_restart`.
+For what remains, `test_one_lost_store_keeps_no_restarted_network_down` in [test_servers.py](../../tests/known-issues/test_servers.py) is expected to fail.
 
 **Cost.** None.
