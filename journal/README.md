@@ -268,6 +268,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - ferry-4: [A dispatcher that returned in an overload cost accepted payments](bugs/ferry-4-a-returning-dispatcher-halves-a-backlogs-pool.md)
 - file-1: [Version 6 of the wallet file was changed in place](bugs/file-1-version-6-changed-in-place.md)
 - finale-1: [Naming most replicas splits the chain if they have gone back to 447d41e](bugs/finale-1-named-replicas-that-went-back.md)
+- finale-2: [Removing two named replicas of 447d41e out of five stopped sound ones](bugs/finale-2-removing-named-replicas-stops-sound-ones.md)
 - gateway-1: [Any account holder could abort a quiet gateway](bugs/gateway-1-late-jobs-abort-the-gateway.md)
 - gateway-2: [A longer patience was accepted and ignored](bugs/gateway-2-longer-patience-is-accepted-and-ignored.md)
 - gateway-3: [An accepted child was dropped while a control held its parent](bugs/gateway-3-accepted-child-dropped-under-a-control.md)

@@ -6,10 +6,10 @@
 
 **Cause.** Only the leader orders, and that one cannot read a charter.
 
-**Not fixed, and no fix was built.** The operator would need a new call that has the followers depose a leader which serves. That is a change to elections, for a case that ends when the replica is stopped or cut off from the others. The manual now says to do that.
+**Also seen.** If the named replica followed, it attested one other header before it was shut out. The others reported that truly, and kept the alarm until they restarted.
 
-**Also seen.** If the named replica follows, it attests one other header before it is shut out. The others report that truly, and keep the alarm until they restart.
-A `--without` before the subcommand is dropped if another comes after it. That node is then checked as usual.
+**Fix.** None was built for these at first, and the manual said to stop that replica. [The fix of finale-2](finale-2-removing-named-replicas-stops-sound-ones.md) ended both: such a command is now refused at once, and names that step.
 
-**Test.** `test_a_named_leader_of_447d41e_is_replaced` in [test_servers.py](../../tests/known-issues/test_servers.py) is expected to fail. So are `test_no_alarm_stays_once_a_named_follower_of_447d41e_is_replaced` and `test_a_without_counts_on_each_side_of_the_subcommand`, for the two other finds, which no fix was tried for.
-The first two are skipped unless `TALLY_447D41E` names that release's program.
+**What remains.** A `--without` before the subcommand is dropped if another comes after it. That node is then checked as usual. No fix was tried.
+
+**Test.** `test_a_without_counts_on_each_side_of_the_subcommand` in [test_servers.py](../../tests/known-issues/test_servers.py) is expected to fail.

@@ -10,6 +10,7 @@ What was tried against each fix on real processes, and what held. Each find has 
 - [The rest of keys and controls, and marked notes](controls-and-marked-notes.md)
 - On 5a1d0032: [the core](core.md), [the clients and connectors](clients.md) and [the operator's tools](operators-tools.md)
 - The fixes after it: [promises and the chain clock](promises-and-clock.md), [statements and payrolls](statements-and-payrolls.md), [resumes and segments](resumes-and-segments.md) and [stolen nodes](stolen-nodes.md)
+- The fixes of their finds: [named replicas and statements](named-replicas-and-statements.md) and [returning dispatchers](returning-dispatchers.md)
 
 Earlier tests of fixes recorded only their finds. These tables were begun when an audit could not tell, for 120 of 146 bugs, whether anybody had tried to break the fix.
 
@@ -25,6 +26,11 @@ That audit, by a model that wrote none of the fixes, ran the script of every bug
 On 3ed6054d all modes but two were run again. history-2 ran at its full size, and lost none of 454,106 accepted payments. client-7 and gateway-4 were as before.
 **gateway-12 was wrong in one run of two**: provers judged 7,420 and 6,328 bad witnesses, where the limit allows about 4,850 and the script half as many again. One run of 1c8e7297 gave 4,800.
 Other tests ran beside them. The shared allowance of record-8's fix came in between, but was not the cause. It is [traced and fixed](../bugs/gateway-12-burst-passes-the-limit-on-bad-witnesses.md#the-first-fix-was-not-whole).
+
+On 8fb35a29 another model ran all 188 modes once, 13 of them adapted. 185 were right, gateway-12 among them, and history-2 lost none of 499,345 accepted payments. client-7, in both modes, and gateway-4 were as before.
+After the pool's last change, [its tester](returning-dispatchers.md) ran history-2, gateway-7, gateway-11 and gateway-13 again.
+
+No tester took up the fixes of record-1 and record-9 by themselves.
 
 ## Payroll files
 

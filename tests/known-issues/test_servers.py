@@ -1,6 +1,5 @@
 """Replicas, and the operator's commands."""
 
-import os
 import shutil
 import signal
 
@@ -8,7 +7,7 @@ import pytest
 
 from harness.mount import hanging_mount
 from harness.network import Network
-from harness.program import TALLY, until, within
+from harness.program import until, within
 from harness.verdict import expect, known
 
 
@@ -42,39 +41,6 @@ async def test_a_replica_ends_while_a_call_hangs_in_its_stores_mount(net: Networ
         net.signal(signal.SIGTERM, "replica-0")
         has_ended = within(10, lambda: net.running["replica-0"].poll() is not None)
     expect(has_ended, "the replica's process does not end")
-
-
-@known("latch-1")
-@pytest.mark.skipif("TALLY_447D41E" not in os.environ, reason="TALLY_447D41E names no program")
-async def test_a_named_leader_of_447d41e_is_replaced(net: Network) -> None:
-    net.program = older = (os.environ["TALLY_447D41E"],)
-    net.init().start(program=older).ready()
-    leader = until(lambda: [it for it in net.all("replica") if net.status(it).get("leader")])[0]
-    for node in net.nodes.keys() - {leader}:
-        net.stop(node)
-        net.start(node).ready()
-    replaced = net.attempt("credential replace", leader, f"--without={leader}")
-    expect(not replaced.returncode, replaced.stderr)
-
-
-@known("latch-1")
-@pytest.mark.skipif("TALLY_447D41E" not in os.environ, reason="TALLY_447D41E names no program")
-async def test_no_alarm_stays_once_a_named_follower_of_447d41e_is_replaced(net: Network) -> None:
-    net.program = older = (os.environ["TALLY_447D41E"],)
-    net.init().start(program=older).ready()
-    for node in net.nodes.keys() - {"replica-2"}:
-        net.stop(node)
-        net.start(node).ready()
-    net.stop("replica-2")
-    until(lambda: any(net.status(it).get("leader") for it in net.all("replica")))
-    net.start("replica-2", program=older).ready()
-    net.program = (TALLY,)
-    net.operate("credential replace", "replica-2", "--without=replica-2")
-    net.kill("replica-2")
-    net.start("replica-2")
-    status = net.attempt("status", "--wait=20")
-    said = status.stdout + status.stderr
-    expect("attested another header" not in said, said)
 
 
 @known("latch-1")
