@@ -153,3 +153,29 @@ fn a_backlog_keeps_the_whole_pool_when_a_dispatcher_returns_in_an_overload() {
         assert_eq!(waiting.count(), 0, "{dispatchers} and {provers}");
     }
 }
+
+/// The backlog is of 75 s. A burst with 30 s to live comes as soon as the dispatcher has slots.
+#[test]
+#[should_panic(expected = "promised payments expired")]
+fn a_returning_dispatcher_promises_no_slot_that_its_backlog_will_need() {
+    let mut world = World::new(2, 10);
+    world.run(secs(2));
+    world.set_fault(0, Fault::Frozen);
+    world.rate = 3000;
+    world.run(secs(5));
+    world.rate = 0;
+    world.set_fault(0, Fault::None);
+    world.run(PROOF / 20);
+    while world.slots()[0] == 0 {
+        assert!(world.now < secs(20), "it never serves");
+        world.run(PROOF / 20);
+    }
+    (world.rate, world.patience) = (10_000, Some(secs(30)));
+    world.run(secs(1) / 2);
+    world.rate = 0;
+    world.run(secs(31));
+    let (promised, expired) = (world.promised.len(), world.expired);
+    assert_eq!(expired, 0, "promised payments expired, of {promised}");
+    let is_proved = |job: &u64| world.waits[*job as usize].1.is_some();
+    assert!(world.promised.iter().all(is_proved));
+}

@@ -90,6 +90,13 @@ pub struct World {
     pub resets: Vec<Time>,
     /// Whether a job may be refused for want of room.
     pub may_shed: bool,
+    /// New jobs have this long to live. Each is promised if its first quote fits, or else withdrawn.
+    pub patience: Option<Duration>,
+    /// The jobs that were promised, and how many of them ran out of time.
+    pub promised: Vec<u64>,
+    pub expired: usize,
+    /// The deadlines of the jobs that wait for that quote.
+    unquoted: BTreeMap<u64, Time>,
     /// Gateways from this one on are silent, and the others get their jobs.
     pub live_gateways: usize,
     /// Proofs that were started.
@@ -142,6 +149,10 @@ impl World {
             claims_refused: 0,
             resets: Vec::new(),
             may_shed: false,
+            patience: None,
+            promised: Vec::new(),
+            expired: 0,
+            unquoted: BTreeMap::new(),
             live_gateways: GATEWAYS,
             proofs: 0,
             checks: 0,
@@ -272,19 +283,36 @@ impl World {
             let digest = fields.new_commitment;
             fields.nullifiers.push(Nullifier { era: 0, digest });
         }
+        if let Some(patience) = self.patience {
+            self.unquoted.insert(id, self.now + patience);
+        }
         let job = Job {
             id,
             intent: fields.encode(&self.network.genesis.network()).unwrap(),
             sealed_witness: [0; WITNESS_BYTES][..].into(),
             anchor_height: None,
             start: Start::Now,
-            time_left: Duration::from_secs(600),
+            time_left: self.patience.unwrap_or(Duration::from_secs(600)),
             waited: Duration::ZERO,
             own_proof: None,
             ticket,
         };
         self.routers[id as usize % self.live_gateways]
             .handle_command(self.now, Command::Prove(job));
+    }
+
+    fn handle_quote(&mut self, gateway: usize, job: u64, longest_wait: Duration) {
+        let Some(deadline) = self.unquoted.remove(&job) else {
+            return;
+        };
+        let time_left = deadline.saturating_sub(self.now);
+        let command = if longest_wait <= link::longest_promise(time_left) {
+            self.promised.push(job);
+            Command::Promise { job, time_left }
+        } else {
+            Command::Withdraw(job)
+        };
+        self.routers[gateway].handle_command(self.now, command);
     }
 
     fn handle(&mut self, happening: Happening) {
@@ -432,6 +460,16 @@ impl World {
                 }
                 link::Output::Event(Event::Refused { refusal, .. })
                     if self.may_shed && refusal.cause == link::Cause::Full => {}
+                link::Output::Event(Event::Queued {
+                    job, longest_wait, ..
+                }) => self.handle_quote(gateway, job, longest_wait),
+                link::Output::Event(Event::Refused { job, refusal })
+                    if refusal.cause == link::Cause::OutOfTime && self.promised.contains(&job) =>
+                {
+                    self.expired += 1
+                }
+                link::Output::Event(Event::Refused { job, refusal })
+                    if refusal.cause == link::Cause::Full && self.unquoted.contains_key(&job) => {}
                 link::Output::Event(Event::Refused { refusal, .. }) => panic!("{refusal:?}"),
                 link::Output::Event(_) | link::Output::Dial(_) => {}
             }
