@@ -410,6 +410,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - reports-9: [A webhook post grew past 100 kB](bugs/reports-9-webhook-post-too-large.md)
 - reports-10: [A replica whose date was 1970 never rejoined](bugs/reports-10-replica-dated-1970-never-rejoins.md)
 - reports-11: [A gRPC connection was held to 1,024 calls, and closed when 30 timed out](bugs/reports-11-grpc-limits-are-not-the-documented-ones.md)
+- return-1: [A returning dispatcher promises new payments before its backlog has come](bugs/return-1-a-returning-dispatcher-promises-before-its-backlog-comes.md)
 - revive-1: [Rolled-back replicas serve while the leader waits for the operator's date](bugs/revive-1-rollback-served-during-the-wait-for-the-date.md)
 - revive-2: [After a rollback to busy snapshots, the resume refuses a newer backup](bugs/revive-2-resume-refuses-a-backup-after-busy-snapshots.md)
 - revive-3: [A replica that was rolled back across an add and a removal waited for good](bugs/revive-3-rollback-across-an-add-and-a-removal.md)
