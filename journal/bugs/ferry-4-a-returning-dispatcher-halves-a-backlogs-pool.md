@@ -31,5 +31,5 @@ The newcomer's share of the backlog crosses the links once more and is checked a
 
 ## What remains
 
-A backlog of minutes takes a while to move, and meanwhile the newcomer's quotes do not count the part that is still to come. Gateways of 71001ba move nothing.
-In both cases accepted payments could expire. Both follow from the design: neither was run, and neither has an expected failure.
+A backlog takes a while to move, and meanwhile the newcomer's quotes do not count the part that is still to come. That was foreseen here, and then shown as [return-1](return-1-a-returning-dispatcher-promises-before-its-backlog-comes.md).
+Gateways of 71001ba move nothing, so payments that they accepted could expire. That follows from the design, and was not run.

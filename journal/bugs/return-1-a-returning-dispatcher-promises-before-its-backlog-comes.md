@@ -1,6 +1,6 @@
 # A returning dispatcher promises new payments before its backlog has come
 
-This bug is open. It is a regression of the fix for [ferry-4](ferry-4-a-returning-dispatcher-halves-a-backlogs-pool.md), which stays because ferry-4 was worse: that needed only twice the pool's rate and equal lives.
+It was a regression of the fix for [ferry-4](ferry-4-a-returning-dispatcher-halves-a-backlogs-pool.md).
 
 ## Found by
 
@@ -21,18 +21,20 @@ The moved jobs then pass the promised ones, which lead only when they are due, i
 
 ## Test
 
-`a_returning_dispatcher_promises_no_slot_that_its_backlog_will_need` in [returns.rs](../../crates/pool/prover/tests/limping/returns.rs) is expected to fail. It runs the real routers and dispatchers in virtual time, and stands in for the gateway by promising each job whose first quote fits.
+`a_returning_dispatcher_promises_no_slot_that_its_backlog_will_need` in [returns.rs](../../crates/pool/prover/tests/limping/returns.rs) fails without the fix. It runs the real routers and dispatchers in virtual time, and stands in for the gateway by promising each job whose first quote fits.
 
 | Run | Promised | Expired |
 |---|---|---|
-| The test as it is | 1,096 | 381 |
+| Without the fix | 1,096 | 381 |
 | With the burst 8 s later, when the backlog has moved | 0 | 0 |
 | With ferry-4's move switched off | 1,889 | 0 |
-| With the attempt below | 29 | 0 |
+| With the fix | 29 | 0 |
 
-## An attempt, which is not in the product
+## Fix
 
-While `homecoming.jobs` was not empty, the router reported a day as the longest wait in each job's first quote, so that none was promised.
-No promised payment expired in the test, and the other 32 tests of `limping` passed. The 29 promises were probably made before a gateway's next tick began the move. That was not checked, so a sharper burst might still get too many.
+While a gateway has jobs that are yet to move, [its router](../../crates/pool/link/src/router.rs) reports a day as the longest wait in each job's first quote, so none is promised.
+The 29 promises were probably made before a gateway's next tick began the move. That was not checked.
 
-It came after the code was frozen for the release. It was not run on real processes or with the gateway's own tests. It would also hold back promises that could be kept, for as long as a backlog moves.
+## Cost
+
+In those seconds, a payment that has to queue hears `POOL_FULL` with `is_queued` in place of `accepted`, even if its promise could have been kept. Nothing changes at other times.

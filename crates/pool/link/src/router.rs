@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
 use std::time::Duration;
 
 use tally_protocol::Hash;
@@ -16,7 +17,8 @@ use crate::homecoming::Homecoming;
 use crate::recalls::Recalls;
 use crate::wire::{self, WHOLE_SHARE, from_gateway::Message as Sent, to_gateway::Message as Heard};
 use crate::{
-    Cause, Command, Event, Job, JobId, Maker, Outlook, Reference, Refusal, Start, Time, route,
+    Cause, Command, Event, Job, JobId, Maker, NEVER_FITS, Outlook, Reference, Refusal, Start, Time,
+    route,
 };
 
 /// A job of more bytes would hold up those behind it for a noticeable time.
@@ -136,11 +138,16 @@ impl Router {
         match message.message {
             Some(Heard::Queued(queued)) => {
                 if let Some(tracked) = self.jobs.get_mut(&queued.job) {
-                    tracked.was_queued = true;
+                    let is_new = !mem::replace(&mut tracked.was_queued, true);
+                    // Jobs that are yet to move will pass it, and its quote leaves them out.
+                    let longest_wait = match is_new && !self.homecoming.jobs.is_empty() {
+                        true => NEVER_FITS,
+                        false => Duration::from_micros(queued.longest_wait_us),
+                    };
                     self.tell(Event::Queued {
                         job: queued.job,
                         wait: Duration::from_micros(queued.wait_us),
-                        longest_wait: Duration::from_micros(queued.longest_wait_us),
+                        longest_wait,
                     });
                 }
             }

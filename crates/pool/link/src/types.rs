@@ -14,6 +14,9 @@ pub use tally_protocol::Reference;
 /// wait for a block.
 pub const COMMIT_MARGIN: Duration = tally_timing::HICCUP.saturating_mul(3);
 
+/// A longest wait far beyond any patience, however often that is renewed.
+pub const NEVER_FITS: Duration = Duration::from_secs(24 * 3600);
+
 /// The longest wait for its proof with which a job may be promised. Quotes run a quarter short, and
 /// the rest is for a failover and the commit. A promised job that has waited so long goes first.
 pub fn longest_promise(time_left: Duration) -> Duration {

@@ -12,15 +12,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tally_pool_link::longest_promise;
+use tally_pool_link::{NEVER_FITS, longest_promise};
 
 use super::queue::Rank;
 use super::{ByClass, Class, Dispatcher, JobKey, LinkId, Time};
 
 /// While a claim is due, one proof in this many may go to a claim.
 const DUE_CLAIM_EVERY: u32 = 8;
-/// Far beyond any patience, however often that is renewed.
-const NEVER_FITS: Duration = Duration::from_secs(24 * 3600);
 
 /// Jobs by when they are due, and by arrival.
 type ByDue = BTreeMap<(Time, u64), JobKey>;

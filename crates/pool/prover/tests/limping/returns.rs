@@ -156,7 +156,6 @@ fn a_backlog_keeps_the_whole_pool_when_a_dispatcher_returns_in_an_overload() {
 
 /// The backlog is of 75 s. A burst with 30 s to live comes as soon as the dispatcher has slots.
 #[test]
-#[should_panic(expected = "promised payments expired")]
 fn a_returning_dispatcher_promises_no_slot_that_its_backlog_will_need() {
     let mut world = World::new(2, 10);
     world.run(secs(2));
