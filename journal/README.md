@@ -242,6 +242,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - client-13: [A restored wallet called 1 a full payment of 900](bugs/client-13-restored-wallet-passes-an-underpayment.md)
 - client-14: [`--on-device` sent witnesses to the pool in silence](bugs/client-14-on-device-sends-witnesses-silently.md)
 - client-15: [A history cursor from before a loss of blocks skipped payments that survived](bugs/client-15-history-cursor-across-a-loss.md)
+- coda-1: [A gateway with no backlog promises while another's is moving](bugs/coda-1-a-gateway-with-no-backlog-still-promises.md)
 - core-1: [One flipped bit in the leader's checkpoint kept every other replica from being rebuilt](bugs/core-1-damaged-checkpoint-is-sent.md)
 - core-2: [One replica's wrong date, and then a restart, set the chain clock wrong for good](bugs/core-2-one-wrong-date-moves-the-chain-clock.md)
 - core-3: [An unreadable sector in the ledger or the log kept a replica from ever starting](bugs/core-3-unreadable-sector-is-not-repaired.md)

@@ -31,4 +31,9 @@ We read each new test since 5a1d0032. We ran 37 new or changed end-to-end tests 
 - **The limping leader's test needs some CPU.** The replica must catch up while it is still frozen, as it always had to. With 24 networks on 8 cores and a load near 400, it did not in 1 run of 60, and in 1 of 30 before this review's change.
   We left that demand as it is. It passed 30 runs of 30 with ten at once on 4 cores, and 12 of 12 with four networks at once on 2.
 
-The model that reviewed also wrote the mend of the limping leader's test and the fix of tests-6. No other model has read those two.
+The model that reviewed also wrote the mend of the limping leader's test and the fix of tests-6. The model that led the fixes read both, and found that mend stricter. A tester then [tried tests-6](fresh-tests/named-replicas-and-statements.md).
+
+## After 10c127de
+
+- finale-2's fix split `a_stolen_node_is_replaced…`, and its replica's case is now expected to fail. [Another model found the rest as strict](fresh-tests/replicas-that-answer.md#the-commits-change-to-blindrs). latch-1's two cases with the program of 447d41e went with that fix.
+- operator-15's expected failure and return-1's test each moved their steps into a function that a second test shares, and return-1's is no longer expected to fail. Nobody else has read those.

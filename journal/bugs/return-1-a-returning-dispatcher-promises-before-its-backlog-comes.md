@@ -37,4 +37,8 @@ The 29 promises were probably made before a gateway's next tick began the move. 
 
 ## Cost
 
-In those seconds, a payment that has to queue hears `POOL_FULL` with `is_queued` in place of `accepted`, even if its promise could have been kept. Nothing changes at other times.
+In those seconds, a payment that has to queue hears `POOL_FULL` with `is_queued` in place of `accepted`, even if its promise could have been kept. It hears the same if it is sent again after the move, and stays for its outcome.
+
+## What remains
+
+On real processes the find's script then lost none in four runs of four. But [a gateway with no backlog of its own still promises](coda-1-a-gateway-with-no-backlog-still-promises.md).

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_timing::PROOF;
 
-use crate::world::{Fault, World};
+use crate::world::{Fault, GATEWAYS, World};
 use crate::{PROVERS, assert_calm, secs, slow_link};
 
 const PAUSE_AT: u64 = 4;
@@ -155,14 +155,13 @@ fn a_backlog_keeps_the_whole_pool_when_a_dispatcher_returns_in_an_overload() {
 }
 
 /// The backlog is of 75 s. A burst with 30 s to live comes as soon as the dispatcher has slots.
-#[test]
-fn a_returning_dispatcher_promises_no_slot_that_its_backlog_will_need() {
+fn burst_at_a_return(gateways_with_a_backlog: usize) {
     let mut world = World::new(2, 10);
     world.run(secs(2));
     world.set_fault(0, Fault::Frozen);
-    world.rate = 3000;
+    (world.rate, world.live_gateways) = (3000, gateways_with_a_backlog);
     world.run(secs(5));
-    world.rate = 0;
+    (world.rate, world.live_gateways) = (0, GATEWAYS);
     world.set_fault(0, Fault::None);
     world.run(PROOF / 20);
     while world.slots()[0] == 0 {
@@ -177,4 +176,15 @@ fn a_returning_dispatcher_promises_no_slot_that_its_backlog_will_need() {
     assert_eq!(expired, 0, "promised payments expired, of {promised}");
     let is_proved = |job: &u64| world.waits[*job as usize].1.is_some();
     assert!(world.promised.iter().all(is_proved));
+}
+
+#[test]
+fn a_returning_dispatcher_promises_no_slot_that_its_backlog_will_need() {
+    burst_at_a_return(GATEWAYS);
+}
+
+#[test]
+#[should_panic(expected = "promised payments expired")]
+fn a_gateway_with_no_backlog_promises_no_slot_that_anothers_will_need() {
+    burst_at_a_return(1);
 }
