@@ -1,11 +1,11 @@
 # The independent check on one machine
 
-**None of the six runs has passed whole.** No run found money lost or spent twice.
-In [the last](#run-6-on-72cfdfea), at a third of the load, the independent client found no violation, and the benchmark's audit failed on outcomes that came up to 1.5 s late while its own generator was later still.
+**None of the eight runs has passed whole.** No run found money lost or spent twice.
+In [the last](#runs-7-and-8-on-2f7c8e72-and-cd516aff), on the final program and at a third of the load, the independent client found no violation. The benchmark's audit failed on outcomes that came up to 12 s late after an outage.
 Three earlier runs broke the limits on time on a machine that was starved by other work, and [another](#runs-4-and-5-on-f36c083a) led to changes in the product and the harness.
 A separate run aimed at `JOB_GOES_ON` found a bug in the product.
 
-Models that did not write the product made the first five runs, and the one that led the fixes made the sixth. None changed a check, limit or seed. The first also read the gateway's code for rivals, to trace `JOB_GOES_ON`.
+Models that did not write the product made the first five runs, and the one that led the fixes made the last three. None changed a check, limit or seed. The first also read the gateway's code for rivals, to trace `JOB_GOES_ON`.
 
 ## Two findings of [the last round](independent-check-5.md)
 
@@ -131,8 +131,31 @@ No process crashed, and no alarm was left.
 
 - **Every late outcome was a commit.** All but 30 fell just after the outage of the replicas, when the generator was at its latest. Those 30 followed the kill of every gateway, and were up to 1.2 s late while the generator was up to 0.9 s late.
   The generator is the likely cause, but a slowness of the product could hide behind it, so the failure stands.
-  [It ran all its phones on one thread](bugs/bench-1-generator-is-late-after-an-outage.md). That is mended, and the check was not run again.
+  [It ran all its phones on one thread](bugs/bench-1-generator-is-late-after-an-outage.md). That is mended.
 - **Every unpaid tap was made within 10 s of the outage's start.** A payment has 20 s, so this is what is left of [record-1](bugs/record-1-outcomes-come-late-after-an-outage.md).
+
+## Runs 7 and 8, on 2f7c8e72 and cd516aff
+
+**Both fail on `unresolved_payments` alone, and three of the four networks did worse than in run 6.** Both ran at `--scale 0.1` on 24 hardware threads, while builds and other tests used the other 8 for much of the time.
+In run 8 the 24 were 65 to 85% busy, and up to 97% in the seconds after each outage. One sample of run 7 showed about 94%. No process crashed, and no alarm was left.
+
+| | 7: five | Changing | 8: five | Changing |
+|---|---|---|---|---|
+| Transactions replayed | 1,356,289 | 1,352,375 | 1,381,896 | 1,391,465 |
+| The client's calls | 417,657 | 424,006 | 595,421 | 605,474 |
+| The client's violations, of any check | 0 | 0 | 0 | 0 |
+| The longest gap in payments; the longest hold, s | 3.02; 2.83 | 2.82; 3.05 | 3.16; 2.88 | 1.71; 1.54 |
+| `unresolved_payments`. The audit's other counts were 0 | **13,184** | **17,690** | **15,837** | **28** |
+| The latest of those, s past its limit | 11.5 | 14.8 | 12.1 | 0.9 |
+| Seconds of 740 in which the generator was over 100 ms late; its worst, s | 41; 0.6 | 38; 1.2 | 26; 0.9 | 10; 0.4 |
+| Taps unpaid, of 724,000 | 1,050 | 2,582 | 2,703 | 36 |
+| Those that had heard "accepted" | 1,010 | 2,522 | 2,663 | 9 |
+| Longest stall of blocks, s | 21.4 | 21.8 | 21.7 | 18.6 |
+
+- **All but five of the late outcomes fell due just after the outage of the replicas**, and each was learnt in the end. Every unpaid tap was made during that outage or in the second before it. In the three bad cases blocks stopped for longer than the 20 s that a payment has, which is [record-1](bugs/record-1-outcomes-come-late-after-an-outage.md).
+- **The generator no longer explains the lateness.** It was at most 1.2 s late. For several seconds after the outage, commits fell far below the load and the servers' status pages often went unanswered.
+- **The cause was not traced.** The generator's new threads now deliver the rush at once, and take more of the same cores, so the servers may simply have been starved. A fault of the product, old or from the fixes since 72cfdfea, is not ruled out.
+  The same load on one network of an idle machine [audited clean](bugs/bench-1-generator-is-late-after-an-outage.md#measured) after such an outage, but on older code and without this check's links and client.
 
 ## What the runs do not show
 

@@ -42,7 +42,7 @@ In the last of those runs the machine's CPUs waited 254 s for the host's. In the
 ## What remains
 
 At the full peak the generator has a thread for each core, and it and the cluster keep 27 or 28 of the 32 busy, averaged over a second. We infer that it lacks cores in the first moments of the rush.
-We had no larger machine to show that on. The independent check was not run again.
+We had no larger machine to show that on. [The independent check](../independent-check-6.md#runs-7-and-8-on-2f7c8e72-and-cd516aff) still fails after its outage, with a generator that is far less late.
 This remainder has no expected failure: on a shared or smaller machine the generator would be late for other reasons.
 
 ## Ruled out
