@@ -1,4 +1,4 @@
-"""The README's known issues are the bugs that have tests."""
+"""The bugs in docs/known-issues.md are those that have tests."""
 
 import importlib
 import re
@@ -11,11 +11,11 @@ RUST_TEST = re.compile(r"\[test\]\((.*?)\)")
 
 
 def known_issues() -> list[tuple[str, str]]:
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    return re.findall(r"^\| ([a-z]+-\d+) \| (.*)", section, re.MULTILINE)
+    page = (ROOT / "docs/known-issues.md").read_text()
+    return re.findall(r"^\| ([a-z]+-\d+) \| (.*)", page, re.MULTILINE)
 
 
-def test_the_cases_are_those_that_the_readme_names() -> None:
+def test_the_cases_are_those_that_the_page_names() -> None:
     modules = [importlib.import_module(path.stem) for path in HERE.glob("test_*.py")]
     cases = [case for it in modules for name, case in vars(it).items() if name.startswith("test_")]
     marks = [mark for case in cases for mark in getattr(case, "pytestmark", [])]
@@ -31,4 +31,4 @@ def test_the_cases_are_those_that_the_readme_names() -> None:
 def test_each_link_to_a_rust_test_has_one_that_is_expected_to_fail() -> None:
     links = Counter(path for _, text in known_issues() for path in RUST_TEST.findall(text))
     for path, count in links.items():
-        assert (ROOT / path).read_text().count("#[should_panic") == count, path
+        assert (ROOT / "docs" / path).read_text().count("#[should_panic") == count, path
