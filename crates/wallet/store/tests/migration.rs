@@ -1,4 +1,4 @@
-//! What releases dcd3bff and 447d41e wrote, in `release-1/` and `release-2/`: a wallet under the
+//! What releases 0.1.0, 0.2.0 and 0.4.0 wrote, in `release-N/`: a wallet under the
 //! passphrase "sesame", its `history --json`, and the receipt of its payment "rent".
 
 use std::{
@@ -37,6 +37,25 @@ fn open(path: &Path, release: &str, file: &str) -> (Book, Vec<Value>, String) {
     let proof = book.payment_proof(&Key::new("rent").unwrap()).unwrap();
     assert_eq!(proof.to_json(), printed.trim_end());
     (book, old, printed)
+}
+
+#[test]
+fn a_wallet_of_version_7_opens_whole_with_and_without_a_passphrase() {
+    for (file, passphrase) in [("wallet-7", None), ("wallet-7-sealed", Some("sesame"))] {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("wallet");
+        let history = open(&path, "release-4", file).0.history().unwrap();
+        let store = Store::open(&path, passphrase).unwrap();
+        let (book, saved) = (store.book(), store.load().unwrap());
+        assert_eq!(book.history().unwrap(), history);
+        let sums = book.balance().unwrap();
+        assert_eq!([sums.balance, sums.revocable], [1167, 7]);
+        assert_eq!([sums.reclaimable, sums.set_aside], [20, 40]);
+        assert_eq!(saved.keys.address(), book.address().unwrap());
+        assert_eq!(saved.orders[0].order.key.as_str(), "gas");
+        let requested = book.requested("order-17").unwrap().unwrap();
+        assert_eq!(requested.settled_by, Some(requested.payments[0].note));
+    }
 }
 
 #[test]

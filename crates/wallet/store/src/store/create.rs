@@ -22,7 +22,7 @@ use super::{
     book::pages,
     counts,
     lock::Lock,
-    migrate::{ADDED_IN_4, ADDED_IN_5, ADDED_IN_6, ADDED_IN_7},
+    migrate::{ADDED_IN_4, ADDED_IN_5, ADDED_IN_6, ADDED_IN_7, ADDED_IN_8},
     rows::{Mark, Memory},
     vault::{Cipher, Vault},
     write::{SAFE_WRITES, put, put_keys, put_network},
@@ -111,6 +111,7 @@ impl Unpublished {
         changes.execute_batch(ADDED_IN_5)?;
         changes.execute_batch(ADDED_IN_6)?;
         changes.execute_batch(ADDED_IN_7)?;
+        changes.execute_batch(ADDED_IN_8)?;
         counts::begin(&changes)?;
         put_network(&changes, network)?;
         put(&changes, "address", &keys.address())?;

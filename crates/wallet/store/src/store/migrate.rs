@@ -1,5 +1,6 @@
-//! Brings a wallet file of version 3 to 6 up to date, whole or not at all. It needs no passphrase.
+//! Brings a wallet file of version 3 to 7 up to date, whole or not at all. It needs no passphrase.
 
+mod eight;
 mod look_ups;
 
 use std::{path::Path, time::Duration};
@@ -10,6 +11,7 @@ use tally_config::files::with_checksum;
 use tally_kernel::Note;
 use tally_protocol::{Genesis, Hash, IntentId};
 
+pub(super) use self::eight::ADDED_IN_8;
 use super::{
     Book, Commit, Fate, VERSION,
     book::pages,
@@ -79,11 +81,11 @@ pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(
     if version == VERSION {
         return Ok(());
     }
-    if version == 6 {
+    if version >= 6 {
         let book = Book::connect(path, Some(pages::checking()))?;
         book.connection.execute_batch(SAFE_WRITES)?;
         let changes = book.connection.unchecked_transaction()?;
-        migrate_to_7(&book)?;
+        migrate_from_6(&book, version)?;
         return Ok(changes.commit()?);
     }
     plain.check_indexes()?;
@@ -104,7 +106,7 @@ pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(
     db.execute_batch(ADDED_IN_6)?;
     look_ups::index_notes(book)?;
     payouts::name_earlier_ones(book)?;
-    migrate_to_7(book)?;
+    migrate_from_6(book, version)?;
     put(db, UNCHECKED, &())?;
     changes.commit()?;
     match book.setting("keys")? {
@@ -113,11 +115,15 @@ pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(
     }
 }
 
-fn migrate_to_7(book: &Book) -> Result<(), Error> {
+/// The steps of a file whose pages have checksums. `version` is the one that it was found with.
+fn migrate_from_6(book: &Book, version: u32) -> Result<(), Error> {
     let db = &book.connection;
-    db.execute_batch(ADDED_IN_7)?;
+    if version < 7 {
+        db.execute_batch(ADDED_IN_7)?;
+        payouts::owe_earlier_marks(book)?;
+    }
+    eight::migrate_to_8(book)?;
     counts::begin(db)?;
-    payouts::owe_earlier_marks(book)?;
     Ok(db.pragma_update(None, "user_version", VERSION)?)
 }
 

@@ -51,7 +51,7 @@ use crate::{
     shell::{CutOff, Listed, SystemClocks},
 };
 
-const VERSION: u32 = 7;
+const VERSION: u32 = 8;
 /// "TLYW", which marks the database as a wallet.
 const APPLICATION_ID: u32 = 0x544c_5957;
 

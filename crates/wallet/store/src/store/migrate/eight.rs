@@ -1,0 +1,14 @@
+//! The step from version 7 to version 8.
+
+use crate::{Book, Error};
+
+/// New files get this too. A table that must not lose rows belongs in [`counts`](crate::store::counts).
+pub const ADDED_IN_8: &str = "
+    CREATE TABLE uncertain (key TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
+    CREATE TABLE unverified_notes (position INTEGER PRIMARY KEY) STRICT;
+";
+
+/// It runs inside the migration's transaction, and has no keys.
+pub fn migrate_to_8(book: &Book) -> Result<(), Error> {
+    Ok(book.connection.execute_batch(ADDED_IN_8)?)
+}
