@@ -23,6 +23,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [A wallet after a restore that lost blocks](wallet-lost-blocks.md)
 - [Paying once](wallet-payments.md)
 - [Payouts from spreadsheets](wallet-payouts.md)
+- [Reading a payroll without guessing](payroll-reading.md)
 - [Why large payouts and claims were far from their floor](wallet-pipeline.md)
 - [Records, restores and rotation](wallet-records.md)
 - [The wallet's rules for version 2](wallet-rules.md)

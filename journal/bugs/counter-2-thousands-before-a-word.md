@@ -1,5 +1,7 @@
 # 25,000/month paid 25, and 13月薪 was refused
 
+The part that this entry leaves open is closed in [Reading a payroll without guessing](../payroll-reading.md).
+
 ## Found by
 
 A model that tested the wallet and its HTTP API, on real processes.

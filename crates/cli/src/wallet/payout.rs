@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use tally_wallet::{
     OpenWallet,
-    payout::{Name, Payout, read_sheet},
+    payout::{Name, Payout, parse_amount, read_sheet},
 };
 
 use super::open::WalletArgs;
@@ -21,6 +21,9 @@ pub struct Args {
     /// Pay rows that were cancelled, or that another payout has paid in the last three days.
     #[arg(long, requires = "key")]
     again: bool,
+    /// Pay nothing unless all the file's payments come to this sum, in minor units.
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, allow_negative_numbers = true)]
+    total: Option<u64>,
     /// Check the file and the funds, and pay nothing.
     #[arg(long)]
     check: bool,
@@ -33,7 +36,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let file = args.file.display();
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
     let network = wallet.book()?.network()?.genesis.network();
-    let rows = read_sheet(&bytes, &args.encoding, &network);
+    let rows = read_sheet(&bytes, &args.encoding, args.total, &network);
     let rows = rows.with_context(|| format!("nothing was paid from {file}"))?;
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} paid, {eta} left")?;

@@ -26,7 +26,7 @@ fn fill(text: &str) -> String {
 }
 
 fn read(bytes: &[u8], encoding: &str) -> Result<Vec<Payment>, SheetError> {
-    let rows = read_sheet(bytes, encoding, &NETWORK)?;
+    let rows = read_sheet(bytes, encoding, None, &NETWORK)?;
     Ok(rows.into_iter().map(|row| row.payment).collect())
 }
 
@@ -60,6 +60,11 @@ fn an_amount_with_one_reading_is_read_and_any_other_is_refused() {
         "1.250.000",
         "1\u{a0}250\u{a0}000",
         "1'250'000",
+        "1250000.0",
+        "1250000,0",
+        "1,250,000.0",
+        "１２５００００",
+        "１，２５０，０００",
     ] {
         assert_eq!(parse_amount(text), Ok(1_250_000), "{text}");
     }
@@ -73,6 +78,11 @@ fn an_amount_with_one_reading_is_read_and_any_other_is_refused() {
         "1.25E+06",
         "1,250.000",
         "12 50",
+        "1250000.00",
+        "1.250.0",
+        "12²",
+        "１２．５０",
+        ".0",
     ] {
         assert_eq!(parse_amount(text), Err(AmountError::Ambiguous(text.into())));
     }
@@ -184,9 +194,7 @@ fn a_bad_payroll_names_the_row_and_the_cause() {
         assert!(error.to_string().starts_with(message), "{error}");
     }
     let counted: String = (1..300).map(|row| format!("@1,5,{row}\n")).collect();
-    for rows in [&counted, "@1,1250,45\n@2,7,1042"] {
-        sheet(&format!("address,amount,memo\n{rows}")).unwrap();
-    }
+    sheet(&format!("address,amount,memo\n{counted}")).unwrap();
     assert_eq!(sheet("@1,5\n"), Err(SheetError::NoHeader));
     let message = |text| sheet(text).unwrap_err().to_string();
     assert!(message("@1,5\naddress,amount\n@2,5").starts_with("row 1: an address stands above"));
@@ -255,8 +263,9 @@ fn a_number_after_an_amount_is_a_memo_where_it_cannot_be_the_amounts_end() {
         ("@1,1,\"250\" ", "250"),
         ("@1,\"1\",250", "250"),
         ("@1,1,2500", "2500"),
-        ("@1,1,12 May", "12 May"),
-        ("@1,1,25\n@2,1,1000", "25"),
+        ("@1,1,2027-05 salary", "2027-05 salary"),
+        ("@1,1,30.04.27", "30.04.27"),
+        ("@1,1,5/1/2027 9:00", "5/1/2027 9:00"),
         ("@1,1,1\n@2,1,2", "1"),
         ("@1,1,a 5\" nail", "a 5\" nail"),
     ] {
@@ -264,6 +273,7 @@ fn a_number_after_an_amount_is_a_memo_where_it_cannot_be_the_amounts_end() {
         assert_eq!((first.amount, first.memo.as_str()), (1, memo));
     }
     assert_eq!(sheet("address;amount;memo\n@1;1;250").unwrap()[0].amount, 1);
+    assert_eq!(sheet("amount,memo,address\n1,250,@1").unwrap()[0].amount, 1);
 }
 
 #[test]
@@ -349,86 +359,82 @@ fn numbers_that_happen_to_follow_each_other_are_no_row_numbers() {
 }
 
 #[test]
-fn a_memo_that_begins_with_a_month_or_a_year_is_no_end_of_an_amount() {
-    let read = |memo| sheet(&format!("address,amount,memo\n@1,25000,{memo}"));
-    for memo in [
-        "5月工资",
-        "12月奖金",
-        "13月薪",
-        "5月分",
-        "5월급여",
-        "26年度",
-        "26년분",
-    ] {
-        let paid = read(memo).unwrap().remove(0);
-        assert_eq!((paid.amount, &*paid.memo), (25000, memo));
-    }
-    for unit in ["50元", "50日元", "50원", "50月薪", "00월급"] {
-        assert!(read(unit).is_err(), "{unit}");
-    }
-    for thousands in [
-        "25,000月薪",
-        "1,250월급",
-        "25,000年",
-        "25,000每月工资",
-        "25,000/month",
-        "1,250inr",
-        "25,000(net)",
-    ] {
-        let row = format!("address,amount,memo\n@1,{thousands}");
-        assert!(sheet(&row).is_err(), "{thousands}");
-    }
-}
-
-#[test]
-fn a_comma_that_could_set_off_thousands_is_refused_whatever_follows_them() {
+fn a_comma_that_could_be_part_of_the_amount_is_refused_whatever_follows_its_digits() {
     let signs = (' '..='~').filter(|it| !it.is_ascii_digit() && !",\"".contains(*it));
-    for end in signs.flat_map(|it| [format!("{it}"), format!("{it}3"), format!(".5{it}34m")]) {
-        let read = |cells: String| sheet(&format!("address,amount,memo\n@1,{cells}"));
-        let why = read(format!("25,000{end}")).unwrap_err().to_string();
-        let cause = format!("row 2: 25,000{} may be one number or two", end.trim_end());
-        assert!(why.starts_with(&cause), "{why}");
-        assert_eq!(read(format!("25,\"000{end}\"")).unwrap()[0].amount, 25);
-        assert_eq!(read(format!("2500,123{end}")).unwrap()[0].amount, 2500);
+    let signs = signs.flat_map(|it| [format!("{it}"), format!("{it}3"), format!(".5{it}34m")]);
+    let words = [
+        " net", " pounds", " brutto", " €/m²", "/h", " March", "月薪", "元", "inr",
+    ];
+    for end in signs.chain(words.map(String::from)) {
+        for digits in ["5", "50", "000", "５０"] {
+            let read = |cells: String| sheet(&format!("address,amount,memo\n@1,{cells}"));
+            let why = read(format!("25,{digits}{end}")).unwrap_err().to_string();
+            let cause = format!(
+                "row 2: 25,{digits}{} may be one number or two",
+                end.trim_end()
+            );
+            assert!(why.starts_with(&cause), "{why}");
+            assert_eq!(read(format!("25,\"{digits}{end}\"")).unwrap()[0].amount, 25);
+        }
     }
     for gross in ["$125", "€1"] {
         let shifted = sheet(&format!("address,gross,amount,memo\n@1,{gross},500,1200"));
         let why = shifted.unwrap_err().to_string();
         assert!(why.contains(",500 may be one number"), "{why}");
     }
+    let among_numbers = sheet("address,amount,memo\n@1,12,50\n@2,7,1042");
+    assert!(
+        among_numbers
+            .unwrap_err()
+            .to_string()
+            .starts_with("row 2: 12,50 may")
+    );
 }
 
 #[test]
-fn a_rate_with_a_decimal_comma_is_refused_and_a_date_is_a_memo() {
-    let read = |memo| sheet(&format!("address,amount,memo\n@1,12,{memo}"));
-    for end in ["50/h", "5 / Std.", "50 €/hour", "50 EUR/day", "50元/小时"] {
-        let why = read(end).unwrap_err().to_string();
-        assert!(why.contains("may be one number or two"), "{why}");
-    }
-    for memo in [
-        "2024 bonus",
-        "12 March",
-        "12-Mar",
-        "12/03 salary",
-        "12/Mar/2024",
-        "12 March/April",
-        "5月/6月",
-        "5月/奖金",
-        "1st half",
-        "10% bonus",
+fn a_total_that_is_given_checks_the_sum_and_so_settles_a_doubtful_comma() {
+    let file = fill("address,amount,memo\n@1,12,12 March\n@2,30,40 hours");
+    let read = |total| read_sheet(file.as_bytes(), "utf-8", Some(total), &NETWORK);
+    assert_eq!(read(42).unwrap()[1].payment.memo, "40 hours");
+    let (found, given) = (42, 4252);
+    assert_eq!(read(given), Err(SheetError::OtherTotal { found, given }));
+}
+
+#[test]
+fn a_row_of_totals_checks_the_sum_and_never_hides_a_payee() {
+    let read = |end: &str| {
+        let rows = sheet(&format!(
+            "name,address,amount,currency\nAnn,@1,100,EUR\nBo,@2,250,EUR\n{end}"
+        ));
+        rows.map(|it| it.len()).map_err(|why| why.to_string())
+    };
+    for total in [
+        "Total,,350,",
+        ",Grand total:,350,EUR",
+        "合計,,３５０",
+        ",,350",
+        "\n,SUMME,350.0",
     ] {
-        let paid = read(memo).unwrap().remove(0);
-        assert_eq!((paid.amount, &*paid.memo), (12, memo));
+        assert_eq!(read(total), Ok(2), "{total}");
     }
-}
-
-/// counter-2. The row has the shape of `12,12 March`.
-#[test]
-#[should_panic(expected = "it pays 12")]
-fn a_decimal_comma_before_any_word_is_refused() {
-    if let Ok(paid) = sheet("address,amount,memo\n@1,12,50 net") {
-        panic!("it pays {}", paid[0].amount);
+    assert_eq!(
+        read("Sales total,,350\nCy,@1,7,EUR\nSubtotal,,7\nTotal,,357"),
+        Ok(3)
+    );
+    for (end, cause) in [
+        (
+            "Total,,351",
+            "it gives a total of 351, but the payments above it come to 350",
+        ),
+        ("Sumner,,350,EUR", "the address is missing"),
+        ("Cy,TBD,350,EUR", ""),
+        (",,351", "the address is missing"),
+        (",,350\nCy,@1,7,EUR", "the address is missing"),
+    ] {
+        let why = read(end).unwrap_err();
+        assert!(why.starts_with(&format!("row 4: {cause}")), "{why}");
     }
+    assert_eq!(read("Total,@1,350,EUR"), Ok(3), "it has an address");
 }
 
 #[test]
@@ -457,6 +463,12 @@ fn a_payroll_in_two_currencies_is_refused() {
         ("Team", "", "ALL", false),
         ("memo", "", "USD", true),
         ("country", "DEU", "JPN", false),
+        ("Valutadatum", "30.04.27", "03.05.27", false),
+        ("Valuta", "30.04.27", "", false),
+        ("Valuta", "Euro", "Dollaro", true),
+        ("CurrencyCode", "Euro", "Yen", true),
+        ("Recurrence", "Monthly", "One-off", false),
+        ("Gross in local currency", "130", "320", false),
         ("team", "ALL", "OPS", false),
     ] {
         let read = sheet(&format!(

@@ -62,7 +62,7 @@ fn a_damaged_payroll_pays_no_stranger() {
     let wide = format!("\u{feff}Pay\nAmount\tAddress\n7\t{to}\n");
     let wide = wide.encode_utf16().flat_map(u16::to_le_bytes).collect();
     fuzz(&[plain.into_bytes(), wide], |bytes| {
-        let Ok(rows) = read_sheet(bytes, "utf-8", &chain.genesis().network()) else {
+        let Ok(rows) = read_sheet(bytes, "utf-8", None, &chain.genesis().network()) else {
             return false;
         };
         assert!(

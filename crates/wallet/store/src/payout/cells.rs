@@ -75,53 +75,28 @@ impl Cells {
         self.record.iter().filter(|it| it.contains(['\n', '\r']))
     }
 
-    /// Whether the comma after cell `index` could be part of a number, as in 1,250 or 12,50.
+    /// Whether the comma after cell `index` could be part of a number, as in 1,250 or 12,50. Up to three
+    /// digits follow such a comma, and then any text at all, so the text shows nothing.
     pub fn may_split_a_number(&self, index: usize) -> bool {
-        let bare = |index| (!self.quoted.contains(&index)).then(|| self.record.get(index))?;
+        let bare = |index| (!self.quoted.contains(&index)).then(|| self.get(index));
         let (Some(left), Some(right)) = (bare(index), bare(index + 1)) else {
             return false;
         };
-        let (left, right) = (left.trim(), right.trim());
-        let digits = right.bytes().take_while(u8::is_ascii_digit).count();
-        let first_group = left.trim_start_matches(|it: char| !it.is_ascii_digit());
-        left.ends_with(|it: char| it.is_ascii_digit())
-            && !left.contains(char::is_alphabetic)
-            && match digits {
-                1 | 2 => {
-                    is_unit(without_rate(&right[digits..])) && !is_date(right.split_at(digits))
-                }
-                // Any text at all can follow a number, so none shows that these are no thousands.
-                3 => first_group.len() <= 3,
-                _ => false,
-            }
+        let digits = right.chars().take_while(|it| it.is_numeric()).count();
+        left.ends_with(char::is_numeric)
+            && (1..=3).contains(&digits)
+            && !is_date(left)
+            && !is_date(right)
     }
 }
 
-/// Whether the number is a month or a year, as in 5月工资, or 13月薪 for a bonus. No currency begins so.
-fn is_date((number, text): (&str, &str)) -> bool {
-    let (text, is_month) = (text.trim_start(), matches!(number.parse(), Ok(1..=16)));
-    text.starts_with(['年', '년']) || (is_month && text.starts_with(['月', '월']))
-}
-
-/// What stands before the slash of a rate, as in €/h. A date such as 12/03 or 12/Mar/2024 is none.
-fn without_rate(text: &str) -> &str {
-    match text.split_once('/') {
-        Some((unit, per)) if !per.contains(char::is_numeric) => unit.trim_end(),
-        _ => text,
-    }
-}
-
-/// Whether `text` is nothing, or may stand after an amount: a sign such as €, or a code such as EUR.
-fn is_unit(text: &str) -> bool {
-    let text = text.trim_start();
-    let is_code = text.len() == 3 && text.bytes().all(|it| it.is_ascii_uppercase());
-    let word = text.trim_end_matches('.').to_lowercase();
-    // Most abbreviations, such as Kč, руб or 円, are this short, and so are few memos.
-    let is_short = word.chars().count() <= 3 && !word.contains(char::is_numeric);
-    let is_local = is_short && (!word.is_ascii() || word.contains('$'));
-    let words = [
-        "kr", "euro", "euros", "eur", "usd", "gbp", "chf", "dollar", "dollars", "yen", "fr", "ft",
-        "lei", "rs", "rp", "rm", "tl",
-    ];
-    is_code || is_local || words.contains(&&*word) || !text.contains(char::is_alphanumeric)
+/// Whether the cell begins with three numbers and one mark between them, as in 30.04.27. No part of an
+/// amount that has a comma in it can look so.
+fn is_date(cell: &str) -> bool {
+    let first_word = cell.split_whitespace().next().unwrap_or_default();
+    let is_part =
+        |it: &str| matches!(it.len(), 1 | 2 | 4) && it.bytes().all(|it| it.is_ascii_digit());
+    ['.', '/', '-']
+        .into_iter()
+        .any(|mark| first_word.split(mark).count() == 3 && first_word.split(mark).all(is_part))
 }

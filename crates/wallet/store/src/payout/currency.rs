@@ -2,9 +2,9 @@
 
 use super::cells::Cells;
 
-/// Parts of a header that names the currency, in the languages that spreadsheets most often come in.
+/// How a word ends that names the currency, in the languages that spreadsheets most often come in.
 const HEADERS: [&str; 12] = [
-    "currenc", "ccy", "währung", "waehrung", "devise", "moneda", "moeda", "divisa", "valuta",
+    "currency", "ccy", "währung", "waehrung", "devise", "moneda", "moeda", "divisa", "valuta",
     "waluta", "通貨", "币种",
 ];
 const SHORT_HEADERS: [&str; 2] = ["cur", "curr"];
@@ -35,14 +35,16 @@ pub(super) fn find_second_currency(header: &Cells, rows: &[Cells]) -> Option<(us
         let is_word = |cell: &str| TEXT_HEADERS.contains(&name) && WORDS.contains(&cell);
         // In small letters, a code may be a name such as Bob.
         let is_plain = |cell: &str| is_currency(cell) && !cell.contains(char::is_lowercase) && !is_word(cell);
-        let is_named = HEADERS.iter().any(|it| name.contains(it))
-            || SHORT_HEADERS.contains(&name)
+        // A value date or a sum "in local currency" stands under such a header too.
+        let has_numbers = cells.clone().any(|(_, it)| it.contains(char::is_numeric));
+        let is_of_currencies = (names_currency(name) && !has_numbers)
             || cells.clone().all(|(_, it)| it.is_empty() || is_plain(it));
-        // Where only the foreign rows are marked, an empty cell is a currency too.
-        let mut cells = cells.filter(|(_, cell)| is_named || !cell.is_empty());
-        if !is_named && !cells.clone().all(|(_, cell)| is_currency(cell)) {
+        let has_only_codes = cells.clone().all(|(_, it)| it.is_empty() || is_currency(it));
+        if !has_only_codes && !names_currency(name) {
             return None;
         }
+        // Where only the foreign rows are marked, an empty cell is a currency too.
+        let mut cells = cells.filter(|(_, cell)| is_of_currencies || is_currency(cell));
         let (first_row, first) = cells.next()?;
         let (row, other) = cells.find(|(_, cell)| !cell.eq_ignore_ascii_case(first))?;
         let [first, other] = [first, other].map(|cell| match cell {
@@ -50,10 +52,21 @@ pub(super) fn find_second_currency(header: &Cells, rows: &[Cells]) -> Option<(us
             named => format!("{named:?}"),
         });
         let why = format!(
-            "it is in {other} and row {first_row} is in {first}, but all amounts are paid in the ledger's one currency"
+            "it is in {other} and row {first_row} is in {first}, but all amounts are paid in the ledger's one currency. If the column {:?} does not give the amount's currency, remove it",
+            header.get(column)
         );
         Some((row, why))
     })
+}
+
+fn names_currency(header: &str) -> bool {
+    let mut words = header.split(|it: char| !it.is_alphabetic());
+    let is_the_word = |word: &str| {
+        HEADERS
+            .iter()
+            .any(|it| word.trim_end_matches("code").ends_with(it))
+    };
+    SHORT_HEADERS.contains(&header) || words.any(is_the_word)
 }
 
 fn is_currency(cell: &str) -> bool {

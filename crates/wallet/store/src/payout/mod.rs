@@ -10,6 +10,7 @@ mod sheet;
 mod standing;
 #[cfg(test)]
 mod tests;
+mod totals;
 
 use std::{collections::VecDeque, sync::Arc};
 

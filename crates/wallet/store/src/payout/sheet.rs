@@ -12,6 +12,7 @@ use super::{
     cells::{self, Cells},
     currency::find_second_currency,
     parse_amount,
+    totals::{Sums, is_labelled},
 };
 use crate::{MAX_ORDERS, OrderError, Payment, PaymentRequest, RequestError};
 
@@ -19,6 +20,7 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many rows.
 const TITLE_ROWS: usize = 50;
 const PROBLEMS_SHOWN: usize = 20;
+const NO_ADDRESS: &str = "the address is missing: if this is a total, write \"Total\" in its place";
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Row {
@@ -37,6 +39,8 @@ pub enum SheetError {
     Empty,
     #[error("the file has over {MAX_ORDERS} payments")]
     TooLong,
+    #[error("the file's payments come to {found}, and the total that was given is {given}")]
+    OtherTotal { found: u128, given: u64 },
     #[error("{0}")]
     Rows(Problems),
 }
@@ -64,23 +68,24 @@ struct Columns {
     address: usize,
     amount: usize,
     memo: Option<usize>,
-    splits: Splits,
+    /// Whether a number with a comma in it could pass for two cells.
+    may_split_numbers: bool,
 }
 
-/// Which amounts with a comma in them could pass for two cells.
-#[derive(Clone, Copy)]
-enum Splits {
-    None,
-    /// As in 1,250.
-    Thousands,
-    /// Also as in 12,50.
-    Any,
+/// What a row of the file is.
+enum Line {
+    Payment(Payment),
+    Total(u64),
+    /// An amount with no address and no other text.
+    Amount(u64),
 }
 
 /// Checks every row. `encoding` is a label such as `utf-8`, and a byte-order mark overrides it.
+/// The payments must come to `total`, if that is given.
 pub fn read_sheet(
     bytes: &[u8],
     encoding: &str,
+    total: Option<u64>,
     network: &NetworkId,
 ) -> Result<Vec<Row>, SheetError> {
     let known = Encoding::for_label(encoding.as_bytes());
@@ -107,60 +112,75 @@ pub fn read_sheet(
         false => !cells.iter().all(str::is_empty),
     };
     let records = cells::rows(&text, delimiter).filter(wanted);
-    let records: Vec<_> = records.take(MAX_ORDERS + 1).collect();
+    let mut records: Vec<_> = records.take(MAX_ORDERS + 1).collect();
     if records.len() > MAX_ORDERS {
         return Err(SheetError::TooLong);
     }
-    if delimiter == b',' {
-        columns.splits = splits_before(&records, columns.amount + 1);
-    }
-    let second_currency = find_second_currency(&columns.header, &records);
-    let read = |cells: Cells| {
-        let number = cells.number;
-        let payment = match number < header_row {
-            true => Err("an address stands above the header row".to_owned()),
-            false => columns.payment(&cells, garbled, network),
-        };
-        let row = payment.map(|payment| Row { number, payment });
-        row.map_err(|why| (number, why))
+    // A split would change the sum, and would push a later address out of its column.
+    columns.may_split_numbers = delimiter == b','
+        && total.is_none()
+        && columns.address < columns.amount
+        && !counts_the_rows(&records, &columns);
+    let read = |cells: &Cells| match cells.number < header_row {
+        true => Err("an address stands above the header row".to_owned()),
+        false => columns.read(cells, garbled, network),
     };
-    let results: Vec<_> = records.into_par_iter().map(read).collect();
-    let (mut rows, mut problems) = (Vec::new(), Problems::default());
-    for result in results {
-        match result {
-            Ok(row) => rows.push(row),
-            Err(problem) => problems.0.push(problem),
-        }
-    }
+    let lines: Vec<_> = records.par_iter().map(|it| (it.number, read(it))).collect();
+    records.retain(|it| has_address(it.get(columns.address)));
+    let second_currency = find_second_currency(&columns.header, &records);
+    let (rows, found, mut problems) = add_up(lines);
     if problems.0.is_empty() {
         problems.0.extend(second_currency);
     }
     if headers.len() > 1 {
         problems.0.extend(find_copy(&rows, &headers));
     }
-    match rows.len() {
+    match total {
         _ if !problems.0.is_empty() => Err(SheetError::Rows(problems)),
-        0 => Err(SheetError::Empty),
+        _ if rows.is_empty() => Err(SheetError::Empty),
+        Some(given) if found != given.into() => Err(SheetError::OtherTotal { found, given }),
         _ => Ok(rows),
     }
 }
 
-/// A `column` that plainly holds numbers of its own is no end of an amount. One that counts the rows
-/// from the start does. Any other may still hide a 1,250 in a row whose last cell was left out, and up to three
-/// digits show nothing at all.
-fn splits_before(rows: &[Cells], column: usize) -> Splits {
-    let cells = || rows.iter().map(|row| row.get(column));
-    let numbers: Option<Vec<u128>> = cells().map(|it| it.parse().ok()).collect();
-    match numbers.filter(|it| it.len() > 1) {
-        Some(numbers)
-            if matches!(rows[0].get(column), "0" | "1")
-                && numbers.is_sorted_by(|a, b| b.checked_sub(*a) == Some(1)) =>
-        {
-            Splits::None
-        }
-        Some(_) if cells().any(|it| it.len() > 3) => Splits::Thousands,
-        _ => Splits::Any,
+/// The payments and their sum, and the rows that could not be read or whose total is wrong.
+fn add_up(lines: Vec<(usize, Result<Line, String>)>) -> (Vec<Row>, u128, Problems) {
+    let (mut rows, mut sums, mut problems) = (Vec::new(), Sums::default(), Vec::new());
+    let last = lines.last().map(|(number, _)| *number);
+    for (number, line) in lines {
+        let checked = match line {
+            Ok(Line::Payment(payment)) => {
+                sums.add(payment.amount);
+                rows.push(Row { number, payment });
+                Ok(())
+            }
+            // The sum lacks the rows that could not be read.
+            Ok(Line::Total(_)) if !problems.is_empty() => Ok(()),
+            Ok(Line::Total(amount)) => sums.check_labelled(amount),
+            Ok(Line::Amount(amount)) if last == Some(number) && sums.is_grand_total(amount) => {
+                Ok(())
+            }
+            Ok(Line::Amount(_)) => Err(NO_ADDRESS.to_owned()),
+            Err(why) => Err(why),
+        };
+        problems.extend(checked.err().map(|why| (number, why)));
     }
+    (rows, sums.all, Problems(problems))
+}
+
+/// Whether the column after the amounts numbers the payments from 0 or 1, and so is no end of them.
+fn counts_the_rows(rows: &[Cells], columns: &Columns) -> bool {
+    let payments = rows
+        .iter()
+        .filter(|it| has_address(it.get(columns.address)));
+    let cells = payments.map(|it| it.get(columns.amount + 1));
+    let counts_from = |first: usize| {
+        cells
+            .clone()
+            .zip(first..)
+            .all(|(it, n)| it == n.to_string())
+    };
+    cells.clone().count() > 1 && (counts_from(0) || counts_from(1))
 }
 
 /// Finds a row that stands again under a second header, as when a file was appended to itself.
@@ -175,7 +195,7 @@ fn find_copy(rows: &[Row], headers: &[usize]) -> Option<(usize, String)> {
 }
 
 fn splits_a_number(next_cell: &str) -> bool {
-    next_cell.starts_with(|it: char| it.is_ascii_digit())
+    next_cell.starts_with(char::is_numeric)
 }
 
 fn has_address(cell: &str) -> bool {
@@ -199,7 +219,7 @@ impl Columns {
             address: find("address")?,
             amount: find("amount")?,
             memo: find("memo"),
-            splits: Splits::None,
+            may_split_numbers: false,
             header,
         })
     }
@@ -232,20 +252,33 @@ impl Columns {
             return Err(format!("{why}: quote a value that holds the separator"));
         }
         // A split in the cell before would have pushed the real amount into the next.
-        let before = amount.checked_sub(1).filter(|_| parse_amount(next).is_ok());
+        let is_number = |at: &usize| !cells.get(*at).contains(char::is_alphabetic);
+        let before = amount
+            .checked_sub(1)
+            .filter(|at| is_number(at) && parse_amount(next).is_ok());
         let mut places = [amount].into_iter().chain(before);
-        let may_split = |at: &usize| match self.splits {
-            Splits::None => false,
-            Splits::Thousands => cells.get(at + 1).len() == 3 && cells.may_split_a_number(*at),
-            Splits::Any => cells.may_split_a_number(*at),
-        };
-        match places.find(may_split) {
+        match places.find(|at| self.may_split_numbers && cells.may_split_a_number(*at)) {
             None => Ok(()),
             Some(at) => Err(format!(
-                "{},{} may be one number or two cells: leave the comma out of a number, or put the second cell in quotation marks",
+                "{},{} may be one number or two cells. For one, write it in minor units with no comma. For two, put either in quotation marks, save the file with semicolons, or give its sum as --total",
                 cells.get(at),
                 cells.get(at + 1)
             )),
+        }
+    }
+
+    fn read(&self, cells: &Cells, garbled: bool, network: &NetworkId) -> Result<Line, String> {
+        self.check_shape(cells)?;
+        let amount = || parse_amount(cells.get(self.amount)).map_err(|why| why.to_string());
+        let is_alone = (0..cells.len()).all(|at| at == self.amount || cells.get(at).is_empty());
+        if !cells.iter().any(has_address) && is_labelled(cells) {
+            amount().map(Line::Total)
+        } else if is_alone {
+            amount().map(Line::Amount)
+        } else if cells.get(self.address).is_empty() {
+            Err(NO_ADDRESS.to_owned())
+        } else {
+            self.payment(cells, garbled, network).map(Line::Payment)
         }
     }
 
@@ -255,11 +288,7 @@ impl Columns {
         garbled: bool,
         network: &NetworkId,
     ) -> Result<Payment, String> {
-        self.check_shape(cells)?;
         let cell = |index| cells.get(index);
-        if cell(self.address).is_empty() {
-            return Err("the address is missing (if this is a total, remove the row)".into());
-        }
         let to = Address::parse(network, cell(self.address)).map_err(|why| why.to_string())?;
         let amount = parse_amount(cell(self.amount)).map_err(|why| why.to_string())?;
         // However the file was saved, it must come to the same payments, and so to the same name.
