@@ -28,6 +28,8 @@ const MIN_SEGMENT_BYTES: u64 = 4096;
 pub struct Settings {
     /// A folder, from the replica's own, `s3://BUCKET/PREFIX` or `none`.
     pub location: Option<String>,
+    /// Where the notary is, if not at `location`. A bucket is reached in the same way.
+    pub notary: Option<String>,
     /// For an S3 server other than Amazon's.
     pub endpoint: Option<String>,
     #[default("us-east-1")]
@@ -38,7 +40,7 @@ pub struct Settings {
     pub local_bytes: u64,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Keys {
     access_key_id: String,
@@ -84,9 +86,20 @@ impl Settings {
     pub fn check(&self, node: &std::path::Path, keys: Option<&str>) -> Result<()> {
         let keys = keys.map(Keys::parse).transpose()?;
         if self.is_on(node)? || read_mark(&node.join(DATA))?.is_some() {
-            self.place(node, keys)?;
+            self.place(node, keys.clone())?;
+        }
+        if let Some(notary) = &self.notary {
+            ensure!(notary != NO_STORE, "a network cannot do without a notary");
+            self.at(notary).place(node, keys)?;
         }
         Ok(())
+    }
+
+    pub(crate) fn at(&self, location: &str) -> Self {
+        Self {
+            location: Some(location.to_owned()),
+            ..self.clone()
+        }
     }
 
     /// It calls nobody, and touches no folder that is a store.

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use parking_lot::Mutex;
 use tally_files::{damaged, is_damage, unless_damaged};
 use tally_node::NodeFolder;
@@ -75,9 +75,17 @@ impl Store {
         if mark.is_none() && !settings.is_on(folder.path())? {
             return Ok(None);
         }
+        Self::at(folder, settings, mark).map(Some)
+    }
+
+    pub(crate) fn at(
+        folder: &NodeFolder,
+        settings: &Settings,
+        mark: Option<String>,
+    ) -> Result<Arc<Self>> {
         let mut place = settings.place(folder.path(), None)?;
         place.root = place.root.join(folder.genesis().network().to_string());
-        Self::new(place, mark).map(Some)
+        Self::new(place, mark)
     }
 
     /// The objects directly in this folder, which belong to no replica.
@@ -156,6 +164,17 @@ impl Store {
             }
         }
         bail!("{name} did not read back as it was written")
+    }
+
+    /// Writes an object unless its name is taken.
+    pub(crate) fn create(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.call_on(name, async |client, path| {
+            let mode = PutMode::Create.into();
+            match client.put_opts(&path, bytes.into(), mode).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                written => written.map(drop),
+            }
+        })
     }
 
     pub(crate) fn doubt(&self, name: &str) {

@@ -12,10 +12,11 @@ use tally_archive::{Archive, Limits};
 use tally_consensus::{Bodies, CheckpointMissing, LogUnreadable, Position};
 use tally_files::read_twice_if;
 pub use tally_files::{ARCHIVE, BODIES, LEDGER, is_there};
-use tally_history::Store;
+use tally_history::{NotaryStore, Store};
 use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError, View};
 use tally_node::NodeFolder;
 use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
+use tally_recovery::Notary;
 
 use crate::{Settings, machine::Tip};
 
@@ -87,6 +88,7 @@ pub struct Storage {
     /// The log's, which never reads from the store.
     pub bodies: Bodies,
     pub store: Option<Arc<Store>>,
+    pub notary: Notary<NotaryStore>,
     pub archive: Arc<Archive>,
     pub checkpoints: Checkpoints,
     pub restored: Restored,
@@ -163,6 +165,7 @@ impl Storage {
         Ok(Self {
             archive: archive.context("cannot open the archive")?.into(),
             bodies,
+            notary: NotaryStore::open(folder, &settings.store, store.as_ref())?,
             store,
             checkpoints,
             restored,

@@ -23,10 +23,11 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tally_api::pb::{Disk, Loss};
 use tally_consensus::{Bodies, ReplicaSet};
-use tally_history::HighWater;
+use tally_history::{HighWater, NotaryStore};
 use tally_ledger::View;
 use tally_node::{Chain, LastBlock, NodeFolder, Role, disks::Joining};
 use tally_protocol::{CheckedHeader, PublicKey, SignedHeader};
+use tally_recovery::Notary;
 use tokio::{sync::watch, time::sleep};
 
 pub use self::data::{REPLACED, finish_replacing, keep_only_doubt};
@@ -51,6 +52,7 @@ pub struct StartOver;
 
 pub struct Restore {
     folder: NodeFolder,
+    notary: Notary<NotaryStore>,
     data: Data,
     blocks: Blocks,
     /// The log's.
@@ -103,6 +105,7 @@ impl Restore {
             folder: folder.clone(),
             last_block: LastBlock::open(&folder.data_dir(), folder.genesis())?,
             archived: blocks.newest_proved(),
+            notary: storage.notary.clone(),
             data,
             blocks,
             bodies: storage.bodies.clone(),

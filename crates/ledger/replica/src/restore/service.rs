@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 use tally_api::{
     adopt_charter,
     pb::{
-        BeginRequest, Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss, ReportLossRequest,
+        BeginRequest, Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss, NotarizedOrder,
+        NotarizedOrders, NotarizedRequest, ReportLossRequest,
         restore_server::{self, RestoreServer},
     },
 };
@@ -18,6 +19,9 @@ use tonic::{Request, Response, Status};
 
 use super::{Restore, show_loss};
 use crate::machine::Replica;
+
+/// A store that takes 100 ms over each is still done before the operator gives up.
+const ORDERS_PER_PAGE: usize = 32;
 
 pub struct Service(Arc<Restore>);
 
@@ -135,5 +139,26 @@ impl restore_server::Restore for Service {
 
     async fn announce(&self, request: Request<Loss>) -> Served<Disk> {
         self.for_operator(request, Restore::take_announcement).await
+    }
+
+    async fn notarize(&self, request: Request<NotarizedOrder>) -> Served<NotarizedOrder> {
+        let store = |restore: &Restore, NotarizedOrder { name, order }| {
+            let order = restore.notary.notarize(&name, &order)?.into();
+            Ok(NotarizedOrder { name, order })
+        };
+        self.for_operator(request, store).await
+    }
+
+    async fn notarized(&self, request: Request<NotarizedRequest>) -> Served<NotarizedOrders> {
+        let read = |restore: &Restore, NotarizedRequest { from }| {
+            let found = restore.notary.notarized(&from, ORDERS_PER_PAGE)?;
+            let orders = found.into_iter().map(|(name, order)| {
+                let order = order.into();
+                NotarizedOrder { name, order }
+            });
+            let orders = orders.collect();
+            Ok(NotarizedOrders { orders })
+        };
+        self.for_operator(request, read).await
     }
 }

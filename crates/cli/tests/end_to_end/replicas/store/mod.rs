@@ -7,6 +7,7 @@ mod disk;
 mod foreign;
 mod logged;
 mod marks;
+mod notary;
 mod outages;
 mod s3;
 mod saved;

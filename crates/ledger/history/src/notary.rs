@@ -1,0 +1,102 @@
+//! Where a replica finds the network's [`Notary`].
+
+use std::{io, sync::Arc};
+
+use anyhow::Result;
+use tally_node::NodeFolder;
+use tally_recovery::{Notary, Objects};
+
+use crate::{Settings, Store};
+
+/// Under the network's objects.
+const PREFIX: &str = "notary";
+/// From a replica's folder. The network's folder holds both.
+const BESIDE_THE_FOLDERS: &str = "../notary";
+/// From a replica's folder, where it outlives only the data.
+const BESIDE_THE_DATA: &str = "notary";
+
+#[derive(Clone)]
+pub struct NotaryStore {
+    store: Arc<Store>,
+    /// As the settings would give it.
+    pub location: String,
+    /// The replicas are on several machines and share no store, so each has only a folder of its own.
+    pub is_makeshift: bool,
+}
+
+impl NotaryStore {
+    /// `own` is the replica's [store](Store::of). It calls nobody.
+    pub fn open(
+        folder: &NodeFolder,
+        settings: &Settings,
+        own: Option<&Arc<Store>>,
+    ) -> Result<Notary<Self>> {
+        let is_shared = |it: &&str| it.starts_with("s3://") || it.starts_with('/');
+        let shared = settings.location.as_deref().filter(is_shared);
+        let local = is_one_machine(&folder.config.replicas).then_some(BESIDE_THE_FOLDERS);
+        let common = settings.notary.as_deref().or(shared).or(local);
+        let location = common.unwrap_or(BESIDE_THE_DATA);
+        let store = match own {
+            Some(own) if shared == Some(location) => own.clone(),
+            _ => Store::at(folder, &settings.at(location), None)?,
+        };
+        Ok(Notary(Self {
+            store,
+            location: location.to_owned(),
+            is_makeshift: common.is_none(),
+        }))
+    }
+
+    /// For messages.
+    pub fn name(&self) -> &str {
+        self.store.name()
+    }
+}
+
+fn is_one_machine(addresses: &[String]) -> bool {
+    let hosts = Vec::from_iter(
+        addresses
+            .iter()
+            .filter_map(|it| Some(it.rsplit_once(':')?.0)),
+    );
+    let is_loopback = |host: &&str| {
+        let address = host.trim_matches(['[', ']']).parse::<std::net::IpAddr>();
+        *host == "localhost" || address.is_ok_and(|it| it.is_loopback())
+    };
+    hosts.iter().all(is_loopback) || hosts.iter().all(|it| *it == hosts[0])
+}
+
+impl Objects for NotaryStore {
+    fn create(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.store.create(&format!("{PREFIX}/{name}"), bytes.into())
+    }
+
+    fn get(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        (self.store).get_sound(&format!("{PREFIX}/{name}"), |it| Some(it.into()))
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let listing = self.store.list(&format!("{PREFIX}/{folder}"))?;
+        Ok(listing.objects.into_keys().collect())
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.store.delete(&format!("{PREFIX}/{name}"))
+    }
+
+    fn check_identity(&self) -> io::Result<()> {
+        (self.store.check_mark()).map_err(|error| io::Error::other(format!("{error:#}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replicas_are_on_one_machine_if_they_have_one_host_or_only_loopback() {
+        let is_one = |list: &str| is_one_machine(&Vec::from_iter(list.split(',').map(Into::into)));
+        assert!(is_one("r0:1,r0:2,,r0:3") && is_one("127.0.0.2:1,[::1]:2,localhost:3"));
+        assert!(!is_one("r0:1,r0:2,r1:1") && !is_one("127.0.0.1:1,10.0.0.1:2"));
+    }
+}

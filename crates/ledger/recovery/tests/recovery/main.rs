@@ -1,0 +1,2 @@
+mod notary;
+mod store;

@@ -1,0 +1,103 @@
+//! The notary's log by itself.
+
+use tally_recovery::{Notary, Tip};
+
+use crate::store::Store;
+
+fn tip(chain: u64, height: u64) -> Tip {
+    Tip {
+        chain,
+        height,
+        hash: [height as u8; 32],
+        clock_ms: 125 * height,
+        position: (1, height),
+        term: None,
+    }
+}
+
+fn flip_a_bit_of_the_last(notary: &Notary<Store>, folder: &str) {
+    let mut objects = notary.0.objects.borrow_mut();
+    let last = objects.iter_mut().rfind(|it| it.0.starts_with(folder));
+    last.unwrap().1[1] ^= 1;
+}
+
+#[test]
+fn a_day_of_tips_leaves_a_few_objects_and_is_read_in_four_calls() {
+    let notary = Notary(Store::default());
+    for second in 0..86_400 {
+        if second % 10 == 0 {
+            notary.maintain(0).unwrap();
+        }
+        notary.add_tip(&tip(0, 8 * second)).unwrap();
+        assert!(notary.0.objects.borrow().len() < 20);
+    }
+    notary.0.calls.set(0);
+    let head = notary.head().unwrap().unwrap();
+    assert_eq!(head.tip, Some(tip(0, 8 * 86_399)));
+    assert_eq!((head.claims, notary.0.calls.get()), (1, 4));
+}
+
+#[test]
+fn only_one_of_two_resumes_gets_the_next_chain_and_the_old_one_is_told() {
+    let notary = Notary(Store::default());
+    assert_eq!(notary.head().unwrap(), None);
+    assert_eq!(notary.maintain(0).unwrap(), 0);
+    let won = [70, 80, 70].map(|chain| notary.claim(1, chain).unwrap());
+    assert_eq!(won, [true, false, true]);
+    assert_eq!(notary.maintain(0).unwrap(), 70);
+}
+
+#[test]
+fn a_tip_that_arrives_late_takes_nothing_back() {
+    let notary = Notary(Store::default());
+    notary.0.fails_from.set(Some(0));
+    for late in [tip(70, 9), tip(0, 500)] {
+        notary.add_tip(&late).unwrap_err();
+    }
+    notary.0.fails_from.set(None);
+    notary.maintain(70).unwrap();
+    notary.add_tip(&tip(70, 10)).unwrap();
+    notary.0.deliver_delayed();
+    assert_eq!(notary.head().unwrap().unwrap().tip, Some(tip(70, 10)));
+}
+
+#[test]
+fn damage_never_reads_as_an_empty_notary_and_a_serving_replica_mends_it() {
+    let notary = Notary(Store::default());
+    notary.maintain(70).unwrap();
+    notary.add_tip(&tip(70, 1)).unwrap();
+    flip_a_bit_of_the_last(&notary, "tips");
+    assert!(notary.head().is_err());
+    notary.add_tip(&tip(70, 2)).unwrap();
+    flip_a_bit_of_the_last(&notary, "chains");
+    assert!(notary.head().is_err());
+    notary.maintain(70).unwrap();
+    let head = notary.head().unwrap().unwrap();
+    assert_eq!((head.chain, head.tip), (70, Some(tip(70, 2))));
+}
+
+#[test]
+fn a_failed_call_never_reads_as_an_earlier_head() {
+    let notary = Notary(Store::default());
+    notary.maintain(0).unwrap();
+    (1..4).for_each(|height| notary.add_tip(&tip(0, height)).unwrap());
+    for call in 0..4 {
+        (notary.0.fails_from).set(Some(notary.0.calls.get() + call));
+        assert!(notary.head().is_err());
+    }
+}
+
+#[test]
+fn the_first_order_keeps_a_name_and_a_damaged_one_is_never_left_out() {
+    let notary = Notary(Store::default());
+    for (name, order, held) in [("02", "b", "b"), ("01", "a", "a"), ("02", "c", "b")] {
+        let found = notary.notarize(name, order.as_bytes()).unwrap();
+        assert_eq!(found, held.as_bytes());
+    }
+    let read = |from, limit| notary.notarized(from, limit).unwrap();
+    assert_eq!(read("", 1), [("01".into(), b"a".into())]);
+    assert_eq!(read("02", 9), [("02".into(), b"b".into())]);
+    assert!(notary.notarize("../chains/0", b"").is_err());
+    flip_a_bit_of_the_last(&notary, "register");
+    assert!(notary.notarized("", 9).is_err());
+}
