@@ -11,6 +11,7 @@ mod audit;
 mod clock;
 mod command;
 pub mod connections;
+mod cores;
 pub mod draws;
 mod generator;
 mod history;

@@ -87,6 +87,11 @@ pub struct WalletSecond {
     pub reads_served: u32,
     pub reads_failed: u32,
     pub late_ms: Ms,
+    /// Calls that were handed to a client.
+    pub calls_asked: u32,
+    /// What the clients sent for them, with every copy and retry.
+    pub calls_sent: u32,
+    pub handshakes: u32,
 }
 
 /// What a group of wallets has to show the audit.
@@ -136,6 +141,9 @@ impl Evidence {
             ours.expiries += theirs.expiries;
             ours.reads_served += theirs.reads_served;
             ours.reads_failed += theirs.reads_failed;
+            ours.calls_asked += theirs.calls_asked;
+            ours.calls_sent += theirs.calls_sent;
+            ours.handshakes += theirs.handshakes;
             ours.late_ms = ours.late_ms.max(theirs.late_ms);
         }
     }

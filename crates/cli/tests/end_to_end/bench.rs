@@ -379,6 +379,39 @@ async fn killing_every_process_at_once_loses_no_receipted_payment() {
     );
 }
 
+#[tokio::test]
+async fn a_floods_calls_are_counted_by_the_second_and_a_recovery_is_reported() {
+    let _turn = turn().await;
+    let bench = Bench::new(
+        r#"
+        rate = [[0, 20], [9, 20]]
+        give_up_s = 15
+        provers = [4, 4, 4]
+        cold_share = 0.5
+        flood = [2, 4, 10]
+        fault = [{ at_s = 5, role = "follower", action = "kill", for_s = 1 }]
+        "#,
+    );
+    bench.measure(&["--gateways", "3"]).await;
+
+    let (payments, calls) = (bench.assert_clean_and_all_paid(), bench.table("calls.csv"));
+    let sum = |rows: &[Row], column: &str| -> usize {
+        let numbers = rows.iter().map(|row| row[column].parse::<usize>().unwrap());
+        numbers.sum()
+    };
+    assert_eq!(sum(&calls, "taps"), payments.len());
+    // Each tap brings a payment and a read, and in the flood about nine more of both.
+    assert!(sum(&calls, "calls_asked") > 2 * payments.len() + 9 * sum(&calls[2..4], "taps"));
+    assert!(sum(&calls, "calls_sent") >= sum(&calls, "calls_asked"));
+    let summary = bench.json("summary.json");
+    assert_eq!(summary["recoveries"][0]["until_ms"], 6000);
+    assert!(summary["recoveries"][0]["first_block_after_ms"].is_u64());
+    assert_eq!(
+        summary["flood"]["during"]["count"],
+        sum(&calls[2..4], "taps")
+    );
+}
+
 /// A start time that leaves room for the set-up.
 fn soon() -> String {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();

@@ -181,7 +181,7 @@ impl Client {
         )?))
     }
 
-    fn back_end(gateways: &Gateways) -> Self {
+    pub fn back_end(gateways: &Gateways) -> Self {
         let link = |(dialer, _): &(Dialer, _)| Link::new(dialer.clone(), Patience::BACK_END);
         let links = gateways.list.iter().map(link).collect();
         Self::build(links, rand::random(), None, Some((gateways, None)))

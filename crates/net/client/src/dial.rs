@@ -15,6 +15,7 @@ use tonic::codegen::http::uri::Authority;
 use crate::{
     Trust,
     sockets::{Sockets, Stream, System},
+    traffic::TrafficCounter,
     wire::{Socket, Wire},
 };
 
@@ -28,6 +29,7 @@ pub struct Dialer {
     pub(crate) address: Arc<str>,
     pub(crate) sockets: Arc<dyn Sockets>,
     pub(crate) trust: Trust,
+    pub(crate) traffic: Arc<TrafficCounter>,
     name: ServerName<'static>,
     tls: Arc<ClientConfig>,
 }
@@ -43,6 +45,7 @@ impl Dialer {
             sockets: Arc::new(System),
             name: ServerName::try_from(name)?.to_owned(),
             tls,
+            traffic: Arc::default(),
             trust: trust.clone(),
         })
     }
@@ -64,6 +67,7 @@ impl Dialer {
         filler: &'static [u8],
         names: Vec<Vec<u8>>,
     ) -> io::Result<Wire> {
+        self.traffic.count_handshake();
         let own = self.tls.alpn_protocols.iter().cloned();
         let names = own.chain(self.trust.hello_names()).chain(names).collect();
         let connector = TlsConnector::from(self.tls.clone());

@@ -8,7 +8,7 @@ use tally_api::frames::SESSION_PROTOCOL;
 use tally_config::ClientFile;
 use tally_protocol::{ListedGateway, SealingKey};
 
-use crate::{Dialer, GATEWAY_NAME, Trust, dial::public_tls};
+use crate::{Dialer, GATEWAY_NAME, Traffic, Trust, dial::public_tls, traffic::TrafficCounter};
 
 /// Clones share it, so any number of clients cost one reading of the certificate.
 #[derive(Clone)]
@@ -16,6 +16,7 @@ pub struct Gateways {
     pub(crate) list: Arc<[(Dialer, Option<SealingKey>)]>,
     pub(crate) trust: Trust,
     tls: Arc<ClientConfig>,
+    traffic: Arc<TrafficCounter>,
     /// The charter that `list` follows.
     pub(crate) serial: u32,
 }
@@ -41,6 +42,7 @@ impl Gateways {
             list: Arc::default(),
             tls: public_tls(&trust, SESSION_PROTOCOL)?,
             trust,
+            traffic: Arc::default(),
             serial: 0,
         };
         let gateway = |(index, address): (usize, &String)| {
@@ -48,6 +50,11 @@ impl Gateways {
         };
         gateways.list = (addresses.iter().enumerate().map(gateway)).collect::<Result<_>>()?;
         Ok(gateways)
+    }
+
+    /// What all their clients have sent since this was last asked.
+    pub fn take_traffic(&self) -> Traffic {
+        self.traffic.take()
     }
 
     /// With the changes that the newest charter lists. It shares `list` if there are none.
@@ -105,6 +112,8 @@ impl Gateways {
     }
 
     fn dialer(&self, address: &str) -> Result<Dialer> {
-        Dialer::new(address, GATEWAY_NAME, self.tls.clone(), &self.trust)
+        let mut dialer = Dialer::new(address, GATEWAY_NAME, self.tls.clone(), &self.trust)?;
+        dialer.traffic = self.traffic.clone();
+        Ok(dialer)
     }
 }

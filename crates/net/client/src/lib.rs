@@ -13,6 +13,7 @@ mod reads;
 mod renewal;
 mod sent;
 pub mod sockets;
+mod traffic;
 pub mod trust;
 pub mod wire;
 
@@ -23,4 +24,5 @@ pub use link::{Link, Patience};
 pub use memory::Learned;
 pub use reads::{CheckedReader, ReadError};
 pub use sent::Sent;
+pub use traffic::Traffic;
 pub use trust::Trust;

@@ -1,5 +1,6 @@
 //! One task: open the witness, run the kernel, prove.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
@@ -27,9 +28,24 @@ pub struct Engine {
 struct Keys {
     /// Oldest first.
     pool_secrets: Vec<SealingSecret>,
-    prover: Prover,
-    credential: Credential,
+    signer: Signer,
 }
+
+/// A key that signs proofs.
+pub(crate) struct Signer {
+    prover: Prover,
+    pub credential: Credential,
+}
+
+impl Signer {
+    pub fn new(genesis: &Genesis, key: SigningKey, credential: Credential) -> Self {
+        let prover = Prover::new(genesis, key, credential);
+        Self { prover, credential }
+    }
+}
+
+/// A task, and the key that signs its proof unless the folder's does.
+pub(crate) type Work = (Task, Option<Arc<Signer>>);
 
 impl Keys {
     fn read(folder: &NodeFolder) -> Result<Self> {
@@ -41,8 +57,7 @@ impl Keys {
                 .iter()
                 .map(|it| SealingSecret::new(it))
                 .collect(),
-            prover: Prover::new(folder.genesis(), key, credential),
-            credential,
+            signer: Signer::new(folder.genesis(), key, credential),
         })
     }
 }
@@ -62,8 +77,7 @@ impl Engine {
     ) -> Result<Self> {
         let keys = Keys {
             pool_secrets: vec![pool_secret],
-            prover: Prover::new(&genesis, key, credential),
-            credential,
+            signer: Signer::new(&genesis, key, credential),
         };
         Self::with_keys(genesis, Reloaded::fixed(keys), mode)
     }
@@ -92,14 +106,14 @@ impl Engine {
     }
 
     pub fn credential(&self) -> Bytes {
-        encode(&self.keys.get().credential).into()
+        encode(&self.keys.get().signer.credential).into()
     }
 
     /// The key that signs its proofs, and the newest that opens witnesses.
     pub(crate) fn public_keys(&self) -> (PublicKey, Option<SealingKey>) {
         let keys = self.keys.get();
         (
-            keys.credential.key,
+            keys.signer.credential.key,
             keys.pool_secrets.last().map(SealingSecret::public),
         )
     }
@@ -131,14 +145,14 @@ impl Engine {
     }
 
     /// One answer for each task, in order. Blocks for as long as the work takes.
-    pub(crate) fn answer_all(&self, mut tasks: Vec<Task>) -> Vec<Answer> {
-        let opened: Vec<_> = tasks.iter_mut().map(|task| self.open(task)).collect();
+    pub(crate) fn answer_all(&self, mut tasks: Vec<Work>) -> Vec<Answer> {
+        let opened: Vec<_> = tasks.iter_mut().map(|(task, _)| self.open(task)).collect();
         let executions = opened.iter().flatten();
         let executions: Vec<_> = executions
             .map(|(intent, witness, reference, path)| (intent, witness, reference, &path[..]))
             .collect();
         let mut executed = execute_all(&self.genesis, &executions).into_iter();
-        let answer = |(task, opened): (Task, Result<_, _>)| {
+        let answer = |(task, opened): (Work, Result<_, _>)| {
             let next = |_| executed.next().expect("each one that opened was executed");
             self.conclude(task, opened.and_then(next))
         };
@@ -146,10 +160,10 @@ impl Engine {
     }
 
     pub fn answer(&self, task: Task) -> Answer {
-        self.answer_all(vec![task]).remove(0)
+        self.answer_all(vec![(task, None)]).remove(0)
     }
 
-    fn conclude(&self, task: Task, executed: Result<Executed, KernelError>) -> Answer {
+    fn conclude(&self, (task, signer): Work, executed: Result<Executed, KernelError>) -> Answer {
         let mut answer = Answer {
             job: task.job,
             check: task.check,
@@ -161,7 +175,9 @@ impl Engine {
                 let reference = executed.transaction().reference;
                 answer.reference_height = reference.height;
                 answer.reference_hash = Bytes::copy_from_slice(&reference.hash.0);
-                answer::Result::Proof(executed.prove(&self.keys.get().prover, self.effort))
+                let keys = self.keys.get();
+                let signer = signer.as_deref().unwrap_or(&keys.signer);
+                answer::Result::Proof(executed.prove(&signer.prover, self.effort))
             }
             Err(fault) => {
                 self.refusals_metric.inc();

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tally_pool_link::wire::{Answer, Task};
+use tally_pool_link::wire::Answer;
 use tally_timing::PROOF;
 use tokio::task::spawn_blocking;
 
+use crate::engine::Work;
 use crate::node::Setup;
 use crate::timer::Timer;
 
@@ -20,7 +21,7 @@ type Done = Box<dyn FnOnce(Answer) + Send>;
 
 /// Timer proofs, and checks. It holds no more than the dispatchers have leased to its nodes.
 #[derive(Default)]
-pub(crate) struct Gathered([Mutex<Vec<(Task, Done)>>; 2]);
+pub(crate) struct Gathered([Mutex<Vec<(Work, Done)>>; 2]);
 
 impl Gathered {
     /// `done` is never called before this returns.
@@ -28,7 +29,7 @@ impl Gathered {
         self: &Arc<Self>,
         setup: &Arc<Setup>,
         timer: &Timer,
-        task: Task,
+        (task, signer): Work,
         done: impl FnOnce(Answer) + Send + 'static,
     ) {
         let kind = usize::from(task.check);
@@ -42,7 +43,7 @@ impl Gathered {
                 false => timer.at(Instant::now() + GATHER_PROOFS_FOR, run),
             }
         }
-        waiting.push((task, Box::new(done)));
+        waiting.push(((task, signer), Box::new(done)));
     }
 
     fn run(&self, kind: usize, setup: &Setup) {

@@ -15,12 +15,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use tally_dispatch::check_name;
+use tally_node::{CertifiedKey, NodeFolder, files};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio_util::sync::CancellationToken;
 
 use crate::Nodes;
+use crate::engine::Signer;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(50);
+const KEYS_FILE: &str = "hosted-keys.json";
 
 /// A process that hosts prover nodes. Dropping this, or this process's death, ends it.
 pub struct Host {
@@ -32,6 +35,12 @@ pub struct Host {
 }
 
 impl Host {
+    /// Has node `n` of a later host on this folder sign with `keys[n % keys.len()]`, as if each were a
+    /// machine with its own credential. Otherwise they all use the folder's key.
+    pub fn give_keys(folder: &NodeFolder, keys: &[CertifiedKey]) -> Result<()> {
+        files::write_secret(&folder.secret_path(KEYS_FILE), serde_json::to_vec(keys)?)
+    }
+
     /// Runs `program` (the `tally` binary) on a prover's folder, with no nodes yet.
     pub fn spawn(program: &Path, folder: &Path, log: Stdio) -> Result<Self> {
         let mut process = Command::new(program)
@@ -132,6 +141,17 @@ impl Drop for Host {
         let _ = self.process.kill();
         let _ = self.process.wait();
     }
+}
+
+pub(crate) fn read_keys(folder: &NodeFolder) -> Result<Vec<Arc<Signer>>> {
+    let path = folder.secret_path(KEYS_FILE);
+    if !path.exists() {
+        return Ok(Vec::new());
+    }
+    let keys: Vec<CertifiedKey> = files::read_json(&path)?;
+    let signer =
+        |it: CertifiedKey| Signer::new(folder.genesis(), it.secret.signing_key(), it.credential);
+    Ok(keys.into_iter().map(signer).map(Arc::new).collect())
 }
 
 /// Returns at `shutdown` or at the end of the input.

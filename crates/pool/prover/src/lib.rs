@@ -33,7 +33,11 @@ pub struct ProverArgs {
 
 /// Proves until `shutdown`, then finishes the jobs in hand.
 pub async fn run(args: ProverArgs, folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
-    let mut nodes = Nodes::new(Setup::from_folder(&folder, args.zone)?);
+    let mut setup = Setup::from_folder(&folder, args.zone)?;
+    if args.host {
+        setup.hosted_keys = host::read_keys(&folder)?;
+    }
+    let mut nodes = Nodes::new(setup);
     let (setup, stopping) = (nodes.setup(), shutdown.clone());
     status::publish(move || {
         let connected = setup.serving() > 0;

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use tally_pool_link::Time;
 use tally_pool_link::wire::{
     Address, Answer, FromProver, Hello, Task, ToProver, answer, from_prover, to_prover::Message,
 };
+use tally_protocol::encode;
 use tally_timing::{HICCUP, PROOF, RESTART, SLOWEST_ANSWER};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::spawn_blocking;
@@ -25,6 +27,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::Engine;
+use crate::engine::Signer;
 use crate::gather::Gathered;
 use crate::slots::{Connection, Output, Slots};
 use crate::timer::Timer;
@@ -44,6 +47,8 @@ pub struct Setup {
     links_opened: AtomicU64,
     /// Once set, it is told of each new link: its node, its dispatcher and its local port.
     pub(crate) link_watcher: OnceLock<UnboundedSender<(String, u32, u16)>>,
+    /// If there are any, each node signs with the one at its number, modulo their count.
+    pub(crate) hosted_keys: Vec<Arc<Signer>>,
 }
 
 impl Setup {
@@ -69,6 +74,7 @@ impl Setup {
             serving: AtomicU32::new(0),
             links_opened: AtomicU64::new(0),
             link_watcher: OnceLock::new(),
+            hosted_keys: Vec::new(),
         })
     }
 
@@ -107,6 +113,8 @@ impl Setup {
 
 struct Node {
     name: String,
+    /// A hosted node's own key.
+    signer: Option<Arc<Signer>>,
     setup: Arc<Setup>,
     timer: Arc<Timer>,
     gathered: Arc<Gathered>,
@@ -141,8 +149,10 @@ pub(crate) async fn run(
         slots: Slots::new(setup.slots, number / count),
         outboxes: BTreeMap::new(),
     };
+    let key = number.checked_rem(setup.hosted_keys.len() as u64);
     let node = Arc::new(Node {
         name,
+        signer: key.map(|at| setup.hosted_keys[at as usize].clone()),
         setup,
         timer,
         gathered,
@@ -170,6 +180,13 @@ pub(crate) async fn run(
 }
 
 impl Node {
+    fn credential(&self) -> Bytes {
+        match &self.signer {
+            Some(signer) => encode(&signer.credential).into(),
+            None => self.setup.engine.credential(),
+        }
+    }
+
     async fn keep_connected(self: &Arc<Self>, to: Address, delay: Duration) {
         let mut redial = Redial::default();
         sleep(delay).await;
@@ -207,7 +224,7 @@ impl Node {
             number: self.setup.links_opened.fetch_add(1, Relaxed),
         };
         let (sender, mut outbox) = unbounded_channel();
-        let credential = self.setup.engine.credential();
+        let credential = self.credential();
         let hello = Hello {
             name: self.name.clone(),
             slots: self.setup.slots,
@@ -241,7 +258,7 @@ impl Node {
         });
         // A dispatcher knows this prover by the key of its hello, and must know which one proves.
         let key_changes = async {
-            while self.setup.engine.credential() == credential {
+            while self.credential() == credential {
                 sleep(reload::PERIOD).await;
             }
         };
@@ -278,11 +295,12 @@ impl Node {
     fn work(self: &Arc<Self>, link: Connection, task: Task, due: Instant) {
         let node = Arc::downgrade(self);
         let done = move |answer| _ = node.upgrade().map(|it| it.conclude(link, answer, due));
-        if self.setup.engine.is_quick(&task) {
-            self.gathered.add(&self.setup, &self.timer, task, done);
+        let work = (task, self.signer.clone());
+        if self.setup.engine.is_quick(&work.0) {
+            self.gathered.add(&self.setup, &self.timer, work, done);
         } else {
             let setup = self.setup.clone();
-            spawn_blocking(move || done(setup.engine.answer(task)));
+            spawn_blocking(move || done(setup.engine.answer_all(vec![work]).remove(0)));
         }
     }
 

@@ -7,7 +7,7 @@ use sysinfo::System;
 use tally_cluster::{LocalCluster, Reading};
 use tally_node::{Peer, Role};
 
-use crate::meter::totals;
+use crate::{cores::Cores, meter::totals};
 
 pub(crate) struct Gateway<'a> {
     cluster: &'a LocalCluster,
@@ -46,7 +46,7 @@ impl<'a> Gateway<'a> {
         self.cluster.kill(self.node);
         let start = || self.cluster.start(self.node);
         match self.cores {
-            Some(cores) => on_cores(cores, start),
+            Some(cores) => Cores::first(cores.into())?.confine(start),
             None => start(),
         }
     }
@@ -65,23 +65,4 @@ impl<'a> Gateway<'a> {
         let count = Reading::parse(&metrics).get("connections");
         Ok(count.context("the gateway counts no connections")? as u32)
     }
-}
-
-/// A process that `start` spawns inherits the limit.
-#[cfg(target_os = "linux")]
-fn on_cores(count: u16, start: impl FnOnce() -> Result<()>) -> Result<()> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-
-    let (all, mut some) = (sched_getaffinity(None)?, CpuSet::new());
-    let cores = (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core));
-    cores.take(count.into()).for_each(|core| some.set(core));
-    sched_setaffinity(None, &some)?;
-    let started = start();
-    sched_setaffinity(None, &all)?;
-    started
-}
-
-#[cfg(not(target_os = "linux"))]
-fn on_cores(_: u16, _: impl FnOnce() -> Result<()>) -> Result<()> {
-    anyhow::bail!("--gateway-cores needs Linux")
 }

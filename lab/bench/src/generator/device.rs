@@ -84,7 +84,6 @@ impl Device {
     pub fn install(&mut self, wallet: Wallet) {
         self.wallet = wallet;
         self.wallet.set_proving(proving(self.traits));
-        self.wallet.set_alone();
     }
 }
 
@@ -149,7 +148,6 @@ impl Shard<'_> {
     fn new_device(&self, id: DeviceId, owner: WalletId, mut wallet: Wallet) -> Box<Device> {
         let traits = Traits::of(&self.world.workload, owner);
         wallet.set_proving(proving(traits));
-        wallet.set_alone();
         Box::new(Device {
             id,
             owner,

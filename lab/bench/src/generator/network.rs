@@ -15,6 +15,8 @@ use crate::{
 };
 
 const LONGEST_DUPLICATE_DELAY_MS: f64 = 30_000.0;
+/// So about half of a flood's resends find their payment still under way.
+const LONGEST_RESEND_DELAY_MS: Ms = 600;
 /// Tries at drawing one of this shard's phones, of which a tiny workload may leave it none.
 const READER_DRAWS: usize = 10_000;
 
@@ -31,6 +33,8 @@ pub(super) enum Route {
     Of(DeviceId),
     /// To this one first, modulo their number.
     Via(u32),
+    /// The same, on the flood's connections.
+    Flood(u32),
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -150,19 +154,13 @@ impl Shard<'_> {
         }
         if rng.random_bool(workload.duplicate_share.0) {
             let again = arrival + LONGEST_DUPLICATE_DELAY_MS.powf(rng.random()).round() as Ms;
-            if again <= workload.schedule_end() {
-                let asker = Asker {
-                    about,
-                    ..Asker::new(CallPurpose::Unheeded, request.min_height)
-                };
-                let copy = Outgoing {
-                    request: request.clone(),
-                    route: Route::Via(self.shared.first_choice(device.id.number()) as u32 + 1),
-                    asker,
-                    downlink_ms: 0,
-                };
-                self.schedule(again, Task::Arrive(copy.into()));
-            }
+            let route = Route::Via(self.shared.first_choice(device.id.number()) as u32 + 1);
+            self.repeat(again, route, intent.id(), &request);
+        }
+        for _ in 0..workload.flood_copies(self.now) {
+            let again = arrival + self.rng.random_range(1..=LONGEST_RESEND_DELAY_MS);
+            let route = Route::Flood(self.rng.random());
+            self.repeat(again, route, intent.id(), &request);
         }
         if device.owner >= FIRST_PHONE && rng.random_bool(workload.drop.share) {
             let length = workload.drop.offline_s.draw_ms(&mut rng);
@@ -175,6 +173,23 @@ impl Shard<'_> {
             );
         }
         self.transmit(device, purpose, about, request);
+    }
+
+    /// Sends the same bytes again, for nobody.
+    fn repeat(&mut self, at: Ms, route: Route, about: IntentId, request: &Request) {
+        if at <= self.world.workload.schedule_end() {
+            let asker = Asker {
+                about: Some(about),
+                ..Asker::new(CallPurpose::Unheeded, request.min_height)
+            };
+            let copy = Outgoing {
+                request: request.clone(),
+                route,
+                asker,
+                downlink_ms: 0,
+            };
+            self.schedule(at, Task::Arrive(copy.into()));
+        }
     }
 
     pub fn transmit(
@@ -222,15 +237,20 @@ impl Shard<'_> {
                 Task::Deliver((asker, reply).into()),
             ));
         };
+        self.evidence.second(self.now).calls_asked += 1;
         let client = &self.shared;
         _ = match outgoing.route {
             Route::Of(device) => client.send_as(device.number(), request, done),
             Route::Via(gateway) => client.send_from(gateway as usize, request, done),
+            Route::Flood(gateway) => {
+                let client = self.flooding.as_ref().expect("the workload has a flood");
+                client.send_from(gateway as usize, request, done)
+            }
         };
     }
 
     /// An extra read: the chain's tip, and a phone's own account under it.
-    pub fn read(&mut self) {
+    pub fn read(&mut self, route: fn(u32) -> Route) {
         let (world, slots) = (self.world, self.devices.len());
         let mut draws = (0..READER_DRAWS).map(|_| self.rng.random_range(..slots));
         let Some((phone, place)) =
@@ -247,7 +267,7 @@ impl Shard<'_> {
             .max(self.read_heights[place].into());
         let asker = Asker::new(CallPurpose::Read(phone), seen_height);
         let request = Call::Account(world.readers[phone as usize]).at_least(seen_height);
-        let route = Route::Via(self.rng.random());
+        let route = route(self.rng.random());
         self.travel(Traits::of(&world.workload, phone), route, asker, request);
     }
 

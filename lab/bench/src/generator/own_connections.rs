@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use prost::Message;
 use rustix::process::{Resource, getrlimit};
 use tally_api::{Call, Request, pb};
+use tally_client::Traffic;
 use tally_wallet_machine::Wallet;
 
 use super::{
@@ -124,6 +125,7 @@ impl Shard<'_> {
             self.schedule(self.now + APP_CLOSES_AFTER_MS, Task::CloseApp(device.id));
         }
         device.used_at = Some(self.now);
+        self.evidence.second(self.now).calls_asked += 1;
         let own = &mut self.own;
         own.last_call += 1;
         own.askers.insert(own.last_call, asker);
@@ -140,7 +142,8 @@ impl Shard<'_> {
 
     pub fn hear(&mut self, news: Option<News>) {
         match news.expect("a process that holds phones' connections has ended") {
-            News::Late(_) if self.now == 0 => {}
+            News::Late(_) | News::Sent { .. } if self.now == 0 => {}
+            News::Sent { calls, handshakes } => self.count_sent(Traffic { calls, handshakes }),
             News::Late(ms) => self.note_lateness(self.now.saturating_sub(ms), self.now),
             News::Reply(reply) => {
                 let reply = pb::Reply::decode(reply).expect("this program wrote it");

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tally_api::ReplyBody;
-use tally_client::{Client, Link};
+use tally_client::{Client, Gateways, Link, Traffic};
 use tally_protocol::{Hash, Header, HeaderChecker, Transaction};
 use tally_wallet_machine::DeviceJob;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -21,7 +21,7 @@ use super::{
     World,
     claims::Claims,
     device::{Device, DeviceId},
-    network::{self, Asker, Outgoing},
+    network::{self, Asker, Outgoing, Route},
     own_connections::OwnConnections,
 };
 use crate::{
@@ -80,6 +80,9 @@ pub(super) struct Shard<'a> {
     pub index: u32,
     /// For all its wallets that have no connection of their own.
     pub shared: Client,
+    /// A flood's calls come on other connections than payments do.
+    pub flooding: Option<Client>,
+    gateways: Gateways,
     pub own: OwnConnections,
     /// Listeners that have had no answer yet, during the set-up.
     pub dialling: usize,
@@ -117,7 +120,8 @@ pub(super) struct Shard<'a> {
 impl<'a> Shard<'a> {
     pub async fn connect(world: &'a World, index: u32, mail: Mail) -> Result<Self> {
         let (workload, network) = (&*world.workload, &world.network);
-        let shared = Client::to_network(network)?;
+        let gateways = Gateways::of(network)?;
+        let shared = Client::back_end(&gateways);
         let all_up = join_all(shared.links().iter().map(Link::wait_until_up));
         _ = tokio::time::timeout(CONNECT_TIMEOUT, all_up).await;
         ensure!(shared.is_up(), "no gateway answers");
@@ -154,6 +158,8 @@ impl<'a> Shard<'a> {
             world,
             index,
             shared,
+            flooding: workload.flood.map(|_| Client::back_end(&gateways)),
+            gateways,
             own: OwnConnections::start(world, index)?,
             dialling: 0,
             mail,
@@ -224,8 +230,10 @@ impl<'a> Shard<'a> {
             self.wait_a_moment().await;
         }
         self.clock = Some(clock);
+        self.evidence.seconds.clear();
         while clock.now() <= end {
             self.take_mail();
+            self.count_sent(self.gateways.take_traffic());
             let turn_end = clock.now() + LONGEST_TURN_MS;
             let mut idle = false;
             while !idle && self.now < turn_end {
@@ -289,7 +297,10 @@ impl<'a> Shard<'a> {
             self.tap(payment, due);
         }
         while self.reads.next_if_eq(&due).is_some() {
-            self.read();
+            self.read(Route::Via);
+            for _ in 0..self.world.workload.flood_copies(due) {
+                self.read(Route::Flood);
+            }
         }
         let mut started = self.now;
         for task in self.timers.remove(&due).unwrap_or_default() {
@@ -319,6 +330,12 @@ impl<'a> Shard<'a> {
         self.note_lateness(due, self.now);
         self.perform(due, task);
         true
+    }
+
+    pub fn count_sent(&mut self, traffic: Traffic) {
+        let second = self.evidence.second(self.now);
+        second.calls_sent += traffic.calls;
+        second.handshakes += traffic.handshakes;
     }
 
     pub fn note_lateness(&mut self, due: Ms, started: Ms) {

@@ -4,6 +4,7 @@ mod report;
 mod summary;
 mod tables;
 mod text;
+mod trouble;
 mod waits;
 
 use std::{fs, path::Path};
@@ -41,7 +42,8 @@ impl Run<'_> {
                 "stale_sent": evidence.stale.len(),
                 "violations": self.findings.violations,
             });
-            let summary = Summary::new(self, &taps, &seconds);
+            let calls = trouble::calls(self, &taps);
+            let summary = Summary::new(self, &taps, &seconds, &calls);
             fs::write(dir.join("audit.json"), format!("{audit:#}\n"))?;
             fs::write(
                 dir.join("summary.json"),
@@ -49,7 +51,8 @@ impl Run<'_> {
             )?;
             tables::write_payments(&dir.join("payments.csv"), self, &taps)?;
             tables::write_unresolved(&dir.join("unresolved.csv"), self, &taps)?;
-            tables::write_seconds(&dir.join("seconds.csv"), &seconds)?;
+            tables::write_rows(&dir.join("seconds.csv"), &seconds)?;
+            tables::write_rows(&dir.join("calls.csv"), &calls)?;
             fs::write(
                 dir.join("report.html"),
                 report::render(self, &taps, &seconds, &summary),

@@ -10,6 +10,7 @@ use tally_proof::PROOF_TIME;
 use super::{
     Run, Tap,
     tables::Second,
+    trouble::{CALM_P99_MS, Calls, Trouble},
     waits::{Waits, between, within},
 };
 use crate::{
@@ -25,8 +26,6 @@ const WINDOW_MS: Ms = WINDOW_S * 1000;
 const LATE_MS: Ms = 100;
 /// A replica this close to the tip has caught up.
 const CAUGHT_UP_BLOCKS: u64 = 10;
-/// A surge is over once every window's ordinary p99 is below this.
-const CALM_P99_MS: f64 = 1000.0;
 
 #[derive(Debug, Clone, Serialize)]
 pub struct Summary {
@@ -60,6 +59,8 @@ pub struct Summary {
     pub burst_completion_ms: Vec<f64>,
     pub longest_stall_ms: Ms,
     pub faults: Vec<Aftermath>,
+    #[serde(flatten)]
+    pub trouble: Trouble,
     pub pool: Pool,
     /// By role, over the plateau.
     pub cpu_us_per_transaction: BTreeMap<String, f64>,
@@ -110,7 +111,7 @@ fn sum(seconds: &[Second], column: impl Fn(&Second) -> u64) -> f64 {
 }
 
 impl Summary {
-    pub(super) fn new(run: &Run, taps: &[Tap], seconds: &[Second]) -> Self {
+    pub(super) fn new(run: &Run, taps: &[Tap], seconds: &[Second], calls: &[Calls]) -> Self {
         let workload = run.workload;
         let late_seconds = seconds
             .iter()
@@ -209,6 +210,7 @@ impl Summary {
                 .iter()
                 .map(|fault| Aftermath::new(run, taps, &receipts, fault))
                 .collect(),
+            trouble: Trouble::new(run, taps, calls),
             pool: Pool::new(run, seconds, &windows, receipts.len()),
             cpu_us_per_transaction: cpu_us_per_transaction(run, plateau),
             server_cpu_us_per_transaction: (plateau.iter())

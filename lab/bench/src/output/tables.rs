@@ -177,10 +177,10 @@ pub(super) fn seconds(run: &Run) -> Vec<Second> {
     seconds
 }
 
-pub(super) fn write_seconds(path: &Path, seconds: &[Second]) -> Result<()> {
+pub(super) fn write_rows(path: &Path, rows: &[impl Serialize]) -> Result<()> {
     let mut file = csv::Writer::from_path(path)?;
-    for second in seconds {
-        file.serialize(second)?;
+    for row in rows {
+        file.serialize(row)?;
     }
     Ok(file.flush()?)
 }

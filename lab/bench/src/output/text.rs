@@ -21,6 +21,10 @@ fn p99(waits: Option<Waits>) -> String {
     figure(waits.map(|waits| waits.p99_ms), 0)
 }
 
+fn after(ms: Option<u32>) -> String {
+    ms.map_or("never".to_owned(), |ms| format!("after {ms} ms"))
+}
+
 /// What the workload file calls a role, an action or a kind of proof.
 pub fn name(value: impl Serialize) -> String {
     serde_json::json!(value)
@@ -63,6 +67,7 @@ impl Display for Summary {
             self.accepted, self.accepted_but_not_committed
         )?;
         self.write_faults(f)?;
+        self.write_trouble(f)?;
         self.write_headline(f)
     }
 }
@@ -156,6 +161,43 @@ impl Summary {
                 Some(seconds) => writeln!(f, ", caught up in {seconds:.1} s")?,
                 None => writeln!(f)?,
             }
+        }
+        Ok(())
+    }
+
+    fn write_trouble(&self, f: &mut Formatter) -> fmt::Result {
+        let trouble = &self.trouble;
+        writeln!(
+            f,
+            "calls for each tap in calm: {}",
+            figure(trouble.calm_calls_per_tap, 2)
+        )?;
+        for recovery in trouble.recoveries.iter().take(FAULTS_LISTED) {
+            writeln!(
+                f,
+                "faults end at {} s: first block {}, then calm {}, new taps' p99 {}, calls up to {} times calm",
+                recovery.until_ms / 1000,
+                after(recovery.first_block_after_ms),
+                after(recovery.calm_after_ms),
+                p99(recovery.new_taps),
+                figure(recovery.most_calls_against_calm, 2),
+            )?;
+        }
+        if let Some(fall) = &trouble.fall {
+            writeln!(
+                f,
+                "the load falls at {} s: calm {}",
+                fall.at_ms / 1000,
+                after(fall.calm_after_ms)
+            )?;
+        }
+        if let Some(flood) = &trouble.flood {
+            writeln!(
+                f,
+                "p99 before the flood {}, and in it {}",
+                p99(flood.before),
+                p99(flood.during)
+            )?;
         }
         Ok(())
     }

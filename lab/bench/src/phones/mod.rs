@@ -56,6 +56,8 @@ pub(crate) enum News {
     Reply(Bytes),
     /// A timer of the process was this late.
     Late(Ms),
+    /// What its clients have sent since it last said.
+    Sent { calls: u32, handshakes: u32 },
 }
 
 /// Dropping it ends the processes.

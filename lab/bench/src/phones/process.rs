@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use futures::StreamExt;
 use prost::Message;
 use tally_api::{ReplyBody, Request, pb};
-use tally_client::{Client, Gateways, Learned};
+use tally_client::{Client, Gateways, Learned, Traffic};
 use tally_node::ClientFile;
 use tokio::{
     net::unix::pipe,
@@ -37,8 +37,8 @@ async fn obey(orders: pipe::Receiver, news: pipe::Sender) -> Result<()> {
     };
     let file: ClientFile = serde_json::from_str(&network)?;
     let news = Arc::new(Teller::new(news, file.genesis.clone()));
-    tokio::spawn(report_lateness(news.clone()));
     let gateways = Gateways::of(&file)?;
+    tokio::spawn(report(news.clone(), gateways.clone()));
     let visit = Visit::make(&gateways).await?;
     // What each device's client has left in its storage.
     let mut stored = HashMap::<u64, Learned>::default();
@@ -92,12 +92,16 @@ async fn obey(orders: pipe::Receiver, news: pipe::Sender) -> Result<()> {
     Ok(())
 }
 
-async fn report_lateness(news: Arc<Teller>) {
+async fn report(news: Arc<Teller>, gateways: Gateways) {
     loop {
         let due = Instant::now() + LATENESS_PROBE;
         sleep_until(due).await;
         if due.elapsed() > LATENESS_PROBE {
             news.tell(News::Late(due.elapsed().as_millis() as Ms));
+        }
+        let Traffic { calls, handshakes } = gateways.take_traffic();
+        if calls + handshakes > 0 {
+            news.tell(News::Sent { calls, handshakes });
         }
     }
 }

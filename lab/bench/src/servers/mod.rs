@@ -16,7 +16,10 @@ use anyhow::{Result, ensure};
 use tally_cluster::{Funded, LocalCluster, NetworkSpec, Shape};
 use tally_dispatch::PoolAdmin;
 use tally_node::{Peer, ProveMode, ProverConfig, Role};
+use tally_protocol::Grant;
+use tally_prover::Host;
 use tally_scaler::{LocalPool, LocalPoolSpec, seed_history};
+use tokio::{runtime::Handle, task::block_in_place};
 
 pub use faults::inflict;
 pub use settings::Settings;
@@ -40,6 +43,7 @@ pub struct Servers {
     pool: LocalPool,
     slots_per_prover: u32,
     links: Arc<Switchboard>,
+    settings: Settings,
 }
 
 impl Servers {
@@ -59,6 +63,7 @@ impl Servers {
             .any(|f| f.target == Target::Provers && f.for_s.is_none());
         let shape = Shape {
             replicas: workload.replicas.0,
+            gateways: settings.gateways,
             provers: 1,
             scaler: provers.min < provers.max || loses_provers,
             ..Shape::default()
@@ -79,17 +84,20 @@ impl Servers {
             route: Some(links.route(proxied.collect())),
             ..spec
         };
-        let cluster =
-            tokio::task::block_in_place(|| LocalCluster::create(&program, dir, shape, spec))?;
-        let history = tokio::task::block_in_place(|| growth.age(&cluster))?;
+        let cluster = block_in_place(|| LocalCluster::create(&program, dir, shape, spec))?;
+        let history = block_in_place(|| growth.age(&cluster))?;
         let nodes = cluster.nodes().into_iter();
         let nodes: Vec<_> = nodes
             .filter(|node| !matches!(node.role, Role::Prover | Role::Scaler))
             .collect();
-        nodes.iter().try_for_each(|&node| cluster.start(node))?;
+        for &node in &nodes {
+            settings.pinned(node.role, || cluster.start(node))?;
+        }
         cluster.wait_ready(&nodes).await?;
 
         let prover = Peer::new(Role::Prover, 0);
+        let keys = (0..provers.max).map(|_| cluster.operator().certify(Grant::Prover));
+        Host::give_keys(&cluster.folder(prover)?, &keys.collect::<Result<Vec<_>>>()?)?;
         let join_delay = workload.join_delay_s;
         let pool = LocalPool::start(LocalPoolSpec {
             program,
@@ -104,11 +112,14 @@ impl Servers {
             seed: workload.seed as u64,
         });
         let servers = Self {
-            pool: pool.await?,
+            pool: block_in_place(|| {
+                settings.pinned(Role::Prover, || Handle::current().block_on(pool))
+            })?,
             cluster,
             history,
             slots_per_prover: slots,
             links,
+            settings: settings.clone(),
         };
         servers.wait_for_provers(provers.start).await?;
         Ok(servers)
@@ -137,7 +148,7 @@ impl Servers {
             let days: Vec<_> = workload.history.iter().map(|day| day.0.clone()).collect();
             seed_history(&self.cluster.folder_path(SCALER), &days, clock.wall_start)?;
             clock.sleep_until(0).await;
-            self.cluster.start(SCALER)?;
+            self.start_node(SCALER)?;
         }
         Ok(())
     }
@@ -149,12 +160,16 @@ impl Servers {
         replicas.into_iter().try_for_each(|node| self.revive(node))
     }
 
+    fn start_node(&self, node: Peer) -> Result<()> {
+        self.settings.pinned(node.role, || self.cluster.start(node))
+    }
+
     fn revive(&self, node: Peer) -> Result<()> {
         self.links.heal(node);
         // A blackout may have killed a node that was only paused or cut off.
         match self.cluster.pid(node) {
             Some(_) => self.cluster.resume(node),
-            None => self.cluster.start(node),
+            None => self.start_node(node),
         }
     }
 

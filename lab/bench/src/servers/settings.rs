@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use tally_cluster::NetworkSpec;
+use tally_cluster::{NetworkSpec, Shape};
 use tally_node::Role;
 use tally_protocol::Parameters;
 
+use crate::cores::Cores;
+
 type ByRole = BTreeMap<Role, toml::Table>;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[group(conflicts_with = "cluster")]
 pub struct Settings {
     /// The shortest time between blocks.
@@ -18,6 +20,18 @@ pub struct Settings {
     /// Change a role's setting, in TOML: --setting replica.resident_eras=4
     #[arg(long, value_name = "ROLE.KEY=VALUE", value_parser = by_role)]
     setting: Vec<ByRole>,
+    /// Keep all of a role's processes on these cores, to narrow that stage: --pin gateway=0-1
+    #[arg(long, value_name = "ROLE=CORES", value_parser = pin)]
+    pin: Vec<(Role, Cores)>,
+    /// How many gateways to run.
+    #[arg(long, default_value_t = Shape::default().gateways, value_parser = clap::value_parser!(u32).range(1..=64))]
+    pub(super) gateways: u32,
+}
+
+fn pin(text: &str) -> Result<(Role, Cores)> {
+    let parts = text.split_once('=');
+    let (role, cores) = parts.context("expected ROLE=CORES, such as gateway=0-1")?;
+    Ok((role.parse()?, cores.parse()?))
 }
 
 fn by_role(text: &str) -> Result<ByRole> {
@@ -25,6 +39,14 @@ fn by_role(text: &str) -> Result<ByRole> {
 }
 
 impl Settings {
+    /// Runs `start`, which spawns a process of that role.
+    pub(super) fn pinned<T>(&self, role: Role, start: impl FnOnce() -> Result<T>) -> Result<T> {
+        match self.pin.iter().rfind(|it| it.0 == role) {
+            Some((_, cores)) => cores.confine(start),
+            None => start(),
+        }
+    }
+
     pub fn spec(&self) -> NetworkSpec {
         NetworkSpec {
             block_interval_ms: self.block_interval_ms,

@@ -12,8 +12,8 @@ use tally_node::ProveMode;
 
 pub use fault::{Action, Fault, Target};
 pub use values::{
-    Amount, Burst, ClaimDelay, Count, Curve, Drops, Impatience, Interval, LogNormal, PoolLimits,
-    SelfProve, Share, Skew,
+    Amount, Burst, ClaimDelay, Count, Curve, Drops, Flood, Impatience, Interval, LogNormal,
+    PoolLimits, SelfProve, Share, Skew,
 };
 
 /// Milliseconds from the start of the schedule, or a length of time.
@@ -80,6 +80,7 @@ pub struct Workload {
     pub cold_share: Share,
     pub listening: Count,
     pub background_share: Share,
+    pub flood: Option<Flood>,
 }
 
 impl Workload {
@@ -125,6 +126,12 @@ impl Workload {
     pub fn expects_money(&self, wallet: WalletId) -> bool {
         let in_front = f64::from(self.listening.0) * (1.0 - self.background_share.0);
         (FIRST_PHONE..FIRST_PHONE + in_front.round() as u32).contains(&wallet)
+    }
+
+    /// How many calls the flood adds to each extra read and each submission at that time.
+    pub fn flood_copies(&self, at: Ms) -> u32 {
+        let flood = self.flood.filter(|flood| flood.during().contains(&at));
+        flood.map_or(0, |flood| flood.times - 1)
     }
 
     pub fn burst_taps(&self) -> f64 {
@@ -179,6 +186,10 @@ impl Workload {
         for fault in &mut self.faults {
             fault.at_s.0 *= factor;
             fault.for_s = fault.for_s.map(|length| Amount(length.0 * factor));
+        }
+        if let Some(Flood { during_s, .. }) = &mut self.flood {
+            during_s.lo *= factor;
+            during_s.hi *= factor;
         }
         self.join_delay_s.lo *= factor;
         self.join_delay_s.hi *= factor;
@@ -354,6 +365,7 @@ mod tests {
             ("provers = [2, 1, 3]", "min <= at start <= max"),
             ("history = [[[0, 1], [0, 2]]]", "times must increase"),
             ("listening = 9001", "of only 9000 phones"),
+            ("flood = [1, 2, 0]", "1 to 1000 times"),
             ("replicas = 4", "3 or 5"),
             (&format!("{fault}share = 0.5"), "only for `provers`"),
             (&format!("{fault}until = 3"), "unknown field `until`"),

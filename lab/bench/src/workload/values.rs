@@ -317,3 +317,28 @@ from_row!(PoolLimits, "[min, at start, max]", |[min, start, max]| {
     );
     Self { min, start, max }
 });
+
+/// For a while, every extra read and every submission is made `times` as often.
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(try_from = "Vec<f64>")]
+pub struct Flood {
+    pub during_s: Interval,
+    pub times: u32,
+}
+
+from_row!(Flood, "[from s, to s, times]", |[from, to, times]| {
+    ensure!(
+        (1.0..=1000.0).contains(&times),
+        "a flood is 1 to 1000 times the usual"
+    );
+    Self {
+        during_s: Interval::new(from, to)?,
+        times: count(times)?,
+    }
+});
+
+impl Flood {
+    pub fn during(&self) -> Range<Ms> {
+        ms(self.during_s.lo)..ms(self.during_s.hi)
+    }
+}

@@ -215,6 +215,7 @@ impl Exchange<'_> {
             self.link.state.lock().liveness.ask();
             return socket.send(&Packet::probe(self.number, copy));
         }
+        self.link.dialer.traffic.count_calls(1);
         datagram::split(Kind::Request, self.number, copy, &self.sealed)
             .try_for_each(|packet| socket.send(&packet))
     }

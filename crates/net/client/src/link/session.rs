@@ -134,6 +134,7 @@ fn head_start(link: &Shared) -> Option<Vec<u8>> {
         state.unwritten.values().find(fits)?.clone(),
     );
     drop(state);
+    link.dialer.traffic.count_calls(1);
     Some(
         datagram::seal_request(&key, link.for_datagram(payment), 0)
             .ok()?
@@ -185,10 +186,12 @@ impl Session<'_> {
         (self.writing, self.written) = (Vec::new(), 0);
         ready!(Pin::new(&mut self.wire).poll_flush(context))?;
         let mut state = self.link.state.lock();
+        let unwritten = state.unwritten.len();
         let (ping, message) = (
             state.liveness.take_ping(Instant::now()),
             state.take_message(),
         );
+        (self.link.dialer.traffic).count_calls(unwritten - state.unwritten.len());
         state.is_writing = ping || message.is_some();
         if !state.is_writing {
             state.waker = Some(context.waker().clone());
