@@ -238,7 +238,7 @@ async fn check_unregistered(
 ) -> Result<()> {
     let (authority, charter) = (
         operator.genesis().parameters().authority,
-        operator.genesis().keys(),
+        operator.keyring().keys(),
     );
     ensure!(
         ![authority, charter.issuer].contains(&key) && !charter.replica_keys.contains(&key),

@@ -145,7 +145,7 @@ pub async fn run(args: Args) -> Result<()> {
 async fn follow(args: Args) -> Result<()> {
     let file = args.network.read()?;
     let mut mailboxes = Mailboxes::default();
-    mailboxes.refresh(&args.addresses, &file.genesis.network())?;
+    mailboxes.refresh(&args.addresses, &file.keyring.network())?;
     let ledger = CheckedReader::to_network(&file)?;
     let first = keep_trying(async || ledger.tip().await).await;
     tokio::select! {

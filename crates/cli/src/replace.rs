@@ -97,7 +97,7 @@ pub async fn run(
 async fn replace_issuer(operator: &Operator, owner: Option<PublicKey>) -> Result<String> {
     let former = operator.replace_issuer(owner).await?;
     let (new, name) = (
-        operator.genesis().issuer_account(),
+        operator.keyring().issuer_account(),
         SecretName::Issuer.file_name(),
     );
     let key = operator.folder().secret_path(name);

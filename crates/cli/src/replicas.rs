@@ -83,7 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
             println!("Moved {replica}{keys}. Stop the old process. {next}");
         }
     }
-    let count = operator.genesis().replica_count();
+    let count = operator.keyring().replica_count();
     if count.is_multiple_of(2) {
         println!(
             "{count} replicas outlast no more failures than {} would.",

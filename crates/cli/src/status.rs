@@ -67,7 +67,7 @@ async fn survey_and_tell_date(operator: &Operator) -> Survey {
 /// Such replicas have the charter of their snapshots. They are not sent this folder's, which may be
 /// a drill's.
 fn awaited_after_its_removal(operator: &Operator, survey: &Survey) -> Option<Peer> {
-    let charter = operator.genesis().keys();
+    let charter = operator.keyring().keys();
     let replicas = survey
         .reports
         .iter()

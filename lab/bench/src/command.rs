@@ -198,7 +198,7 @@ impl Args {
 
     async fn drive_existing(&self, operator: Operator, mut workload: Arc<Workload>) -> Result<()> {
         let (existing, genesis) = (&self.existing, operator.genesis());
-        Arc::make_mut(&mut workload).replicas = Count(genesis.replica_count() as u32);
+        Arc::make_mut(&mut workload).replicas = Count(operator.keyring().replica_count() as u32);
         let name = RunName::new(genesis.network(), &workload);
         let part = existing.parts.part();
         let plan = Arc::new(block_in_place(|| Plan::new(&workload, part.of)));

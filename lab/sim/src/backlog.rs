@@ -119,7 +119,7 @@ impl World {
             state = witness.new;
             let call = Call::Prove {
                 intent: intent.bytes().clone(),
-                sealed_witness: witness.seal(&genesis, intent.id())?,
+                sealed_witness: witness.seal(&genesis.first_charter(), intent.id())?,
                 ticket: Default::default(),
                 own_proof_ms: 0,
                 anchor_height: None,

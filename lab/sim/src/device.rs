@@ -169,7 +169,7 @@ impl Device {
             if order.action == Action::Rotate {
                 self.wallet.lend_seed(&setting.seeds[self.account])?;
             }
-            self.wallet.order(setting.genesis(), order.clone())?;
+            self.wallet.order(setting.keyring(), order.clone())?;
             self.open.push(order);
         }
         Ok(())
@@ -229,7 +229,7 @@ impl World {
                         bail!("a phone that cannot prove was asked to");
                     };
                     let proof =
-                        (job.execute(self.setting.genesis())?).prove(&it.prover, Effort::Timer);
+                        (job.execute(self.setting.keyring())?).prove(&it.prover, Effort::Timer);
                     self.net.note(node, "proofs on devices");
                     self.net.after(node, takes, move |world| {
                         world.devices[index]

@@ -49,7 +49,7 @@ impl Gateway {
         let key = SigningKey::from_seed(&net.rng.random());
         let config = Config {
             index: index as u32,
-            genesis: setting.genesis().clone(),
+            keyring: setting.keyring().clone(),
             credential: setting.network.certify(Grant::Gateway, &key),
             key,
             datagram_key: None,

@@ -142,7 +142,7 @@ impl World {
         let (net, log, all) = (&mut self.net, &mut self.log, 0..self.replicas.len());
         let can_lead = |index: &usize| {
             let hears = |peer: &usize| net.connects(Node::Replica(*index), Node::Replica(*peer));
-            all.clone().filter(hears).count() >= self.setting.genesis().majority()
+            all.clone().filter(hears).count() >= self.setting.keyring().majority()
         };
         let mut candidates: Vec<usize> = all.clone().filter(can_lead).collect();
         match log.leader {
@@ -246,7 +246,7 @@ impl World {
         *known = stored.max(*known);
         let mut all = Vec::from_iter(log.acknowledged.values().copied());
         all.sort_unstable();
-        let by_majority = (all.into_iter()).nth_back(self.setting.genesis().majority() - 1);
+        let by_majority = (all.into_iter()).nth_back(self.setting.keyring().majority() - 1);
         if let Some(committed) = by_majority.filter(|it| *it > log.committed) {
             log.committed = committed;
             self.replicate(leader);

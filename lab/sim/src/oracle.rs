@@ -66,7 +66,7 @@ impl Oracle {
             chain: Vec::new(),
             signed: HashMap::new(),
             notes: Vec::new(),
-            auditor: Auditor::new(setting.genesis().clone(), setting.funded.clone())?,
+            auditor: Auditor::new(setting.keyring().clone(), setting.funded.clone())?,
             committed_at: HashMap::new(),
             said_never: HashSet::new(),
             promised: Promised::default(),

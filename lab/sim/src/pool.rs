@@ -34,8 +34,8 @@ impl Prover {
     pub fn new(net: &mut Network, setting: &Setting) -> Result<Self> {
         let key = SigningKey::from_seed(&net.rng.random());
         let credential = setting.network.certify(Grant::Prover, &key);
-        let (genesis, secret) = (
-            setting.genesis().clone(),
+        let (keyring, secret) = (
+            setting.keyring().clone(),
             SealingSecret::new(&TestNetwork::POOL_SECRET),
         );
         // The pool begins with room to spare, and may come out of the storm with too little.
@@ -47,7 +47,7 @@ impl Prover {
         Ok(Self {
             size,
             key: key.public(),
-            engine: Engine::new(genesis, secret, key, credential, ProveMode::Hold)?,
+            engine: Engine::new(keyring, secret, key, credential, ProveMode::Hold)?,
             slots: Slots::new(size, net.rng.random()),
             last_proof: Bytes::new(),
         })

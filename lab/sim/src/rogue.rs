@@ -105,7 +105,14 @@ impl World {
             let path = anchor.map(|anchor| replica.archive.block_path(anchor, tip.height));
             let Ok(path) = path.transpose() else { continue };
             let path = path.map(|it| it.path).unwrap_or_default();
-            if let Ok(executed) = execute(genesis, &intent, &witness, tip, &path) {
+            if let Ok(executed) = execute(
+                genesis,
+                &genesis.first_charter(),
+                &intent,
+                &witness,
+                tip,
+                &path,
+            ) {
                 net.note(node, "kept witnesses used");
                 transactions.push(executed.transaction().clone());
             }

@@ -7,7 +7,9 @@ use rand::prelude::*;
 use tally_kernel::{AccountState, SealingSecret};
 use tally_proof::{Prover, Verifier};
 use tally_protocol::testing::TestNetwork;
-use tally_protocol::{FundedAccount, Genesis, Grant, HeaderChecker, Parameters, SigningKey};
+use tally_protocol::{
+    FundedAccount, Genesis, Grant, HeaderChecker, Keyring, Parameters, SigningKey,
+};
 use tally_wallet_machine::{Keys, Seed};
 
 /// Time since the run began.
@@ -63,7 +65,7 @@ impl Setting {
         Ok(Self {
             funded,
             keys: seeds.iter().map(|seed| Keys::new(seed, &id)).collect(),
-            headers: HeaderChecker::new(network.genesis.clone()),
+            headers: HeaderChecker::new(network.keyring()),
             verifier: Verifier::new(network.genesis.clone()),
             pool_secret: SealingSecret::new(&TestNetwork::POOL_SECRET),
             network,
@@ -75,12 +77,16 @@ impl Setting {
         })
     }
 
+    pub fn keyring(&self) -> &Keyring {
+        self.headers.keyring()
+    }
+
     pub fn genesis(&self) -> &Genesis {
         &self.network.genesis
     }
 
     pub fn replicas(&self) -> usize {
-        self.genesis().replica_count()
+        self.keyring().replica_count()
     }
 
     pub fn prover(&self, grant: Grant, key: SigningKey) -> Prover {

@@ -131,7 +131,7 @@ impl<'a> Cheat<'a> {
     ) -> Result<Outcome> {
         let call = Call::Prove {
             intent: intent.bytes().clone(),
-            sealed_witness: witness.seal(self.cluster.genesis(), intent.id())?,
+            sealed_witness: witness.seal(&self.cluster.keyring().keys(), intent.id())?,
             ticket: Bytes::new(),
             own_proof_ms: 0,
             anchor_height: witness.anchor_height(),

@@ -91,7 +91,7 @@ pub async fn pay(wallet: &WalletArgs, args: PayArgs) -> Result<()> {
     let blocks = |window| match window {
         Window::Blocks(blocks) => anyhow::Ok(blocks),
         Window::Time(time) => Ok(Payment::reclaim_blocks(
-            &wallet.book()?.network()?.genesis,
+            &wallet.book()?.network()?.keyring,
             time,
         )),
     };

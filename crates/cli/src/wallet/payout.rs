@@ -35,7 +35,7 @@ pub struct Args {
 pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let file = args.file.display();
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
-    let network = wallet.book()?.network()?.genesis.network();
+    let network = wallet.book()?.network()?.keyring.network();
     let rows = read_sheet(&bytes, &args.encoding, args.total, &network);
     let rows = rows.with_context(|| format!("nothing was paid from {file}"))?;
     let style =

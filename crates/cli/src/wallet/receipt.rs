@@ -65,7 +65,7 @@ pub async fn run(
     }: Command,
 ) -> Result<()> {
     let network = network.read()?;
-    let headers = HeaderChecker::new(network.genesis.clone());
+    let headers = HeaderChecker::new(network.keyring.clone());
     let paid = read_proof(&file)?.verify(&headers)?;
     let deliveries = to.iter().map(|it| paid.check_recipient(it));
     let delivery = deliveries.reduce(Result::or).transpose()?;

@@ -93,7 +93,7 @@ pub async fn new(wallet: &WalletArgs, args: NewArgs) -> Result<()> {
     );
     let (seed, phrase) = if args.source.issuer_key.is_some() {
         let seed = args.source.read()?;
-        let is_issuer = || seed.first_owner() == network.genesis.keys().issuer;
+        let is_issuer = || seed.first_owner() == network.keyring.keys().issuer;
         if !is_issuer() {
             // Any answer brings the newest charter.
             _ = Client::to_network(&network)?
@@ -107,7 +107,7 @@ pub async fn new(wallet: &WalletArgs, args: NewArgs) -> Result<()> {
         (Seed::from_phrase(&phrase)?, Some(phrase))
     };
     let passphrase = args.passphrase(wallet)?;
-    let keys = Keys::new(&seed, &network.genesis.network());
+    let keys = Keys::new(&seed, &network.keyring.network());
     let file = Unpublished::create(&wallet.path, &network, &keys, as_str(&passphrase))?;
     let address = keys.address();
     let mut text = format!("Made {}\nAddress: {address}", wallet.path.display());
@@ -120,7 +120,7 @@ pub async fn new(wallet: &WalletArgs, args: NewArgs) -> Result<()> {
     let printed = wallet.print(&json, text);
     let made = printed.and_then(|()| anyhow::Ok(file.publish()?));
     made.context("no wallet was made")?;
-    if phrase.is_none() && network.genesis.charter().is_some() {
+    if phrase.is_none() && network.keyring.charter().is_some() {
         // The file must hold the charter before it will mint.
         let open = OpenWallet::open(&wallet.path, wallet.options(passphrase)?).await?;
         let synced = open.sync().await;

@@ -253,7 +253,7 @@ async fn a_subscription_brings_each_note_once_and_ends_with_its_connection() {
             panic!("not one note: {page:?}");
         };
         block
-            .check(&page.tip.clone().check(network.genesis()).unwrap())
+            .check(&page.tip.clone().check(network.keyring()).unwrap())
             .unwrap();
         note.path
             .check(&block.header, &paid.note.commitment())

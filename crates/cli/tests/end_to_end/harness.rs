@@ -165,7 +165,7 @@ impl Network {
     pub fn prove(&self, SignedIntent { intent, witness }: &SignedIntent) -> Call {
         Call::Prove {
             intent: intent.bytes().clone(),
-            sealed_witness: witness.seal(self.genesis(), intent.id()).unwrap(),
+            sealed_witness: witness.seal(&self.keyring().keys(), intent.id()).unwrap(),
             ticket: Bytes::new(),
             own_proof_ms: 0,
             anchor_height: witness.anchor_height(),
@@ -230,7 +230,7 @@ impl Network {
                 path: found.unwrap().path.clone(),
             }
         };
-        let mut draft = account.draft(&page.tip.clone().check(self.genesis()).unwrap());
+        let mut draft = account.draft(&page.tip.clone().check(self.keyring()).unwrap());
         draft.inputs = paid.iter().map(input).collect();
         (draft.anchor, draft.blocks) = (Some(page.tip.header), page.blocks);
         draft

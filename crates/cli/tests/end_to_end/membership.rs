@@ -171,7 +171,7 @@ async fn once_five_replicas_are_published_two_of_the_first_three_prove_nothing()
             header,
             attestations,
         })
-        .check(&file.genesis)
+        .check(&file.keyring)
         .is_ok()
     };
     assert_eq!([2, 3].map(is_proved_by), [false, true]);
@@ -199,7 +199,7 @@ async fn an_add_that_71001ba_left_just_past_its_order_is_finished_by_a_repeat() 
     let (network, add) = (Network::start().await, ["replicas", "add", "127.0.0.1"]);
     let count = || {
         let operator = tally_cluster::Operator::open(network.dir()).unwrap();
-        operator.genesis().replica_count()
+        operator.keyring().replica_count()
     };
     run_with_ports(&network, &add).await;
     std::fs::remove_file(network.folder_path(Peer::replica(3)).join("charter.json")).unwrap();

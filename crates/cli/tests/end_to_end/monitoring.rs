@@ -122,7 +122,7 @@ async fn a_gateway_that_is_named_by_host_answers_on_both_ip_versions() {
     let has_ipv6 = std::net::TcpListener::bind("[::1]:0").is_ok();
     for host in ["127.0.0.1"].into_iter().chain(has_ipv6.then_some("[::1]")) {
         let client = network.client_of(format!("{host}:{port}"));
-        let reader = tally_client::CheckedReader::new(client, network.genesis().clone());
+        let reader = tally_client::CheckedReader::new(client, network.keyring().clone());
         eventually(host, async || reader.tip().await.ok()).await;
     }
     network.finish().await;

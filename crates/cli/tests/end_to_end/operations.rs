@@ -38,7 +38,7 @@ async fn assert_holds(network: &Network, replica: Peer, payments: &[Paid]) {
     let address = &operator.config.replicas[replica.index as usize];
     let link = operator.tls.replica_link(replica.index, address).unwrap();
     let client = Client::over(vec![link]).unwrap();
-    let reader = CheckedReader::new(client, network.genesis().clone());
+    let reader = CheckedReader::new(client, network.keyring().clone());
     for paid in payments {
         let read = async || reader.block(paid.receipt.height()).await.ok();
         let block = eventually("the replica has the block", read).await;
@@ -180,7 +180,7 @@ async fn a_node_whose_log_is_on_a_full_disk_goes_on_serving() {
         .kill_on_drop(true)
         .spawn()
         .unwrap();
-    let reader = CheckedReader::new(network.gateway(0), network.genesis().clone());
+    let reader = CheckedReader::new(network.gateway(0), network.keyring().clone());
     let serves = eventually("it serves", async || reader.tip().await.ok());
     tokio::select! {
         ended = muted.wait() => panic!("it ended: {ended:?}"),

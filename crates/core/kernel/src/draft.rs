@@ -57,9 +57,8 @@ impl Draft {
     }
 
     /// The state after this transaction, which the caller needs first, for the record.
-    pub fn new_state(&self, genesis: &Genesis) -> Result<AccountState, KernelError> {
+    pub fn new_state(&self) -> Result<AccountState, KernelError> {
         let Self {
-            account,
             old,
             supply,
             inputs,
@@ -70,7 +69,7 @@ impl Draft {
         Ok(AccountState {
             owner: self.new_owner,
             nonce: old.nonce + 1,
-            balance: new_balance(genesis, account, old.balance, *supply, inputs, made)?,
+            balance: new_balance(old.balance, *supply, inputs, made)?,
             salt: self.new_salt,
         })
     }
@@ -82,7 +81,7 @@ impl Draft {
         owner: &SigningKey,
         record: Vec<u8>,
     ) -> Result<SignedIntent, KernelError> {
-        let new = self.new_state(genesis)?;
+        let new = self.new_state()?;
         let Self {
             account,
             old,

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{
-    AccountId, BlockPath, DecodeError, Genesis, Hash, Header, Intent, Nullifier, ProofError,
-    Reference, SignatureBatch, Supply, Transaction, VERSION,
+    AccountId, BlockPath, Charter, DecodeError, Genesis, Hash, Header, Intent, Nullifier,
+    ProofError, Reference, SignatureBatch, Supply, Transaction, VERSION,
 };
 
 use crate::{AddressError, InputNote, MAX_MEMO_BYTES, Moment, Note, SealError, Witness};
@@ -64,12 +64,18 @@ impl Executed {
 /// anchor, or if that is the reference itself.
 pub fn execute(
     genesis: &Genesis,
+    charter: &Charter,
     intent: &Intent,
     witness: &Witness,
     reference: &Header,
     anchor_path: &[Hash],
 ) -> Result<Executed, KernelError> {
-    run(genesis, (intent, witness, reference, anchor_path), false)
+    run(
+        genesis,
+        charter,
+        (intent, witness, reference, anchor_path),
+        false,
+    )
 }
 
 /// The arguments of one [`execute`].
@@ -77,19 +83,24 @@ pub type Execution<'a> = (&'a Intent, &'a Witness, &'a Header, &'a [Hash]);
 
 /// What [`execute`] gives for each, in order. Their signatures are checked together, which costs
 /// about a third as much, and one by one only if that fails.
-pub fn execute_all(genesis: &Genesis, all: &[Execution]) -> Vec<Result<Executed, KernelError>> {
+pub fn execute_all(
+    genesis: &Genesis,
+    charter: &Charter,
+    all: &[Execution],
+) -> Vec<Result<Executed, KernelError>> {
     let mut signatures = SignatureBatch::default();
     for (intent, witness, ..) in all {
         signatures.add(&witness.old.owner, &intent.id().into(), &witness.signature);
     }
     let are_signed = all.len() > 1 && signatures.all_valid();
     all.iter()
-        .map(|&one| run(genesis, one, are_signed))
+        .map(|&one| run(genesis, charter, one, are_signed))
         .collect()
 }
 
 fn run(
     genesis: &Genesis,
+    charter: &Charter,
     (intent, witness, reference, anchor_path): Execution,
     is_known_signed: bool,
 ) -> Result<Executed, KernelError> {
@@ -162,15 +173,8 @@ fn run(
         "mailboxes",
     )?;
 
-    if new_balance(
-        genesis,
-        &account,
-        old.balance,
-        intent.supply(),
-        inputs,
-        made(),
-    )? != new.balance
-    {
+    check_issuer(genesis, charter, &account, intent.supply())?;
+    if new_balance(old.balance, intent.supply(), inputs, made())? != new.balance {
         return Err(KernelError::NotConserved);
     }
     Ok(Executed(Transaction {
@@ -213,9 +217,20 @@ pub(crate) fn check_output(account: &AccountId, note: &Note) -> Result<(), Kerne
     }
 }
 
-pub(crate) fn new_balance<'a>(
+/// Only the issuer that `charter` names may mint or redeem.
+pub fn check_issuer(
     genesis: &Genesis,
+    charter: &Charter,
     account: &AccountId,
+    supply: Supply,
+) -> Result<(), KernelError> {
+    if supply != Supply::Unchanged && *account != genesis.issuer_under(charter) {
+        return Err(KernelError::NotIssuer);
+    }
+    Ok(())
+}
+
+pub(crate) fn new_balance<'a>(
     balance: u64,
     supply: Supply,
     inputs: &[InputNote],
@@ -223,7 +238,6 @@ pub(crate) fn new_balance<'a>(
 ) -> Result<u64, KernelError> {
     let issued = match supply {
         Supply::Unchanged => 0,
-        _ if *account != genesis.issuer_account() => return Err(KernelError::NotIssuer),
         Supply::Mint(amount) => i128::from(amount),
         Supply::Redeem(amount) => -i128::from(amount),
     };

@@ -13,7 +13,7 @@ pub use account::AccountState;
 pub use address::{Address, AddressError};
 pub use cores::map_on_cores;
 pub use draft::{Draft, SignedIntent};
-pub use execute::{Executed, Execution, KernelError, execute, execute_all};
+pub use execute::{Executed, Execution, KernelError, check_issuer, execute, execute_all};
 pub use note::{MAX_MEMO_BYTES, Moment, Note, Reclaim};
 pub use tally_protocol::hpke::{SealError, SealingSecret};
 pub use witness::{InputNote, OutputNote, Witness};

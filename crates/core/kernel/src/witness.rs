@@ -1,7 +1,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_protocol::{
-    BlockPath, Genesis, Header, IntentId, NotePath, Signature, Tag, decode, encode, hpke,
+    BlockPath, Charter, Header, IntentId, NotePath, Signature, Tag, decode, encode, hpke,
 };
 
 use crate::{AccountState, Note, SealError, SealingSecret};
@@ -44,8 +44,8 @@ impl Witness {
     }
 
     /// Seals the witness to the pool, for this one job.
-    pub fn seal(&self, genesis: &Genesis, id: IntentId) -> Result<Bytes, SealError> {
-        hpke::seal(&genesis.keys().pool, SEALED_WITNESS, &id.0, &encode(self))
+    pub fn seal(&self, charter: &Charter, id: IntentId) -> Result<Bytes, SealError> {
+        hpke::seal(&charter.pool, SEALED_WITNESS, &id.0, &encode(self))
             .map(|(sealed, _)| sealed.into())
     }
 

@@ -18,7 +18,15 @@ fn cast() -> (Genesis, Person, Person) {
 
 fn execute(genesis: &Genesis, intent: &Intent, witness: &Witness) -> Result<(), KernelError> {
     let (reference, path) = reference(genesis, witness.anchor.as_ref());
-    tally_kernel::execute(genesis, intent, witness, &reference, &path).map(drop)
+    tally_kernel::execute(
+        genesis,
+        &genesis.first_charter(),
+        intent,
+        witness,
+        &reference,
+        &path,
+    )
+    .map(drop)
 }
 
 fn run(genesis: &Genesis, draft: Draft, key: &SigningKey) -> Result<SignedIntent, KernelError> {
@@ -157,7 +165,8 @@ fn among_many_a_bad_signature_or_a_broken_rule_fails_alone() {
     for odd in [&honest.witness, &unsigned, &richer] {
         let witnesses = [&honest.witness, odd, &honest.witness];
         let all = witnesses.map(|witness| (&honest.intent, witness, &reference, &path[..]));
-        let together = tally_kernel::execute_all(&genesis, &all).into_iter();
+        let together =
+            tally_kernel::execute_all(&genesis, &genesis.first_charter(), &all).into_iter();
         let together: Vec<_> = together.map(|result| result.map(drop)).collect();
         let alone = execute(&genesis, &honest.intent, odd);
         assert_eq!(alone.is_ok(), std::ptr::eq(odd, &honest.witness));
@@ -220,7 +229,14 @@ fn notes_under_an_anchor_of_another_chain_cannot_be_consumed() {
     let (genesis, ann, bo) = cast();
     let SignedIntent { intent, witness } = payment(&genesis, &ann, &bo);
     let (other_chain, path) = reference(&genesis, None);
-    let executed = tally_kernel::execute(&genesis, &intent, &witness, &other_chain, &path);
+    let executed = tally_kernel::execute(
+        &genesis,
+        &genesis.first_charter(),
+        &intent,
+        &witness,
+        &other_chain,
+        &path,
+    );
     assert!(matches!(executed, Err(KernelError::NotInChain(_))));
 }
 
@@ -366,7 +382,7 @@ fn a_sealed_witness_opens_only_for_its_own_job() {
     let (genesis, ann, bo) = cast();
     let SignedIntent { intent, witness } = payment(&genesis, &ann, &bo);
     let (sealed, pool) = (
-        witness.seal(&genesis, intent.id()).unwrap(),
+        witness.seal(&genesis.first_charter(), intent.id()).unwrap(),
         SealingSecret::new(&TestNetwork::POOL_SECRET),
     );
     assert_eq!(Witness::open(&pool, intent.id(), &sealed), Ok(witness));

@@ -62,8 +62,8 @@ fn the_formats_match_the_published_vectors() {
         Ok(made.clone())
     );
     let id = intent.id();
-    let sealed_witness =
-        sealed(&pinned["witness"]["sealed"]).unwrap_or(witness.seal(genesis, id).unwrap().into());
+    let sealed_witness = sealed(&pinned["witness"]["sealed"])
+        .unwrap_or(witness.seal(&genesis.first_charter(), id).unwrap().into());
     assert_eq!(
         Witness::open(
             &SealingSecret::new(&TestNetwork::POOL_SECRET),
@@ -75,7 +75,15 @@ fn the_formats_match_the_published_vectors() {
 
     let prover = Prover::new(genesis, key(20), test.certify(Grant::Prover, &key(20)));
     let (reference, anchor_path) = reference(genesis, witness.anchor.as_ref());
-    let executed = execute(genesis, &intent, &witness, &reference, &anchor_path).unwrap();
+    let executed = execute(
+        genesis,
+        &genesis.first_charter(),
+        &intent,
+        &witness,
+        &reference,
+        &anchor_path,
+    )
+    .unwrap();
     let (transaction, proof) = (
         executed.transaction(),
         executed.prove(&prover, Effort::Work),

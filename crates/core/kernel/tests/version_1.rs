@@ -3,7 +3,7 @@
 use serde_json::Value;
 use tally_kernel::{Address, Note, SealingSecret};
 use tally_proof::Verifier;
-use tally_protocol::{Genesis, HeaderChecker, Receipt, decode, encode, entries_hash};
+use tally_protocol::{Genesis, HeaderChecker, Keyring, Receipt, decode, encode, entries_hash};
 
 #[test]
 fn what_version_1_stored_reads_and_hashes_as_it_did() {
@@ -38,5 +38,9 @@ fn what_version_1_stored_reads_and_hashes_as_it_did() {
     assert_eq!(id.to_string(), text("/statement/id"));
 
     let receipt: Receipt = decode("receipt", &bytes("/receipt/bytes")).unwrap();
-    assert!(receipt.check(&HeaderChecker::new(genesis), id).is_ok());
+    assert!(
+        receipt
+            .check(&HeaderChecker::new(Keyring::new(genesis)), id)
+            .is_ok()
+    );
 }

@@ -1,21 +1,13 @@
 //! What a network starts from. Whoever holds this can check every answer of that network.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering},
-    },
-    time::Duration,
-};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Charter, CharterError, DecodeError, FIRST_VERSION, Hash, Header, ListTree, Member,
-    Namespace, NetworkId, PublicKey, SealingKey, Signature, SignedCharter, VERSION, entries_hash,
-    era_leaf,
+    AccountId, Charter, CharterError, DecodeError, FIRST_VERSION, Hash, Header, ListTree,
+    Namespace, NetworkId, PublicKey, SealingKey, SignedCharter, VERSION, entries_hash, era_leaf,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -93,65 +85,15 @@ pub enum GenesisError {
     SupplyOverflow,
 }
 
-/// The root of trust, and the newest charter that has been shown under it. Clones share that
-/// charter, so what one part of a process learns, all its parts follow.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+/// The root of trust. It never changes: later keys come in [charters](Charter).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "GenesisFile")]
 pub struct Genesis {
     parameters: Parameters,
     funding: Funding,
     #[serde(skip)]
     network: NetworkId,
-    #[serde(skip)]
-    newest: Arc<Newest>,
-    /// The same, leaving out those that were only [recalled](Self::recall).
-    #[serde(skip)]
-    confirmed: Arc<Newest>,
 }
-
-#[derive(Debug)]
-struct Newest {
-    /// Charter 0 has no signature.
-    signed: RwLock<(Arc<Charter>, Option<Signature>)>,
-    /// Every reply and every read of a socket looks at this.
-    serial: AtomicU32,
-}
-
-impl Newest {
-    fn first(parameters: &Parameters) -> Arc<Self> {
-        Arc::new(Self {
-            signed: RwLock::new((Charter::first(parameters).into(), None)),
-            serial: 0.into(),
-        })
-    }
-
-    fn signed(&self) -> Option<SignedCharter> {
-        let (charter, signature) = self.signed.read().clone();
-        signature.map(|signature| SignedCharter { charter, signature })
-    }
-
-    fn serial(&self) -> u32 {
-        self.serial.load(Ordering::Acquire)
-    }
-
-    fn raise(&self, signed: &SignedCharter) -> bool {
-        let mut newest = self.signed.write();
-        let is_newer = signed.serial > newest.0.serial;
-        if is_newer {
-            *newest = (signed.charter.clone(), Some(signed.signature));
-            self.serial.store(signed.serial, Ordering::Release);
-        }
-        is_newer
-    }
-}
-
-impl PartialEq for Genesis {
-    fn eq(&self, other: &Self) -> bool {
-        (self.network, &self.funding) == (other.network, &other.funding)
-    }
-}
-
-impl Eq for Genesis {}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -204,8 +146,6 @@ impl Genesis {
             .ok_or(GenesisError::SupplyOverflow)?;
         Ok(Self {
             network: parameters.network(),
-            newest: Newest::first(&parameters),
-            confirmed: Newest::first(&parameters),
             parameters,
             funding,
         })
@@ -223,80 +163,22 @@ impl Genesis {
         self.network
     }
 
-    /// A copy that knows charter 0 alone, and learns apart from this one.
-    pub fn afresh(&self) -> Self {
-        Self::new(self.parameters.clone(), self.funding.clone()).expect("it was valid before")
-    }
-
     /// Charter 0.
     pub fn first_charter(&self) -> Charter {
         Charter::first(&self.parameters)
     }
 
-    /// The newest charter known. The ledger's rules never read it: they follow the log.
-    pub fn keys(&self) -> Arc<Charter> {
-        self.newest.signed.read().0.clone()
-    }
-
-    /// The same, with its signature. `None` while it is charter 0.
-    pub fn charter(&self) -> Option<SignedCharter> {
-        self.newest.signed()
-    }
-
-    pub fn charter_serial(&self) -> u32 {
-        self.newest.serial()
-    }
-
-    /// The charter that a server has its callers follow.
-    pub fn confirmed_charter(&self) -> Option<SignedCharter> {
-        self.confirmed.signed()
-    }
-
-    pub fn confirmed_serial(&self) -> u32 {
-        self.confirmed.serial()
-    }
-
-    /// Follows `signed` from now on, if it is newer, and says whether it was. It may come from anyone.
-    pub fn adopt(&self, signed: &SignedCharter) -> Result<bool, CharterError> {
-        if signed.serial <= self.confirmed_serial() {
-            return Ok(false);
-        }
-        self.check(signed)?;
-        let is_newer = self.newest.raise(signed);
-        self.confirmed.raise(signed);
-        Ok(is_newer)
-    }
-
-    /// The same for one from a folder, which may be a drill's. It is not confirmed until it is adopted.
-    pub fn recall(&self, signed: &SignedCharter) -> Result<bool, CharterError> {
-        if signed.serial <= self.charter_serial() {
-            return Ok(false);
-        }
-        self.check(signed)?;
-        Ok(self.newest.raise(signed))
-    }
-
-    fn check(&self, signed: &SignedCharter) -> Result<(), CharterError> {
+    /// Whether the authority signed `signed`, and it may follow charter 0.
+    pub fn check_charter(&self, signed: &SignedCharter) -> Result<(), CharterError> {
         if !signed.to_directive().is_issued_by(self) {
             return Err(CharterError("this network's authority did not sign it"));
         }
         signed.check_follows(&self.first_charter())
     }
 
-    pub fn issuer_account(&self) -> AccountId {
-        AccountId::derive(&self.network, &self.keys().issuer)
-    }
-
-    pub fn replicas(&self) -> Vec<Member> {
-        self.keys().replicas.clone()
-    }
-
-    pub fn replica_count(&self) -> usize {
-        self.newest.signed.read().0.replicas.len()
-    }
-
-    pub fn majority(&self) -> usize {
-        self.replica_count() / 2 + 1
+    /// The account that mints and redeems under `charter`.
+    pub fn issuer_under(&self, charter: &Charter) -> AccountId {
+        AccountId::derive(&self.network, &charter.issuer)
     }
 
     /// The time between blocks when the pool keeps up. An upgrade from version 1 halves it.

@@ -7,8 +7,8 @@ use parking_lot::RwLock;
 use serde::Serialize;
 
 use crate::{
-    Close, DecodeError, FIRST_VERSION, Genesis, Hash, LIFETIME_BLOCKS, Namespace, NetworkId,
-    Signature, SigningKey, VERSION,
+    Charter, Close, DecodeError, FIRST_VERSION, Genesis, Hash, Keyring, LIFETIME_BLOCKS, Namespace,
+    NetworkId, Signature, SigningKey, VERSION,
 };
 
 /// Clocks that are this close count as the same.
@@ -149,8 +149,7 @@ impl Attestation {
         }
     }
 
-    pub fn attests(&self, genesis: &Genesis, header_hash: &Hash) -> bool {
-        let charter = genesis.keys();
+    pub fn attests(&self, charter: &Charter, header_hash: &Hash) -> bool {
         let key = charter.replica_keys.get(usize::from(self.replica));
         key.is_some_and(|key| key.signed(header_hash, &self.signature))
     }
@@ -175,7 +174,8 @@ pub enum HeaderError {
 }
 
 impl SignedHeader {
-    pub fn check(self, genesis: &Genesis) -> Result<CheckedHeader, HeaderError> {
+    pub fn check(self, keyring: &Keyring) -> Result<CheckedHeader, HeaderError> {
+        let (genesis, charter) = (keyring.genesis(), keyring.keys());
         let Self {
             header,
             attestations,
@@ -190,11 +190,11 @@ impl SignedHeader {
         let proved = if header.height == 0 {
             *header == genesis.header()
         } else {
-            genesis.keys().is_proof(attestations, header.height)
+            charter.is_proof(attestations, header.height)
                 && attestations.is_sorted_by(|a, b| a.replica < b.replica)
                 && attestations
                     .iter()
-                    .all(|attestation| attestation.attests(genesis, &hash))
+                    .all(|attestation| attestation.attests(&charter, &hash))
         };
         if !proved {
             return Err(HeaderError::NotAttested(header.height));
@@ -240,7 +240,7 @@ impl Deref for CheckedHeader {
 /// Checks headers and remembers recent ones, so that many answers share the work of one check.
 #[derive(Debug)]
 pub struct HeaderChecker {
-    genesis: Genesis,
+    keyring: Keyring,
     by_height: Vec<RwLock<Option<CheckedHeader>>>,
 }
 
@@ -248,15 +248,19 @@ impl HeaderChecker {
     /// Two transaction lifetimes.
     const REMEMBERED: usize = 128;
 
-    pub fn new(genesis: Genesis) -> Self {
+    pub fn new(keyring: Keyring) -> Self {
         Self {
-            genesis,
+            keyring,
             by_height: (0..Self::REMEMBERED).map(|_| RwLock::default()).collect(),
         }
     }
 
     pub fn genesis(&self) -> &Genesis {
-        &self.genesis
+        &self.keyring
+    }
+
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
     }
 
     /// For a header seen before, the result holds the attestations that were checked then.
@@ -267,7 +271,7 @@ impl HeaderChecker {
         {
             return Ok(known.clone());
         }
-        let checked = signed.check(&self.genesis)?;
+        let checked = signed.check(&self.keyring)?;
         *slot.write() = Some(checked.clone());
         Ok(checked)
     }

@@ -14,6 +14,7 @@ mod header;
 pub mod hpke;
 mod ids;
 mod intent;
+mod keyring;
 mod keys;
 pub mod list_tree;
 mod outcome;
@@ -46,6 +47,7 @@ pub use intent::{
     BULK_CLAIM_NOTES, Intent, IntentFields, MAX_INTENT_BYTES, MAX_NOTES, MAX_SEALED_NOTE_BYTES,
     Output, Supply, max_record_bytes,
 };
+pub use keyring::Keyring;
 pub use keys::{PublicKey, SealingKey, Signature, SignatureBatch, SigningKey};
 pub use list_tree::ListTree;
 pub use outcome::{CheckedReceipt, NeverReason, Outcome, Receipt, ReceiptError, Rejection};

@@ -2,12 +2,13 @@
 
 use crate::{
     AccountId, Attestation, Credential, FIRST_VERSION, Funding, Genesis, Grant, Hash, Header,
-    Intent, IntentFields, NetworkId, Parameters, Reference, SealingKey, SignedHeader, SigningKey,
-    Supply, Transaction, VERSION, encode,
+    Intent, IntentFields, Keyring, NetworkId, Parameters, Reference, SealingKey, SignedHeader,
+    SigningKey, Supply, Transaction, VERSION, encode,
 };
 
 pub struct TestNetwork {
     pub genesis: Genesis,
+    keyring: Keyring,
     pub authority: SigningKey,
     pub issuer: SigningKey,
     pub replicas: Vec<SigningKey>,
@@ -46,6 +47,7 @@ impl TestNetwork {
         let funding = fund(&parameters);
         let genesis = Genesis::new(parameters, funding).expect("the test's genesis is valid");
         Self {
+            keyring: Keyring::new(genesis.clone()),
             genesis,
             authority,
             issuer,
@@ -61,6 +63,11 @@ impl TestNetwork {
         Self::new(3, adjust, |_| Funding::NONE)
     }
 
+    /// Every call gives a clone of the same one.
+    pub fn keyring(&self) -> Keyring {
+        self.keyring.clone()
+    }
+
     pub fn certify(&self, grant: Grant, key: &SigningKey) -> Credential {
         Credential::issue(
             &self.genesis.network(),
@@ -73,7 +80,11 @@ impl TestNetwork {
     /// Has the lowest majority of the replicas attest the header.
     pub fn sign(&self, header: Header) -> SignedHeader {
         let hash = header.hash();
-        let majority = self.replicas.iter().zip(0..).take(self.genesis.majority());
+        let majority = self
+            .replicas
+            .iter()
+            .zip(0..)
+            .take(self.replicas.len() / 2 + 1);
         let attestations = majority
             .map(|(key, index)| Attestation::new(index, key, &hash))
             .collect();

@@ -1,7 +1,7 @@
 //! Which charters are followed, and which headers they let be proved.
 
 use tally_protocol::{
-    Attestation, Charter, Directive, Genesis, Header, Member, SignedCharter, SignedHeader, decode,
+    Attestation, Charter, Directive, Header, Keyring, Member, SignedCharter, SignedHeader, decode,
     encode,
     testing::{TestNetwork, key},
 };
@@ -29,14 +29,14 @@ fn with_members(earlier: &Charter, members: &[(u32, u8)]) -> Charter {
 
 fn sign(network: &TestNetwork, charter: &Charter) -> SignedCharter {
     let directive = Directive::Charter(charter.clone().into());
-    let signed = directive.sign(&network.genesis.network(), &network.authority);
+    let signed = directive.sign(&network.keyring().network(), &network.authority);
     signed.to_charter().unwrap()
 }
 
-fn attested(genesis: &Genesis, height: u64, by: &[u8]) -> SignedHeader {
+fn attested(keyring: &Keyring, height: u64, by: &[u8]) -> SignedHeader {
     let header = Header {
         height,
-        ..genesis.header()
+        ..keyring.header()
     };
     let attest = |number: &u8| Attestation::new(*number, &key(10 + number), &header.hash());
     let attestations = by.iter().map(attest).collect();
@@ -46,8 +46,8 @@ fn attested(genesis: &Genesis, height: u64, by: &[u8]) -> SignedHeader {
     }
 }
 
-fn proves(genesis: &Genesis, height: u64, by: &[u8]) -> bool {
-    attested(genesis, height, by).check(genesis).is_ok()
+fn proves(keyring: &Keyring, height: u64, by: &[u8]) -> bool {
+    attested(keyring, height, by).check(keyring).is_ok()
 }
 
 const FIVE: [(u32, u8); 5] = [(0, 0), (1, 1), (2, 2), (3, 3), (4, 4)];
@@ -55,17 +55,17 @@ const FIVE: [(u32, u8); 5] = [(0, 0), (1, 1), (2, 2), (3, 3), (4, 4)];
 #[test]
 fn added_replicas_leave_the_first_majority_good_and_it_is_preferred() {
     let network = TestNetwork::default();
-    let (genesis, five) = (
-        &network.genesis,
-        with_members(&network.genesis.keys(), &FIVE),
+    let (keyring, five) = (
+        &network.keyring(),
+        with_members(&network.keyring().keys(), &FIVE),
     );
-    assert!(!proves(genesis, 9, &[0, 3, 4]));
-    assert_eq!(genesis.adopt(&sign(&network, &five)), Ok(true));
-    assert!(proves(genesis, 9, &[0, 3, 4]) && proves(genesis, 9, &[1, 2]));
-    assert!(!proves(genesis, 9, &[3, 4]) && !proves(genesis, 9, &[0, 3]));
+    assert!(!proves(keyring, 9, &[0, 3, 4]));
+    assert_eq!(keyring.adopt(&sign(&network, &five)), Ok(true));
+    assert!(proves(keyring, 9, &[0, 3, 4]) && proves(keyring, 9, &[1, 2]));
+    assert!(!proves(keyring, 9, &[3, 4]) && !proves(keyring, 9, &[0, 3]));
 
     let pick = |by: &[u8]| {
-        let quorum = five.quorum(&five, 9, &attested(genesis, 9, by).attestations)?;
+        let quorum = five.quorum(&five, 9, &attested(keyring, 9, by).attestations)?;
         let numbers: Vec<_> = quorum.attestations.iter().map(|it| it.replica).collect();
         Some((numbers, quorum.is_best))
     };
@@ -77,24 +77,24 @@ fn added_replicas_leave_the_first_majority_good_and_it_is_preferred() {
 #[test]
 fn a_removed_key_proves_only_what_came_before() {
     let network = TestNetwork::default();
-    let (genesis, first) = (&network.genesis, network.genesis.keys());
+    let (keyring, first) = (&network.keyring(), network.keyring().keys());
     let replaced = with_members(&first, &[(0, 0), (1, 1), (2, 3)]);
-    let by_old = attested(genesis, 5, &[1, 2]).attestations;
+    let by_old = attested(keyring, 5, &[1, 2]).attestations;
     assert!(replaced.quorum(&first, 5, &by_old).is_some());
     assert!(replaced.quorum(&replaced, 5, &by_old).is_none());
 
     let mut ended = with_members(&replaced, &[(0, 0), (1, 1), (2, 3)]);
     ended.end_broken_sets(7);
-    genesis.adopt(&sign(&network, &ended)).unwrap();
-    assert!(proves(genesis, 7, &[1, 2]) && !proves(genesis, 8, &[1, 2]));
-    assert!(proves(genesis, 8, &[1, 3]) && !proves(genesis, 8, &[2, 3]));
+    keyring.adopt(&sign(&network, &ended)).unwrap();
+    assert!(proves(keyring, 7, &[1, 2]) && !proves(keyring, 8, &[1, 2]));
+    assert!(proves(keyring, 8, &[1, 3]) && !proves(keyring, 8, &[2, 3]));
 
-    assert_eq!(genesis.adopt(&sign(&network, &replaced)), Ok(false));
+    assert_eq!(keyring.adopt(&sign(&network, &replaced)), Ok(false));
     assert!(
-        !proves(genesis, 8, &[1, 2]),
+        !proves(keyring, 8, &[1, 2]),
         "an older charter is not followed"
     );
-    assert!(proves(&genesis.afresh(), 8, &[1, 2]));
+    assert!(proves(&keyring.afresh(), 8, &[1, 2]));
 }
 
 #[test]
@@ -102,20 +102,20 @@ fn no_changed_byte_of_a_charter_is_followed() {
     let network = TestNetwork::default();
     let bytes = encode(&sign(
         &network,
-        &with_members(&network.genesis.keys(), &FIVE),
+        &with_members(&network.keyring().keys(), &FIVE),
     ));
     for at in 0..bytes.len() {
         let mut changed = bytes.clone();
         changed[at] ^= 1;
         if let Ok(charter) = decode::<SignedCharter>("charter", &changed) {
-            assert_ne!(network.genesis.adopt(&charter), Ok(true), "byte {at}");
+            assert_ne!(network.keyring().adopt(&charter), Ok(true), "byte {at}");
         }
     }
 }
 
 #[test]
 fn a_charter_cannot_break_the_chain_of_keys() {
-    let first = TestNetwork::default().genesis.keys();
+    let first = TestNetwork::default().keyring().keys();
     let five = with_members(&first, &FIVE);
     let faults: [fn(&mut Charter); 8] = [
         |it| it.serial -= 1,

@@ -1,6 +1,6 @@
 use tally_protocol::{
-    Attestation, Funding, Hash, Header, HeaderChecker, HeaderError, IntentId, ListTree, Receipt,
-    ReceiptError, SignedHeader, encode,
+    Attestation, Funding, Hash, Header, HeaderChecker, HeaderError, IntentId, Keyring, ListTree,
+    Receipt, ReceiptError, SignedHeader, encode,
     testing::{TestNetwork, key},
 };
 
@@ -28,7 +28,7 @@ fn a_block_proof_needs_a_majority_of_distinct_replicas() {
             attestations: attestations.to_vec(),
             ..signed.clone()
         }
-        .check(&network.genesis)
+        .check(&network.keyring())
         .map(drop)
     };
     assert_eq!(check(&[a, b, c]), Ok(()));
@@ -41,7 +41,7 @@ fn a_block_proof_needs_a_majority_of_distinct_replicas() {
         assert_eq!(check(short), Err(HeaderError::NotAttested(1)));
     }
     assert_eq!(
-        signed.check(&TestNetwork::default().genesis),
+        signed.check(&TestNetwork::default().keyring()),
         Err(HeaderError::WrongNetwork)
     );
 }
@@ -54,7 +54,7 @@ fn only_the_real_genesis_header_passes_without_attestations() {
             header,
             attestations: Vec::new(),
         }
-        .check(&genesis)
+        .check(&Keyring::new(genesis.clone()))
         .is_ok()
     };
     assert!(check(genesis.header()));
@@ -68,7 +68,7 @@ fn only_the_real_genesis_header_passes_without_attestations() {
 fn swapped_receipts_are_both_refused() {
     let network = TestNetwork::default();
     let (tree, block) = block(&network);
-    let headers = HeaderChecker::new(network.genesis);
+    let headers = HeaderChecker::new(network.keyring());
     let receipt = |index: u32| Receipt {
         block: block.clone(),
         index,
@@ -93,7 +93,7 @@ fn swapped_receipts_are_both_refused() {
 fn a_kept_receipt_holds_attestations_that_were_checked() {
     let network = TestNetwork::default();
     let (tree, block) = block(&network);
-    let headers = HeaderChecker::new(network.genesis);
+    let headers = HeaderChecker::new(network.keyring());
     headers.check(block.clone()).unwrap();
     let stripped = SignedHeader {
         attestations: Vec::new(),

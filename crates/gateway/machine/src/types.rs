@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb};
 use tally_pool_link::Command;
-use tally_protocol::{Credential, Genesis, Intent, NetworkId, SealingKey, SigningKey, VERSION};
+use tally_protocol::{Credential, Intent, Keyring, NetworkId, SealingKey, SigningKey, VERSION};
 
 use crate::{
     Overload, Read, Receipts, Trouble, Unfit, Verification,
@@ -15,7 +15,7 @@ use crate::{
 pub struct Config {
     /// Among the gateways.
     pub index: u32,
-    pub genesis: Genesis,
+    pub keyring: Keyring,
     pub key: SigningKey,
     pub credential: Credential,
     /// By which a charter lists it.

@@ -17,7 +17,7 @@ use tally_gateway_machine::{
     limits::{BACKLOG, FAR_BEHIND, HELD_REFUSALS, REFUSAL_HOLD, SHED_PAUSE},
 };
 use tally_node::{NodeFolder, threads};
-use tally_protocol::Genesis;
+use tally_protocol::Keyring;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
     time::sleep,
@@ -68,7 +68,7 @@ impl Gate {
 }
 
 pub(crate) struct Door {
-    genesis: Genesis,
+    keyring: Keyring,
     room: Arc<Semaphore>,
     reserve: Arc<Semaphore>,
     gate: Arc<Mutex<Gate>>,
@@ -88,7 +88,7 @@ impl Door {
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<Calls>) {
         let (machine, calls) = mpsc::unbounded_channel();
         let door = Self {
-            genesis: folder.genesis().clone(),
+            keyring: folder.keyring().clone(),
             figures,
             directory: folder.config.directory(),
             room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
@@ -201,7 +201,7 @@ impl Handler for Door {
                 true => Client::Datagram(connection.0),
                 false => Client::Connection(connection.0),
             };
-            match Decoded::new(&self.genesis.network(), request, responder.version()) {
+            match Decoded::new(&self.keyring.network(), request, responder.version()) {
                 Ok(call) => calls.push((client, call, Wallet(responder))),
                 Err(refusal) => self.refuse(responder, refusal),
             }
@@ -230,7 +230,7 @@ impl Handler for Door {
     }
 
     fn charter(&self) -> u32 {
-        self.genesis.confirmed_serial()
+        self.keyring.confirmed_serial()
     }
 
     fn refused(&self, refusal: &Refusal) {
@@ -253,8 +253,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_machine_that_is_far_behind_still_hears_a_few_phones_ask_about_their_payments() {
-        let genesis = TestNetwork::default().genesis;
-        let intent = opening_fields(AccountId([1; 32])).encode(&genesis.network());
+        let keyring = TestNetwork::default().keyring();
+        let intent = opening_fields(AccountId([1; 32])).encode(&keyring.network());
         let question = pb::GetOutcomeRequest {
             intent: intent.unwrap().bytes().clone(),
             ..Default::default()
@@ -265,7 +265,7 @@ mod tests {
         };
         let (machine, mut unseen) = mpsc::unbounded_channel();
         let door = Door {
-            genesis,
+            keyring,
             room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
             reserve: Arc::new(Semaphore::new(1)),
             gate: Arc::new(Mutex::new(gate)),

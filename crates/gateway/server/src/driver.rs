@@ -75,7 +75,7 @@ impl Driver {
     ) -> Result<(Self, watch::Receiver<Figures>)> {
         let config = Config {
             index: folder.config.index,
-            genesis: folder.genesis().clone(),
+            keyring: folder.keyring().clone(),
             key: folder.signing_key()?,
             credential: folder.credential()?,
             datagram_key: Some(folder.datagram_secret()?.public()),

@@ -90,7 +90,7 @@ async fn report_health(mut figures: watch::Receiver<Figures>, health: HealthRepo
 /// bring it the charter.
 fn is_retired(folder: &NodeFolder) -> bool {
     let serial = folder.tls.certificate().serial;
-    (folder.genesis().keys()).has_retired(&folder.peer().to_string(), serial)
+    (folder.keyring().keys()).has_retired(&folder.peer().to_string(), serial)
 }
 
 async fn drain(

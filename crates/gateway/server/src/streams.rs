@@ -101,14 +101,14 @@ impl Streams {
         for replica in blocks.replicas.iter().chain(&offers.replicas) {
             warming.spawn(keep_connected(replica.clone()));
         }
-        let last_block = LastBlock::open(folder.path(), folder.genesis())?;
+        let last_block = LastBlock::open(folder.path(), folder.keyring())?;
         warming.spawn((last_block.clone()).keep_showing_to_the_retired(folder.clone()));
         Ok(Self {
             _warming: warming,
             // These connections carry nothing else, unless a follower relays the offers.
             copies: Copies::new(offers.replicas.clone()),
             inbox,
-            headers: Arc::new(HeaderChecker::new(folder.genesis().clone())),
+            headers: Arc::new(HeaderChecker::new(folder.keyring().clone())),
             last_block,
             blocks,
             accounts: Kind::new(folder)?,
@@ -127,7 +127,7 @@ impl Streams {
         self.blocks.start(&self.inbox, stream, async move {
             let mut summaries = client.follow(request).await?.into_inner();
             while let Some(summary) = summaries.message().await? {
-                adopt_charter(headers.genesis(), &summary.charter)?;
+                adopt_charter(headers.keyring(), &summary.charter)?;
                 let is_small =
                     summary.accepted.len() + summary.notes.len() <= SUMMARY_BYTES_IN_PLACE;
                 let headers = headers.clone();

@@ -33,7 +33,7 @@ pub enum Step {
 pub type Signer = (u8, SigningKey);
 
 pub fn read_signer(folder: &NodeFolder) -> Result<Signer> {
-    let (charter, mut key) = (folder.genesis().keys(), folder.signing_key()?);
+    let (charter, mut key) = (folder.keyring().keys(), folder.signing_key()?);
     if charter.key_number(&key.public()).is_none() && folder.former_key_path().try_exists()? {
         key = Secret::read(&folder.former_key_path())?.signing_key();
     }
@@ -85,7 +85,7 @@ impl Applier {
     }
 
     fn apply(&mut self, block: ClosedBlock, before: Summarizing) -> Result<Summarizing> {
-        let block = block.apply(&mut self.ledger)?;
+        let block = block.apply(&mut self.ledger, &self.driver.keyring)?;
         finish(before)?;
         let (number, key) = &*self.signer.get();
         let own = block.sign(*number, key);
@@ -108,8 +108,8 @@ impl Applier {
     }
 
     fn install(&mut self, staging: &Path) -> Result<Checkpoint> {
-        let restored = (self.checkpoints).install(self.ledger.view().genesis(), staging)?;
-        let tip = restored.tip();
+        let restored = (self.checkpoints).install(&self.driver.keyring, staging)?;
+        let tip = restored.tip(&self.driver.keyring);
         self.ledger = restored.ledger;
         (self.driver).tell_progress(|machine, now| machine.handle_installed(now, &tip.view));
         // No block is attested until this thread has applied another, so these two keep their place.

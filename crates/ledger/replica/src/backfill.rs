@@ -13,7 +13,7 @@ use tally_archive::{Archive, NewBlock};
 use tally_node::metrics;
 use tally_proof::Verifier;
 use tally_protocol::{
-    Block, CheckedHeader, Genesis, Hash, Header, JudgedEntry, MAX_BATCH_BYTES, SignedHeader, decode,
+    Block, CheckedHeader, Hash, Header, JudgedEntry, MAX_BATCH_BYTES, SignedHeader, decode,
 };
 use tally_timing::{HICCUP, READING_LIFE, SLOWEST_BYTES_PER_SECOND};
 use tokio::{
@@ -57,7 +57,6 @@ struct Unfinished {
 struct NotStored;
 
 pub struct Backfill {
-    pub genesis: Genesis,
     pub verifier: Arc<Verifier>,
     pub archive: Arc<Archive>,
     pub driver: Arc<Driver>,
@@ -227,7 +226,7 @@ impl Backfill {
         let mut blocks = Vec::with_capacity(fetched.len());
         for (height, (entries, end)) in gap.rev().zip(fetched) {
             let signed: SignedHeader = decode("header", &end.header)?;
-            let header = signed.clone().check(&self.genesis)?;
+            let header = signed.clone().check(&self.driver.keyring)?;
             ensure!(
                 header.height == height && header.hash() == expected,
                 "what came for block {height} is not in this chain"
@@ -372,12 +371,19 @@ mod tests {
         let archive = Archive::open(&dir.join("archive"), bodies, genesis, Limits::default());
         let chain = iter::successors(Some(child(&genesis.header())), |it| Some(child(it)));
         let chain = Vec::from_iter(chain.take(200).map(|it| network.sign(it)));
-        let header = chain.last().unwrap().clone().check(genesis).unwrap();
+        let header = chain
+            .last()
+            .unwrap()
+            .clone()
+            .check(&network.keyring())
+            .unwrap();
         let gap = 1..header.height + 1;
         let ledger = Ledger::from_genesis(genesis.clone(), Vec::new()).unwrap();
-        let (driver, _work) = Driver::new(0, Tip::new(header, ledger.view().clone(), None));
+        let (driver, _work) = Driver::new(
+            0,
+            Tip::new(&network.keyring(), header, ledger.view().clone(), None),
+        );
         let backfill = Arc::new(Backfill {
-            genesis: genesis.clone(),
             verifier: Arc::new(Verifier::new(genesis.clone())),
             archive: Arc::new(archive.unwrap()),
             driver,
@@ -424,7 +430,7 @@ mod tests {
         assert!(hash_below(above.height, &tip, &archive).is_err());
 
         let signed = network.sign(above.clone());
-        let header = signed.clone().check(genesis).unwrap();
+        let header = signed.clone().check(&network.keyring()).unwrap();
         let block = Block {
             signed,
             entries: Vec::new(),

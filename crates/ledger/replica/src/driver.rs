@@ -18,6 +18,7 @@ use tally_node::{
     NodeStatus,
     metrics::{self, Histogram},
 };
+use tally_protocol::Keyring;
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{
@@ -32,6 +33,7 @@ use crate::{
 pub struct Driver {
     /// What reads are answered from.
     pub tip: watch::Sender<Arc<Tip>>,
+    pub keyring: Keyring,
     pub feed: Feed,
     pub stash: Stash,
     pub store: OnceLock<Arc<tally_history::Store>>,
@@ -77,10 +79,11 @@ impl Driver {
         let help = "From learning of a committed close to sending its block to the gateways";
         let driver = Self {
             state: Mutex::new(State {
-                machine: Replica::new(Duration::ZERO, index, &tip.view),
+                machine: Replica::new(Duration::ZERO, index, &tip.keyring, &tip.view),
                 streams: BTreeMap::new(),
                 streams_opened: 0,
             }),
+            keyring: tip.keyring.clone(),
             tip: watch::Sender::new(tip),
             feed: Feed::default(),
             stash: Stash::default(),

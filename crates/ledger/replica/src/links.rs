@@ -28,7 +28,7 @@ struct Shared {
 
 /// By the newest charter that this process knows of.
 pub fn members(folder: &NodeFolder) -> ReplicaSet {
-    (folder.genesis().replicas().iter().map(|it| it.index)).collect()
+    (folder.keyring().replicas().iter().map(|it| it.index)).collect()
 }
 
 impl Links {

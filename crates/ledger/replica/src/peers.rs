@@ -92,10 +92,7 @@ fn check_if_needed(driver: &Driver, message: &Attested) -> Result<Option<Attesta
         machine.handle_proved(now, message.tip);
         message.height > machine.attested()
     });
-    let check = || {
-        let genesis = driver.tip.borrow().view.genesis().clone();
-        Attestations::check(&genesis, message)
-    };
+    let check = || Attestations::check(&driver.keyring.keys(), message);
     is_needed.then(check).transpose()
 }
 

@@ -64,7 +64,7 @@ impl Publisher {
         let (block, position) = (&attested.block, attested.block.closed.position);
         refuse(&self.tls, block.revoked());
         let ordered = block.applied.verdicts.iter().map(Vec::len).sum::<usize>() as u64;
-        let tip = attested.archive(&self.archive)?;
+        let tip = attested.archive(&self.archive, &self.driver.keyring)?;
         self.set_tip(tip.clone());
 
         let accepted = u64::from(tip.header.transaction_count);

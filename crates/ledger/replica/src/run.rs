@@ -129,7 +129,7 @@ async fn start(
     let (height, after) = (storage.restored.header.height, began.elapsed());
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
-    let tip = storage.restored.tip();
+    let tip = storage.restored.tip(folder.keyring());
     let joining = Restore::wait_to_join(folder, &storage, &tip, log);
     let Some((restore, listener)) = shutdown.run_until_cancelled(joining).await.transpose()? else {
         return Ok(None);
@@ -241,7 +241,6 @@ async fn start(
     });
 
     let backfill = Backfill {
-        genesis: genesis.clone(),
         verifier: verifier.clone(),
         archive: archive.clone(),
         driver: driver.clone(),

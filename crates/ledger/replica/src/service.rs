@@ -100,17 +100,17 @@ impl Replica for Service {
         &self,
         request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
-        let genesis = self.driver.tip.borrow().view.genesis().clone();
-        if let Some(seen) = last_block::shown_by_follower(&request, &genesis) {
+        let keyring = self.driver.keyring.clone();
+        if let Some(seen) = last_block::shown_by_follower(&request, &keyring) {
             self.restore.hear_follower(seen).await?;
         }
         self.driver.serving_tip()?;
         _ = timeout(ELECTION, self.driver.feed.wait_for_a_block()).await;
         let mut sent = 0;
         let add_charter = move |mut summary: BlockSummary| {
-            let serial = genesis.charter_serial();
+            let serial = keyring.charter_serial();
             if std::mem::replace(&mut sent, serial) < serial {
-                summary.charter = charter_bytes(&genesis);
+                summary.charter = charter_bytes(&keyring);
             }
             summary
         };

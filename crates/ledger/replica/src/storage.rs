@@ -15,10 +15,13 @@ pub use tally_files::{ARCHIVE, BODIES, LEDGER, is_there};
 use tally_history::{NotaryStore, Store};
 use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError, View};
 use tally_node::NodeFolder;
-use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
+use tally_protocol::{Attestation, CheckedHeader, Keyring, SignedHeader, decode};
 use tally_recovery::Notary;
 
-use crate::{Settings, machine::Tip};
+use crate::{
+    Settings,
+    machine::{Tip, adopt_charter_of},
+};
 
 /// A data folder's log. One that has none is lost.
 pub const LOG: &str = "log";
@@ -41,34 +44,40 @@ pub struct Restored {
 }
 
 impl Restored {
-    pub fn from_checkpoint(genesis: &Genesis, checkpoint: &Checkpoint) -> Result<Self> {
-        Self::load(genesis, checkpoint, |signed, _| Ok(signed.check(genesis)?))
+    pub fn from_checkpoint(keyring: &Keyring, checkpoint: &Checkpoint) -> Result<Self> {
+        Self::load(keyring, checkpoint, |signed, _| Ok(signed.check(keyring)?))
     }
 
-    pub(crate) fn tip(&self) -> Arc<Tip> {
+    pub(crate) fn tip(&self, keyring: &Keyring) -> Arc<Tip> {
         let position = self.checkpoint.as_ref().map(|it| it.position);
-        Tip::new(self.header.clone(), self.ledger.view().clone(), position)
+        Tip::new(
+            keyring,
+            self.header.clone(),
+            self.ledger.view().clone(),
+            position,
+        )
     }
 
     /// A replica that was rolled back to before a change of keys has proved blocks with the old
     /// ones. It must start whatever charter it has heard of since, or no resume could reach it.
-    fn from_own_checkpoint(genesis: &Genesis, checkpoint: &Checkpoint) -> Result<Self> {
-        Self::load(genesis, checkpoint, |signed, view| {
-            signed.clone().check(genesis).or_else(|_| {
-                let as_then = genesis.afresh();
-                view.charter().map(|it| as_then.adopt(it)).transpose()?;
+    fn from_own_checkpoint(keyring: &Keyring, checkpoint: &Checkpoint) -> Result<Self> {
+        Self::load(keyring, checkpoint, |signed, view| {
+            signed.clone().check(keyring).or_else(|_| {
+                let as_then = keyring.afresh();
+                adopt_charter_of(view, &as_then);
                 Ok(signed.check(&as_then)?)
             })
         })
     }
 
     fn load(
-        genesis: &Genesis,
+        keyring: &Keyring,
         checkpoint: &Checkpoint,
         check: impl FnOnce(SignedHeader, &View) -> Result<CheckedHeader>,
     ) -> Result<Self> {
         let bookmark: Bookmark = decode("checkpoint's bookmark", checkpoint.position())?;
-        let ledger = Ledger::from_checkpoint(genesis.clone(), checkpoint)?;
+        let ledger = Ledger::from_checkpoint(keyring.genesis().clone(), checkpoint)?;
+        adopt_charter_of(ledger.view(), keyring);
         let signed = SignedHeader {
             header: checkpoint.header().clone(),
             attestations: bookmark.block_proof,
@@ -161,7 +170,7 @@ impl Storage {
             recent_bytes: settings.recent_block_bytes,
             ..Limits::default()
         };
-        let archive = Archive::open(&dir.join(ARCHIVE), archived, folder.genesis(), limits);
+        let archive = Archive::open(&dir.join(ARCHIVE), archived, folder.keyring(), limits);
         Ok(Self {
             archive: archive.context("cannot open the archive")?.into(),
             bodies,
@@ -177,14 +186,14 @@ impl Storage {
 }
 
 fn open_ledger(folder: &NodeFolder, settings: &Settings) -> Result<(Checkpoints, Restored)> {
-    let genesis = folder.genesis();
+    let keyring = folder.keyring();
     let mut checkpoints = Checkpoints::open(folder.data_dir().join(LEDGER))?
         .with_resident_eras(settings.resident_eras);
     let restored = match checkpoints.latest() {
-        Some(checkpoint) => Restored::from_own_checkpoint(genesis, checkpoint)?,
+        Some(checkpoint) => Restored::from_own_checkpoint(keyring, checkpoint)?,
         None => Restored {
-            ledger: Ledger::from_genesis(genesis.clone(), folder.funded_accounts()?)?,
-            header: CheckedHeader::genesis(genesis),
+            ledger: Ledger::from_genesis(keyring.genesis().clone(), folder.funded_accounts()?)?,
+            header: CheckedHeader::genesis(keyring),
             checkpoint: None,
         },
     };

@@ -156,7 +156,6 @@ impl Ledger {
     }
 
     fn new(state: State) -> Self {
-        share_charter(&state);
         Self::from_view(View(Arc::new(state)))
     }
 
@@ -196,7 +195,6 @@ impl Ledger {
         let work = keys.max(mem::replace(&mut self.keys, keys) / 4);
         let (state, applied) =
             workers::run_for(work, || next_block(parent, entries, version, close, dead))?;
-        share_charter(&state);
         if self.retired.len() == MOST_RETIRED {
             self.retired.pop_front();
         }
@@ -236,14 +234,6 @@ impl Ledger {
         self.retired.clear();
         self.adopted = height;
         Ok(())
-    }
-}
-
-/// Lets the rest of the process check the headers that follow `state`.
-fn share_charter(state: &State) {
-    if let Some(charter) = &state.summary.directives.appendix.charter {
-        // The judge has checked it.
-        _ = state.genesis.adopt(charter);
     }
 }
 

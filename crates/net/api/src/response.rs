@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tally_protocol::{
-    AccountProof, BlockPath, DecodeError, Genesis, Hash, NeverReason, NotePath, NullifierProof,
+    AccountProof, BlockPath, DecodeError, Hash, Keyring, NeverReason, NotePath, NullifierProof,
     Outcome, Receipt, SignedHeader, Tag, decode,
 };
 
@@ -25,7 +25,7 @@ pub struct Response {
     reason = "nearly every answer holds a header, and none is kept"
 )]
 pub enum Answer {
-    Genesis(Genesis),
+    Genesis(Keyring),
     Header(SignedHeader),
     BlockPath(BlockPathAnswer),
     Block(BlockPage),
@@ -117,7 +117,7 @@ macro_rules! answer_kinds {
 }
 
 answer_kinds!(
-    Genesis(Genesis),
+    Genesis(Keyring),
     Header(SignedHeader),
     BlockPath(BlockPathAnswer),
     Block(BlockPage),
@@ -183,12 +183,12 @@ answers! {
 impl From<Response> for ReplyBody {
     fn from(Response { height, answer }: Response) -> Self {
         match answer {
-            Answer::Genesis(genesis) => {
-                let json = serde_json::to_string(&genesis).expect("genesis is plain data");
+            Answer::Genesis(keyring) => {
+                let json = serde_json::to_string(keyring.genesis()).expect("genesis is plain data");
                 Self::Genesis(pb::GetGenesisResponse {
                     height,
                     json,
-                    charter: crate::charter_bytes(&genesis),
+                    charter: crate::charter_bytes(&keyring),
                 })
             }
             Answer::Header(header) => Self::Header(pb::GetHeaderResponse {
@@ -224,8 +224,9 @@ impl ReplyBody {
             Self::Genesis(r) => {
                 let genesis = serde_json::from_str(&r.json)
                     .map_err(|e| DecodeError::malformed("genesis", e))?;
-                crate::adopt_charter(&genesis, &r.charter)?;
-                (r.height, Answer::Genesis(genesis))
+                let keyring = Keyring::new(genesis);
+                crate::adopt_charter(&keyring, &r.charter)?;
+                (r.height, Answer::Genesis(keyring))
             }
             Self::Header(r) => (r.height, Answer::Header(decode("header", &r.header)?)),
             Self::BlockPath(r) => (r.height, Answer::BlockPath(r.try_into()?)),

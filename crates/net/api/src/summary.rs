@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tally_protocol::{
-    AccountId, DecodeError, Genesis, Hash, IntentId, Output, PublicKey, Rejection, SignedHeader,
+    AccountId, DecodeError, Hash, IntentId, Keyring, Output, PublicKey, Rejection, SignedHeader,
     decode,
 };
 
@@ -86,22 +86,22 @@ impl From<BlockSummary> for pb::BlockSummary {
 }
 
 /// Takes a charter as the API carries it, where no bytes mean none.
-pub fn adopt_charter(genesis: &Genesis, charter: &[u8]) -> Result<bool, DecodeError> {
+pub fn adopt_charter(keyring: &Keyring, charter: &[u8]) -> Result<bool, DecodeError> {
     if charter.is_empty() {
         return Ok(false);
     }
-    let adopted = genesis.adopt(&decode("charter", charter)?);
+    let adopted = keyring.adopt(&decode("charter", charter)?);
     adopted.map_err(|error| DecodeError::malformed("charter", error))
 }
 
 /// The newest charter, as the API carries it.
-pub fn charter_bytes(genesis: &Genesis) -> Bytes {
-    genesis.charter().as_ref().map(to_bytes).unwrap_or_default()
+pub fn charter_bytes(keyring: &Keyring) -> Bytes {
+    keyring.charter().as_ref().map(to_bytes).unwrap_or_default()
 }
 
 /// The same for a gateway's or a dispatcher's callers.
-pub fn confirmed_charter_bytes(genesis: &Genesis) -> Bytes {
-    (genesis.confirmed_charter().as_ref().map(to_bytes)).unwrap_or_default()
+pub fn confirmed_charter_bytes(keyring: &Keyring) -> Bytes {
+    (keyring.confirmed_charter().as_ref().map(to_bytes)).unwrap_or_default()
 }
 
 impl TryFrom<pb::BlockSummary> for BlockSummary {

@@ -144,8 +144,8 @@ impl Client {
     }
 
     pub fn phone_over(gateways: &Gateways, learned: Learned, sockets: Arc<dyn Sockets>) -> Self {
-        if let Some((genesis, charter)) = gateways.trust.genesis().zip(learned.charter()) {
-            _ = genesis.adopt(charter);
+        if let Some((keyring, charter)) = gateways.trust.keyring().zip(learned.charter()) {
+            _ = keyring.adopt(charter);
         }
         let gateways = &gateways.amended();
         let mut memory = Memory::new(learned, Patience::PHONE.round_trip, Some(gateways.clone()));
@@ -198,7 +198,7 @@ impl Client {
         memory: Option<Arc<Mutex<Memory>>>,
         source: Option<(&Gateways, Option<Arc<dyn Sockets>>)>,
     ) -> Self {
-        let source = source.filter(|(gateways, _)| gateways.trust.genesis().is_some());
+        let source = source.filter(|(gateways, _)| gateways.trust.keyring().is_some());
         let start = (Instant::now(), unix_time());
         let ranking = match &memory {
             Some(memory) => Ranking::new(start.1, LONG_RESTS, memory.lock().rests()),

@@ -22,14 +22,14 @@ pub struct Gateways {
 }
 
 impl Gateways {
-    /// Its clients bring the newest charter to `network.genesis`, and to every clone of that.
+    /// Its clients bring the newest charter to `network.keyring`, and to every clone of that.
     pub fn of(network: &ClientFile) -> Result<Self> {
         let given = Self::new(
             &network.authority_pem,
             &network.gateways,
             &network.gateway_keys,
         )?;
-        given.trust.follow(&network.genesis);
+        given.trust.follow(&network.keyring);
         Ok(given.amended())
     }
 
@@ -59,7 +59,7 @@ impl Gateways {
 
     /// With the changes that the newest charter lists. It shares `list` if there are none.
     pub(crate) fn amended(&self) -> Self {
-        let charter = self.trust.genesis().map(|it| it.keys());
+        let charter = self.trust.keyring().map(|it| it.keys());
         let Some(charter) = charter.filter(|it| it.serial != self.serial) else {
             return self.clone();
         };
@@ -102,7 +102,7 @@ impl Gateways {
 
     /// Whether a gateway that is no longer trusted held this datagram key.
     pub(crate) fn is_former(&self, key: &SealingKey) -> bool {
-        let charter = self.trust.genesis().map(|it| it.keys());
+        let charter = self.trust.keyring().map(|it| it.keys());
         let had_it = |it: &ListedGateway| it.datagram_key == Some(*key);
         charter.is_some_and(|it| it.former_gateways.iter().any(had_it))
     }

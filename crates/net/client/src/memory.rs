@@ -245,8 +245,8 @@ impl Memory {
     }
 
     pub fn take_learned(&mut self) -> Option<Learned> {
-        let genesis = self.gateways.as_ref().and_then(|it| it.trust.genesis());
-        if let Some(charter) = genesis.and_then(|it| it.charter()) {
+        let keyring = self.gateways.as_ref().and_then(|it| it.trust.keyring());
+        if let Some(charter) = keyring.and_then(|it| it.charter()) {
             self.set(|it| &mut it.charter, Some(charter));
         }
         mem::take(&mut self.changed).then(|| self.learned.clone())

@@ -7,8 +7,8 @@ use std::{
 
 use tally_api::{AccountAnswer, Answer, BlockPage, Call, NullifiersAnswer, Refusal};
 use tally_protocol::{
-    AccountId, AccountLeaf, Block, BlockError, CheckedHeader, DecodeError, Entry, Genesis,
-    HeaderChecker, HeaderError, JudgedEntry, Nullifier, ProofError, SignedHeader,
+    AccountId, AccountLeaf, Block, BlockError, CheckedHeader, DecodeError, Entry, HeaderChecker,
+    HeaderError, JudgedEntry, Keyring, Nullifier, ProofError, SignedHeader,
 };
 use tokio::time::{Instant, sleep};
 
@@ -40,17 +40,17 @@ pub struct CheckedReader {
 }
 
 impl CheckedReader {
-    pub fn new(client: Client, genesis: Genesis) -> Self {
+    pub fn new(client: Client, keyring: Keyring) -> Self {
         Self {
             client,
-            headers: HeaderChecker::new(genesis),
+            headers: HeaderChecker::new(keyring),
             highest_seen: 0.into(),
         }
     }
 
     /// Over a client of its own.
     pub fn to_network(file: &tally_config::ClientFile) -> anyhow::Result<Self> {
-        Ok(Self::new(Client::to_network(file)?, file.genesis.clone()))
+        Ok(Self::new(Client::to_network(file)?, file.keyring.clone()))
     }
 
     pub fn client(&self) -> &Client {

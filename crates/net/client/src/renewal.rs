@@ -72,9 +72,9 @@ impl Client {
                 break;
             };
             if let Ok(Answer::Genesis(told)) = reply.into_response().map(|it| it.answer)
-                && let Some((genesis, charter)) = trust.genesis().zip(told.charter())
+                && let Some((keyring, charter)) = trust.keyring().zip(told.charter())
             {
-                _ = genesis.adopt(&charter);
+                _ = keyring.adopt(&charter);
             }
         }
         trust.forget_claims();

@@ -2,7 +2,7 @@
 //!
 //! A client names the charter that it knows in its TLS hello. A server that has a newer one sends it
 //! after its certificate, so a client that has slept through a change of authority still connects.
-//! Both go by the [confirmed](Genesis::confirmed_charter) one.
+//! Both go by the [confirmed](Keyring::confirmed_charter) one.
 
 use std::{
     sync::{
@@ -28,7 +28,7 @@ use rustls::{
         danger::{ClientCertVerified, ClientCertVerifier},
     },
 };
-use tally_protocol::{Genesis, SignedCharter, decode};
+use tally_protocol::{Keyring, SignedCharter, decode};
 
 /// `.internal` is reserved for private use, so no public host can share these names.
 pub const NAME_SUFFIX: &str = ".tally.internal";
@@ -42,7 +42,7 @@ const HELLO_FOR_UNCONFIRMED: &[u8] = b"tally-charter/unconfirmed";
 pub struct Trust(Arc<Shared>);
 
 struct Shared {
-    genesis: OnceLock<Genesis>,
+    keyring: OnceLock<Keyring>,
     /// The charter that they were made from, and the verifiers.
     verifiers: Mutex<(u32, Arc<Verifiers>)>,
     /// A phone's clock may be years out, so it goes by the charter's date.
@@ -86,7 +86,7 @@ impl Trust {
         let authority = CertificateDer::from_pem_slice(authority_pem.as_bytes())
             .context("the authority's certificate is not valid PEM")?;
         Ok(Self(Arc::new(Shared {
-            genesis: OnceLock::new(),
+            keyring: OnceLock::new(),
             verifiers: Mutex::new((0, Verifiers::new([&authority[..]])?.into())),
             has_clock,
             heard_of: 0.into(),
@@ -95,20 +95,20 @@ impl Trust {
     }
 
     /// Without this it trusts its first authority for good.
-    pub fn follow(&self, genesis: &Genesis) {
-        _ = self.0.genesis.set(genesis.clone());
+    pub fn follow(&self, keyring: &Keyring) {
+        _ = self.0.keyring.set(keyring.clone());
     }
 
-    pub fn genesis(&self) -> Option<&Genesis> {
-        self.0.genesis.get()
+    pub fn keyring(&self) -> Option<&Keyring> {
+        self.0.keyring.get()
     }
 
     pub(crate) fn serial(&self) -> u32 {
-        self.genesis().map_or(0, Genesis::charter_serial)
+        self.keyring().map_or(0, Keyring::charter_serial)
     }
 
     fn confirmed_serial(&self) -> u32 {
-        self.genesis().map_or(0, Genesis::confirmed_serial)
+        self.keyring().map_or(0, Keyring::confirmed_serial)
     }
 
     pub(crate) fn ask_for_unconfirmed(&self) {
@@ -116,7 +116,7 @@ impl Trust {
     }
 
     pub(crate) fn hear_of(&self, serial: u32) {
-        if serial > self.confirmed_serial() && self.genesis().is_some() {
+        if serial > self.confirmed_serial() && self.keyring().is_some() {
             self.0.heard_of.fetch_max(serial, Relaxed);
         }
     }
@@ -132,9 +132,9 @@ impl Trust {
 
     /// ALPN names for the hello.
     pub(crate) fn hello_names(&self) -> impl Iterator<Item = Vec<u8>> {
-        let known = |it: &Genesis| format!("{HELLO_PREFIX}{}", it.confirmed_serial()).into();
+        let known = |it: &Keyring| format!("{HELLO_PREFIX}{}", it.confirmed_serial()).into();
         let more = (self.0.wants_unconfirmed.load(Relaxed)).then(|| HELLO_FOR_UNCONFIRMED.into());
-        self.genesis().map(known).into_iter().chain(more)
+        self.keyring().map(known).into_iter().chain(more)
     }
 
     /// The charter that a hello with these ALPN names asks for, if this side has one.
@@ -145,8 +145,8 @@ impl Trust {
         };
         let known = names.iter().copied().find_map(serial)?;
         let charter = match names.contains(&HELLO_FOR_UNCONFIRMED) {
-            true => self.genesis()?.charter(),
-            false => self.genesis()?.confirmed_charter(),
+            true => self.keyring()?.charter(),
+            false => self.keyring()?.confirmed_charter(),
         };
         charter.filter(|it| it.serial > known)
     }
@@ -171,7 +171,7 @@ impl Trust {
 
     fn verifiers(&self) -> Arc<Verifiers> {
         let mut cached = self.0.verifiers.lock();
-        if let Some(charter) = self.genesis().map(Genesis::keys)
+        if let Some(charter) = self.keyring().map(Keyring::keys)
             && charter.serial != cached.0
             && !charter.tls_authorities.is_empty()
             && let Ok(new) = Verifiers::new(charter.tls_authorities.iter().map(Vec::as_slice))
@@ -182,7 +182,7 @@ impl Trust {
     }
 
     fn date(&self, now: UnixTime) -> UnixTime {
-        let date = match self.genesis().filter(|_| !self.0.has_clock) {
+        let date = match self.keyring().filter(|_| !self.0.has_clock) {
             Some(it) => UnixTime::since_unix_epoch(Duration::from_millis(it.keys().time_ms)),
             None => now,
         };
@@ -190,7 +190,7 @@ impl Trust {
     }
 
     fn check_not_retired(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
-        let charter = self.genesis().map(Genesis::keys);
+        let charter = self.keyring().map(Keyring::keys);
         match (charter, holder_of(certificate)) {
             (Some(charter), Some((node, serial))) if charter.has_retired(&node, serial) => {
                 Err(CertificateError::Revoked.into())
@@ -253,11 +253,11 @@ impl ServerCertVerifier for Trust {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if let Some((genesis, bytes)) = self.genesis().zip(after_it.first())
+        if let Some((keyring, bytes)) = self.keyring().zip(after_it.first())
             && let Ok(charter) = decode("charter", bytes)
         {
             // A false one changes nothing.
-            _ = genesis.adopt(&charter);
+            _ = keyring.adopt(&charter);
         }
         self.check_not_retired(certificate)?;
         (self.verifiers().server).verify_server_cert(certificate, &[], name, ocsp, self.date(now))

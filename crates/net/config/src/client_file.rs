@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use tally_protocol::{CharterError, Genesis, SealingKey, SignedCharter};
+use tally_protocol::{CharterError, Genesis, Keyring, SealingKey, SignedCharter};
 
 use crate::files;
 
@@ -12,7 +12,7 @@ use crate::files;
 #[serde(try_from = "Written", into = "Written")]
 pub struct ClientFile {
     pub version: u32,
-    pub genesis: Genesis,
+    pub keyring: Keyring,
     /// The certificate that every gateway's certificate is signed by.
     pub authority_pem: String,
     /// Each gateway's `host:port`.
@@ -39,9 +39,9 @@ struct Written {
 impl From<ClientFile> for Written {
     fn from(file: ClientFile) -> Self {
         Self {
-            charter: file.genesis.charter().filter(|it| !it.keeps_first_keys()),
+            charter: file.keyring.charter().filter(|it| !it.keeps_first_keys()),
             version: file.version,
-            genesis: file.genesis,
+            genesis: file.keyring.genesis().clone(),
             authority_pem: file.authority_pem,
             gateways: file.gateways,
             gateway_keys: file.gateway_keys,
@@ -53,12 +53,13 @@ impl TryFrom<Written> for ClientFile {
     type Error = CharterError;
 
     fn try_from(file: Written) -> Result<Self, CharterError> {
+        let keyring = Keyring::new(file.genesis);
         if let Some(charter) = &file.charter {
-            file.genesis.adopt(charter)?;
+            keyring.adopt(charter)?;
         }
         Ok(Self {
             version: file.version,
-            genesis: file.genesis,
+            keyring,
             authority_pem: file.authority_pem,
             gateways: file.gateways,
             gateway_keys: file.gateway_keys,

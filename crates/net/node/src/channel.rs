@@ -11,7 +11,7 @@ use tally_client::{
     channel::{Endpoint, HTTP2, KeepAlive},
     sockets::{Datagrams, Sockets, Stream, System},
 };
-use tally_protocol::Genesis;
+use tally_protocol::Keyring;
 use tonic::transport::Channel;
 
 use crate::{Peer, Role, Tls};
@@ -58,11 +58,11 @@ impl Tls {
         let mut tls = self.client_config()?;
         tls.alpn_protocols = vec![protocol.to_vec()];
         let (name, trust) = (server.server_name(), self.trust());
-        let Some(genesis) = trust.genesis().filter(|_| server.role == Role::Replica) else {
+        let Some(keyring) = trust.keyring().filter(|_| server.role == Role::Replica) else {
             return Dialer::new(address, &name, tls.into(), trust);
         };
         let sockets = ToReplica {
-            genesis: genesis.clone(),
+            keyring: keyring.clone(),
             index: server.index,
             address: address.to_owned().into(),
         };
@@ -76,7 +76,7 @@ impl Tls {
 
 /// Dials a replica where the newest charter has it, so that one which is added or moved is found.
 struct ToReplica {
-    genesis: Genesis,
+    keyring: Keyring,
     index: u32,
     /// The last that was known, which may be none.
     address: Mutex<String>,
@@ -86,7 +86,7 @@ type Opening<T> = Pin<Box<dyn Future<Output = io::Result<Box<T>>> + Send>>;
 
 impl Sockets for ToReplica {
     fn connect(&self, _: &str) -> Opening<dyn Stream> {
-        let (charter, mut address) = (self.genesis.keys(), self.address.lock());
+        let (charter, mut address) = (self.keyring.keys(), self.address.lock());
         let mut listed = charter.replicas.iter().chain(&charter.leaving);
         if let Some(member) = listed.find(|it| it.index == self.index && !it.address.is_empty()) {
             address.clone_from(&member.address);

@@ -12,8 +12,8 @@ use aws_lc_rs::hmac;
 use serde::de::DeserializeOwned;
 use tally_files::is_there;
 use tally_protocol::{
-    Credential, FundedAccount, Genesis, MAX_REPLICAS, SealingKey, SignedCharter, SigningKey,
-    hpke::SealingSecret,
+    Credential, FundedAccount, Genesis, Keyring, MAX_REPLICAS, SealingKey, SignedCharter,
+    SigningKey, hpke::SealingSecret,
 };
 use tokio::net::TcpListener;
 use tonic::transport::Channel;
@@ -42,7 +42,7 @@ const UNFINISHED_RESTORE: &str = "restoring";
 pub struct NodeFolder {
     pub config: NodeConfig,
     pub tls: Tls,
-    genesis: Genesis,
+    keyring: Keyring,
     path: PathBuf,
     _lock: Option<Arc<[File; 2]>>,
 }
@@ -93,24 +93,24 @@ impl NodeFolder {
         let folder = Self {
             config,
             tls,
-            genesis: files::read_json(&path.join(GENESIS))?,
+            keyring: Keyring::new(files::read_json(&path.join(GENESIS))?),
             path,
             _lock: None,
         };
-        folder.tls.trust().follow(&folder.genesis);
+        folder.tls.trust().follow(&folder.keyring);
         folder.read_charter()?;
         Ok(folder)
     }
 
     /// Writes a new folder, to which the caller then adds the role's secrets.
-    pub fn create(path: &Path, config: NodeConfig, tls: Tls, genesis: Genesis) -> Result<Self> {
-        Self::write_identity(path, &tls, &genesis)?;
-        files::write_json(&path.join(GENESIS), &genesis)?;
-        tls.trust().follow(&genesis);
+    pub fn create(path: &Path, config: NodeConfig, tls: Tls, keyring: Keyring) -> Result<Self> {
+        Self::write_identity(path, &tls, &keyring)?;
+        files::write_json(&path.join(GENESIS), keyring.genesis())?;
+        tls.trust().follow(&keyring);
         let folder = Self {
             config,
             tls,
-            genesis,
+            keyring,
             path: std::path::absolute(path)?,
             _lock: None,
         };
@@ -119,10 +119,10 @@ impl NodeFolder {
     }
 
     /// Writes the files that a renewal changes. `path` need hold nothing else.
-    pub fn write_identity(path: &Path, tls: &Tls, genesis: &Genesis) -> Result<()> {
+    pub fn write_identity(path: &Path, tls: &Tls, keyring: &Keyring) -> Result<()> {
         let certificate = tls.certificate();
         files::create_private_dir(&path.join(SECRETS))?;
-        Self::write_charter(path, genesis)?;
+        Self::write_charter(path, keyring)?;
         files::write_public(&path.join(AUTHORITY_CERTIFICATE), tls.authority_pem())?;
         files::write_secret(&path.join(SECRETS).join(TLS_KEY), &certificate.key_pem)?;
         files::write_public(&path.join(CERTIFICATE), &certificate.pem)
@@ -161,7 +161,7 @@ impl NodeFolder {
             return Ok(false);
         }
         self.read_charter()?;
-        let (index, charter) = (self.peer().index, self.genesis.keys());
+        let (index, charter) = (self.peer().index, self.keyring.keys());
         let listed = charter.member(index).map(|it| &it.address);
         let is_there = |config: &NodeConfig| config.replicas.get(index as usize) == listed;
         Ok(!is_there(&self.config) && read_config(&self.path).is_ok_and(|it| is_there(&it)))
@@ -171,8 +171,8 @@ impl NodeFolder {
         if let Some(charter) = stored_charter(&self.path)? {
             let taken = match self.config.role {
                 // These pass a charter on, so a replica must show it first: the folder may be a drill's.
-                Role::Gateway | Role::Dispatcher => self.genesis.recall(&charter),
-                _ => self.genesis.adopt(&charter),
+                Role::Gateway | Role::Dispatcher => self.keyring.recall(&charter),
+                _ => self.keyring.adopt(&charter),
             };
             taken.with_context(|| self.path.join(CHARTER).display().to_string())?;
         }
@@ -181,12 +181,12 @@ impl NodeFolder {
 
     /// Keeps the newest charter, so that the next start finds replicas that have moved.
     pub fn save_charter(&self) -> Result<()> {
-        Self::write_charter(&self.path, &self.genesis)
+        Self::write_charter(&self.path, &self.keyring)
     }
 
-    pub fn write_charter(folder: &Path, genesis: &Genesis) -> Result<()> {
+    pub fn write_charter(folder: &Path, keyring: &Keyring) -> Result<()> {
         let stored = stored_charter(folder)?.map_or(0, |it| it.serial);
-        match genesis.charter().filter(|it| it.serial > stored) {
+        match keyring.charter().filter(|it| it.serial > stored) {
             Some(charter) => files::write_json(&folder.join(CHARTER), &charter),
             None => Ok(()),
         }
@@ -213,12 +213,16 @@ impl NodeFolder {
     }
 
     pub fn genesis(&self) -> &Genesis {
-        &self.genesis
+        &self.keyring
+    }
+
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
     }
 
     /// The accounts of block 0, sorted by id. Replicas and the operator hold the list.
     pub fn funded_accounts(&self) -> Result<Vec<FundedAccount>> {
-        funded::read(&self.path.join(funded::FILE_NAME), &self.genesis)
+        funded::read(&self.path.join(funded::FILE_NAME), &self.keyring)
     }
 
     /// A replica's attestation key, or the key with which a gateway folds or a prover proves.
@@ -244,7 +248,7 @@ impl NodeFolder {
     pub fn credential(&self) -> Result<Credential> {
         let path = self.path.join(CREDENTIAL);
         let credential: Credential = files::read_json(&path)?;
-        let genuine = credential.is_issued_by(&self.genesis);
+        let genuine = credential.is_issued_by(&self.keyring);
         ensure!(
             genuine,
             "{} was not issued by this network's authority",
@@ -258,7 +262,7 @@ impl NodeFolder {
     pub fn pool_secrets(&self) -> Result<Vec<Secret>> {
         let first = self.secret(SecretName::Pool)?;
         ensure!(
-            SealingKey::from_secret(&first) == self.genesis.parameters().pool,
+            SealingKey::from_secret(&first) == self.keyring.parameters().pool,
             "the pool key in {} is not this network's",
             self.path.display()
         );

@@ -21,7 +21,7 @@ use tally_api::{
     pb::{FollowRequest, replica_client::ReplicaClient},
 };
 use tally_files::read_unless_damaged;
-use tally_protocol::{CheckedHeader, Genesis, Member, SignedHeader, decode, encode};
+use tally_protocol::{CheckedHeader, Keyring, Member, SignedHeader, decode, encode};
 use tally_timing::{SLOWEST_ANSWER, STALL};
 use tokio::time::{sleep, timeout};
 use tonic::{Request, metadata::MetadataValue};
@@ -36,7 +36,7 @@ const METADATA: &str = "tally-last-block-bin";
 pub struct LastBlock {
     /// From before this start. It may be a drill's, so any block that is served takes its place.
     stored: Option<Arc<(SignedHeader, Vec<u8>)>>,
-    genesis: Option<Genesis>,
+    keyring: Option<Keyring>,
     served: Arc<Mutex<Option<CheckedHeader>>>,
     changed: Option<mpsc::SyncSender<()>>,
 }
@@ -44,18 +44,18 @@ pub struct LastBlock {
 impl LastBlock {
     /// The file is written on a thread that nothing waits for, and is not synced: an older header,
     /// or none, only witnesses less.
-    pub fn open(dir: &Path, genesis: &Genesis) -> Result<Self> {
+    pub fn open(dir: &Path, keyring: &Keyring) -> Result<Self> {
         let (changed, changes) = mpsc::sync_channel(1);
         let last = Self {
-            stored: read(dir, genesis)?.map(Arc::new),
-            genesis: Some(genesis.clone()),
+            stored: read(dir, keyring)?.map(Arc::new),
+            keyring: Some(keyring.clone()),
             served: Arc::default(),
             changed: Some(changed),
         };
-        let (path, served, genesis) = (dir.join(FILE), last.served.clone(), genesis.clone());
+        let (path, served, keyring) = (dir.join(FILE), last.served.clone(), keyring.clone());
         let keep_writing = move || {
             for header in changes.iter().filter_map(|()| served.lock().clone()) {
-                if let Err(error) = write(&path, header.signed(), &charter_bytes(&genesis)) {
+                if let Err(error) = write(&path, header.signed(), &charter_bytes(&keyring)) {
                     tracing::debug!(%error, "cannot note the last block");
                 }
             }
@@ -66,7 +66,7 @@ impl LastBlock {
 
     /// Whether the gateway or dispatcher of this folder has ever been served a block.
     pub(crate) fn is_in(folder: &NodeFolder) -> io::Result<bool> {
-        Ok(read(folder.path(), folder.genesis())?.is_some())
+        Ok(read(folder.path(), folder.keyring())?.is_some())
     }
 
     pub fn note(&self, header: &CheckedHeader) {
@@ -98,7 +98,7 @@ impl LastBlock {
             if before.is_none() || self.header() != before {
                 continue;
             }
-            let charter = folder.genesis().keys();
+            let charter = folder.keyring().keys();
             let had_other_keys =
                 |it: &&Member| charter.has_retired(&Peer::replica(it.index).to_string(), 0);
             let members = charter.replicas.iter().filter(had_other_keys);
@@ -125,7 +125,7 @@ impl LastBlock {
         let Some(served) = self.served.lock().clone() else {
             return self.stored.as_deref().cloned();
         };
-        let charter = self.genesis.as_ref().map(charter_bytes).unwrap_or_default();
+        let charter = self.keyring.as_ref().map(charter_bytes).unwrap_or_default();
         Some((served.signed().clone(), charter.into()))
     }
 }
@@ -141,10 +141,10 @@ pub fn show<T>(header: Option<&SignedHeader>, message: T) -> Request<T> {
 }
 
 /// What a call shows, if its block proof holds.
-pub fn shown<T>(request: &Request<T>, genesis: &Genesis) -> Option<CheckedHeader> {
+pub fn shown<T>(request: &Request<T>, keyring: &Keyring) -> Option<CheckedHeader> {
     let bytes = request.metadata().get_bin(METADATA)?.to_bytes().ok()?;
     let signed: SignedHeader = decode("header", &bytes).ok()?;
-    signed.check(genesis).ok()
+    signed.check(keyring).ok()
 }
 
 /// The same, if it holds under the follower's charter. An older one than that of `genesis` does not
@@ -152,25 +152,25 @@ pub fn shown<T>(request: &Request<T>, genesis: &Genesis) -> Option<CheckedHeader
 /// `genesis` does not follow it.
 pub fn shown_by_follower(
     request: &Request<FollowRequest>,
-    genesis: &Genesis,
+    keyring: &Keyring,
 ) -> Option<CheckedHeader> {
-    shown(request, genesis).or_else(|| {
-        let theirs = genesis.afresh();
+    shown(request, keyring).or_else(|| {
+        let theirs = keyring.afresh();
         adopt_charter(&theirs, &request.get_ref().charter).ok()?;
-        shown(request, &theirs).filter(|_| theirs.charter_serial() >= genesis.charter_serial())
+        shown(request, &theirs).filter(|_| theirs.charter_serial() >= keyring.charter_serial())
     })
 }
 
-fn read(dir: &Path, genesis: &Genesis) -> io::Result<Option<(SignedHeader, Vec<u8>)>> {
-    Ok(read_unless_damaged(&dir.join(FILE))?.and_then(|bytes| parse(&bytes, genesis)))
+fn read(dir: &Path, keyring: &Keyring) -> io::Result<Option<(SignedHeader, Vec<u8>)>> {
+    Ok(read_unless_damaged(&dir.join(FILE))?.and_then(|bytes| parse(&bytes, keyring)))
 }
 
 /// A volume may have served another network.
-fn parse(bytes: &[u8], genesis: &Genesis) -> Option<(SignedHeader, Vec<u8>)> {
+fn parse(bytes: &[u8], keyring: &Keyring) -> Option<(SignedHeader, Vec<u8>)> {
     let (header, rest) = split_field(bytes)?;
     let signed: SignedHeader = decode("header", header).ok()?;
     let (charter, _) = split_field(rest).unwrap_or_default();
-    (signed.header.network == genesis.network()).then(|| (signed, charter.to_vec()))
+    (signed.header.network == keyring.network()).then(|| (signed, charter.to_vec()))
 }
 
 fn split_field(bytes: &[u8]) -> Option<(&[u8], &[u8])> {

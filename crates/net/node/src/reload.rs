@@ -63,7 +63,7 @@ impl NodeFolder {
             let seconds = certificate.seconds_left();
             left.set(seconds);
             status.network = Some(folder.genesis().network());
-            status.charter = folder.genesis().charter_serial();
+            status.charter = folder.keyring().charter_serial();
             status.certificate = certificate.serial;
             if certificate.is_due() && status.alarm.is_none() {
                 let when = match seconds {

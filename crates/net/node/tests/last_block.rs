@@ -8,7 +8,7 @@ use tally_node::{
     last_block::{show, shown_by_follower},
 };
 use tally_protocol::{
-    Attestation, Charter, Directive, Genesis, Header, SignedHeader, SigningKey, encode,
+    Attestation, Charter, Directive, Header, Keyring, SignedHeader, SigningKey, encode,
     testing::{TestNetwork, key},
 };
 
@@ -19,7 +19,7 @@ const NEW_KEYS: [u8; 2] = [0, 3];
 fn charter(network: &TestNetwork, serial: u32) -> Charter {
     let mut charter = Charter {
         serial,
-        ..network.genesis.first_charter()
+        ..network.keyring().first_charter()
     };
     let mut members = charter.replicas.clone();
     members[1].key = charter.add_key(key(13).public()).unwrap();
@@ -29,20 +29,20 @@ fn charter(network: &TestNetwork, serial: u32) -> Charter {
 }
 
 fn signed(network: &TestNetwork, charter: Charter, by: &SigningKey) -> Vec<u8> {
-    let directive = Directive::Charter(charter.into()).sign(&network.genesis.network(), by);
+    let directive = Directive::Charter(charter.into()).sign(&network.keyring().network(), by);
     encode(&directive.to_charter().unwrap())
 }
 
-fn following(network: &TestNetwork, charter: Charter) -> Genesis {
-    let genesis = network.genesis.afresh();
-    tally_api::adopt_charter(&genesis, &signed(network, charter, &network.authority)).unwrap();
-    genesis
+fn following(network: &TestNetwork, charter: Charter) -> Keyring {
+    let keyring = network.keyring().afresh();
+    tally_api::adopt_charter(&keyring, &signed(network, charter, &network.authority)).unwrap();
+    keyring
 }
 
 fn block(network: &TestNetwork, by: [u8; 2]) -> SignedHeader {
     let header = Header {
         height: 20,
-        ..network.genesis.header()
+        ..network.keyring().header()
     };
     let attest = |number| Attestation::new(number, &key(10 + number), &header.hash());
     let attestations = by.map(attest).into();
@@ -52,7 +52,7 @@ fn block(network: &TestNetwork, by: [u8; 2]) -> SignedHeader {
     }
 }
 
-fn believes(replica: &Genesis, header: &SignedHeader, charter: Vec<u8>) -> bool {
+fn believes(replica: &Keyring, header: &SignedHeader, charter: Vec<u8>) -> bool {
     let request = FollowRequest {
         charter: charter.into(),
         ..FollowRequest::default()
@@ -63,7 +63,10 @@ fn believes(replica: &Genesis, header: &SignedHeader, charter: Vec<u8>) -> bool 
 #[test]
 fn a_block_of_unknown_keys_is_believed_even_if_the_follower_was_killed_before_it_saved_them() {
     let (network, dir) = (TestNetwork::default(), tempfile::tempdir().unwrap());
-    let (follower, replica) = (following(&network, charter(&network, 1)), &network.genesis);
+    let (follower, replica) = (
+        following(&network, charter(&network, 1)),
+        &network.keyring(),
+    );
     let header = block(&network, NEW_KEYS).check(&follower).unwrap();
     let shown = |it: &LastBlock| shown_by_follower(&it.shown_in(FollowRequest::default()), replica);
     let running = LastBlock::open(dir.path(), &follower).unwrap();
@@ -85,13 +88,13 @@ fn no_forged_charter_and_no_replaced_key_proves_a_shown_block() {
     let (old, new) = (block(&network, OLD_KEYS), block(&network, NEW_KEYS));
     let forged = signed(&network, charter(&network, 1), &key(99));
     for charter in [forged, Vec::new(), vec![7; 100]] {
-        assert!(!believes(&network.genesis, &new, charter));
+        assert!(!believes(&network.keyring(), &new, charter));
     }
 
     let replica = following(&network, charter(&network, 2));
     let earlier = Charter {
         serial: 1,
-        ..network.genesis.first_charter()
+        ..network.keyring().first_charter()
     };
     let earlier = signed(&network, earlier, &network.authority);
     for charter in [earlier, Vec::new(), charter_bytes(&replica).into()] {

@@ -5,14 +5,14 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tally_proof::Verifier;
-use tally_protocol::{Block, FundedAccount, Genesis};
+use tally_protocol::{Block, Entry, FundedAccount, Keyring};
 
 use crate::Report;
 use crate::books::Books;
 use crate::replay::Replay;
 
 pub struct Auditor {
-    genesis: Genesis,
+    keyring: Keyring,
     verifier: Verifier,
     books: Books,
     /// `None` once a block has differed, as every later one then would.
@@ -20,13 +20,14 @@ pub struct Auditor {
 }
 
 impl Auditor {
-    /// Fails unless `funded` is the list that `genesis` names.
-    pub fn new(genesis: Genesis, funded: Vec<FundedAccount>) -> Result<Self> {
-        let books = Books::new(&genesis, &funded, &genesis.header());
+    /// Fails unless `funded` is the list that genesis names.
+    pub fn new(keyring: Keyring, funded: Vec<FundedAccount>) -> Result<Self> {
+        let genesis = keyring.genesis();
+        let books = Books::new(&keyring, &funded, &genesis.header());
         let replay = Some(Replay::new(genesis.clone(), funded)?);
         Ok(Self {
             verifier: Verifier::new(genesis.clone()),
-            genesis,
+            keyring,
             books,
             replay,
         })
@@ -34,12 +35,13 @@ impl Auditor {
 
     /// Takes the checkpoint in `dir` on trust, and may write later ones there. The blocks before it
     /// must have left the funded accounts as they were.
-    pub fn from_checkpoint(genesis: Genesis, funded: &[FundedAccount], dir: &Path) -> Result<Self> {
+    pub fn from_checkpoint(keyring: Keyring, funded: &[FundedAccount], dir: &Path) -> Result<Self> {
+        let genesis = keyring.genesis();
         let replay = Replay::from_checkpoint(genesis.clone(), dir)?;
         Ok(Self {
             verifier: Verifier::new(genesis.clone()),
-            books: Books::new(&genesis, funded, replay.header()),
-            genesis,
+            books: Books::new(&keyring, funded, replay.header()),
+            keyring,
             replay: Some(replay),
         })
     }
@@ -56,6 +58,12 @@ impl Auditor {
             height == next,
             "block {height} came in place of block {next}"
         );
+        for judged in &block.entries {
+            if let Entry::Directive(signed) = &judged.entry {
+                // One that the authority did not sign is reported among the bad proofs.
+                _ = signed.to_charter().map(|it| self.keyring.adopt(&it));
+            }
+        }
         let (difference, (bad_proofs, entered)) = rayon::join(
             || {
                 self.replay
@@ -64,7 +72,7 @@ impl Auditor {
             },
             || {
                 rayon::join(
-                    || bad_proofs(&self.genesis, &self.verifier, block),
+                    || bad_proofs(&self.keyring, &self.verifier, block),
                     || self.books.enter(block),
                 )
             },
@@ -83,7 +91,7 @@ impl Auditor {
     }
 }
 
-fn bad_proofs(genesis: &Genesis, verifier: &Verifier, block: &Block) -> Vec<String> {
+fn bad_proofs(keyring: &Keyring, verifier: &Verifier, block: &Block) -> Vec<String> {
     let entries = block
         .entries
         .par_iter()
@@ -97,7 +105,7 @@ fn bad_proofs(genesis: &Genesis, verifier: &Verifier, block: &Block) -> Vec<Stri
         block
             .signed
             .clone()
-            .check(genesis)
+            .check(keyring)
             .err()
             .map(|error| error.to_string()),
     );

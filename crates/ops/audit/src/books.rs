@@ -5,8 +5,8 @@ use std::io;
 
 use foldhash::HashMap;
 use tally_protocol::{
-    AccountId, Block, EMPTY_COMMITMENT, Entry, FIRST_VERSION, FundedAccount, Genesis, Hash, Header,
-    Intent, LIFETIME_BLOCKS, PublicKey, Reference, Supply,
+    AccountId, Block, EMPTY_COMMITMENT, Entry, FIRST_VERSION, FundedAccount, Hash, Header, Intent,
+    Keyring, LIFETIME_BLOCKS, PublicKey, Reference, Supply,
 };
 
 use crate::Report;
@@ -14,7 +14,7 @@ use crate::directives::Directives;
 use crate::spent::Spent;
 
 pub(crate) struct Books {
-    genesis: Genesis,
+    keyring: Keyring,
     issuer: AccountId,
     /// Each account's nonce and commitment.
     accounts: HashMap<AccountId, (u64, Hash)>,
@@ -28,17 +28,17 @@ pub(crate) struct Books {
 
 impl Books {
     /// The first block to be entered is the one after `header`.
-    pub fn new(genesis: &Genesis, funded: &[FundedAccount], header: &Header) -> Self {
+    pub fn new(keyring: &Keyring, funded: &[FundedAccount], header: &Header) -> Self {
         let (accounts, supply) = (funded.len() as u64, header.supply);
         Self {
-            genesis: genesis.clone(),
-            issuer: Directives::new(genesis).issuer(genesis),
+            keyring: keyring.clone(),
+            issuer: Directives::new(keyring).issuer(keyring),
             accounts: funded
                 .iter()
                 .map(|row| (row.account, (0, row.commitment)))
                 .collect(),
             spent: Spent::default(),
-            directives: Directives::new(genesis),
+            directives: Directives::new(keyring),
             recent: [(header.height, header.hash())].into(),
             parent: header.clone(),
             report: Report {
@@ -61,7 +61,7 @@ impl Books {
                 Entry::Directive(signed) => {
                     if let Some(order) = self.directives.obey(&signed.directive) {
                         self.report.orders.push((header.height, order));
-                        self.issuer = self.directives.issuer(&self.genesis);
+                        self.issuer = self.directives.issuer(&self.keyring);
                     }
                     continue;
                 }
@@ -92,7 +92,7 @@ impl Books {
         // Before any charter, the check of the header has said all there is to say.
         if in_force.serial > 0
             && self
-                .genesis
+                .keyring
                 .keys()
                 .quorum(in_force, header.height, attestations)
                 .is_none()

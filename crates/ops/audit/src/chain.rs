@@ -36,10 +36,10 @@ pub async fn audit(
     last: u64,
     mut visit: impl FnMut(&Header, &Intent),
 ) -> Result<Report> {
-    let genesis = reader.headers().genesis().clone();
+    let keyring = reader.headers().keyring().clone();
     let (sender, mut receiver) = mpsc::channel(1);
     let checking = tokio::task::spawn_blocking(move || {
-        let mut auditor = Auditor::new(genesis, funded)?;
+        let mut auditor = Auditor::new(keyring, funded)?;
         while let Some(block) = receiver.blocking_recv() {
             auditor.check(&block)?;
         }

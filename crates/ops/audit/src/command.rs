@@ -24,7 +24,7 @@ pub struct Args {
 /// Audits up to the present tip, and fails if it finds a violation.
 pub async fn run(args: Args) -> Result<()> {
     let network = ClientFile::read(&args.dir)?;
-    let funded = read_funded(&args, &network.genesis)?;
+    let funded = read_funded(&args, &network.keyring)?;
 
     let reader = Arc::new(CheckedReader::to_network(&network)?);
     let tip = reader

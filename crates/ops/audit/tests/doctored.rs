@@ -9,7 +9,7 @@ use tally_protocol::testing::{
 };
 use tally_protocol::{
     AccountId, Block, Close, Control, Directive, Entry, FundedAccount, Grant, Hash, IntentFields,
-    JudgedEntry, Nullifier, Supply, Transaction,
+    JudgedEntry, Keyring, Nullifier, Supply, Transaction,
 };
 
 const PROVER: u8 = 20;
@@ -106,7 +106,7 @@ impl Chain {
     }
 
     fn audit(&self) -> Report {
-        let mut auditor = Auditor::new(self.network.genesis.clone(), Vec::new()).unwrap();
+        let mut auditor = Auditor::new(self.network.keyring(), Vec::new()).unwrap();
         self.blocks
             .iter()
             .for_each(|block| auditor.check(block).unwrap());
@@ -124,7 +124,7 @@ fn wrong_block() -> Violations {
 #[test]
 fn an_honest_chain_is_clean_and_its_supply_adds_up() {
     let mut chain = Chain::new();
-    let account = chain.network.genesis.issuer_account();
+    let account = chain.network.keyring().issuer_account();
     let mint = IntentFields {
         account,
         supply: Supply::Mint(70),
@@ -304,7 +304,7 @@ fn a_missing_block_or_another_funded_list_stops_the_audit() {
     chain.close(Vec::new());
     let genesis = chain.network.genesis;
     assert!(
-        Auditor::new(genesis.clone(), Vec::new())
+        Auditor::new(Keyring::new(genesis.clone()), Vec::new())
             .unwrap()
             .check(&chain.blocks[1])
             .is_err()
@@ -313,7 +313,7 @@ fn a_missing_block_or_another_funded_list_stops_the_audit() {
         account: AccountId([1; 32]),
         commitment: Hash([1; 32]),
     };
-    assert!(Auditor::new(genesis, vec![stranger]).is_err());
+    assert!(Auditor::new(Keyring::new(genesis), vec![stranger]).is_err());
 }
 
 #[test]
@@ -328,7 +328,7 @@ fn a_transaction_that_a_control_forbids_is_flagged() {
         let mut fields = chain.opening(1);
         if let Control::Ceiling(_) = control {
             (fields.account, fields.supply) =
-                (chain.network.genesis.issuer_account(), Supply::Mint(10));
+                (chain.network.keyring().issuer_account(), Supply::Mint(10));
         }
         chain.close(vec![
             chain.directive(Directive::Control { serial: 1, control }),

@@ -86,7 +86,7 @@ impl Operator {
     pub(crate) fn retirements(&self) -> Retirements {
         let record: KeyRecord = self.read_file(RECORD).unwrap_or_default();
         Retirements {
-            charter: self.genesis().keys(),
+            charter: self.keyring().keys(),
             authority_serial: record.authority_serial,
         }
     }
@@ -104,7 +104,7 @@ impl Operator {
 
     pub(crate) fn latest_serial(&self) -> Result<u32> {
         let record = self.read_key_record()?;
-        let known = self.genesis().charter_serial();
+        let known = self.keyring().charter_serial();
         ensure!(
             record.serial.saturating_sub(known) <= MOST_SPENT_SERIALS,
             "{RECORD} has serial {}, and this folder's newest charter is {known}: run `tally control \
@@ -129,7 +129,7 @@ impl Operator {
             Ok(replica.get_rules(request.clone()).await?.into_inner())
         };
         let rules = self.ask_replicas(ask, |rules| rules.height).await?;
-        adopt_charter(self.genesis(), &rules.charter)?;
+        adopt_charter(self.keyring(), &rules.charter)?;
         self.folder().save_charter()?;
         self.record_controls(&rules).await?;
         Ok(rules)
@@ -182,7 +182,7 @@ impl Operator {
     /// Only a higher one retires it.
     fn spend_serials_of(&self, reports: &[NodeReport]) -> Result<()> {
         let highest = self
-            .genesis()
+            .keyring()
             .charter_serial()
             .saturating_add(SPENT_SERIALS);
         let carried = reports.iter().map(|it| it.status.certificate);
@@ -238,7 +238,7 @@ impl Operator {
                 self.check_no_gateway_is_ahead().await?;
             }
             let in_force = self.charter_in(&rules)?;
-            let newest = self.genesis().charter_serial();
+            let newest = self.keyring().charter_serial();
             ensure!(
                 in_force.serial == newest,
                 "the ledger lacks charter {newest}: if its block was lost, run `tally backup resume --unnoticed`"
@@ -398,7 +398,7 @@ impl Operator {
     pub(crate) fn share_charter(&self) -> Result<()> {
         let folders = self.key_holders()?.into_iter().map(|it| self.folder_of(it));
         (folders.filter(|it| it.exists()))
-            .try_for_each(|it| NodeFolder::write_charter(&it, self.genesis()))
+            .try_for_each(|it| NodeFolder::write_charter(&it, self.keyring()))
     }
 }
 

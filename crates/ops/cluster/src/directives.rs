@@ -140,7 +140,7 @@ impl Operator {
     pub(crate) async fn read_chain(&self) -> Result<ChainState> {
         let ask = async |channel| {
             let summary = self.newest_summary(channel).await?;
-            let tip = summary.header.check(self.genesis())?;
+            let tip = summary.header.check(self.keyring())?;
             anyhow::Ok(ChainState {
                 tip,
                 revoked: summary.revoked.into_iter().collect(),
@@ -158,7 +158,7 @@ impl Operator {
         };
         let mut feed = replica.follow(request).await?.into_inner();
         let summary = feed.message().await?.context("the feed ended")?;
-        adopt_charter(self.genesis(), &summary.charter)?;
+        adopt_charter(self.keyring(), &summary.charter)?;
         Ok(summary.try_into()?)
     }
 
@@ -173,7 +173,7 @@ impl Operator {
         let mut asked: FuturesUnordered<_> = replicas.map(ask).collect();
         let (mut answers, mut failure) = (Vec::new(), anyhow!("the time ran out"));
         let mut deadline = Instant::now() + SLOWEST_ANSWER;
-        while answers.len() < self.genesis().majority() {
+        while answers.len() < self.keyring().majority() {
             match timeout_at(deadline, asked.next()).await {
                 Ok(Some(Ok(answer))) => {
                     answers.push(answer);

@@ -8,7 +8,7 @@ use tally_node::{
     CertificateAuthority, FirstStart, NodeConfig, NodeFolder, Peer, ProveMode, ProverConfig, Role,
     Secret, SecretName, files, funded,
 };
-use tally_protocol::{Funding, Genesis, Parameters, PublicKey, SealingKey, VERSION};
+use tally_protocol::{Funding, Genesis, Keyring, Parameters, PublicKey, SealingKey, VERSION};
 use tally_timing::unix_ms;
 
 use crate::{Funded, Layout, Operator, operator::CA_KEY};
@@ -77,7 +77,7 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
         &path,
         NodeConfig::new(peer),
         ca.issue(peer, &Default::default())?,
-        genesis,
+        Keyring::new(genesis),
     )?;
     files::write_secret(&folder.secret_path(CA_KEY), ca.key_pem().as_bytes())?;
     folder.save_secret(SecretName::Authority, &authority)?;

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tally_node::{ClientFile, NodeFolder, NodeStatus, Peer, Role};
-use tally_protocol::{Genesis, VERSION};
+use tally_protocol::{Genesis, Keyring, VERSION};
 
 use crate::{
     Layout, NetworkSpec, NodeReport, Operator, Place, Shape, init,
@@ -88,6 +88,10 @@ impl LocalCluster {
 
     pub fn operator(&self) -> &Operator {
         &self.operator
+    }
+
+    pub fn keyring(&self) -> &Keyring {
+        self.operator.keyring()
     }
 
     pub fn genesis(&self) -> &Genesis {

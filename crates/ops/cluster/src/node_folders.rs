@@ -64,7 +64,7 @@ impl Operator {
             key.as_ref().map(|key| key.credential.key),
             Self::usual_life(),
         )?;
-        let node = NodeFolder::create(path, config, tls, self.genesis().clone())?;
+        let node = NodeFolder::create(path, config, tls, self.keyring().clone())?;
         if let Some(key) = key {
             node.save_secret(SecretName::Signing, &key.secret)?;
             let datagram_key = node.datagram_secret()?.public();

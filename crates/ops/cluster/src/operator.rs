@@ -10,7 +10,7 @@ use tally_node::{
     Scraper, Secret, SecretName, Terms, Tls, files,
 };
 use tally_protocol::{
-    Credential, Directive, Genesis, Grant, PublicKey, SignedDirective, SigningKey,
+    Credential, Directive, Genesis, Grant, Keyring, PublicKey, SignedDirective, SigningKey,
 };
 use zeroize::Zeroizing;
 
@@ -39,7 +39,7 @@ impl Operator {
         let folder = NodeFolder::inspect(path)?;
         let mut layout: Layout = files::read_json(&folder.path().join(NODES))?;
         (layout.check()).with_context(|| format!("{NODES} in {} is damaged", path.display()))?;
-        layout.follow(&folder.genesis().keys());
+        layout.follow(&folder.keyring().keys());
         Self::create(folder, layout)
     }
 
@@ -81,6 +81,10 @@ impl Operator {
         &self.folder
     }
 
+    pub fn keyring(&self) -> &Keyring {
+        self.folder.keyring()
+    }
+
     pub fn genesis(&self) -> &Genesis {
         self.folder.genesis()
     }
@@ -101,7 +105,7 @@ impl Operator {
         let gateways = || self.layout.of(Role::Gateway);
         ClientFile {
             version: ClientFile::VERSION,
-            genesis: self.genesis().clone(),
+            keyring: self.keyring().clone(),
             authority_pem: self.folder.tls.authority_pem().to_owned(),
             gateways: gateways().filter_map(Place::address).collect(),
             gateway_keys: gateways().map_while(|place| key_of(place.node)).collect(),

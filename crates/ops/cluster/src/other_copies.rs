@@ -27,7 +27,7 @@ impl Operator {
             self.note_date_lag(&chain.tip)?;
             self.record_revoked(chain.revoked)?;
         }
-        if (reports.iter()).any(|it| it.status.charter > self.genesis().charter_serial()) {
+        if (reports.iter()).any(|it| it.status.charter > self.keyring().charter_serial()) {
             (self.rules(&[]).await).context("a node holds a charter that this folder lacks")?;
         }
         self.folder().save_charter()?;
@@ -43,7 +43,7 @@ impl Operator {
 
     /// A certificate from an earlier authority is refused, now or at the replacement's end.
     pub(crate) fn check_has_newest_authority(&self) -> Result<()> {
-        let (charter, own) = (self.genesis().keys(), self.own_authority()?);
+        let (charter, own) = (self.keyring().keys(), self.own_authority()?);
         let has_it = match charter.tls_authorities.first() {
             Some(newest) => *newest == own,
             // The first is in force, even after a replacement whose block was lost.
@@ -64,14 +64,14 @@ impl Operator {
     }
 
     pub(crate) fn check_has_pool_key(&self) -> Result<()> {
-        let in_force = self.genesis().keys().pool;
+        let in_force = self.keyring().keys().pool;
         ensure!(self.pool_keys()?.contains(&in_force), LACKS_POOL_KEY);
         Ok(())
     }
 
     /// Called once a new key is made. If the one in force is not here, it has been given up as lost.
     pub(crate) fn note_lost_pool_key(&self) -> Result<()> {
-        let (in_force, own) = (self.genesis().keys().pool, self.pool_keys()?);
+        let (in_force, own) = (self.keyring().keys().pool, self.pool_keys()?);
         self.key_record(|it| it.lost_pool_key = Some(in_force).filter(|key| !own.contains(key)))
     }
 
@@ -79,7 +79,7 @@ impl Operator {
     /// lacks. With no prover left, that is how a lost key is replaced.
     pub fn check_has_provers_keys(&self, reports: &[NodeReport]) -> Result<()> {
         let own = Vec::from_iter(self.pool_keys()?.iter().map(SealingKey::to_string));
-        let is_lost = self.read_key_record()?.lost_pool_key == Some(self.genesis().keys().pool);
+        let is_lost = self.read_key_record()?.lost_pool_key == Some(self.keyring().keys().pool);
         for NodeReport { status, .. } in reports {
             let newest = status.details["pool_key"].as_str();
             ensure!(
@@ -106,7 +106,7 @@ impl Operator {
         };
         let status = self.status(node).await.unwrap_or_default();
         let shown = (status.details["signing_key"].as_str()).and_then(|it| it.parse().ok());
-        let charter = self.genesis().keys();
+        let charter = self.keyring().keys();
         let is_unknown =
             |key: &PublicKey| !revoked.contains(key) && issued.iter().all(|it| it.key != *key);
         if let Some(key) = noted_keys(&charter, own[0].key).find(is_unknown) {
@@ -142,7 +142,7 @@ impl Operator {
     /// The operator copies these nodes' folders over the running ones, so none may hold a key that has
     /// been replaced. Call it once the charter and the revocations have been read.
     pub(crate) async fn check_keys_in_folders(&self, nodes: &[Peer]) -> Result<()> {
-        let charter = self.genesis().keys();
+        let charter = self.keyring().keys();
         for &node in nodes {
             let name = match node.role {
                 Role::Replica => SecretName::Signing,
@@ -175,7 +175,7 @@ impl Operator {
     /// The same for their certificates, where a command writes no new ones.
     pub(crate) fn check_certificates_in_folders(&self, nodes: &[Peer]) -> Result<()> {
         self.check_has_newest_authority()?;
-        let charter = self.genesis().keys();
+        let charter = self.keyring().keys();
         for node in nodes {
             let is_retired = |it: NodeFolder| {
                 charter.has_retired(&node.to_string(), it.tls.certificate().serial)
@@ -192,7 +192,7 @@ impl Operator {
     pub fn check_has_ticket_key(&self) -> Result<()> {
         let own = self.folder().secret(SecretName::Ticket)?;
         ensure!(
-            !is_replaced_ticket(&self.genesis().keys(), &own),
+            !is_replaced_ticket(&self.keyring().keys(), &own),
             "this folder lacks the newest ticket key: use the copy that made it, or run `tally \
              credential replace ticket`"
         );
@@ -202,7 +202,7 @@ impl Operator {
     /// A command for every node would leave out the replicas and gateways that another copy has added.
     /// The latter have no names here, so they are left out by their addresses.
     pub fn check_lists_every_node(&self) -> Result<()> {
-        let (charter, issued) = (self.genesis().keys(), self.issued()?);
+        let (charter, issued) = (self.keyring().keys(), self.issued()?);
         let members = charter.replicas.iter().map(|it| Peer::replica(it.index));
         let replicas = members.filter(|it| self.layout().place(*it).is_err());
         let gateways = (charter.added_gateways.iter()).filter(|it| is_unknown(it, &issued));
@@ -219,7 +219,7 @@ impl Operator {
 
     /// How many gateways the charter lists or has listed that the register lacks.
     pub(crate) fn gateways_issued_elsewhere(&self) -> Result<usize> {
-        let (charter, issued) = (self.genesis().keys(), self.issued()?);
+        let (charter, issued) = (self.keyring().keys(), self.issued()?);
         let listed = (charter.added_gateways.iter()).chain(&charter.former_gateways);
         Ok(listed.filter(|it| is_unknown(it, &issued)).count())
     }

@@ -72,7 +72,7 @@ impl Operator {
             let name = node.to_string();
             let line = self.issued()?.into_iter().find(|it| it.name == name);
             let tls = self.certificate_for(node, line.map(|it| it.key), life)?;
-            NodeFolder::write_identity(&self.folder_of(node), &tls, self.genesis())?;
+            NodeFolder::write_identity(&self.folder_of(node), &tls, self.keyring())?;
         }
         Ok(())
     }
@@ -265,7 +265,7 @@ impl Operator {
         match owner {
             None => move_durably(&next, &path),
             Some(_) if next.try_exists()? => {
-                let serial = self.genesis().charter_serial();
+                let serial = self.keyring().charter_serial();
                 move_durably(
                     &next,
                     &path.with_file_name(format!("issuer-unfinished-{serial}.key")),
@@ -275,7 +275,7 @@ impl Operator {
         }?;
         let rules = self.rules(&[]).await?;
         let harmless: Vec<_> =
-            (accounts_in(&rules.frozen).chain([self.genesis().issuer_account()])).collect();
+            (accounts_in(&rules.frozen).chain([self.keyring().issuer_account()])).collect();
         let former = self.key_record(|record| record.issuers.clone())?;
         Ok(former
             .into_iter()

@@ -23,7 +23,7 @@ impl Operator {
     pub async fn add_replicas(&mut self, hosts: &[String], first_port: u16) -> Result<Vec<Peer>> {
         self.check_upgraded(&[]).await?;
         self.rules(&[]).await?;
-        let before = self.genesis().keys();
+        let before = self.keyring().keys();
         let is_member = |node: &Peer| before.member(node.index).is_some();
         let (layout, adding) = (self.layout().clone(), self.read_key_record()?.adding);
         let added = match adding.clone().unwrap_or_else(|| self.unrecorded_add()) {
@@ -70,11 +70,11 @@ impl Operator {
     /// The hosts and replicas of an add that was cut off under 71001ba, which kept no record. Its
     /// last step gave their folders the charter that lists them.
     fn unrecorded_add(&self) -> (Vec<String>, Vec<Peer>) {
-        let charter = self.genesis().keys();
+        let charter = self.keyring().keys();
         let is_unfinished = |place: &&Place| {
             self.folder_with_key(&charter, place.node)
                 .is_some_and(|folder| {
-                    let own = folder.genesis().keys();
+                    let own = folder.keyring().keys();
                     own.member(place.node.index).is_none() && !folder.data_dir().exists()
                 })
         };
@@ -88,7 +88,7 @@ impl Operator {
 
     /// Chooses a replica for each host, and lists it.
     async fn begin_adding(&mut self, hosts: &[String], first_port: u16) -> Result<Vec<Peer>> {
-        let before = self.genesis().keys();
+        let before = self.keyring().keys();
         let is_free = |index: &u32| {
             (before.replicas.iter().chain(&before.leaving)).all(|it| it.index != *index)
         };
@@ -126,7 +126,7 @@ impl Operator {
     pub async fn remove_replicas(&mut self, nodes: &[Peer]) -> Result<()> {
         self.check_upgraded(nodes).await?;
         self.rules(&[]).await?;
-        let before = self.genesis().keys();
+        let before = self.keyring().keys();
         let is_named = |it: &Member| nodes.contains(&Peer::replica(it.index));
         for node in nodes {
             let mut known = before.replicas.iter().chain(&before.leaving);
@@ -184,7 +184,7 @@ impl Operator {
     /// Once replicas that were added all vote, a majority of the earlier ones must prove no more
     /// blocks. Returns whether that was due.
     pub async fn end_outgrown_sets(&self) -> Result<bool> {
-        let mut in_force = Charter::clone(&self.genesis().keys());
+        let mut in_force = Charter::clone(&self.keyring().keys());
         if !in_force.give_up_earlier_sets() {
             return Ok(false);
         }

@@ -260,7 +260,7 @@ mod tests {
                 .into(),
             readings: nodes.map(|node| (node, Reading::parse(&metrics))).into(),
             retirements: Retirements {
-                charter: TestNetwork::default().genesis.keys(),
+                charter: TestNetwork::default().keyring().keys(),
                 authority_serial: 0,
             },
         }

@@ -90,7 +90,7 @@ impl Operator {
         if !key.try_exists()? {
             let new = CertificateAuthority::generate()?;
             let tls = new.issue(peer, &Default::default())?;
-            NodeFolder::write_identity(&folder, &tls, &self.genesis().afresh())?;
+            NodeFolder::write_identity(&folder, &tls, &self.keyring().afresh())?;
             files::write_secret(&key, new.key_pem().as_bytes())?;
         }
         CertificateAuthority::der_of(&files::read_text(&folder.join("ca.pem"))?)

@@ -107,10 +107,10 @@ impl Operator {
     async fn served_tip(&self) -> Option<(Seen, bool)> {
         let ask = async |replica| {
             let summary = self.newest_summary(replica).await?;
-            if let Ok(tip) = summary.header.clone().check(self.genesis()) {
+            if let Ok(tip) = summary.header.clone().check(self.keyring()) {
                 return Ok((Seen::of(&tip), true));
             }
-            let theirs = self.genesis().afresh();
+            let theirs = self.keyring().afresh();
             adopt_charter(&theirs, &summary.charter)?;
             Ok((Seen::of(&summary.header.check(&theirs)?), false))
         };

@@ -65,8 +65,8 @@ impl PoolAdmin {
                 dispatcher.get_figures(pb::GetFiguresRequest {}),
             );
             let figures = call.await.ok()?.ok()?.into_inner();
-            if let Some(genesis) = self.tls.trust().genesis() {
-                adopt_charter(genesis, &figures.charter).ok()?;
+            if let Some(keyring) = self.tls.trust().keyring() {
+                adopt_charter(keyring, &figures.charter).ok()?;
             }
             Some(Report::from(figures))
         };

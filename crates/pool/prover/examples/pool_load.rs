@@ -209,7 +209,9 @@ fn job(genesis: &Genesis, number: u32) -> Result<(Intent, Bytes)> {
     let state = AccountState::funded(owner.public(), 1);
     let draft = Draft::new(account, state, [0; 16], u64::MAX >> 20);
     let transaction = draft.sign(genesis, &owner, vec![0; RECORD_BYTES])?;
-    let sealed = transaction.witness.seal(genesis, transaction.intent.id())?;
+    let sealed = transaction
+        .witness
+        .seal(&genesis.first_charter(), transaction.intent.id())?;
     Ok((transaction.intent, sealed))
 }
 

@@ -10,14 +10,15 @@ use tally_node::{NodeFolder, ProveMode, Reloaded, metrics};
 use tally_pool_link::wire::{Answer, Sealed, Task, answer};
 use tally_proof::{Effort, Prover};
 use tally_protocol::{
-    Credential, Genesis, Hash, Header, Intent, PublicKey, SealingKey, SigningKey, decode, encode,
+    Credential, Genesis, Hash, Header, Intent, Keyring, PublicKey, SealingKey, SigningKey, decode,
+    encode,
 };
 
 /// The kernel takes under a millisecond on a job this small, so it needs no thread of its own.
 const SMALL_JOB_BYTES: usize = 32 << 10;
 
 pub struct Engine {
-    genesis: Genesis,
+    keyring: Keyring,
     keys: Reloaded<Keys>,
     effort: Effort,
     proofs_made: AtomicU64,
@@ -65,11 +66,11 @@ impl Keys {
 impl Engine {
     pub fn from_folder(folder: &NodeFolder) -> Result<Self> {
         let keys = folder.keep_reading(Keys::read)?;
-        Self::with_keys(folder.genesis().clone(), keys, folder.prover()?.mode)
+        Self::with_keys(folder.keyring().clone(), keys, folder.prover()?.mode)
     }
 
     pub fn new(
-        genesis: Genesis,
+        keyring: Keyring,
         pool_secret: SealingSecret,
         key: SigningKey,
         credential: Credential,
@@ -77,22 +78,22 @@ impl Engine {
     ) -> Result<Self> {
         let keys = Keys {
             pool_secrets: vec![pool_secret],
-            signer: Signer::new(&genesis, key, credential),
+            signer: Signer::new(&keyring, key, credential),
         };
-        Self::with_keys(genesis, Reloaded::fixed(keys), mode)
+        Self::with_keys(keyring, Reloaded::fixed(keys), mode)
     }
 
-    fn with_keys(genesis: Genesis, keys: Reloaded<Keys>, mode: ProveMode) -> Result<Self> {
+    fn with_keys(keyring: Keyring, keys: Reloaded<Keys>, mode: ProveMode) -> Result<Self> {
         let effort = match mode {
             ProveMode::Burn => Effort::Work,
             ProveMode::Hold => Effort::Timer,
         };
         ensure!(
-            effort == Effort::Work || genesis.parameters().allow_timer_proofs,
+            effort == Effort::Work || keyring.parameters().allow_timer_proofs,
             "this prover is set to hold its slots on a timer, which this network does not accept"
         );
         Ok(Self {
-            genesis,
+            keyring,
             keys,
             effort,
             proofs_made: AtomicU64::new(0),
@@ -120,8 +121,8 @@ impl Engine {
 
     /// Fails if it lacks the charter's pool key, as it would then call good witnesses bad.
     pub(crate) fn follow(&self, charter: &[u8]) -> Result<()> {
-        self.genesis.adopt(&decode("charter", charter)?)?;
-        let (wanted, keys) = (self.genesis.keys().pool, self.keys.get());
+        self.keyring.adopt(&decode("charter", charter)?)?;
+        let (wanted, keys) = (self.keyring.keys().pool, self.keys.get());
         ensure!(
             keys.pool_secrets.iter().any(|it| it.public() == wanted),
             "this prover's folder lacks the pool's new key"
@@ -151,7 +152,8 @@ impl Engine {
         let executions: Vec<_> = executions
             .map(|(intent, witness, reference, path)| (intent, witness, reference, &path[..]))
             .collect();
-        let mut executed = execute_all(&self.genesis, &executions).into_iter();
+        let mut executed =
+            execute_all(&self.keyring, &self.keyring.keys(), &executions).into_iter();
         let answer = |(task, opened): (Work, Result<_, _>)| {
             let next = |_| executed.next().expect("each one that opened was executed");
             self.conclude(task, opened.and_then(next))
@@ -189,7 +191,7 @@ impl Engine {
 
     fn open(&self, task: &mut Task) -> Result<(Intent, Witness, Header, Vec<Hash>), KernelError> {
         let Sealed { intent, witness } = task.sealed.take().unwrap_or_default();
-        let intent = Intent::decode(&self.genesis.network(), intent)?;
+        let intent = Intent::decode(&self.keyring.network(), intent)?;
         let reference: Header = decode("reference", &task.reference)?;
         let path: Vec<_> = task
             .anchor_path

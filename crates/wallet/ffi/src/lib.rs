@@ -35,7 +35,7 @@ fn verify_receipt(
     receipt: &str,
     to: Option<String>,
 ) -> Result<ProvedPayment, WalletError> {
-    let headers = HeaderChecker::new(client_file(network)?.genesis);
+    let headers = HeaderChecker::new(client_file(network)?.keyring);
     let proof = PaymentProof::from_json(receipt).map_err(invalid)?;
     let paid = proof.verify(&headers).map_err(invalid)?;
     let to = to.map(|to| to.parse()).transpose().map_err(invalid)?;

@@ -10,7 +10,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::{MontgomeryPoint, constants::EIGHT_TORSION};
 use tally_kernel::{Address, AddressError, MAX_MEMO_BYTES};
-use tally_protocol::{AccountId, Genesis};
+use tally_protocol::{AccountId, Genesis, Keyring};
 
 /// The device's clock. It never falls while a wallet is loaded, and it runs on while the device
 /// sleeps. Across restarts it should count from the same epoch, and may be wrong.
@@ -144,7 +144,7 @@ pub enum Action {
 
 impl Action {
     /// Refuses what no state of the account could make right.
-    pub fn check(&self, genesis: &Genesis, account: &AccountId) -> Result<(), OrderError> {
+    pub fn check(&self, keyring: &Keyring, account: &AccountId) -> Result<(), OrderError> {
         match self {
             Self::Pay(Payment { amount: 0, .. }) | Self::Mint(0) | Self::Redeem(0) => {
                 Err(OrderError::ZeroAmount)
@@ -152,8 +152,8 @@ impl Action {
             Self::Pay(payment) if payment.memo.len() > MAX_MEMO_BYTES => {
                 Err(OrderError::MemoTooLong(payment.memo.len()))
             }
-            Self::Pay(payment) => Ok(payment.to.check_network(&genesis.network())?),
-            Self::Mint(_) | Self::Redeem(_) if *account != genesis.issuer_account() => {
+            Self::Pay(payment) => Ok(payment.to.check_network(&keyring.network())?),
+            Self::Mint(_) | Self::Redeem(_) if *account != keyring.issuer_account() => {
                 Err(OrderError::NotIssuer)
             }
             _ => Ok(()),

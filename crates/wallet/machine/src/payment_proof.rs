@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tally_api::CommittedTransaction;
 use tally_kernel::{Address, Note};
 use tally_protocol::{
-    AccountId, DecodeError, FIRST_VERSION, Genesis, Hash, HeaderChecker, Intent, IntentId, Output,
+    AccountId, DecodeError, FIRST_VERSION, Hash, HeaderChecker, Intent, IntentId, Keyring, Output,
     Receipt, ReceiptError, SignedCharter, decode, encode,
 };
 
@@ -85,9 +85,9 @@ impl PaymentProof {
 
     /// Adds what a verifier needs who knows nothing but genesis.
     #[must_use]
-    pub fn under(mut self, genesis: &Genesis) -> Self {
-        let is_enough = self.verify(&HeaderChecker::new(genesis.afresh())).is_ok();
-        self.charter = genesis.charter().filter(|_| !is_enough);
+    pub fn under(mut self, keyring: &Keyring) -> Self {
+        let is_enough = self.verify(&HeaderChecker::new(keyring.afresh())).is_ok();
+        self.charter = keyring.charter().filter(|_| !is_enough);
         self
     }
 
@@ -106,7 +106,7 @@ impl PaymentProof {
         }
         if let Some(charter) = &self.charter {
             // A false one changes nothing, and the receipt then fails its own check.
-            _ = headers.genesis().adopt(charter);
+            _ = headers.keyring().adopt(charter);
         }
         let network = headers.genesis().network();
         let intent = Intent::decode(&network, self.intent.clone().into())?;

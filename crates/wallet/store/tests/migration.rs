@@ -104,7 +104,7 @@ fn a_wallet_of_version_3_opens_whole() {
     };
     assert_eq!(["undone", "loan"].map(taken_back), [true, false]);
 
-    let headers = HeaderChecker::new(book.network().unwrap().genesis);
+    let headers = HeaderChecker::new(book.network().unwrap().keyring);
     let paid = PaymentProof::from_json(&printed).unwrap().verify(&headers);
     let (paid, to) = (paid.unwrap(), old[1]["address"].as_str().unwrap());
     let mut to: tally_kernel::Address = to.parse().unwrap();

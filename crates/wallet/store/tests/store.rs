@@ -20,12 +20,12 @@ struct Fixture {
 fn wallet(passphrase: Option<&str>) -> Fixture {
     let network = ClientFile {
         version: ClientFile::VERSION,
-        genesis: TestNetwork::default().genesis,
+        keyring: TestNetwork::default().keyring(),
         authority_pem: String::new(),
         gateways: Vec::new(),
         gateway_keys: Vec::new(),
     };
-    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.genesis.network());
+    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.keyring.network());
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("wallet");
     Store::create(&path, &network, &keys, passphrase).unwrap();
@@ -290,7 +290,7 @@ fn an_order_that_was_written_ahead_survives_a_crash_with_its_bounds() {
 fn an_order_that_was_written_ahead_enters_no_backup_and_no_other_wallet() {
     let (wallet, stranger) = (wallet(None), Seed::from_bytes([2; 32]));
     let other = wallet.dir.path().join("other");
-    let keys = Keys::new(&stranger, &wallet.network.genesis.network());
+    let keys = Keys::new(&stranger, &wallet.network.keyring.network());
     Store::create(&other, &wallet.network, &keys, None).unwrap();
     let backup = fs::read(&wallet.path).unwrap();
 

@@ -63,10 +63,10 @@ pub async fn read_back(
     record: &Record,
 ) -> Result<Findings> {
     let (began, operator) = (Instant::now(), operator.folder());
-    let (genesis, mut funded) = (operator.genesis(), operator.funded_accounts()?);
+    let (keyring, mut funded) = (operator.keyring(), operator.funded_accounts()?);
     funded.sort_unstable_by_key(|row| row.account);
     let connect = |(index, link)| {
-        let reader = CheckedReader::new(Client::over(vec![link])?, genesis.clone());
+        let reader = CheckedReader::new(Client::over(vec![link])?, keyring.clone());
         Ok(Arc::new(Replica {
             index,
             reader,
@@ -78,7 +78,7 @@ pub async fn read_back(
         .replica_links(&operator.config.replicas)?
         .into_iter()
         .enumerate()
-        .filter(|(index, _)| genesis.keys().member(*index as u32).is_some())
+        .filter(|(index, _)| keyring.keys().member(*index as u32).is_some())
         .map(connect)
         .collect::<Result<_>>()?;
     let tips = join_all(
@@ -109,11 +109,11 @@ pub async fn read_back(
     let mut heights = stream::iter(first..=last).map(fetch).buffered(BLOCKS_AHEAD);
     let (mut audit, replay) = block_in_place(|| {
         let replay = || match &history.checkpoint_dir {
-            Some(dir) => Auditor::from_checkpoint(genesis.clone(), &funded, dir),
-            None => Auditor::new(genesis.clone(), funded.clone()),
+            Some(dir) => Auditor::from_checkpoint(keyring.clone(), &funded, dir),
+            None => Auditor::new(keyring.clone(), funded.clone()),
         };
         rayon::join(
-            || Audit::new(workload, plan, record, genesis, &funded),
+            || Audit::new(workload, plan, record, keyring, &funded),
             replay,
         )
     });

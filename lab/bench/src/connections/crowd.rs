@@ -35,7 +35,7 @@ impl Crowd {
         let dial = |_| Client::to_network(network);
         Ok(Self {
             wallets: (0..count).map(dial).collect::<Result<_>>()?,
-            headers: Arc::new(HeaderChecker::new(network.genesis.clone())),
+            headers: Arc::new(HeaderChecker::new(network.keyring.clone())),
             watchers: JoinSet::new(),
             failed_polls: Arc::default(),
         })

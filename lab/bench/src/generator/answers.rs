@@ -74,7 +74,7 @@ impl Shard<'_> {
         let header = header_of(&response.answer);
         let attested = header.is_none_or(|header| {
             let is_news = asker.alone && header.header.height > asker.seen_height;
-            (!is_news || header.clone().check(self.headers.genesis()).is_ok())
+            (!is_news || header.clone().check(self.headers.keyring()).is_ok())
                 && self.check_header(header)
         });
         let holds = match (&response.answer, asker.about, asker.purpose) {

@@ -121,7 +121,7 @@ impl Shard<'_> {
             action: Action::Pay(Payment::new(self.world.keys(0).address(), 1)),
             give_up_at: STALE_GIVE_UPS[spare as usize % STALE_GIVE_UPS.len()],
         };
-        (wallet.order(self.headers.genesis(), order)).expect("the order is sound");
+        (wallet.order(self.headers.keyring(), order)).expect("the order is sound");
         while let Some(output) = wallet.poll_output(Time::ZERO, &self.headers, &mut self.secret_rng)
         {
             if let Output::Event(Event::Submitted { transaction, .. }) = output {

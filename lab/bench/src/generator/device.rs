@@ -200,7 +200,7 @@ impl Shard<'_> {
             give_up_at: self.time_at(device, give_up_at),
         };
         row.dropped_until = device.offline_until;
-        match device.wallet.order(self.headers.genesis(), order) {
+        match device.wallet.order(self.headers.keyring(), order) {
             Err(_) => row.failed = Some(self.now),
             Ok(()) if device.owner >= FIRST_PHONE => device.open.push(id),
             Ok(()) => {}
@@ -252,21 +252,21 @@ impl Shard<'_> {
     }
 
     pub fn finish_proof(&mut self, device: &mut Device, job: &DeviceJob) {
-        let (genesis, key) = (
-            self.headers.genesis(),
+        let (keyring, key) = (
+            self.headers.keyring(),
             self.world.accounts.device_key(device.owner),
         );
         let grant = Grant::Device(device.wallet.account());
         let credential = Credential::issue(
-            &genesis.network(),
+            &keyring.network(),
             &self.world.authority,
             grant,
             key.public(),
         );
         self.evidence.own_keys.insert(key.public());
-        let executed = job.execute(genesis).ok();
+        let executed = job.execute(keyring).ok();
         let proof = executed
-            .map(|executed| executed.prove(&Prover::new(genesis, key, credential), Effort::Timer));
+            .map(|executed| executed.prove(&Prover::new(keyring, key, credential), Effort::Timer));
         device.wallet.handle_proof(job.id(), proof);
         self.drive(device);
     }

@@ -83,17 +83,17 @@ impl World {
     }
 
     fn keys(&self, wallet: WalletId) -> Keys {
-        Keys::new(&self.accounts.seed(wallet), &self.network.genesis.network())
+        Keys::new(&self.accounts.seed(wallet), &self.network.keyring.network())
     }
 
     fn funded_wallet(&self, owner: WalletId) -> Wallet {
-        let wallet = Wallet::funded(self.keys(owner), &self.network.genesis);
+        let wallet = Wallet::funded(self.keys(owner), &self.network.keyring);
         if self.accounts.first_note == 0 {
             return wallet;
         }
         let mut saved = wallet.saved();
         saved.progress.cursor = self.accounts.first_note;
-        Wallet::load(&self.network.genesis, saved)
+        Wallet::load(&self.network.keyring, saved)
     }
 
     fn fill_address_book(&mut self) {

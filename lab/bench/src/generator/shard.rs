@@ -163,7 +163,7 @@ impl<'a> Shard<'a> {
             own: OwnConnections::start(world, index)?,
             dialling: 0,
             mail,
-            headers: HeaderChecker::new(network.genesis.clone()),
+            headers: HeaderChecker::new(network.keyring.clone()),
             clock: None,
             now: 0,
             worked_until: 0,

@@ -166,7 +166,7 @@ fn check_room(dir: &Path, notes: u64) -> Result<()> {
 }
 
 fn attest(header: &Header, replicas: &[NodeFolder]) -> Result<CheckedHeader> {
-    let genesis = replicas[0].genesis();
+    let keyring = replicas[0].keyring();
     let sign = |(folder, index): (&NodeFolder, u8)| {
         Ok(Attestation::new(
             index,
@@ -174,12 +174,12 @@ fn attest(header: &Header, replicas: &[NodeFolder]) -> Result<CheckedHeader> {
             &header.hash(),
         ))
     };
-    let majority = replicas.iter().zip(0..).take(genesis.majority());
+    let majority = replicas.iter().zip(0..).take(keyring.majority());
     let signed = SignedHeader {
         header: header.clone(),
         attestations: majority.map(sign).collect::<Result<_>>()?,
     };
-    Ok(signed.check(genesis)?)
+    Ok(signed.check(keyring)?)
 }
 
 /// A checkpoint's files never change, so the replicas can share one copy.

@@ -26,12 +26,12 @@ pub(crate) async fn against_chain(
     observed: &Observed,
 ) -> Result<Vec<Finding>> {
     let folder = operator.folder();
-    let members = operator.genesis().replicas();
+    let members = operator.keyring().replicas();
     let places = folder.replica_places();
     let link = |index: u32| folder.tls.replica_link(index, &places[index as usize]);
     let links = members.iter().map(|it| link(it.index));
     let replicas = Client::over(links.collect::<Result<_>>()?)?;
-    let reader = |client| CheckedReader::new(client, operator.genesis().clone());
+    let reader = |client| CheckedReader::new(client, operator.keyring().clone());
     let any = Arc::new(reader(replicas.clone()));
     any.header(
         observed

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, hash::BuildHasher};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::quality::FixedState;
-use tally_protocol::{CheckedHeader, Genesis, IntentId, ListTree, Receipt, decode, encode};
+use tally_protocol::{CheckedHeader, IntentId, Keyring, ListTree, Receipt, decode, encode};
 
 /// Each gateway may have other attestations for a block, and a few blocks are answered at once.
 const REMEMBERED_HEADERS: usize = 16;
@@ -51,13 +51,13 @@ impl KnownHeaders {
     /// A receipt's checked header, and the bytes that follow it.
     pub fn split<'a>(
         &mut self,
-        genesis: &Genesis,
+        keyring: &Keyring,
         receipt: &'a [u8],
     ) -> Result<(&CheckedHeader, &'a [u8])> {
         let known = (self.0.iter()).position(|(bytes, _)| receipt.starts_with(bytes));
         if known.is_none() {
             let Receipt { block, .. } = decode("receipt", receipt)?;
-            let header = block.check(genesis)?;
+            let header = block.check(keyring)?;
             self.0.truncate(REMEMBERED_HEADERS - 1);
             self.0.push_front((encode(header.signed()), header));
         }
@@ -82,12 +82,12 @@ mod tests {
         let (mut block, mut known) = (network.sign(header), KnownHeaders::default());
         for index in [0, 1] {
             let receipt = Receipt::encode_with(&encode(&block), index, &[Hash::ZERO]);
-            let (header, position) = known.split(&network.genesis, &receipt).unwrap();
+            let (header, position) = known.split(&network.keyring(), &receipt).unwrap();
             assert_eq!(header.height, 1);
             assert_eq!(position, Receipt::encode_with(&[], index, &[Hash::ZERO]));
         }
         block.attestations[1].signature.0[0] ^= 1;
         let forged = Receipt::encode_with(&encode(&block), 0, &[]);
-        assert!(known.split(&network.genesis, &forged).is_err());
+        assert!(known.split(&network.keyring(), &forged).is_err());
     }
 }

@@ -76,7 +76,7 @@ pub(crate) async fn run(plan: Arc<SenderPlan>, index: u64, signer: Signer) -> Re
         network, accounts, ..
     } = &*plan;
     let own = (index..accounts.count).step_by(plan.senders as usize);
-    let rows = own.map(|number| accounts.first_state(&network.genesis.network(), number));
+    let rows = own.map(|number| accounts.first_state(&network.keyring.network(), number));
     let idle = rows
         .map(|row| Account {
             id: row.account,
@@ -85,7 +85,7 @@ pub(crate) async fn run(plan: Arc<SenderPlan>, index: u64, signer: Signer) -> Re
         })
         .collect();
     let client = Client::to_network(network)?;
-    let reader = CheckedReader::new(client.clone(), network.genesis.clone());
+    let reader = CheckedReader::new(client.clone(), network.keyring.clone());
     tokio::time::sleep_until(plan.start.into()).await;
     let (replies, replied) = mpsc::unbounded_channel();
     let sender = Sender {
@@ -182,7 +182,7 @@ impl Sender {
             return None;
         }
         let (account, plan) = (self.draw_account()?, self.plan.clone());
-        let genesis = &plan.network.genesis;
+        let genesis = &plan.network.keyring;
         let mut fields = self.traffic.next(genesis, &account, &self.tip);
         let rival = self.traffic.conflict().and_then(|kind| match kind {
             Conflict::Nonce => Some((kind, account)),
@@ -209,7 +209,7 @@ impl Sender {
         conflict: Option<(u64, Conflict)>,
         now: Instant,
     ) -> Box<Submission> {
-        let intent = fields.encode(&self.plan.network.genesis.network());
+        let intent = fields.encode(&self.plan.network.keyring.network());
         let transaction = Transaction {
             intent: intent.expect("the fields are within every limit"),
             reference: Reference::of(&self.tip),
@@ -299,7 +299,7 @@ impl Sender {
 
     fn take_receipt(&mut self, attempt: &Submission, receipt: &[u8], now: Instant) {
         let (intent, first_sent) = (&attempt.transaction.intent, attempt.first_sent);
-        let (header, position) = match self.headers.split(&self.plan.network.genesis, receipt) {
+        let (header, position) = match self.headers.split(&self.plan.network.keyring, receipt) {
             Ok(halves) => halves,
             Err(error) => return self.observed.wrong_answer(error),
         };

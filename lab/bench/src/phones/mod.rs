@@ -85,7 +85,7 @@ impl Phones {
                 .context("cannot start a process for the phones' connections")?;
             let orders = write_to(child.stdin.take().expect("it is piped"));
             let from_child = child.stdout.take().expect("it is piped");
-            let mut news = news::hear(from_child, network.genesis.clone());
+            let mut news = news::hear(from_child, network.keyring.clone());
             let hear = hear.clone();
             tokio::spawn(async move {
                 while let Some(news) = news.next().await {

@@ -5,7 +5,7 @@
 
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use tally_protocol::{Genesis, SignedCharter};
+use tally_protocol::{Keyring, SignedCharter};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::mpsc::UnboundedSender,
@@ -17,37 +17,37 @@ type Message = (Option<SignedCharter>, News);
 
 pub(super) struct Teller {
     pipe: UnboundedSender<Message>,
-    genesis: Genesis,
+    keyring: Keyring,
     /// The serial of the last charter that was sent.
     told: Mutex<u32>,
 }
 
 impl Teller {
-    /// `genesis` is the one that the process's clients keep up to date.
-    pub fn new(pipe: impl AsyncWrite + Unpin + Send + 'static, genesis: Genesis) -> Self {
+    /// `keyring` is the one that the process's clients keep up to date.
+    pub fn new(pipe: impl AsyncWrite + Unpin + Send + 'static, keyring: Keyring) -> Self {
         Self {
             pipe: write_to(pipe),
-            genesis,
+            keyring,
             told: 0.into(),
         }
     }
 
     pub fn tell(&self, news: News) {
         let mut told = self.told.lock();
-        let charter = self.genesis.charter().filter(|it| it.serial > *told);
+        let charter = self.keyring.charter().filter(|it| it.serial > *told);
         *told = charter.as_ref().map_or(*told, |it| it.serial);
         _ = self.pipe.send((charter, news));
     }
 }
 
-/// Brings the charters to `genesis`, which takes only those that its authority has signed.
+/// Brings the charters to `keyring`, which takes only those that its authority has signed.
 pub(super) fn hear(
     pipe: impl AsyncRead + Unpin,
-    genesis: Genesis,
+    keyring: Keyring,
 ) -> impl Stream<Item = News> + Unpin {
     read_from(pipe).map(move |(charter, news): Message| {
         if let Some(charter) = charter {
-            _ = genesis.adopt(&charter);
+            _ = keyring.adopt(&charter);
         }
         news
     })
@@ -65,7 +65,7 @@ mod tests {
     #[tokio::test]
     async fn the_generator_judges_a_phones_header_by_the_charter_that_the_phone_fetched() {
         let network = TestNetwork::new(5, |_| {}, |_| tally_protocol::Funding::NONE);
-        let (generator, phones) = (network.genesis.afresh(), network.genesis.afresh());
+        let (generator, phones) = (network.keyring().afresh(), network.keyring().afresh());
         let mut charter = phones.first_charter();
         charter.serial = 1;
         charter.set_replicas(charter.replicas[..3].to_vec());

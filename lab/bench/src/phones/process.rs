@@ -36,7 +36,7 @@ async fn obey(orders: pipe::Receiver, news: pipe::Sender) -> Result<()> {
         bail!("only `tally bench` starts this command");
     };
     let file: ClientFile = serde_json::from_str(&network)?;
-    let news = Arc::new(Teller::new(news, file.genesis.clone()));
+    let news = Arc::new(Teller::new(news, file.keyring.clone()));
     let gateways = Gateways::of(&file)?;
     tokio::spawn(report(news.clone(), gateways.clone()));
     let visit = Visit::make(&gateways).await?;

@@ -5,7 +5,7 @@ use tally_ledger::{Ledger, View};
 use tally_proof::{Batcher, Effort, Prover, Verifier};
 use tally_protocol::testing::{self, TestNetwork, key};
 use tally_protocol::{
-    AccountId, BlockPath, Close, Entry, Genesis, Grant, Header, NotePath, Pace, Receipt,
+    AccountId, BlockPath, Close, Entry, Genesis, Grant, Header, Keyring, NotePath, Pace, Receipt,
     SealingKey, SignedHeader, Supply, Tag, Transaction,
 };
 
@@ -36,7 +36,7 @@ impl Chain {
     pub fn new() -> Self {
         let network = TestNetwork::new(3, |it| it.era_size = 2, |_| tally_protocol::Funding::NONE);
         let genesis = &network.genesis;
-        let (issuer, id) = (genesis.issuer_account(), genesis.network());
+        let (issuer, id) = (network.keyring().issuer_account(), genesis.network());
         let address = Address {
             network: id.prefix(),
             account: AccountId::derive(&id, &key(8).public()),
@@ -112,6 +112,10 @@ impl Chain {
             proof,
             batch,
         }
+    }
+
+    pub fn keyring(&self) -> Keyring {
+        Keyring::new(self.genesis().clone())
     }
 
     pub fn genesis(&self) -> &Genesis {

@@ -81,7 +81,7 @@ fn answers(chain: &Chain) -> Vec<Answer> {
     );
     let path = &witness.inputs[0].path;
     vec![
-        Answer::Genesis(chain.genesis().clone()),
+        Answer::Genesis(chain.keyring()),
         Answer::Header(chain.tip()),
         Answer::Block(BlockPage {
             header: chain.tip(),

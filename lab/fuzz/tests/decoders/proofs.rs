@@ -56,7 +56,7 @@ fn no_other_bytes_pass_as_a_batch_or_a_directive() {
 fn a_receipt_that_holds_names_the_true_block_and_place() {
     let chain = Chain::new();
     let (headers, id) = (
-        HeaderChecker::new(chain.genesis().clone()),
+        HeaderChecker::new(chain.keyring()),
         chain.transaction.intent.id(),
     );
     fuzz(&[encode(&chain.receipt)], |bytes| {
@@ -71,7 +71,7 @@ fn a_receipt_that_holds_names_the_true_block_and_place() {
 fn a_proof_about_an_account_or_a_nullifier_never_gives_another_answer() {
     let chain = Chain::new();
     let (genesis, view) = (chain.genesis(), &chain.view);
-    for account in [genesis.issuer_account(), chain.address.account] {
+    for account in [chain.keyring().issuer_account(), chain.address.account] {
         fuzz(&[encode(&view.account_proof(&account))], |bytes| {
             let proof = decode::<AccountProof>("proof", bytes).ok();
             let leaf = proof.and_then(|proof| proof.check(view.header(), &account).ok());
@@ -100,8 +100,17 @@ fn the_kernel_accepts_no_other_witness() {
     let (intent, sample) = (&chain.transaction.intent, &chain.transaction.witness);
     fuzz(&[encode(sample)], |bytes| {
         let witness = decode::<Witness>("witness", bytes).ok();
-        let accepted = witness
-            .filter(|it| execute(chain.genesis(), intent, it, &chain.reference, &[]).is_ok());
+        let accepted = witness.filter(|it| {
+            execute(
+                chain.genesis(),
+                &chain.genesis().first_charter(),
+                intent,
+                it,
+                &chain.reference,
+                &[],
+            )
+            .is_ok()
+        });
         accepted.inspect(|it| assert_eq!(it, sample)).is_some()
     });
 }

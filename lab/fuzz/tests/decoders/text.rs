@@ -5,7 +5,7 @@ use std::{fmt::Debug, fmt::Display, str::FromStr};
 use tally_fuzz::{fuzz, fuzz_text};
 use tally_kernel::Address;
 use tally_node::Peer;
-use tally_protocol::{AccountId, Genesis, HeaderChecker, Nullifier, encode};
+use tally_protocol::{AccountId, Genesis, HeaderChecker, Keyring, Nullifier, encode};
 use tally_wallet::payout::{parse_amount, read_sheet};
 use tally_wallet::{Key, PaymentProof, PaymentRequest, Seed};
 
@@ -86,7 +86,7 @@ fn a_receipt_file_proves_no_other_payment() {
         "receipt": hex::encode(encode(&chain.receipt)),
         "note": hex::encode(encode(note)),
     });
-    let headers = HeaderChecker::new(chain.genesis().clone());
+    let headers = HeaderChecker::new(chain.keyring());
     let proves = |text: &str| {
         let paid = PaymentProof::from_json(text).and_then(|proof| proof.verify(&headers));
         paid.inspect(|it| assert_eq!((it.transaction, &it.note), (intent.id(), note)))
@@ -111,7 +111,8 @@ fn a_genesis_file_that_is_read_can_be_computed_with() {
         let Ok(genesis) = serde_json::from_str::<Genesis>(text) else {
             return false;
         };
-        assert!(genesis.majority() * 2 > genesis.replica_count());
+        let keyring = Keyring::new(genesis.clone());
+        assert!(keyring.majority() * 2 > keyring.replica_count());
         assert!(genesis.era_count(0) > u64::from(genesis.era_of(0)));
         assert_eq!(genesis.header().network, genesis.network());
         true

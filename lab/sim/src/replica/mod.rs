@@ -85,7 +85,7 @@ impl Replica {
             ..Limits::default()
         };
         Ok(Self {
-            machine: machine::Replica::new(now, index as u32, ledger.view()),
+            machine: machine::Replica::new(now, index as u32, setting.keyring(), ledger.view()),
             unapplied: VecDeque::new(),
             archive: Archive::open(&dir.join("archive"), bodies.clone(), genesis, limits)?,
             bodies: bodies.writer(),
@@ -95,7 +95,7 @@ impl Replica {
             streams: BTreeMap::new(),
             gatherers: BTreeMap::new(),
             attestations: BTreeMap::new(),
-            tip: Tip::new(header, ledger.view().clone(), None),
+            tip: Tip::new(setting.keyring(), header, ledger.view().clone(), None),
             tip_taken: taken,
             fresh: None,
             ledger,
@@ -257,7 +257,7 @@ impl World {
     fn apply(&mut self, index: usize) -> Result<()> {
         let it = &mut self.replicas[index];
         let closed = it.unapplied.pop_front().expect("each has its turn");
-        let block = closed.apply(&mut it.ledger)?;
+        let block = closed.apply(&mut it.ledger, &it.tip.keyring)?;
         self.oracle.applied(index, block.view.header())?;
         let own = block.sign(index as u8, &self.setting.network.replicas[index]);
         it.machine.handle_signed(&block, own);
@@ -277,7 +277,7 @@ impl World {
         };
         (self.oracle).published(&mut self.net, Node::Replica(index), whole, &block.applied)?;
         it.tip_taken = block.closed.position.index as usize;
-        it.tip = attested.archive(&it.archive)?;
+        it.tip = attested.archive(&it.archive, &it.tip.keyring)?;
         it.machine.handle_published(it.tip.header.height);
         Ok(())
     }

@@ -26,7 +26,7 @@ impl World {
         let request = self.replicas[index].machine.probe(peer);
         self.net.send(link, node, "", move |world| {
             for message in &request.missed {
-                let checked = Attestations::check(world.setting.genesis(), message)?;
+                let checked = Attestations::check(&world.setting.keyring().keys(), message)?;
                 (world.replicas[peer as usize].machine).handle_attestations(world.net.now, checked);
             }
             let date_ms = world.date_ms(peer as usize);
@@ -77,7 +77,8 @@ impl World {
                     let it = &mut world.replicas[peer];
                     it.machine.handle_proved(world.net.now, message.tip);
                     if height > it.machine.attested() {
-                        let checked = Attestations::check(world.setting.genesis(), &message)?;
+                        let checked =
+                            Attestations::check(&world.setting.keyring().keys(), &message)?;
                         it.attestations.entry(index).or_default().push_back(checked);
                     }
                     Ok(())

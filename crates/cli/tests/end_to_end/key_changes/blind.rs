@@ -34,7 +34,7 @@ async fn credential_with_date_off_by(seconds: i64, network: &Network, command: &
 async fn a_charter_does_not_take_the_operators_wrong_date() {
     let (network, now_ms) = (Network::start().await, tally_timing::unix_ms());
     credential_with_date_off_by(1000 - now_ms as i64 / 1000, &network, &["publish"]).await;
-    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    let charter = Operator::open(network.dir()).unwrap().keyring().keys();
     assert!(charter.serial > 0 && charter.time_ms >= network.genesis().parameters().time_ms);
     network.finish().await;
 }

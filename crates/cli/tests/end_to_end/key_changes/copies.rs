@@ -97,7 +97,7 @@ async fn a_lost_pool_key_is_replaced_though_a_prover_starts_before_the_finish() 
     // Its port refuses, as it would under `--no-metrics` or behind a firewall.
     (credential(copy.path(), "replace pool --finish").await).fails_with("prover-1 does not answer");
     (credential(copy.path(), "replace pool --finish --without prover-1").await).success();
-    let charter = Operator::open(copy.path()).unwrap().genesis().keys();
+    let charter = Operator::open(copy.path()).unwrap().keyring().keys();
     assert_eq!(charter.pool.to_string(), shown);
 }
 
@@ -111,7 +111,7 @@ async fn a_copy_whose_tls_authority_was_lost_with_its_block_writes_no_certificat
     let leap = operator.sign(Directive::Charter(leap.into())).unwrap();
     assert!(
         operator
-            .genesis()
+            .keyring()
             .adopt(&leap.to_charter().unwrap())
             .unwrap()
     );
@@ -303,7 +303,7 @@ async fn a_copy_leaves_no_added_node_without_a_certificate_unasked() {
     let add = ["replicas", "add", "127.0.0.1", "--first-port", &port];
     network.tally(&add).await.success();
     network.operator().rules(&[]).await.unwrap();
-    let gateway = network.operator().genesis().keys().added_gateways[0].clone();
+    let gateway = network.operator().keyring().keys().added_gateways[0].clone();
     Operator::open(copy.path())
         .unwrap()
         .rules(&[])

@@ -145,7 +145,7 @@ async fn a_replacement_of_the_tls_authority_can_be_killed_at_any_step() {
     }
     network.tally(&finish).await.success();
     let operator = Operator::open(network.dir()).unwrap();
-    assert_eq!(operator.genesis().keys().tls_authorities.len(), 1);
+    assert_eq!(operator.keyring().keys().tls_authorities.len(), 1);
     network.stop_all().await.unwrap();
     network.start_all().await.unwrap();
     is_well(&network).await;
@@ -179,7 +179,7 @@ async fn a_slow_change_of_keys_does_not_undo_one_that_was_confirmed() {
     eventually("the second has begun", has_begun).await;
     first.go_on().await;
     second.go_on().await;
-    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    let charter = Operator::open(network.dir()).unwrap().keyring().keys();
     assert_eq!(nodes.map(|it| charter.has_retired(it, 0)), [true, true]);
     is_well(&network).await;
     network.finish().await;
@@ -202,7 +202,7 @@ async fn nor_does_one_from_another_copy_of_the_folder_that_has_spent_a_serial() 
     ];
     run(other).await.success();
     slow.go_on().await;
-    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    let charter = Operator::open(network.dir()).unwrap().keyring().keys();
     assert_eq!(
         ["dispatcher-0", "monitor-0"].map(|it| charter.has_retired(it, 0)),
         [true, true]
@@ -244,11 +244,11 @@ async fn adding_and_removing_a_replica_can_be_killed_at_any_step_and_repeated() 
     let operator = || Operator::open(network.dir()).unwrap();
     let replicas = || {
         let listed = operator().layout().of(Role::Replica).count();
-        [listed, operator().genesis().replica_count()]
+        [listed, operator().keyring().replica_count()]
     };
     let kill_until = async |command: &[&str], is_done: fn(&Charter) -> bool| {
         let mut steps = 1..;
-        while !is_done(&operator().genesis().keys()) {
+        while !is_done(&operator().keyring().keys()) {
             assert!(
                 cutter
                     .kill(command, "operator", steps.next().unwrap())
@@ -261,7 +261,7 @@ async fn adding_and_removing_a_replica_can_be_killed_at_any_step_and_repeated() 
     network.tally(&add).await.success();
     assert_eq!(replicas(), [4, 4]);
     let folder = network.folder(added).unwrap();
-    let (charter, key) = (folder.genesis().keys(), folder.signing_key().unwrap());
+    let (charter, key) = (folder.keyring().keys(), folder.signing_key().unwrap());
     let member = charter.member(added.index).unwrap();
     assert_eq!(charter.key_number(&key.public()), Some(member.key));
 

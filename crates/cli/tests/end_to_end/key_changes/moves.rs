@@ -19,7 +19,7 @@ async fn a_moved_leader_that_runs_on_in_the_same_folder_stays_shut_out() {
     network.tally(&move_to(&name, &port)).await.success();
 
     _ = as_it_runs.reload_certificate();
-    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    let charter = Operator::open(network.dir()).unwrap().keyring().keys();
     assert!(charter.has_retired(&name, as_it_runs.tls.certificate().serial));
     network
         .pay(&mut network.account(), &network.issuer(), 1)
@@ -37,7 +37,7 @@ async fn a_killed_move_leaves_no_address_that_the_charter_does_not_give() {
     assert!(cutter.kill(&moved, "replica-1", 2).await);
     let operator = Operator::open(network.dir()).unwrap();
     operator.rules(&[]).await.unwrap();
-    let listed = operator.genesis().keys().member(1).unwrap().address.clone();
+    let listed = operator.keyring().keys().member(1).unwrap().address.clone();
     assert!([first, listed].contains(&own_address()));
 
     network.tally(&moved).await.success();
@@ -55,7 +55,7 @@ async fn a_folder_that_saw_no_move_end_finds_the_replica_where_the_charter_has_i
     let open = |dir| Operator::open(dir).unwrap();
     let learns = async || {
         open(second.path()).rules(&[]).await.ok()?;
-        let charter = open(second.path()).genesis().keys();
+        let charter = open(second.path()).keyring().keys();
         charter.has_retired("replica-1", 0).then_some(())
     };
     eventually("it has read the charter", learns).await;

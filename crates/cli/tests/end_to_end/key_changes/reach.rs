@@ -61,8 +61,8 @@ async fn a_link_to_a_dispatcher_ends_when_its_key_is_replaced() {
     let replace = async {
         let replace = ["credential", "replace", "dispatcher-0"];
         network.tally(&replace).await.success();
-        let newest = Operator::open(network.dir()).unwrap().genesis().charter();
-        prover.genesis().adopt(&newest.unwrap()).unwrap();
+        let newest = Operator::open(network.dir()).unwrap().keyring().charter();
+        prover.keyring().adopt(&newest.unwrap()).unwrap();
     };
     let (ended, ()) = tokio::join!(timeout(PATIENCE, link), replace);
     let why = format!("{:#}", ended.expect("the link stays open").unwrap_err());
@@ -190,10 +190,10 @@ async fn a_gateway_has_a_replicas_charter_before_it_passes_on_the_reply() {
     })
     .await;
     let named = eventually("it serves a header", async || {
-        let ((sender, passed_on), genesis) = (oneshot::channel(), folder.genesis().clone());
+        let ((sender, passed_on), keyring) = (oneshot::channel(), folder.keyring().clone());
         link.relay(Call::TIP.at_least(0).into(), move |reply| {
             let is_header = matches!(reply, ReplyBody::Header(_));
-            _ = sender.send(is_header.then(|| genesis.charter_serial()));
+            _ = sender.send(is_header.then(|| keyring.charter_serial()));
         });
         passed_on.await.unwrap()
     })
@@ -213,7 +213,7 @@ async fn whoever_reads_the_pools_figures_learns_each_charter() {
     eventually("it learns the charter on its open links", async || {
         admin.figures().await;
         folder
-            .genesis()
+            .keyring()
             .keys()
             .has_retired("monitor-0", 0)
             .then_some(())
@@ -243,7 +243,7 @@ async fn gateways_that_447d41e_issued_or_revoked_are_published() {
     files::write_json(&register, &lines).unwrap();
 
     network.tally(&["credential", "publish"]).await.success();
-    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    let charter = Operator::open(network.dir()).unwrap().keyring().keys();
     let addresses = charter.added_gateways.iter().map(|it| it.address.clone());
     assert_eq!(Vec::from_iter(addresses), [added.unwrap()]);
     assert!(charter.has_retired("gateway-0", 0));

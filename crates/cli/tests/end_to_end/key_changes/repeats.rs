@@ -33,7 +33,7 @@ async fn a_replacement_of_the_issuer_that_is_repeated_names_the_first_issuer() {
     let issuer = || {
         Operator::open(network.dir())
             .unwrap()
-            .genesis()
+            .keyring()
             .issuer_account()
     };
     let first = issuer();
@@ -69,7 +69,7 @@ async fn a_move_does_not_keep_a_key_that_no_charter_names() {
     network.tally(&moved).await.success();
 
     let folder = NodeFolder::inspect(network.folder_path(node)).unwrap();
-    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    let charter = Operator::open(network.dir()).unwrap().keyring().keys();
     let held = charter.key_number(&folder.signing_key().unwrap().public());
     assert_eq!(held, Some(charter.member(1).unwrap().key));
 }
@@ -174,7 +174,7 @@ async fn an_issue_that_is_killed_at_each_step_and_repeated_adds_one_gateway() {
     assert_eq!(gateways(), before + 1);
     let folder = NodeFolder::inspect(operator().folder_of(Peer::gateway(before as u32))).unwrap();
     let key = folder.datagram_secret().unwrap().public();
-    let listed = operator().genesis().keys().added_gateways.clone();
+    let listed = operator().keyring().keys().added_gateways.clone();
     assert_eq!(
         Vec::from_iter(listed.iter().map(|it| it.datagram_key)),
         [Some(key)]
@@ -257,7 +257,7 @@ async fn certificates_from_two_copies_of_the_folder_are_retired_as_the_commands_
     eventually("it runs on that certificate", has_taken_it_up).await;
 
     from_second("replace").await;
-    let charter = Operator::open(second.path()).unwrap().genesis().keys();
+    let charter = Operator::open(second.path()).unwrap().keyring().keys();
     assert!(charter.has_retired("dispatcher-0", serial()));
     // This folder has not seen that charter.
     (network

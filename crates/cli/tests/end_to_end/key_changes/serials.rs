@@ -17,10 +17,10 @@ async fn assert_retires_an_unseen_certificate(node: Peer, command: &[&str]) {
     assert!(cutter.kill(&spend, "dispatcher-1", 1).await);
     let first = Operator::open(network.dir()).unwrap();
     let serial = first.identity(node).unwrap().certificate().serial;
-    assert!(serial > first.genesis().charter_serial());
+    assert!(serial > first.keyring().charter_serial());
 
     (run([command, &["--dir", text(second.path())]].concat()).await).success();
-    let charter = Operator::open(second.path()).unwrap().genesis().keys();
+    let charter = Operator::open(second.path()).unwrap().keyring().keys();
     assert!(charter.has_retired(&node.to_string(), serial));
 }
 
@@ -53,7 +53,7 @@ async fn a_change_whose_serial_another_copy_has_taken_stands_back_and_then_holds
         said.contains("Another command's change came first"),
         "{said}"
     );
-    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    let charter = Operator::open(network.dir()).unwrap().keyring().keys();
     assert!(charter.has_retired("dispatcher-1", 0));
 }
 
@@ -61,7 +61,7 @@ async fn a_change_whose_serial_another_copy_has_taken_stands_back_and_then_holds
 async fn a_wallet_that_holds_a_lost_charter_takes_the_next_one() {
     let network = Network::start().await;
     // No node has it, as if its block was lost with every machine.
-    let wallet = network.genesis().afresh();
+    let wallet = network.keyring().afresh();
     let mut lost = wallet.first_charter();
     lost.serial = 9;
     let lost = network.operator().sign(Directive::Charter(lost.into()));
@@ -72,7 +72,7 @@ async fn a_wallet_that_holds_a_lost_charter_takes_the_next_one() {
         .tally(&["credential", "replace", "dispatcher-0"])
         .await)
         .success();
-    let newest = Operator::open(network.dir()).unwrap().genesis().charter();
+    let newest = Operator::open(network.dir()).unwrap().keyring().charter();
     assert!(wallet.adopt(&newest.unwrap()).unwrap());
     super::is_well(&network).await;
     network

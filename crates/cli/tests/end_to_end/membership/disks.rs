@@ -389,7 +389,7 @@ async fn assert_shows_a_rollback(network: &Network, witness: Peer, later: impl A
     later().await;
     let lost = pay(network).await;
     let has_noted = async || {
-        let noted = LastBlock::open(&network.folder_path(witness), network.genesis());
+        let noted = LastBlock::open(&network.folder_path(witness), network.keyring());
         let noted = noted.unwrap().header()?.header;
         (noted.restored_ms == lost.restored_ms && noted.height >= lost.height).then_some(())
     };
@@ -428,7 +428,7 @@ async fn assert_serves_no_rollback_while_it_waits_for_the_date(is_past_a_resume:
     }
     let lost = pay(&network).await;
     let has_noted = async || {
-        let noted = LastBlock::open(&network.folder_path(gateway), network.genesis());
+        let noted = LastBlock::open(&network.folder_path(gateway), network.keyring());
         (noted.unwrap().header()).filter(|it| it.header.height >= lost.height)
     };
     eventually("it has noted the block", has_noted).await;
@@ -469,7 +469,7 @@ async fn an_old_copy_of_the_operators_folder_begins_no_chain_beside_a_gateway_th
     let (network, elsewhere) = (Network::start().await, tempfile::tempdir().unwrap());
     let gateway = Peer::gateway(0);
     let has_noted = async || {
-        let noted = LastBlock::open(&network.folder_path(gateway), network.genesis());
+        let noted = LastBlock::open(&network.folder_path(gateway), network.keyring());
         noted.unwrap().header()
     };
     eventually("it has noted a block", has_noted).await;
@@ -517,15 +517,15 @@ async fn assert_shows_a_rollback_past_every_key(witness: Peer) {
     }
     let serial = Operator::open(network.dir())
         .unwrap()
-        .genesis()
+        .keyring()
         .charter_serial();
     let has_saved = async || {
         let folder = network.folder(witness).ok()?;
-        let noted = LastBlock::open(folder.path(), folder.genesis())
+        let noted = LastBlock::open(folder.path(), folder.keyring())
             .unwrap()
             .header()?;
         let is_by_new_keys = noted.attestations.iter().all(|it| it.replica > 2);
-        (is_by_new_keys && folder.genesis().charter_serial() == serial).then_some(())
+        (is_by_new_keys && folder.keyring().charter_serial() == serial).then_some(())
     };
     eventually("it has noted a block of the new keys", has_saved).await;
     roll_back("");
@@ -547,7 +547,7 @@ async fn a_gateway_shows_a_rollback_to_before_every_replica_got_keys() {
 /// Of the keys that the network began with.
 fn last_height_of_the_first_keys(network: &Network) -> u64 {
     let operator = Operator::open(network.dir()).unwrap();
-    operator.genesis().keys().key_sets[0].last_height.unwrap()
+    operator.keyring().keys().key_sets[0].last_height.unwrap()
 }
 
 /// Rolls the replicas' whole folders back to before replica 1 got new keys, which signed a
@@ -562,7 +562,7 @@ async fn assert_shows_a_lost_change_of_keys(show: impl AsyncFnOnce(&Network)) {
     network.kill(Peer::replica(0));
     let ended_at = last_height_of_the_first_keys(&network);
     let has_noted = async || {
-        let noted = LastBlock::open(&network.folder_path(Peer::gateway(0)), network.genesis());
+        let noted = LastBlock::open(&network.folder_path(Peer::gateway(0)), network.keyring());
         let noted = noted.unwrap().header()?;
         let is_by_new_key = noted.attestations.iter().any(|it| it.replica == 3);
         (is_by_new_key && noted.header.height > ended_at).then_some(())
@@ -713,11 +713,11 @@ async fn lose_a_change_of(name: &str, network: &Network) {
     let copy = other.path();
     save(network, store.path()).await;
     (run(["credential", "replace", name, "--dir", text(copy)]).await).success();
-    let serial = Operator::open(copy).unwrap().genesis().charter_serial();
+    let serial = Operator::open(copy).unwrap().keyring().charter_serial();
     for gateway in network.nodes_of(Role::Gateway) {
         let has_it = async || {
             let folder = network.folder(gateway).ok()?;
-            (folder.genesis().charter_serial() == serial).then_some(())
+            (folder.keyring().charter_serial() == serial).then_some(())
         };
         eventually("the gateway has it", has_it).await;
     }
@@ -731,7 +731,7 @@ async fn a_resume_orders_again_a_charter_that_only_the_gateways_hold() {
     lose_a_change_of("monitor", &network).await;
     network.tally(&["backup", "resume"]).await.success();
     let operator = Operator::open(network.dir()).unwrap();
-    assert!(operator.genesis().keys().has_retired("monitor-0", 0));
+    assert!(operator.keyring().keys().has_retired("monitor-0", 0));
     assert!(!operator.rules(&[]).await.unwrap().charter.is_empty());
 }
 
@@ -756,7 +756,7 @@ async fn a_resume_finishes_the_folder_of_a_move_that_was_killed_just_past_its_or
     run([moved, options].concat()).await.success();
     let serial = Operator::open(other.path())
         .unwrap()
-        .genesis()
+        .keyring()
         .charter_serial();
     status_of_gateways_shows(&network, serial).await;
 
@@ -805,7 +805,7 @@ async fn a_resume_orders_again_a_charter_that_only_restarted_gateways_hold() {
     }
     network.tally(&["backup", "resume"]).await.success();
     let operator = Operator::open(network.dir()).unwrap();
-    assert!(operator.genesis().keys().has_retired("monitor-0", 0));
+    assert!(operator.keyring().keys().has_retired("monitor-0", 0));
 }
 
 /// The resume stops once the replicas serve.

@@ -18,7 +18,7 @@ impl Release {
             .json();
         assert_eq!(shown["ceiling"], 10_000);
         assert_eq!(shown["frozen"].as_array().unwrap().len(), 1);
-        let charter = Operator::open(network.as_ref()).unwrap().genesis().keys();
+        let charter = Operator::open(network.as_ref()).unwrap().keyring().keys();
         assert!(charter.has_retired("replica-1", 0));
 
         let bo = self.made("bo", "address");

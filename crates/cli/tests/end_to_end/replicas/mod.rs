@@ -84,15 +84,15 @@ impl Replicas {
         let cluster = cluster.unwrap();
         ALL.iter().for_each(|node| cluster.start(*node).unwrap());
         cluster.wait_ready(&ALL).await.unwrap();
-        let (operator, genesis) = (cluster.operator(), cluster.genesis());
+        let (operator, keyring) = (cluster.operator(), cluster.keyring());
         let (folder, gateway) = (operator.folder(), operator.certify(Grant::Gateway).unwrap());
         let client = folder.tls.replica_client(&folder.config.replicas).unwrap();
         Self {
-            reader: CheckedReader::new(client, genesis.clone()),
+            reader: CheckedReader::new(client, keyring.clone()),
             channels: folder.replica_channels().unwrap(),
-            prover: harness::prover(genesis, &operator.certify(Grant::Prover).unwrap()),
-            folder: Batcher::new(genesis, gateway.secret.signing_key(), gateway.credential),
-            verifier: Verifier::new(genesis.clone()),
+            prover: harness::prover(keyring, &operator.certify(Grant::Prover).unwrap()),
+            folder: Batcher::new(keyring, gateway.secret.signing_key(), gateway.credential),
+            verifier: Verifier::new(keyring.genesis().clone()),
             cluster,
             _dir: dir,
             _turn: turn,
@@ -102,13 +102,13 @@ impl Replicas {
     /// Lets reads go back to an earlier block.
     pub fn forget_heights(&mut self) {
         let client = Client::over(self.reader.client().links().to_vec()).unwrap();
-        self.reader = CheckedReader::new(client, self.genesis().clone());
+        self.reader = CheckedReader::new(client, self.keyring().clone());
     }
 
     /// Asks this replica and no other.
     pub fn only(&self, replica: Peer) -> CheckedReader {
         let link = self.reader.client().links()[replica.index as usize].clone();
-        CheckedReader::new(Client::over(vec![link]).unwrap(), self.genesis().clone())
+        CheckedReader::new(Client::over(vec![link]).unwrap(), self.keyring().clone())
     }
 
     pub fn service(&self, replica: Peer) -> ReplicaClient<Channel> {

@@ -34,7 +34,7 @@ async fn nothing_is_answered_before_a_majority_has_it_and_a_late_majority_revert
         let summary = BlockSummary::try_from(summary).unwrap();
         assert!(!summary.accepted.contains(&intent.id().into()));
         assert!(summary.header.attestations.len() >= 2);
-        summary.header.check(replicas.genesis()).unwrap();
+        summary.header.check(replicas.keyring()).unwrap();
     }
 
     followers.iter().for_each(|f| replicas.resume(*f).unwrap());
@@ -176,7 +176,7 @@ async fn the_feed_gives_every_block_in_order_with_what_it_accepted_and_rejected(
     replicas.order(&[intent.clone(), intent.clone()]).await;
     let summary = loop {
         let summary = next().await;
-        let header = summary.header.clone().check(replicas.genesis()).unwrap();
+        let header = summary.header.clone().check(replicas.keyring()).unwrap();
         assert_eq!(std::mem::replace(&mut parent, header.hash()), header.parent);
         if !(summary.accepted.is_empty() && summary.rejected.is_empty()) {
             break summary;

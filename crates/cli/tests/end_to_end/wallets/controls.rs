@@ -228,7 +228,7 @@ async fn a_restore_brings_back_no_replaced_key_and_lifts_no_control() {
     let rules = town.network.operator().rules(&[]).await.unwrap();
     assert_eq!(
         rules.charter,
-        tally_api::charter_bytes(town.network.genesis())
+        tally_api::charter_bytes(town.network.keyring())
     );
     assert!(!rules.charter.is_empty());
     let ada = town.person("ada").await;

@@ -5,29 +5,29 @@ use tally_client::Client;
 use tally_cluster::Operator;
 use tally_dispatch::PoolAdmin;
 use tally_node::{ClientFile, NodeFolder, Peer, Secret};
-use tally_protocol::{Charter, Directive, Genesis, Retired};
+use tally_protocol::{Charter, Directive, Keyring, Retired};
 use tokio::time::timeout;
 
 use super::Town;
 use crate::harness::{Network, PATIENCE, Ran, eventually, text};
 
-/// Genesis with the charter of a drill that was resumed a minute ago, and then made `change`.
-fn after_a_drill(network: &Network, change: impl FnOnce(&mut Charter)) -> Genesis {
-    let genesis = network.genesis().afresh();
-    let mut charter = genesis.first_charter();
+/// A keyring with the charter of a drill that was resumed a minute ago, and then made `change`.
+fn after_a_drill(network: &Network, change: impl FnOnce(&mut Charter)) -> Keyring {
+    let keyring = network.keyring().afresh();
+    let mut charter = keyring.first_charter();
     charter.serial = (tally_timing::unix_ms() / 1000 - 60) as u32;
     change(&mut charter);
     let signed = network.operator().sign(Directive::Charter(charter.into()));
     assert!(
-        genesis
+        keyring
             .adopt(&signed.unwrap().to_charter().unwrap())
             .unwrap()
     );
-    genesis
+    keyring
 }
 
 /// Starts `node` with the drill's charter, which must leave it able to serve.
-async fn stray(network: &Network, node: Peer, drill: &Genesis) {
+async fn stray(network: &Network, node: Peer, drill: &Keyring) {
     network.kill(node);
     NodeFolder::write_charter(&network.folder_path(node), drill).unwrap();
     network.start(node).unwrap();
@@ -40,12 +40,12 @@ async fn stray(network: &Network, node: Peer, drill: &Genesis) {
 async fn a_drills_gateway_passes_on_productions_charter_and_not_its_own() {
     let (network, node) = (Network::start().await, Peer::gateway(1));
     network.tally(&["credential", "publish"]).await.success();
-    let in_force = Operator::open(network.dir()).unwrap().genesis().keys();
+    let in_force = Operator::open(network.dir()).unwrap().keyring().keys();
     stray(&network, node, &after_a_drill(&network, |_| {})).await;
 
     let place = network.operator().layout().place(node).unwrap();
     let file = ClientFile {
-        genesis: network.genesis().afresh(),
+        keyring: network.keyring().afresh(),
         gateways: vec![place.address().unwrap()],
         ..network.client_file()
     };
@@ -55,7 +55,7 @@ async fn a_drills_gateway_passes_on_productions_charter_and_not_its_own() {
         panic!("that is no genesis");
     };
     assert_eq!(
-        (file.genesis.keys(), told.keys()),
+        (file.keyring.keys(), told.keys()),
         (in_force.clone(), in_force.clone())
     );
     let peer = network.status(Peer::gateway(0)).await.unwrap();
@@ -68,7 +68,7 @@ async fn a_change_of_keys_takes_no_charter_from_a_drills_gateway() {
     stray(&network, node, &after_a_drill(&network, |_| {})).await;
     let refused = network.tally(&["credential", "publish"]).await;
     let operator = Operator::open(network.dir()).unwrap();
-    assert_eq!(operator.genesis().charter_serial(), 0);
+    assert_eq!(operator.keyring().charter_serial(), 0);
     refused.fails_with("If the gateway is a drill's, stop it");
 
     network.kill(node);
@@ -84,7 +84,7 @@ async fn resume_beside_a_drill(network: &Network, change: impl FnOnce(&mut Chart
     });
     stray(network, Peer::gateway(1), &drill).await;
     let resumed = network.tally(&["backup", "resume", "--unnoticed"]).await;
-    let keys = Operator::open(network.dir()).unwrap().genesis().keys();
+    let keys = Operator::open(network.dir()).unwrap().keyring().keys();
     assert!(keys.retired.is_empty(), "it has taken the drill's charter");
     resumed
 }
@@ -111,12 +111,12 @@ async fn a_drills_dispatcher_passes_on_productions_charter_and_not_its_own() {
     let (network, node) = (Network::start().await, Peer::dispatcher(1));
     network.tally(&["credential", "publish"]).await.success();
     let operator = Operator::open(network.dir()).unwrap();
-    let in_force = operator.genesis().keys();
+    let in_force = operator.keyring().keys();
     stray(&network, node, &after_a_drill(&network, |_| {})).await;
 
     let pool = PoolAdmin::connect(operator.folder()).unwrap();
     eventually("it answers", async || pool.figures().await.swap_remove(1)).await;
-    assert_eq!(operator.genesis().keys(), in_force);
+    assert_eq!(operator.keyring().keys(), in_force);
     network
         .pay(&mut network.account(), &network.issuer(), 1)
         .await;
@@ -129,7 +129,7 @@ async fn a_drills_dispatcher_passes_on_productions_charter_and_not_its_own() {
 async fn a_wallet_that_took_a_drills_keys_comes_back_after_a_resume_and_a_charter() {
     let (town, issuer) = Town::start().await;
     let network = &town.network;
-    let genesis = after_a_drill(network, |charter| {
+    let keyring = after_a_drill(network, |charter| {
         let mut members = charter.replicas.clone();
         for member in &mut members {
             let key = Secret::generate().signing_key().public();
@@ -139,7 +139,7 @@ async fn a_wallet_that_took_a_drills_keys_comes_back_after_a_resume_and_a_charte
         charter.end_broken_sets(1);
     });
     let (file, path) = (network.client_file(), town.path("drill.json"));
-    ClientFile { genesis, ..file }.write(&path).unwrap();
+    ClientFile { keyring, ..file }.write(&path).unwrap();
     issuer.json(&["network", text(&path)]).await;
     let refuses = async || {
         let ran = timeout(PATIENCE, issuer.run(&["--timeout", "2", "balance"])).await;

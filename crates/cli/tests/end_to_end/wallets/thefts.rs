@@ -8,7 +8,7 @@ use tally_client::Client;
 use tally_cluster::{LocalCluster, NetworkSpec, Shape};
 use tally_kernel::{SealingSecret, Witness};
 use tally_node::{ClientFile, NodeFolder, Peer, Role, SecretName};
-use tally_protocol::{Attestation, Genesis, Grant, Header, Receipt, SignedHeader, decode, encode};
+use tally_protocol::{Attestation, Grant, Header, Keyring, Receipt, SignedHeader, decode, encode};
 use tally_wallet::Book;
 use tokio_util::sync::CancellationToken;
 
@@ -81,8 +81,8 @@ async fn is_shut_out(stolen: &NodeFolder, network: &Network) {
     eventually("every replica refuses the stolen certificate", refused).await;
 }
 
-fn known_to(person: &Person) -> Genesis {
-    Book::open(&person.file).unwrap().network().unwrap().genesis
+fn known_to(person: &Person) -> Keyring {
+    Book::open(&person.file).unwrap().network().unwrap().keyring
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -168,12 +168,12 @@ async fn replaced_replica_keys_attest_nothing_new_and_old_receipts_still_verify(
         }
     };
     let (tip, old) = (network.tip().await, network.reader.header(2).await.unwrap());
-    for genesis in [
+    for keyring in [
         known_to(&issuer),
-        ClientFile::read(network.dir()).unwrap().genesis,
+        ClientFile::read(network.dir()).unwrap().keyring,
     ] {
-        assert!(forge(Header::clone(&old)).check(&genesis).is_ok());
-        assert!(forge(Header::clone(&tip)).check(&genesis).is_err());
+        assert!(forge(Header::clone(&old)).check(&keyring).is_ok());
+        assert!(forge(Header::clone(&tip)).check(&keyring).is_err());
     }
     // So only the ledger can show that a receipt from before then is false.
     let mut proof: serde_json::Value = serde_json::from_slice(&fs::read(&before).unwrap()).unwrap();
@@ -228,15 +228,20 @@ async fn the_pools_key_and_a_shared_prover_credential_are_replaced_under_payment
         .account()
         .payment(&network.tip().await, &network.account(), 1);
     let id = payment.intent.id();
-    let thief_opens = |genesis: &Genesis| {
+    let thief_opens = |keyring: &Keyring| {
         let secret = SealingSecret::new(&stolen.secret(SecretName::Pool).unwrap());
-        Witness::open(&secret, id, &payment.witness.seal(genesis, id).unwrap()).is_ok()
+        Witness::open(
+            &secret,
+            id,
+            &payment.witness.seal(&keyring.keys(), id).unwrap(),
+        )
+        .is_ok()
     };
-    assert!(thief_opens(&network.genesis().afresh()));
+    assert!(thief_opens(&network.keyring().afresh()));
     assert!(!thief_opens(&known_to(&issuer)));
 
     let (key, certified) = (stolen.signing_key().unwrap(), stolen.credential().unwrap());
-    let thief = tally_proof::Prover::new(network.genesis(), key, certified);
+    let thief = tally_proof::Prover::new(network.keyring(), key, certified);
     let submitted = settle(
         network.reader.client(),
         network.submit_with(&thief, &payment.intent),
@@ -248,7 +253,7 @@ async fn the_pools_key_and_a_shared_prover_credential_are_replaced_under_payment
     if let Call::Prove { sealed_witness, .. } = &mut call {
         *sealed_witness = payment
             .witness
-            .seal(&network.genesis().afresh(), id)
+            .seal(&network.genesis().first_charter(), id)
             .unwrap();
     }
     network.receipt(
@@ -304,9 +309,9 @@ async fn the_tls_authority_is_replaced_and_a_wallet_that_slept_through_it_connec
     let tip = async |client: Client| client.call(Call::TIP.at_least(0)).await;
     let unaware = Client::to_gateways(&first_file.authority_pem, &first_file.gateways);
     assert!(tip(unaware.unwrap()).await.is_err());
-    let genesis = first_file.genesis.afresh();
+    let keyring = first_file.keyring.afresh();
     tip(Client::to_network(&ClientFile {
-        genesis,
+        keyring,
         ..first_file
     })
     .unwrap())
@@ -527,7 +532,7 @@ async fn a_stolen_operators_folder_is_worth_nothing_on_a_new_network() {
     assert!(!reaches_a_replica(old.operator().folder(), &network).await);
 
     let key = old.operator().certify(Grant::Prover).unwrap();
-    let thief = prover(network.genesis(), &key);
+    let thief = prover(network.keyring(), &key);
     let payment = network
         .account()
         .payment(&network.tip().await, &network.account(), 1);

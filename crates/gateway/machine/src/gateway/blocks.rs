@@ -78,7 +78,7 @@ impl<C: Caller> Gateway<C> {
         };
         let (height, out) = (chain.height(), &mut self.out);
         chain.revoked.extend(&block.revoked);
-        let charter = self.genesis.keys();
+        let charter = self.keyring.keys();
         self.replicas.grow(now, charter.index_limit());
         self.jobs.peers.may_be_more = !self.has_gateway_list
             || (charter.added_gateways.iter()).any(|it| it.datagram_key != self.datagram_key);

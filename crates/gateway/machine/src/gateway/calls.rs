@@ -98,7 +98,7 @@ impl<C: Caller> Gateway<C> {
                 let mut reply = self.genesis_reply.clone();
                 if let ReplyBody::Genesis(response) = &mut reply {
                     response.height = chain.height();
-                    response.charter = tally_api::confirmed_charter_bytes(&self.genesis);
+                    response.charter = tally_api::confirmed_charter_bytes(&self.keyring);
                 }
                 out.reply(asker.caller, reply);
             }

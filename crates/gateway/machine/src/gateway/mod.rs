@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tally_api::{Answer, ReplyBody, Response, pb};
 use tally_pool_link::Event;
 use tally_proof::Batcher;
-use tally_protocol::{Genesis, Intent, PublicKey, SealingKey};
+use tally_protocol::{Intent, Keyring, PublicKey, SealingKey};
 
 use crate::{
     Caller, Client, Config, Figures, Output, Overload, ReadId, StreamId, Unfit, Verdicts,
@@ -28,7 +28,7 @@ use crate::{
 const ITSELF: Client = Client::Connection(u64::MAX);
 
 pub struct Gateway<C> {
-    genesis: Genesis,
+    keyring: Keyring,
     /// The answer to `GetGenesis`, encoded once.
     genesis_reply: ReplyBody,
     key: PublicKey,
@@ -55,7 +55,7 @@ impl<C: Caller> Gateway<C> {
         let jobs = Jobs::new(now, &config);
         let Config {
             index,
-            genesis,
+            keyring,
             key,
             credential,
             datagram_key,
@@ -63,17 +63,17 @@ impl<C: Caller> Gateway<C> {
             near_replicas,
             ..
         } = config;
-        let answer = Answer::Genesis(genesis.clone());
+        let answer = Answer::Genesis(keyring.clone());
         Self {
             genesis_reply: Response { height: 0, answer }.into(),
             key: credential.key,
             datagram_key,
             has_gateway_list,
-            batcher: Batcher::new(&genesis, key, credential),
+            batcher: Batcher::new(&keyring, key, credential),
             chain: None,
             restored_ms: 0,
             is_asking_for_paths: false,
-            replicas: Replicas::new(now, genesis.keys().index_limit(), near_replicas),
+            replicas: Replicas::new(now, keyring.keys().index_limit(), near_replicas),
             feed: Feed::new(now, index),
             offers: Offers::new(now),
             jobs,
@@ -82,7 +82,7 @@ impl<C: Caller> Gateway<C> {
             fitness: Fitness::default(),
             out: Outbox::new(now),
             next_tick: now,
-            genesis,
+            keyring,
         }
     }
 
@@ -246,9 +246,9 @@ impl<C: Caller> Gateway<C> {
             self.deliver(purpose, ReplyBody::Refusal(refusal));
         }
         if let Some(chain) = &self.chain {
-            let blocks = if now <= chain.quiet_after(&self.genesis) {
+            let blocks = if now <= chain.quiet_after(&self.keyring) {
                 Blocks::Coming
-            } else if (1..self.genesis.majority()).contains(&self.replicas.reachable())
+            } else if (1..self.keyring.majority()).contains(&self.replicas.reachable())
                 || now > chain.tip_came + LONG_OUTAGE
             {
                 Blocks::MaybeCutOff
@@ -336,7 +336,7 @@ impl<C: Caller> Gateway<C> {
     }
 
     fn shared_delay(&self) -> Duration {
-        let ledgers = self.chain.as_ref().map(|it| it.extra_wait(&self.genesis));
+        let ledgers = self.chain.as_ref().map(|it| it.extra_wait(&self.keyring));
         let pools = Some(self.fitness.pool_wait()).filter(|it| *it != Duration::MAX);
         [ledgers, pools, self.overload().map(|it| it.backlog)]
             .into_iter()
@@ -361,7 +361,7 @@ impl<C: Caller> Gateway<C> {
             tip: self
                 .chain
                 .as_ref()
-                .map(|chain| (chain.height(), chain.quiet_after(&self.genesis))),
+                .map(|chain| (chain.height(), chain.quiet_after(&self.keyring))),
             is_revoked: (self.chain.as_ref()).is_some_and(|it| it.revoked.contains(&self.key)),
             any_replica_serves: self.replicas.highest().is_some(),
             lost_its_peers: (self.chain.as_ref())

@@ -90,7 +90,7 @@ impl<C: Caller> Jobs<C> {
         if let Some(pass) = pass {
             // Sound or not, it costs this thread a signature's check.
             self.junk.budget.spend(now, client, JUNK_COST);
-            job.has_pass = pass.is_for(&self.genesis.network(), &job.intent);
+            job.has_pass = pass.is_for(&self.keyring.network(), &job.intent);
         }
         if let Some(evicted) = self.evicted_by(&job) {
             let refusal = Refusal::new(Cause::RateLimited, "newer rivals have taken its place");

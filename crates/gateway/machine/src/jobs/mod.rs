@@ -30,7 +30,7 @@ use std::{
 use slotmap::Key;
 use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
 use tally_pool_link::{COMMIT_MARGIN, Command};
-use tally_protocol::{Genesis, Intent, PublicKey};
+use tally_protocol::{Intent, Keyring, PublicKey};
 use tally_timing::PROOF;
 
 pub(crate) use self::{
@@ -64,7 +64,7 @@ use crate::{
 };
 
 pub(crate) struct Jobs<C> {
-    genesis: Genesis,
+    keyring: Keyring,
     key: PublicKey,
     table: Table<C>,
     marked: VecDeque<JobId>,
@@ -115,7 +115,7 @@ enum Ending {
 impl<C: Caller> Jobs<C> {
     pub fn new(now: Instant, config: &Config) -> Self {
         Self {
-            genesis: config.genesis.clone(),
+            keyring: config.keyring.clone(),
             key: config.credential.key,
             peers: Peers::new(config.run),
             to_copy: VecDeque::new(),

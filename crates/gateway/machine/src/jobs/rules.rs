@@ -247,7 +247,7 @@ impl<C: Caller> Jobs<C> {
             self.early.push(id);
             return Ok(());
         }
-        if let Some(why) = sure_rejection(&self.genesis, chain, job) {
+        if let Some(why) = sure_rejection(&self.keyring, chain, job) {
             return Err(Ending::Refuse(refusal_for(why)));
         }
         let stopped = self.suspects.stopped(out.now, &job.intent);

@@ -126,7 +126,7 @@ impl<C: Caller> Jobs<C> {
 
     fn take_up(&mut self, out: &mut Outbox<C>, sleeper: &Sleeper) -> Option<JobId> {
         let copy = &sleeper.copy;
-        let intent = Intent::decode(&self.genesis.network(), copy.intent.clone()).ok()?;
+        let intent = Intent::decode(&self.keyring.network(), copy.intent.clone()).ok()?;
         let source = Source::Witness(Box::new(Witness {
             sealed: Some(copy.sealed_witness.clone()).filter(|it| !it.is_empty())?,
             anchor_height: copy.anchor_height,

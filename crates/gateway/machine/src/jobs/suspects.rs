@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use tally_api::{Cause, Refusal};
-use tally_protocol::{Genesis, IntentId, Rejection, Supply};
+use tally_protocol::{IntentId, Keyring, Rejection, Supply};
 
 use super::job::{Account, Job};
 use crate::{
@@ -108,20 +108,20 @@ impl Suspects {
 
 /// What the ledger is sure to say of a job whose blocks the gateway has.
 pub(crate) fn sure_rejection<C>(
-    genesis: &Genesis,
+    keyring: &Keyring,
     chain: &Chain,
     job: &Job<C>,
 ) -> Option<Rejection> {
     // The kernel refuses such a witness by itself, and names the rule.
     let intent = job.witness().is_none().then_some(&job.intent)?;
     let tip = chain.tip();
-    if intent.newest_era > Some(genesis.era_of(tip.next_position())) {
+    if intent.newest_era > Some(keyring.era_of(tip.next_position())) {
         return Some(Rejection::UnknownEra);
     }
     // Only the issuer changes the supply, so its next transaction meets the tip's.
     let meets_tip = job.account == Account::Extended && chain.accounts.newest() <= tip.height;
     let breaks_supply = intent.supply != Supply::Unchanged
-        && (intent.account() != genesis.issuer_account()
+        && (intent.account() != keyring.issuer_account()
             || (meets_tip && intent.supply.apply_to(tip.supply).is_none()));
     breaks_supply.then_some(Rejection::Supply)
 }

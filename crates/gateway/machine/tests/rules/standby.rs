@@ -441,7 +441,7 @@ fn a_standby_keeps_a_job_for_a_dead_gateway_when_another_that_had_it_is_back() {
 fn a_gateway_is_not_alone_while_the_charter_lists_another_that_it_has_not_met() {
     let mut world = World::new();
     let network = &world.ledger.network;
-    let mut charter = Charter::clone(&network.genesis.keys());
+    let mut charter = Charter::clone(&network.keyring().keys());
     charter.serial += 1;
     charter.added_gateways.push(ListedGateway {
         address: "g1:7400".to_owned(),
@@ -451,7 +451,7 @@ fn a_gateway_is_not_alone_while_the_charter_lists_another_that_it_has_not_met() 
         Directive::Charter(charter.into()).sign(&network.genesis.network(), &network.authority);
     assert!(
         network
-            .genesis
+            .keyring()
             .adopt(&signed.to_charter().unwrap())
             .unwrap()
     );

@@ -153,7 +153,7 @@ impl Chain {
     }
 
     fn checked(&self, block: &Block) -> CheckedHeader {
-        block.signed.clone().check(&self.network.genesis).unwrap()
+        block.signed.clone().check(&self.network.keyring()).unwrap()
     }
 
     pub fn mailbox(&self, tag: Tag) -> Vec<u64> {

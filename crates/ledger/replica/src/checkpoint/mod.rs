@@ -18,7 +18,7 @@ use tally_archive::Archive;
 use tally_consensus::{Consensus, Position};
 use tally_ledger::{Checkpoint, Checkpoints, StorageError};
 use tally_node::metrics;
-use tally_protocol::{Genesis, decode, encode};
+use tally_protocol::{Keyring, decode, encode};
 use tokio::{runtime::Handle, sync::watch};
 
 use self::mend::Mender;
@@ -87,9 +87,9 @@ impl CheckpointStore {
         self.fresh.lock().take().as_ref().map_or(Ok(()), adopt)
     }
 
-    pub fn install(&self, genesis: &Genesis, staging: &Path) -> Result<Restored> {
+    pub fn install(&self, keyring: &Keyring, staging: &Path) -> Result<Restored> {
         let mut checkpoints = self.checkpoints.lock();
-        Restored::from_checkpoint(genesis, &checkpoints.install(staging)?)
+        Restored::from_checkpoint(keyring, &checkpoints.install(staging)?)
     }
 
     pub fn write_all(

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use anyhow::{Result, ensure};
 use tally_api::pb::BlockSummary;
 use tally_archive::Archive;
-use tally_protocol::{Attestation, Genesis, Hash, SignedHeader, SigningKey, decode, encode};
+use tally_protocol::{Attestation, Charter, Hash, SignedHeader, SigningKey, decode, encode};
 use tally_timing::HICCUP;
 
 use super::{AppliedBlock, AttestedBlock, Output, Replica, paced_from};
@@ -37,12 +37,12 @@ pub struct Attestations {
 }
 
 impl Attestations {
-    pub fn check(genesis: &Genesis, message: &Attested) -> Result<Self> {
+    pub fn check(charter: &Charter, message: &Attested) -> Result<Self> {
         let (height, hash) = (message.height, decode("header hash", &message.header_hash)?);
         let all: Vec<Attestation> = decode("attestations", &message.attestations)?;
         ensure!(
             all.len() <= tally_protocol::MAX_REPLICAS
-                && all.iter().all(|one| one.attests(genesis, &hash)),
+                && all.iter().all(|one| one.attests(charter, &hash)),
             "an attestation of block {height} does not hold"
         );
         Ok(Self { height, hash, all })
@@ -209,7 +209,7 @@ impl Replica {
     }
 
     pub(super) fn release_blocks(&mut self, now: Duration) {
-        self.attesting.quorum.majority = self.genesis.majority();
+        self.attesting.quorum.majority = self.keyring.majority();
         while let Some(first) = self.attesting.early.first_entry()
             && first.key().0 <= self.timeline.height()
         {
@@ -218,7 +218,7 @@ impl Replica {
                 self.report(&dissent);
             }
         }
-        let newest = self.genesis.keys();
+        let newest = self.keyring.keys();
         let (counted, proved) = (self.counted, self.health.permit.proved);
         let prove = |(block, _): &(AppliedBlock, _), all: &[Attestation]| {
             let (view, first) = (&block.view, block.view.genesis().first_charter());

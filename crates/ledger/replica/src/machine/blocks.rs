@@ -8,8 +8,8 @@ use tally_archive::{Archive, NewBlock};
 use tally_consensus::{Location, Position};
 use tally_ledger::{Applied, ApplyError, Ledger, View};
 use tally_protocol::{
-    Attestation, CheckedHeader, Close, Directive, Entry, JudgedEntry, PublicKey, SignedHeader,
-    SigningKey,
+    Attestation, CheckedHeader, Close, Directive, Entry, JudgedEntry, Keyring, PublicKey,
+    SignedHeader, SigningKey,
 };
 
 /// Its close is committed.
@@ -41,16 +41,26 @@ pub struct AttestedBlock {
 
 /// An attested block, the state after it, and an archive that has been given it.
 pub struct Tip {
+    /// Proves `header`.
+    pub keyring: Keyring,
     pub header: CheckedHeader,
     pub view: View,
     /// Of its close. `None` at genesis.
     pub position: Option<Position>,
 }
 
+/// Lets `keyring` check the headers that follow `view`.
+pub(crate) fn adopt_charter_of(view: &View, keyring: &Keyring) {
+    // The judge has checked it.
+    _ = view.charter().map(|it| keyring.adopt(it));
+}
+
 impl ClosedBlock {
-    pub fn apply(self, ledger: &mut Ledger) -> Result<AppliedBlock, ApplyError> {
+    pub fn apply(self, ledger: &mut Ledger, keyring: &Keyring) -> Result<AppliedBlock, ApplyError> {
+        let applied = ledger.apply(&self.entries, &self.close)?;
+        adopt_charter_of(ledger.view(), keyring);
         Ok(AppliedBlock {
-            applied: ledger.apply(&self.entries, &self.close)?,
+            applied,
             view: ledger.view().clone(),
             closed: self,
         })
@@ -75,13 +85,13 @@ impl AppliedBlock {
 }
 
 impl AttestedBlock {
-    pub fn archive(self, archive: &Archive) -> Result<Arc<Tip>> {
+    pub fn archive(self, archive: &Archive, keyring: &Keyring) -> Result<Arc<Tip>> {
         let AppliedBlock {
             closed,
             applied,
             view,
         } = self.block;
-        let header = self.signed.check(view.genesis())?;
+        let header = self.signed.check(keyring)?;
         let entries = (closed.entries.into_iter().zip(&applied.verdicts))
             .map(|(entry, verdicts)| JudgedEntry::new(entry, verdicts.iter().map(Result::is_ok)));
         archive.append(NewBlock {
@@ -91,13 +101,19 @@ impl AttestedBlock {
             notes: applied.notes,
             links: applied.links,
         })?;
-        Ok(Tip::new(header, view, Some(closed.position)))
+        Ok(Tip::new(keyring, header, view, Some(closed.position)))
     }
 }
 
 impl Tip {
-    pub fn new(header: CheckedHeader, view: View, position: Option<Position>) -> Arc<Self> {
+    pub fn new(
+        keyring: &Keyring,
+        header: CheckedHeader,
+        view: View,
+        position: Option<Position>,
+    ) -> Arc<Self> {
         Arc::new(Self {
+            keyring: keyring.clone(),
             header,
             view,
             position,

@@ -46,7 +46,7 @@ impl Replica {
         intake.taken = Some(position);
         if let Ok(Entry::Close(_)) = entry {
             let bytes = intake.locations.iter().map(Location::length).sum();
-            (self.copying).handle_close(now, bytes, self.genesis.shortest_interval());
+            (self.copying).handle_close(now, bytes, self.keyring.shortest_interval());
         }
         match entry {
             Ok(Entry::Close(close)) => intake.waiting.push_back(ClosedBlock {

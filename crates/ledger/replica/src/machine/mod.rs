@@ -23,8 +23,9 @@ use tally_api::{Refusal, pb::Grant};
 use tally_consensus::{ReplicaSet, Status};
 use tally_history::HighWater;
 use tally_ledger::View;
-use tally_protocol::{FIRST_VERSION, Genesis};
+use tally_protocol::{FIRST_VERSION, Keyring};
 
+pub(crate) use self::blocks::adopt_charter_of;
 use self::{
     attest::Attesting, health::Health, intake::Intake, lead::Lead, streams::Streams,
     witness::Replay,
@@ -80,7 +81,7 @@ pub enum Output {
 
 pub struct Replica {
     index: u32,
-    genesis: Genesis,
+    keyring: Keyring,
     /// As of the last block applied, and as the log was last told.
     members: ReplicaSet,
     wanted: Option<ReplicaSet>,
@@ -110,8 +111,8 @@ pub struct Replica {
 
 impl Replica {
     /// `tip` is the ledger's state, and has its block proof.
-    pub fn new(now: Duration, index: u32, tip: &View) -> Self {
-        let (genesis, height) = (tip.genesis().clone(), tip.height());
+    pub fn new(now: Duration, index: u32, keyring: &Keyring, tip: &View) -> Self {
+        let height = tip.height();
         let mut replica = Self {
             index,
             members: ReplicaSet::default(),
@@ -127,10 +128,10 @@ impl Replica {
             lead: Lead::default(),
             copying: Copying::new(now),
             intake: Intake::new(height),
-            attesting: Attesting::new(genesis.majority(), height),
+            attesting: Attesting::new(keyring.majority(), height),
             health: Health::new(now, index, height),
             outputs: VecDeque::new(),
-            genesis,
+            keyring: keyring.clone(),
         };
         replica.follow_members(now, tip);
         replica
@@ -166,7 +167,7 @@ impl Replica {
         self.follow_members(now, view);
         self.intake = Intake::new(view.height());
         self.attesting
-            .jump_to(self.genesis.majority(), view.height());
+            .jump_to(self.keyring.majority(), view.height());
     }
 
     /// `date_ms` is this machine's date, in ms since 1970.

@@ -86,7 +86,7 @@ impl Answers<'_> {
     pub(super) fn answer(&self, call: &Call, budget: &mut Budget) -> Result<Answer, Failure> {
         let Tip { header, view, .. } = self.tip;
         Ok(match call {
-            Call::Genesis => Answer::Genesis(view.genesis().clone()),
+            Call::Genesis => Answer::Genesis(self.tip.keyring.clone()),
             Call::Header { block } => Answer::Header(self.header(block.unwrap_or(header.height))?),
             Call::BlockPath { block } => Answer::BlockPath(BlockPathAnswer {
                 tip: header.signed().clone(),

@@ -24,7 +24,7 @@ use tally_archive::Archive;
 use tally_files::with_remote_reads;
 use tally_ledger::StorageError;
 use tally_node::metrics::{self, Counter};
-use tally_protocol::{AccountId, Genesis, Intent};
+use tally_protocol::{AccountId, Intent, Keyring};
 use tally_timing::HICCUP;
 use tokio::sync::{Semaphore, mpsc};
 
@@ -57,7 +57,7 @@ const PREFETCHED_CALLS: usize = 32;
 type Queue = FairQueue<(ConnectionId, u64), Incoming>;
 
 pub struct Reads {
-    genesis: Genesis,
+    keyring: Keyring,
     driver: Arc<Driver>,
     archive: Arc<Archive>,
     quick: Arc<Queue>,
@@ -79,7 +79,7 @@ impl Handler for Reads {
     }
 
     fn charter(&self) -> u32 {
-        self.genesis.charter_serial()
+        self.keyring.charter_serial()
     }
 }
 
@@ -99,9 +99,9 @@ impl Reads {
         damage: mpsc::Sender<StorageError>,
     ) -> Result<Arc<Self>> {
         let queue = || Arc::new(Queue::new(MAX_QUEUED_ON_A_SUBJECT, MAX_QUEUED));
-        let genesis = driver.tip.borrow().view.genesis().clone();
+        let keyring = driver.keyring.clone();
         let reads = Arc::new(Self {
-            genesis,
+            keyring,
             driver,
             archive,
             quick: queue(),

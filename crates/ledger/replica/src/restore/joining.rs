@@ -50,7 +50,7 @@ impl Restore {
         let listener = folder.bind()?.into_std()?;
         let is_damaged = log != LogFault::None;
         let restore = Arc::new(Self::open(folder, storage, tip, is_damaged)?);
-        adopt_charter(folder.genesis(), &restore.disk.borrow().1.charter)?;
+        adopt_charter(folder.keyring(), &restore.disk.borrow().1.charter)?;
         let mut word = StoresWord::ask(storage.store.clone(), restore.chain().0);
         let needs_store = restore.hear_witnesses(&mut word).await?;
         let is_barred = is_damaged || restore.disk().is_doubted;
@@ -98,7 +98,7 @@ impl Restore {
 
     fn leave(&self) -> Leave {
         // A charter comes only from a chain that has run.
-        if self.folder.genesis().charter().is_some() {
+        if self.folder.keyring().charter().is_some() {
             Leave::None
         } else if self.may_begin.load(Relaxed) {
             Leave::Given

@@ -103,7 +103,7 @@ impl Restore {
         let disk = data.read(&blocks, is_log_unusable)?;
         Ok(Self {
             folder: folder.clone(),
-            last_block: LastBlock::open(&folder.data_dir(), folder.genesis())?,
+            last_block: LastBlock::open(&folder.data_dir(), folder.keyring())?,
             archived: blocks.newest_proved(),
             notary: storage.notary.clone(),
             data,

@@ -109,7 +109,7 @@ impl Restore {
 
     async fn ask(&self, links: &Links, peer: u32, is_rejoining: bool) -> Option<Disk> {
         let mut client = RestoreClient::new(links.to(peer).ok()?);
-        let charter = charter_bytes(self.folder.genesis());
+        let charter = charter_bytes(self.folder.keyring());
         let request = last_block::show(
             self.newest_to_show().as_ref(),
             GetDiskRequest {

@@ -42,7 +42,7 @@ impl Restore {
         let ask = |set: fn(&Replica) -> ReplicaSet| {
             self.driver.get().map(|it| it.ask(set)).unwrap_or_default()
         };
-        let charter = self.folder.genesis().keys();
+        let charter = self.folder.keyring().keys();
         Disk {
             voters: ask(Replica::possible_voters).bits(),
             has_caught_up: self
@@ -61,7 +61,7 @@ impl Restore {
             ReplicaSet::from_bits(loss.members).contains(self.folder.config.index),
             "the announcement does not name this replica as a member, or is an earlier release's"
         );
-        adopt_charter(self.folder.genesis(), &loss.charter)?;
+        adopt_charter(self.folder.keyring(), &loss.charter)?;
         let mut take = |disk: &mut Disk, last: &mut Loss| {
             if (loss.time_ms, loss.members) == (last.time_ms, last.members) {
                 return Ok(());
@@ -101,13 +101,13 @@ fn respond<T>(answer: Result<T>) -> Served<T> {
 #[tonic::async_trait]
 impl restore_server::Restore for Service {
     async fn get_disk(&self, request: Request<GetDiskRequest>) -> Served<Disk> {
-        let (restore, genesis) = (&self.0, self.0.folder.genesis());
+        let (restore, keyring) = (&self.0, self.0.folder.keyring());
         // A false one changes nothing.
-        _ = adopt_charter(genesis, &request.get_ref().charter);
+        _ = adopt_charter(keyring, &request.get_ref().charter);
         if request.get_ref().is_rejoining {
             restore.clear(Peer::require(&request, &[Role::Replica])?.index);
         }
-        let heard = match last_block::shown(&request, genesis) {
+        let heard = match last_block::shown(&request, keyring) {
             Some(seen) => restore.hear_of(seen).await,
             None => Ok(()),
         };

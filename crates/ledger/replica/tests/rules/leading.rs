@@ -1,6 +1,6 @@
 use tally_consensus::{Location, Phase, Position, Status};
 use tally_ledger::Ledger;
-use tally_protocol::{Close, Entry, Pace, testing::TestNetwork};
+use tally_protocol::{Close, Entry, Keyring, Pace, testing::TestNetwork};
 use tally_replica::{
     machine::{Output, Replica},
     summarize,
@@ -14,7 +14,8 @@ fn a_leader_that_has_only_replayed_old_blocks_leaves_no_time_out_of_the_chain_cl
     let network = TestNetwork::default();
     let (genesis, tip_ms) = (&network.genesis, network.genesis.header().time_ms + 125);
     let mut ledger = Ledger::from_genesis(genesis.clone(), Vec::new()).unwrap();
-    let mut replica = Replica::new(ms(0), 0, ledger.view());
+    let keyring = Keyring::new(genesis.clone());
+    let mut replica = Replica::new(ms(0), 0, &keyring, ledger.view());
     let status = |leading| Status {
         phase: Phase::Open,
         leader: Some(0),
@@ -46,7 +47,7 @@ fn a_leader_that_has_only_replayed_old_blocks_leaves_no_time_out_of_the_chain_cl
         while let Some(output) = replica.poll_output(now, date_ms) {
             match output {
                 Output::Apply(block) => {
-                    let block = block.apply(&mut ledger).unwrap();
+                    let block = block.apply(&mut ledger, &keyring).unwrap();
                     replica.handle_signed(&block, block.sign(0, &network.replicas[0]));
                     let summary = summarize(&block);
                     replica.handle_applied(now, block, summary);

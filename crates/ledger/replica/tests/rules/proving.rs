@@ -43,7 +43,7 @@ impl Cluster {
         let node = |index: u8| {
             let ledger = Ledger::from_genesis(network.genesis.clone(), Vec::new()).unwrap();
             Node {
-                machine: Replica::new(ms(0), index.into(), ledger.view()),
+                machine: Replica::new(ms(0), index.into(), &network.keyring(), ledger.view()),
                 ledger,
                 signer: (index, key(10 + index)),
                 streams: [1; 5],
@@ -108,7 +108,7 @@ impl Cluster {
 
     /// Puts a charter in the open block. `seeds` are those of new keys, each with its replica.
     fn order_keys(&mut self, nodes: &str, seeds: &[(u32, u8)]) {
-        let mut charter = Charter::clone(&self.network.genesis.keys());
+        let mut charter = Charter::clone(&self.network.keyring().keys());
         let mut members = charter.replicas.clone();
         for &(index, seed) in seeds {
             members.retain(|it| it.index != index);
@@ -124,7 +124,7 @@ impl Cluster {
         let network = self.network.genesis.network();
         let signed = Directive::Charter(charter.into()).sign(&network, &self.network.authority);
         self.network
-            .genesis
+            .keyring()
             .adopt(&signed.to_charter().unwrap())
             .unwrap();
         self.commit(nodes, &Entry::Directive(signed));
@@ -163,14 +163,16 @@ impl Cluster {
         let (now, node) = (self.now, &mut self.nodes[index]);
         match output {
             Output::Apply(block) => {
-                let block = block.apply(&mut node.ledger).unwrap();
+                let block = block
+                    .apply(&mut node.ledger, &self.network.keyring())
+                    .unwrap();
                 let own = block.sign(node.signer.0, &node.signer.1);
                 let summary = summarize(&block);
                 node.machine.handle_signed(&block, own);
                 node.machine.handle_applied(now, block, summary);
             }
             Output::Attested(block) => {
-                let header = block.signed.check(&self.network.genesis).unwrap();
+                let header = block.signed.check(&self.network.keyring()).unwrap();
                 node.machine.handle_published(header.height);
             }
             Output::Probe(peer) => {
@@ -178,7 +180,7 @@ impl Cluster {
                 let answer = (self.reaches)(index as u32, peer).then(|| {
                     let machine = &mut self.nodes[peer as usize].machine;
                     for message in &request.missed {
-                        let checked = Attestations::check(&self.network.genesis, message);
+                        let checked = Attestations::check(&self.network.keyring().keys(), message);
                         machine.handle_attestations(now, checked.unwrap());
                     }
                     machine.progress(now, 0)

@@ -11,7 +11,7 @@ fn by(replica: u8) -> Attestation {
 
 fn of_five<T>(_: &T, all: &[Attestation]) -> Option<tally_protocol::Quorum> {
     let charter = TestNetwork::new(5, |_| {}, |_| Funding::NONE)
-        .genesis
+        .keyring()
         .keys();
     charter.quorum(&charter, 0, all)
 }

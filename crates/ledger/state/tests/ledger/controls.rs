@@ -39,7 +39,7 @@ fn a_freeze_is_never_a_never_and_cannot_be_ordered_again() {
 #[test]
 fn a_ceiling_stops_only_mints_that_pass_it() {
     let mut chain = Chain::new(4, 100);
-    let issuer = chain.network.genesis.issuer_account();
+    let issuer = chain.network.keyring().issuer_account();
     for (serial, ceiling, supply, verdict) in [
         (1, Some(50), Supply::Mint(11), Err(Rejection::OverCeiling)),
         (2, Some(50), Supply::Mint(10), Ok(())),
@@ -59,7 +59,7 @@ fn only_an_unopened_account_needs_a_permit_and_a_restart_keeps_all_that_was_orde
     let mut chain = Chain::new(4, 100);
     let (genesis, owner) = (chain.network.genesis.clone(), key(77).public());
     let (old_issuer, issuer) = (
-        genesis.issuer_account(),
+        genesis.issuer_under(&genesis.first_charter()),
         AccountId::derive(&genesis.network(), &owner),
     );
     let charter = Charter {
@@ -77,9 +77,12 @@ fn only_an_unopened_account_needs_a_permit_and_a_restart_keeps_all_that_was_orde
     let dir = tempfile::tempdir().unwrap();
     let mut checkpoints = Checkpoints::open(dir.path()).unwrap();
     checkpoints.write(chain.view(), Vec::new()).unwrap();
-    let (checkpoints, afresh) = (Checkpoints::open(dir.path()).unwrap(), genesis.afresh());
-    chain.ledger = Ledger::from_checkpoint(afresh.clone(), checkpoints.latest().unwrap()).unwrap();
-    assert_eq!(afresh.issuer_account(), issuer);
+    let checkpoints = Checkpoints::open(dir.path()).unwrap();
+    chain.ledger = Ledger::from_checkpoint(genesis.clone(), checkpoints.latest().unwrap()).unwrap();
+    assert_eq!(
+        genesis.issuer_under(chain.view().charter().unwrap()),
+        issuer
+    );
 
     let [funded, permitted, stranger] = [0, 10, 11].map(|it| chain.next(account(it)));
     let [old_mint, mint] = [old_issuer, issuer].map(|it| change(&chain, it, Supply::Mint(1)));

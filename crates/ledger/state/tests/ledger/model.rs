@@ -141,7 +141,8 @@ impl Model {
                 let era = self.eras.get(nullifier.era as usize);
                 era.is_some_and(|era| !era.contains_key(&nullifier.digest.0))
             })
-            && (change == 0 || intent.account() == self.genesis.issuer_account())
+            && (change == 0
+                || intent.account() == self.genesis.issuer_under(&self.genesis.first_charter()))
             && u64::try_from(self.supply + change).is_ok();
         if valid {
             self.links.push(account.map_or(0, |account| account.height));

@@ -49,7 +49,7 @@ impl Run {
 
     fn account(&mut self) -> AccountId {
         match self.rng.random_range(0..10) {
-            0 => self.chain.network.genesis.issuer_account(),
+            0 => self.chain.network.keyring().issuer_account(),
             1 => AccountId(self.crowded_key(self.accounts).0),
             _ => account(self.rng.random_range(0..self.accounts)),
         }

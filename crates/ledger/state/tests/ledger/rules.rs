@@ -277,7 +277,7 @@ fn only_the_authority_gives_directives() {
 #[test]
 fn only_the_issuer_changes_the_supply_and_it_never_wraps() {
     let mut chain = chain();
-    let issuer = chain.network.genesis.issuer_account();
+    let issuer = chain.network.keyring().issuer_account();
     for (account, supply, verdict, after) in [
         (account(0), Supply::Mint(1), Err(Rejection::Supply), 40),
         (issuer, Supply::Redeem(41), Err(Rejection::Supply), 40),

@@ -29,8 +29,8 @@ impl Link {
     async fn fetch_charter(&self) -> bool {
         let trust = &self.shared().dialer.trust;
         let told = self.call_raw(Call::Genesis.at_least(0).into()).await;
-        if let (ReplyBody::Genesis(told), Some(genesis)) = (&told, trust.genesis()) {
-            _ = adopt_charter(genesis, &told.charter);
+        if let (ReplyBody::Genesis(told), Some(keyring)) = (&told, trust.keyring()) {
+            _ = adopt_charter(keyring, &told.charter);
         }
         if trust.is_behind() {
             trust.forget_claims();

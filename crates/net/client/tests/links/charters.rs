@@ -23,18 +23,21 @@ use crate::{
 };
 
 fn amend(network: &TestNetwork, change: impl FnOnce(&mut Charter)) {
-    let (genesis, mut charter) = (&network.genesis, Charter::clone(&network.genesis.keys()));
+    let (keyring, mut charter) = (
+        &network.keyring(),
+        Charter::clone(&network.keyring().keys()),
+    );
     charter.serial += 1;
     change(&mut charter);
-    let signed = Directive::Charter(charter.into()).sign(&genesis.network(), &network.authority);
-    assert!(genesis.adopt(&signed.to_charter().unwrap()).unwrap());
+    let signed = Directive::Charter(charter.into()).sign(&keyring.network(), &network.authority);
+    assert!(keyring.adopt(&signed.to_charter().unwrap()).unwrap());
 }
 
 #[test]
 fn a_charter_dated_1970_locks_no_wallet_out() {
     let (network, authority) = (TestNetwork::default(), TestAuthority::new());
     let trust = Trust::of_wallet(authority.certificate_pem()).unwrap();
-    trust.follow(&network.genesis);
+    trust.follow(&network.keyring());
     amend(&network, |it| it.time_ms = 1000);
 
     let shown = authority.identity(Peer::gateway(0)).certificate();
@@ -63,7 +66,7 @@ async fn calls_under_way_outlive_the_authority_of_their_session() {
     });
     let client = Client::to_network(&ClientFile {
         version: 1,
-        genesis: network.genesis.clone(),
+        keyring: network.keyring(),
         authority_pem: old.certificate_pem().into(),
         gateways: vec![address],
         gateway_keys: Vec::new(),
@@ -105,21 +108,21 @@ async fn relay_a_new_header(serial: u32, tells_its_charter: bool) -> Result<bool
     });
     let header = Header {
         height: 1,
-        ..theirs.genesis.header()
+        ..theirs.keyring().header()
     };
     let attest = |(key, number)| Attestation::new(number, key, &header.hash());
     let signed = SignedHeader {
         attestations: keys.iter().zip(3..).map(attest).collect(),
         header,
     };
-    signed.clone().check(&theirs.genesis).unwrap();
+    signed.clone().check(&theirs.keyring()).unwrap();
 
     let network = Network::serve([Script::Holds]).await;
     let replica = &network.servers[0];
     *replica.charter.lock() = serial;
     let client = Client::to_network(&ClientFile {
         version: 1,
-        genesis: ours.genesis.clone(),
+        keyring: ours.keyring(),
         authority_pem: network.authority.clone(),
         gateways: network.addresses.clone(),
         gateway_keys: Vec::new(),
@@ -131,7 +134,7 @@ async fn relay_a_new_header(serial: u32, tells_its_charter: bool) -> Result<bool
     eventually("the reply is passed on", || {
         if let Some(held) = replica.held.lock().pop() {
             let answer = match replica.calls.lock().last().unwrap().0.call {
-                Call::Genesis if tells_its_charter => Ok(Answer::Genesis(theirs.genesis.clone())),
+                Call::Genesis if tells_its_charter => Ok(Answer::Genesis(theirs.keyring())),
                 Call::Genesis => Err(Refusal::new(Cause::Behind, "it has stopped serving")),
                 _ => Ok(Answer::Header(signed.clone())),
             };
@@ -142,7 +145,7 @@ async fn relay_a_new_header(serial: u32, tells_its_charter: bool) -> Result<bool
     .await;
     let reply = relayed.await.unwrap().into_response();
     reply.map_err(|it| it.cause())?;
-    Ok(signed.check(&ours.genesis).is_ok())
+    Ok(signed.check(&ours.keyring()).is_ok())
 }
 
 #[tokio::test]

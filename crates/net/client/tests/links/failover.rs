@@ -158,7 +158,7 @@ async fn however_long_its_gateways_are_down_a_client_holds_no_caller_off_for_lon
 #[tokio::test]
 async fn a_reader_is_never_shown_an_older_tip() {
     let (client, _network) = connect([Script::Rewinds(vec![9, 8].into())]).await;
-    let reader = CheckedReader::new(client, TestNetwork::default().genesis);
+    let reader = CheckedReader::new(client, TestNetwork::default().keyring());
     assert_eq!(reader.tip().await.unwrap().height, 9);
     assert_eq!(reader.tip().await, Err(ReadError::WrongBlock));
 }

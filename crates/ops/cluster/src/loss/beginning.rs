@@ -19,7 +19,7 @@ impl Operator {
         }
         let disks = disks::ask_members(folder).await;
         let has_run = disks.have_run()
-            || self.genesis().charter().is_some()
+            || self.keyring().charter().is_some()
             || (self.reports().await.iter())
                 .any(|it| it.status.has_seen_blocks || it.status.height > Some(0));
         if !has_run && disks.silent().next().is_some() {

@@ -35,7 +35,7 @@ pub async fn ask_members(folder: &NodeFolder) -> Disks {
     let ask = async |replica| {
         let (mut client, charter) = (
             client(folder, replica).ok()?,
-            charter_bytes(folder.genesis()),
+            charter_bytes(folder.keyring()),
         );
         let request = GetDiskRequest {
             charter,
@@ -45,11 +45,11 @@ pub async fn ask_members(folder: &NodeFolder) -> Disks {
         Some(disk.ok()?.ok()?.into_inner())
     };
     loop {
-        let charter = folder.genesis().keys();
+        let charter = folder.keyring().keys();
         let members = || charter.replicas.iter().map(|it| it.index);
         let answers = join_all(members().map(ask)).await;
         // A handshake may have brought a newer list.
-        if charter.serial == folder.genesis().charter_serial() {
+        if charter.serial == folder.keyring().charter_serial() {
             return Disks(members().zip(answers).collect());
         }
     }

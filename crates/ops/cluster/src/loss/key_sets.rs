@@ -18,7 +18,7 @@ impl Operator {
     ) -> Result<()> {
         // A few more may have been on their way to the disks.
         let newest = disks.clone().map(Holdings::height).max().unwrap_or(0) + LIFETIME_BLOCKS;
-        let in_force = self.genesis().keys();
+        let in_force = self.keyring().keys();
         let mut next = Charter::clone(&in_force);
         for (place, set) in next.key_sets.iter_mut().enumerate() {
             let ends = disks
@@ -33,13 +33,13 @@ impl Operator {
         next.serial = self.latest_serial()? + 1;
         self.key_record(|record| record.serial = record.serial.max(next.serial))?;
         let signed = self.sign(Directive::Charter(next.into()))?.to_charter();
-        self.genesis().adopt(&signed.context("it is a charter")?)?;
+        self.keyring().adopt(&signed.context("it is a charter")?)?;
         self.folder().save_charter()
     }
 
     /// Call it once the new chain holds the newest charter.
     pub(super) async fn end_old_keys_at_the_tip(&self) -> Result<()> {
-        let charter = self.genesis().keys();
+        let charter = self.keyring().keys();
         let Some(last) = charter
             .key_sets
             .iter()

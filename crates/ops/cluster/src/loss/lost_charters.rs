@@ -17,7 +17,7 @@ impl Operator {
     /// Takes up the newest charter that a gateway's handshake shows. Call it once the replicas have
     /// shown theirs.
     pub(super) async fn learn_from_gateways(&self) -> Result<()> {
-        let known = self.genesis().keys();
+        let known = self.keyring().keys();
         let Some(shown) = self.later_charter_of_gateways().await? else {
             return Ok(());
         };
@@ -44,7 +44,7 @@ impl Operator {
              beside that. If those are lost, rebuild the other nodes from this one first",
             shown.serial
         );
-        self.genesis().adopt(&shown)?;
+        self.keyring().adopt(&shown)?;
         self.folder().save_charter()
     }
 
@@ -55,7 +55,7 @@ impl Operator {
         let resumes = (disks.answers()).flat_map(|(_, it)| [it.chain(), it.restored_ms]);
         let resumes = resumes.chain([self.read_file::<Record>(RECORD)?.restored_ms]);
         let mut starts =
-            (resumes.map(|ms| ms / 1000)).chain([self.genesis().charter_serial().into()]);
+            (resumes.map(|ms| ms / 1000)).chain([self.keyring().charter_serial().into()]);
         Ok(starts.any(|it| (it..=it + MOST_LOST).contains(&shown.serial.into())))
     }
 
@@ -76,12 +76,12 @@ impl Operator {
     }
 
     async fn later_charter_of_gateways(&self) -> Result<Option<SignedCharter>> {
-        let (known, genesis) = (self.genesis().keys(), self.genesis().afresh());
-        if let Some(charter) = self.genesis().charter() {
-            genesis.adopt(&charter)?;
+        let (known, keyring) = (self.keyring().keys(), self.keyring().afresh());
+        if let Some(charter) = self.keyring().charter() {
+            keyring.adopt(&charter)?;
         }
         let file = ClientFile {
-            genesis,
+            keyring,
             ..self.client_file()
         };
         let Ok(client) = Client::to_unconfirmed_charters(&file) else {
@@ -94,6 +94,6 @@ impl Operator {
         };
         _ = retry(SLOWEST_ANSWER, HICCUP / 10, tried).await;
 
-        Ok(file.genesis.charter().filter(|it| it.serial > known.serial))
+        Ok(file.keyring.charter().filter(|it| it.serial > known.serial))
     }
 }

@@ -171,7 +171,7 @@ impl Operator {
                 .into_iter()
                 .chain(revocations)
                 .chain(
-                    self.genesis()
+                    self.keyring()
                         .charter()
                         .map(|it| it.to_directive().directive),
                 )
@@ -228,7 +228,7 @@ impl Operator {
             time_ms: record.restored_ms,
             revoked: record.revoked.iter().flat_map(|key| key.0).collect(),
             members: disks.0.keys().map(|replica| 1 << replica).sum(),
-            charter: charter_bytes(self.genesis()),
+            charter: charter_bytes(self.keyring()),
             ..Loss::default()
         })
     }

@@ -80,7 +80,7 @@ impl Operator {
 
     /// Does nothing unless the move has taken hold, since the replica may go on from this folder.
     fn write_moved_folder(&self, node: Peer, moved: &Self) -> Result<()> {
-        let charter = self.genesis().keys();
+        let charter = self.keyring().keys();
         if let Some(member) = self.taken_hold(node)?
             && member == moved.member(node, member.key)?
             && let Some(mut folder) = self.folder_with_key(&charter, node)
@@ -119,7 +119,7 @@ impl Operator {
 
     /// The replica as a change lists it that has taken hold, though no command has seen it end.
     fn taken_hold(&self, node: Peer) -> Result<Option<Member>> {
-        let charter = self.genesis().keys();
+        let charter = self.keyring().keys();
         let holds = self.being_shut_out_by(&charter)? == Some(node);
         Ok(charter.member(node.index).cloned().filter(|_| holds))
     }
@@ -135,7 +135,7 @@ impl Operator {
 
     /// As [`taken_hold`](Self::taken_hold), if the folder here can run.
     fn unconfirmed(&self, node: Peer) -> Result<Option<Member>> {
-        let can_run = self.has_folder_for(&self.genesis().keys(), node);
+        let can_run = self.has_folder_for(&self.keyring().keys(), node);
         Ok(self.taken_hold(node)?.filter(|_| can_run))
     }
 
@@ -158,9 +158,9 @@ impl Operator {
         {
             fs::remove_file(folder.former_key_path())?;
         }
-        let mut ended = Charter::clone(&self.genesis().keys());
+        let mut ended = Charter::clone(&self.keyring().keys());
         ended.end_broken_sets(u64::MAX);
-        if ended != *self.genesis().keys() {
+        if ended != *self.keyring().keys() {
             self.with_the_way_out(node, self.amend_charter(|_| Ok(())).await)?;
         }
         self.key_record(|record| record.shutting_out = None)
@@ -170,7 +170,7 @@ impl Operator {
         self.check_upgraded(&[node]).await?;
         self.rules(&[]).await?;
         self.check_has_newest_authority()?;
-        let members = self.genesis().replicas().into_iter();
+        let members = self.keyring().replicas().into_iter();
         let (named, others): (Vec<_>, Vec<_>) = members
             .map(|it| Peer::replica(it.index))
             .partition(|it| *it == node);

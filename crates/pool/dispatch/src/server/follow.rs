@@ -11,7 +11,7 @@ use tally_api::pb::{FollowRequest, replica_client::ReplicaClient};
 use tally_api::{BlockPathAnswer, BlockSummary, Call, adopt_charter};
 use tally_client::Client;
 use tally_node::{LastBlock, Role, Tls};
-use tally_protocol::{BlockPath, CheckedHeader, Genesis, HeaderChecker};
+use tally_protocol::{BlockPath, CheckedHeader, HeaderChecker, Keyring};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::timeout;
@@ -32,7 +32,7 @@ struct Follower<'a> {
 pub(super) async fn run(
     shared: &Shared,
     tls: &Tls,
-    genesis: &Genesis,
+    keyring: &Keyring,
     last_block: LastBlock,
     replicas: &[String],
     wanted_paths: UnboundedReceiver<u64>,
@@ -40,7 +40,7 @@ pub(super) async fn run(
     let follower = Follower {
         shared,
         tls,
-        headers: HeaderChecker::new(genesis.clone()),
+        headers: HeaderChecker::new(keyring.clone()),
         last_block,
         reads: tls.replica_client(replicas)?,
     };
@@ -61,7 +61,7 @@ impl Follower<'_> {
                 tracing::debug!(error = format!("{error:#}"), "lost a replica's headers");
             }
             // A replica that refuses this node has shown the charter that says why.
-            self.shared.pass_on_charter(self.headers.genesis());
+            self.shared.pass_on_charter(self.headers.keyring());
             redial.pause().await;
         }
     }
@@ -78,9 +78,9 @@ impl Follower<'_> {
             .into_inner();
         while let Some(summary) = summaries.message().await? {
             if !summary.charter.is_empty() {
-                let genesis = self.headers.genesis();
-                adopt_charter(genesis, &summary.charter)?;
-                self.shared.pass_on_charter(genesis);
+                let keyring = self.headers.keyring();
+                adopt_charter(keyring, &summary.charter)?;
+                self.shared.pass_on_charter(keyring);
             }
             let BlockSummary {
                 header, revoked, ..

@@ -18,7 +18,7 @@ use tally_node::metrics::Stage;
 use tally_node::{InternalServer, LastBlock, NodeFolder, Peer, Role, Tls, threads};
 use tally_pool_link::wire;
 use tally_pool_link::wire::to_prover::Message;
-use tally_protocol::Genesis;
+use tally_protocol::Keyring;
 use tally_timing::SLOWEST_ANSWER;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -33,8 +33,8 @@ use crate::machine::{Config, Dispatcher, LinkId, Output, TICK, Time};
 /// Serves until `shutdown`, then finishes the proofs in progress and sends the rest elsewhere.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let server = Server {
-        last_block: LastBlock::open(folder.path(), folder.genesis())?,
-        ..Server::new(&folder.tls, folder.genesis(), &folder.ticket_key()?[..])
+        last_block: LastBlock::open(folder.path(), folder.keyring())?,
+        ..Server::new(&folder.tls, folder.keyring(), &folder.ticket_key()?[..])
     };
     let showing = (server.last_block.clone()).keep_showing_to_the_retired(folder.clone());
     let _showing = AbortOnDropHandle::new(tokio::spawn(showing));
@@ -59,7 +59,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
 
 pub struct Server {
     tls: Tls,
-    genesis: Genesis,
+    keyring: Keyring,
     last_block: LastBlock,
     shared: Shared,
     wanted_paths: UnboundedReceiver<u64>,
@@ -83,9 +83,9 @@ struct State {
 }
 
 impl Shared {
-    fn pass_on_charter(&self, genesis: &Genesis) {
+    fn pass_on_charter(&self, keyring: &Keyring) {
         let mut state = self.0.lock();
-        let charter = tally_api::confirmed_charter_bytes(genesis);
+        let charter = tally_api::confirmed_charter_bytes(keyring);
         if charter == state.charter {
             return;
         }
@@ -133,11 +133,11 @@ impl Shared {
 
 impl Server {
     /// Dispatchers with the same `ticket_key` honour each other's tickets.
-    pub fn new(tls: &Tls, genesis: &Genesis, ticket_key: &[u8]) -> Self {
+    pub fn new(tls: &Tls, keyring: &Keyring, ticket_key: &[u8]) -> Self {
         let started_at = tally_timing::unix_time();
         let (wanted, wanted_paths) = unbounded_channel();
         let state = State {
-            machine: Dispatcher::new(tls.peer().index, genesis, Config::default(), ticket_key),
+            machine: Dispatcher::new(tls.peer().index, keyring, Config::default(), ticket_key),
             started: (Instant::now(), started_at),
             last_link: started_at.as_micros() as u64,
             gateways: HashMap::default(),
@@ -148,7 +148,7 @@ impl Server {
         };
         Self {
             tls: tls.clone(),
-            genesis: genesis.clone(),
+            keyring: keyring.clone(),
             last_block: LastBlock::default(),
             shared: Shared(Arc::new(Mutex::new(state))),
             wanted_paths,
@@ -166,7 +166,7 @@ impl Server {
     ) -> Result<()> {
         let Self {
             tls,
-            genesis,
+            keyring,
             last_block,
             shared,
             wanted_paths,
@@ -193,7 +193,7 @@ impl Server {
             served = server.serve(listener, handed_over.clone()) => served,
             () = links::serve(&shared, links) => Ok(()),
             failed = links::announce(&tls, dispatchers) => failed,
-            failed = follow::run(&shared, &tls, &genesis, last_block, replicas, wanted_paths) => failed,
+            failed = follow::run(&shared, &tls, &keyring, last_block, replicas, wanted_paths) => failed,
             () = keep_time(&shared) => Ok(()),
             () = stopping => Ok(()),
         }

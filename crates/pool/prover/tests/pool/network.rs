@@ -10,7 +10,9 @@ use tally_node::{Peer, ProveMode, Role};
 use tally_pool_link::{Event, Job, Reference, Refusal, Start};
 use tally_proof::Verifier;
 use tally_protocol::testing::{TestNetwork, key};
-use tally_protocol::{AccountId, BlockPath, Genesis, Grant, Intent, NotePath, Transaction};
+use tally_protocol::{
+    AccountId, BlockPath, Genesis, Grant, Intent, Keyring, NotePath, Transaction,
+};
 use tally_prover::{Engine, Nodes, Setup};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -101,7 +103,7 @@ impl Network {
             wires.push(wire);
         }
         let (server, stop) = (
-            Server::new(&tls, &self.chain.genesis, &[9; 32]),
+            Server::new(&tls, &self.chain.keyring(), &[9; 32]),
             CancellationToken::new(),
         );
         self.stops.push(stop.clone());
@@ -130,7 +132,7 @@ impl Network {
         let credential = self.chain.certify(Grant::Prover, &key(key_seed));
         let (genesis, secret) = (self.chain.genesis.clone(), &TestNetwork::POOL_SECRET);
         let engine = Engine::new(
-            genesis,
+            Keyring::new(genesis),
             SealingSecret::new(secret),
             key(key_seed),
             credential,
@@ -183,7 +185,9 @@ impl Network {
         Job {
             id: 0,
             intent: intent.clone(),
-            sealed_witness: witness.seal(&self.chain.genesis, intent.id()).unwrap(),
+            sealed_witness: witness
+                .seal(&self.chain.keyring().keys(), intent.id())
+                .unwrap(),
             anchor_height: witness.anchor_height(),
             start: Start::Now,
             time_left: PATIENCE,

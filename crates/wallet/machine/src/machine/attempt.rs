@@ -29,9 +29,9 @@ impl Step<'_> {
     }
 
     fn prove_question(&mut self, serial: Serial) -> Option<Question> {
-        let (genesis, own_time) = (self.genesis(), self.own_proof_time());
+        let (charter, own_time) = (self.charter(), self.own_proof_time());
         let attempt = self.work.chain.get_mut(serial)?;
-        let seal = || attempt.signed.witness.seal(genesis, attempt.id());
+        let seal = || attempt.signed.witness.seal(&charter, attempt.id());
         let sealed_witness = match attempt.sealed_witness.clone().map_or_else(seal, Ok) {
             Ok(sealed) => attempt.sealed_witness.insert(sealed).clone(),
             Err(error) => {

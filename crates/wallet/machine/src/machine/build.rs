@@ -176,7 +176,8 @@ impl Step<'_> {
             .into_iter()
             .zip(addresses)
             .collect();
-        record.balance = draft.new_state(genesis)?.balance;
+        tally_kernel::check_issuer(genesis, &self.charter(), &draft.account, draft.supply)?;
+        record.balance = draft.new_state()?.balance;
         let signer = keys.signer(generation, &old.owner);
         draft.sign(genesis, &signer, envelope.seal(&record))
     }

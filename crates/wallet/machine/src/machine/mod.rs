@@ -42,7 +42,7 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use tally_api::{NotesPage, Refusal, Response};
 use tally_kernel::{AccountState, Address};
-use tally_protocol::{AccountId, CheckedHeader, Genesis, Hash, HeaderChecker, IntentId};
+use tally_protocol::{AccountId, CheckedHeader, Genesis, Hash, HeaderChecker, IntentId, Keyring};
 
 use self::{
     calls::Lane,
@@ -254,8 +254,8 @@ impl Wallet {
     /// The caller must not give a key that is paid, whether such an event said so or a `Settled`
     /// one, nor a failed or voided one unless its user asks for a new try: remembering those is the
     /// store's job. A key that has ended in a transaction which is yet to be read is safe.
-    pub fn order(&mut self, genesis: &Genesis, order: Order) -> Result<(), OrderError> {
-        order.action.check(genesis, &self.account())?;
+    pub fn order(&mut self, keyring: &Keyring, order: Order) -> Result<(), OrderError> {
+        order.action.check(keyring, &self.account())?;
         let (orders, key) = (
             &mut self.work.get_or_insert_default().orders,
             order.key.clone(),

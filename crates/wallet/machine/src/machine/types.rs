@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_api::{Cause, Refusal, Request};
 use tally_kernel::{Executed, KernelError, Note, SignedIntent, execute};
-use tally_protocol::{CheckedHeader, CheckedReceipt, Genesis, Hash, Intent, IntentId};
+use tally_protocol::{CheckedHeader, CheckedReceipt, Hash, Intent, IntentId, Keyring};
 
 use super::Change;
 use crate::{Action, Failure, Key};
@@ -54,9 +54,16 @@ impl DeviceJob {
         self.signed.intent.id()
     }
 
-    pub fn execute(&self, genesis: &Genesis) -> Result<Executed, KernelError> {
+    pub fn execute(&self, keyring: &Keyring) -> Result<Executed, KernelError> {
         let SignedIntent { intent, witness } = &*self.signed;
-        execute(genesis, intent, witness, &self.reference, &self.anchor_path)
+        execute(
+            keyring,
+            &keyring.keys(),
+            intent,
+            witness,
+            &self.reference,
+            &self.anchor_path,
+        )
     }
 }
 

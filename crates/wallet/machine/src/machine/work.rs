@@ -1,10 +1,10 @@
 //! What a wallet holds only while it is busy, and the step that moves all of it along.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use rand::CryptoRng;
 use tally_api::{Answer, Call, Cause, Pass, Refusal, Response};
-use tally_protocol::{Genesis, HeaderChecker};
+use tally_protocol::{Charter, Genesis, HeaderChecker};
 use tally_timing::{PHONE_ROUND_TRIP, RoundTrip};
 
 use super::{
@@ -83,6 +83,10 @@ pub(super) struct Step<'a> {
 }
 
 impl<'a> Step<'a> {
+    pub fn charter(&self) -> Arc<Charter> {
+        self.headers.keyring().keys()
+    }
+
     pub fn genesis(&self) -> &'a Genesis {
         self.headers.genesis()
     }

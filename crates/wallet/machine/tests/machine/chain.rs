@@ -8,7 +8,8 @@ use tally_kernel::AccountState;
 use tally_ledger::{Ledger, funding};
 use tally_protocol::{
     AccountId, Batch, Close, Directive, Entry, FIRST_VERSION, FundedAccount, Genesis, Header,
-    Intent, ListTree, NetworkId, Pace, Reference, SignedHeader, Transaction, testing::TestNetwork,
+    Intent, Keyring, ListTree, NetworkId, Pace, Reference, SignedHeader, Transaction,
+    testing::TestNetwork,
 };
 use tally_wallet_machine::Seed;
 
@@ -85,6 +86,10 @@ impl Chain {
             held: Vec::new(),
             page_size: usize::MAX,
         }
+    }
+
+    pub fn keyring(&self) -> Keyring {
+        self.network.keyring()
     }
 
     pub fn genesis(&self) -> &Genesis {

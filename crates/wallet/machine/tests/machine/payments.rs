@@ -112,7 +112,7 @@ fn a_key_that_is_pending_is_paid_once_and_refused_with_other_details() {
         give_up_at: Duration::MAX,
     };
     assert_eq!(
-        payer.order(world.chain.genesis(), other),
+        payer.order(&world.chain.keyring(), other),
         Err(OrderError::KeyReused(key("k")))
     );
     world.finish(&mut [&mut payer]);
@@ -318,7 +318,7 @@ fn the_issuer_mints_and_redeems_within_the_supply() {
         give_up_at: Duration::MAX,
     };
     assert_eq!(
-        world.device(0).order(world.chain.genesis(), order),
+        world.device(0).order(&world.chain.keyring(), order),
         Err(OrderError::NotIssuer)
     );
 }

@@ -40,7 +40,14 @@ impl Chain {
                     .all(|it| self.holds(Reference::of(it)))
                 {
                     let path = anchor_height.map_or(Vec::new(), |it| self.block_path(it).path);
-                    let executed = execute(self.genesis(), &intent, &witness, self.tip(), &path);
+                    let executed = execute(
+                        self.genesis(),
+                        &self.keyring().keys(),
+                        &intent,
+                        &witness,
+                        self.tip(),
+                        &path,
+                    );
                     executed.expect("the kernel accepts it");
                     self.held.push(intent);
                 }

@@ -208,7 +208,7 @@ impl World {
     pub fn of_version(version: u8) -> Self {
         let chain = Chain::new(version);
         Self {
-            headers: HeaderChecker::new(chain.genesis().clone()),
+            headers: HeaderChecker::new(chain.keyring()),
             chain,
             now: Time::from_secs(1_000_000),
             rng: ChaCha8Rng::seed_from_u64(0),
@@ -243,7 +243,7 @@ impl World {
             action,
             give_up_at: device.clock(self.now) + give_up,
         };
-        device.order(self.chain.genesis(), order).unwrap();
+        device.order(&self.chain.keyring(), order).unwrap();
     }
 
     pub fn order(&self, device: &mut Device, name: &str, action: Action) {
@@ -333,7 +333,7 @@ impl World {
             let is_due = |at: &Time| *at <= self.now;
             if let Some(index) = device.proving.iter().position(|it| is_due(&it.0)) {
                 let (_, job) = device.proving.remove(index);
-                job.execute(self.chain.genesis()).unwrap();
+                job.execute(&self.chain.keyring()).unwrap();
                 device.wallet.handle_proof(job.id(), Some(Bytes::new()));
             } else if let Some(index) = device.on_the_way.iter().position(|it| is_due(&it.0)) {
                 let (_, call, reply) = device.on_the_way.remove(index);

@@ -6,7 +6,7 @@ use crate::{Commit, Failure, Fate, Keys, Payment, Seed, Store};
 #[test]
 fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients() {
     let network = crate::store::tests::network();
-    let keys = |person| Keys::new(&Seed::from_bytes([person; 32]), &network.genesis.network());
+    let keys = |person| Keys::new(&Seed::from_bytes([person; 32]), &network.keyring.network());
     let payment = |person, amount| Payment::new(keys(person).address(), amount);
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("wallet");
@@ -55,12 +55,12 @@ fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients(
     assert_eq!(repeat(4, 10), None, "it was in no payout");
 
     let hours_of_blocks =
-        |hours: u128| hours * 3_600_000 / network.genesis.longest_interval().as_millis();
+        |hours: u128| hours * 3_600_000 / network.keyring.longest_interval().as_millis();
     let copies = |amount, hours_by_date: u64, hours_by_blocks| {
         let (number, payment) = (2, payment(1, amount));
         let rows = [(Key::from(1), Row { number, payment })];
         let height = hours_of_blocks(hours_by_blocks) as u64;
-        let recent = Recent::before(&network.genesis, height, hours_by_date * 3_600_000);
+        let recent = Recent::before(&network.keyring, height, hours_by_date * 3_600_000);
         let found = find_recent_copy(store.book(), "mya", &rows, recent);
         found.unwrap().is_some()
     };
@@ -81,7 +81,7 @@ fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients(
 #[should_panic(expected = "it is to be paid")]
 fn a_row_that_an_earlier_release_cancelled_elsewhere_is_found_wherever_it_moves() {
     let network = crate::store::tests::network();
-    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.genesis.network());
+    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.keyring.network());
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("wallet");
     Store::create(&path, &network, &keys, None).unwrap();

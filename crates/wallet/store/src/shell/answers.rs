@@ -161,7 +161,7 @@ impl Driver {
                 action,
                 give_up_at: self.now(),
             };
-            self.wallet.order(self.handles.headers.genesis(), order)?;
+            self.wallet.order(self.handles.headers.keyring(), order)?;
         }
         if self.wallet.pending(&key).is_none() {
             let fate = self.store.book().fate(&key)?;

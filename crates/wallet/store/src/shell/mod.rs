@@ -88,7 +88,7 @@ impl OpenWallet {
         seed: &Seed,
         passphrase: Option<&str>,
     ) -> Result<Address, Error> {
-        let keys = Keys::new(seed, &network.genesis.network());
+        let keys = Keys::new(seed, &network.keyring.network());
         Store::create(path, network, &keys, passphrase)?;
         Ok(keys.address())
     }
@@ -101,7 +101,7 @@ impl OpenWallet {
         options: Options,
     ) -> Result<Self, Error> {
         // Only a finished file knows which generation of keys the account is at.
-        let keys = Keys::new(seed, &network.genesis.network());
+        let keys = Keys::new(seed, &network.keyring.network());
         let mut file = Unpublished::create(path, network, &keys, options.passphrase())?;
         let meanwhile = Options {
             passphrase: Some(file.lend_keys()?),
@@ -130,7 +130,7 @@ impl OpenWallet {
         let wallet = Self {
             inputs,
             events: broadcast::Sender::new(EVENT_BACKLOG),
-            headers: Arc::new(HeaderChecker::new(network.genesis)),
+            headers: Arc::new(HeaderChecker::new(network.keyring)),
             client: Mutex::new(client),
             has_caught_up: AtomicBool::new(false),
             first_seen_ms,
@@ -170,11 +170,11 @@ impl OpenWallet {
     /// Takes the gateways from a newer `client.json` of the same network. Calls under way go on.
     pub async fn set_network(&self, mut network: ClientFile) -> Result<(), Error> {
         let client = self.with(move |driver| {
-            let genesis = driver.handles.headers.genesis();
-            if network.genesis == *genesis {
+            let keyring = driver.handles.headers.keyring();
+            if network.keyring == *keyring {
                 // The charter that the client learns must reach the wallet's own checks.
-                _ = network.genesis.charter().map(|it| genesis.adopt(&it));
-                network.genesis = genesis.clone();
+                _ = network.keyring.charter().map(|it| keyring.adopt(&it));
+                network.keyring = keyring.clone();
             }
             driver.note_what_was_learned();
             let learned = serde_json::from_str(&driver.store.memory.learned).unwrap_or_default();
@@ -216,7 +216,7 @@ impl OpenWallet {
 
     /// Checked reads of the ledger, over the wallet's own connection.
     pub fn ledger(&self) -> CheckedReader {
-        CheckedReader::new(self.client(), self.genesis().clone())
+        CheckedReader::new(self.client(), self.headers.keyring().clone())
     }
 
     /// Progress from now on, such as the wait that the pool expects.

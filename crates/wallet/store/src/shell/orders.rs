@@ -349,7 +349,7 @@ impl Driver {
                 give_up_at,
             };
             outcomes.push(
-                match self.wallet.order(self.handles.headers.genesis(), order) {
+                match self.wallet.order(self.handles.headers.keyring(), order) {
                     Ok(()) => self.wait_for(now, key),
                     Err(error) => Placed::ended(Err(error.into())),
                 },
@@ -386,7 +386,7 @@ impl Driver {
         let _snapshot = book.snapshot()?;
         let (mut fates, mut seen) = (Vec::new(), HashMap::with_capacity(orders.len()));
         for (key, action) in orders {
-            action.check(self.handles.headers.genesis(), &self.wallet.account())?;
+            action.check(self.handles.headers.keyring(), &self.wallet.account())?;
             let voided_at = book.voided_at(key)?;
             let is_tried = prepared.passes(voided_at);
             let stored = book.order(key)?;

@@ -179,7 +179,7 @@ impl Book {
         let network = serde_json::from_str(&self.setting::<String>("network")?);
         let network: ClientFile = network.map_err(|_| Error::Damaged)?;
         if let Some(charter) = self.learned()?.charter() {
-            _ = network.genesis.adopt(charter);
+            _ = network.keyring.adopt(charter);
         }
         Ok(network)
     }
@@ -264,7 +264,7 @@ impl Book {
         if self.was_taken_back(&note)? {
             return Err(Error::TakenBack(key.clone()));
         }
-        Ok(PaymentProof::new(intent, &receipt, &note).under(&self.network()?.genesis))
+        Ok(PaymentProof::new(intent, &receipt, &note).under(&self.network()?.keyring))
     }
 
     pub(crate) fn has_consumed(&self, position: u64) -> Result<bool, Error> {

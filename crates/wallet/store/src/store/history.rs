@@ -144,7 +144,7 @@ impl Book {
     pub fn history_page(&self, from: Option<&str>, limit: usize) -> Result<HistoryPage, Error> {
         let _snapshot = self.whole_snapshot()?;
         let mut at = Bookmark::read(self, from)?;
-        let (account, genesis) = (self.address()?.account, self.network()?.genesis);
+        let (account, genesis) = (self.address()?.account, self.network()?.keyring);
         let mut orders = self.connection.prepare_cached(ORDERS)?;
         let mut orders = orders.query_and_then([at.place, at.last_committed], |row| {
             let order = column(row, 0)?;
@@ -189,7 +189,7 @@ impl Book {
     /// What was ordered under `key`.
     pub fn entry_of_key(&self, key: &Key) -> Result<Option<Entry>, Error> {
         let _snapshot = self.whole_snapshot()?;
-        let (account, genesis) = (self.address()?.account, self.network()?.genesis);
+        let (account, genesis) = (self.address()?.account, self.network()?.keyring);
         match self.order(key)? {
             Some(order) => self.ordered(&genesis, &account, order).map(Some),
             None => Ok(self
@@ -209,7 +209,7 @@ impl Book {
             found => found,
         };
         match found.filter(|(held, _)| held.note.recipient == account) {
-            Some((held, status)) => Ok(Some(received(&self.network()?.genesis, held, status))),
+            Some((held, status)) => Ok(Some(received(&self.network()?.keyring, held, status))),
             None => Ok(self.lost()?.into_iter().find(|it| it.note == Some(*id))),
         }
     }

@@ -94,7 +94,7 @@ impl Book {
     /// reclaim counts as received.
     pub fn lost(&self) -> Result<Vec<Entry>, Error> {
         let _snapshot = self.whole_snapshot()?;
-        let genesis = self.network()?.genesis;
+        let genesis = self.network()?.keyring;
         let orders = format!("SELECT body FROM lost_orders WHERE NOT {PAID_SINCE}");
         let orders = self.bodies(&orders, [])?.into_iter();
         let orders = orders.map(|order| ordered(&genesis, order, Some(Status::Lost)));

@@ -24,7 +24,7 @@ impl Book {
             return Ok(());
         }
         let db = self.connection.unchecked_transaction()?;
-        let genesis = self.network()?.genesis;
+        let genesis = self.network()?.keyring;
         if !self.agrees_with_records(&genesis, keys)? {
             let mut committed_keys = 0;
             forget_committed(&db)?;
@@ -49,7 +49,7 @@ impl Book {
         if self.optional_setting::<()>(UNCHECKED)?.is_none() {
             return Ok(());
         }
-        let (network, mut outputs) = (self.network()?.genesis.network(), 0);
+        let (network, mut outputs) = (self.network()?.keyring.network(), 0);
         let mut query = self.connection.prepare("SELECT body FROM transactions")?;
         for stored in query.query_and_then([], |row| column(row, 0))? {
             let StoredTransaction { intent, .. } = stored?;

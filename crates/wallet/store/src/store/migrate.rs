@@ -152,7 +152,7 @@ fn with_checksums(plain: &Book, path: &Path) -> Result<Book, Error> {
 fn migrate_to_4(book: &Book) -> Result<(), Error> {
     let db = &book.connection;
     db.execute_batch(&ADDED_IN_4.concat())?;
-    let genesis = book.network()?.genesis;
+    let genesis = book.network()?.keyring;
     let (old, committed_keys, writes): (ProgressV1, u64, u64) = book.setting("mark")?;
     let mark = Mark {
         progress: old.upgrade(&genesis),

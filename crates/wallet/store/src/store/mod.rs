@@ -123,7 +123,7 @@ impl Store {
             cut_off.repeat_until_ms = 0;
         }
         Ok(Self {
-            genesis: book.network()?.genesis,
+            genesis: book.network()?.keyring.genesis().clone(),
             saved_cut_off,
             told,
             new_requests: Vec::new(),
@@ -160,7 +160,7 @@ impl Store {
 
     /// Takes another list of gateways for the same network.
     pub fn set_network(&mut self, network: &ClientFile) -> Result<(), Error> {
-        if network.genesis != self.genesis {
+        if *network.keyring != self.genesis {
             let why = "that file describes another network than this wallet's";
             return Err(Error::Setup(why.to_owned()));
         }

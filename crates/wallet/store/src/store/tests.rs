@@ -8,7 +8,7 @@ use crate::Seed;
 pub(crate) fn network() -> ClientFile {
     ClientFile {
         version: ClientFile::VERSION,
-        genesis: TestNetwork::default().genesis,
+        keyring: TestNetwork::default().keyring(),
         authority_pem: String::new(),
         gateways: Vec::new(),
         gateway_keys: Vec::new(),
@@ -18,7 +18,7 @@ pub(crate) fn network() -> ClientFile {
 #[test]
 fn a_passphrase_that_is_stopped_half_way_is_not_set_over_plain_keys() {
     let (dir, network) = (tempfile::tempdir().unwrap(), network());
-    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.genesis.network());
+    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.keyring.network());
     let path = dir.path().join("wallet");
     Store::create(&path, &network, &keys, None).unwrap();
     let mut store = Store::open(&path, None).unwrap();
@@ -61,7 +61,7 @@ fn a_crash_in_a_migration_is_not_undone_in_the_copy_from_before() {
 #[test]
 fn of_two_requests_that_overlap_under_one_id_only_one_is_kept() {
     let (dir, network) = (tempfile::tempdir().unwrap(), network());
-    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.genesis.network());
+    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.keyring.network());
     let path = dir.path().join("wallet");
     Store::create(&path, &network, &keys, None).unwrap();
     let request = |id: &str, amount| PaymentRequest {

@@ -468,7 +468,7 @@ async fn a_resume_names_a_killed_disk_that_has_lost_its_ledger_and_alone_holds_a
     save(&replicas, first).await;
     let (_, receipt) = replicas.pay(1).await;
     let has_served = async || {
-        let noted = LastBlock::open(&replicas.data(damaged), replicas.genesis()).unwrap();
+        let noted = LastBlock::open(&replicas.data(damaged), replicas.keyring()).unwrap();
         noted
             .header()
             .filter(|it| it.header.height >= receipt.height())
@@ -546,7 +546,7 @@ async fn a_resume_keeps_the_end_of_keys_that_were_replaced_since_the_checkpoint(
     let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 1_000_000 }).await;
     let dir = replicas.dir().to_owned();
     let last_height = || {
-        let charter = Operator::open(&dir).unwrap().genesis().keys();
+        let charter = Operator::open(&dir).unwrap().keyring().keys();
         charter.key_sets[0].last_height.unwrap()
     };
     let replaced = run(["credential", "replace", "replica-2", "--dir", text(&dir)]);

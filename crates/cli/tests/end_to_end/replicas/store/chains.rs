@@ -389,8 +389,8 @@ async fn a_second_copy_of_a_folder_cannot_open_the_same_volume() {
     let (replicas, pod) = (Replicas::start().await, tempfile::tempdir().unwrap());
     let (own, second) = (replicas.folder_path(ALL[0]), pod.path().join("folder"));
     let folder = NodeFolder::inspect(&own).unwrap();
-    let (config, genesis) = (folder.config.clone(), folder.genesis().clone());
-    NodeFolder::create(&second, config, folder.tls.clone(), genesis).unwrap();
+    let (config, keyring) = (folder.config.clone(), folder.keyring().clone());
+    NodeFolder::create(&second, config, folder.tls.clone(), keyring).unwrap();
     std::os::unix::fs::symlink(own.join("data"), second.join("data")).unwrap();
     let refused = run(["replica", "--no-metrics", "--dir", text(&second)]).await;
     refused.fails_with("data is in use by another process");

@@ -81,7 +81,7 @@ impl Replicas {
             &spare,
             own.config.clone(),
             own.tls.clone(),
-            own.genesis().clone(),
+            own.keyring().clone(),
         )
         .unwrap();
         let keys = format!("access_key_id = '{name}'\nsecret_access_key = 'any'");

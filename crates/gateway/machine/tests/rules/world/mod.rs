@@ -97,7 +97,7 @@ impl Phone {
 pub fn config(network: &TestNetwork, run: u64) -> Config {
     Config {
         index: 1,
-        genesis: network.genesis.clone(),
+        keyring: network.keyring(),
         key: key(30),
         credential: network.certify(Grant::Gateway, &key(30)),
         datagram_key: None,
@@ -184,7 +184,7 @@ impl World {
             reads_in_flight: 0,
             follower: None,
             offers: None,
-            headers: HeaderChecker::new(genesis.clone()),
+            headers: HeaderChecker::new(network.keyring()),
             prover: Prover::new(
                 &genesis,
                 key(PROVER),

@@ -93,7 +93,7 @@ impl Driver {
         let (prover, headers) = (self.prover.clone(), self.handles.headers.clone());
         let (inputs, events) = (self.handles.inputs.clone(), self.handles.events.clone());
         self.handles.runtime.spawn_blocking(move || {
-            let executed = job.execute(headers.genesis()).inspect_err(|error| {
+            let executed = job.execute(headers.keyring()).inspect_err(|error| {
                 _ = events.send(Event::Setback(Refusal::new(Cause::BadWitness, error)));
             });
             let proof = executed.ok().zip(prover);

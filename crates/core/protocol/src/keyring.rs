@@ -1,0 +1,161 @@
+//! The newest charter that a program has been shown.
+
+use std::{
+    ops::Deref,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+};
+
+use parking_lot::RwLock;
+
+use crate::{AccountId, Charter, CharterError, Genesis, Member, Signature, SignedCharter};
+
+/// A genesis, and the newest charter that has been shown under it. Clones share that charter, so
+/// a link that learns of new keys lets its owner check the headers that they sign.
+///
+/// Rules that must give one answer everywhere, the ledger's and the kernel's, take a [`Genesis`]
+/// and a [`Charter`] instead.
+#[derive(Debug, Clone)]
+pub struct Keyring(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    genesis: Genesis,
+    newest: Newest,
+    /// The same, leaving out those that were only [recalled](Keyring::recall).
+    confirmed: Newest,
+}
+
+#[derive(Debug)]
+struct Newest {
+    /// Charter 0 has no signature.
+    signed: RwLock<(Arc<Charter>, Option<Signature>)>,
+    /// Every reply and every read of a socket looks at this.
+    serial: AtomicU32,
+}
+
+impl Newest {
+    fn first(genesis: &Genesis) -> Self {
+        Self {
+            signed: RwLock::new((genesis.first_charter().into(), None)),
+            serial: 0.into(),
+        }
+    }
+
+    fn signed(&self) -> Option<SignedCharter> {
+        let (charter, signature) = self.signed.read().clone();
+        signature.map(|signature| SignedCharter { charter, signature })
+    }
+
+    fn serial(&self) -> u32 {
+        self.serial.load(Ordering::Acquire)
+    }
+
+    fn raise(&self, signed: &SignedCharter) -> bool {
+        let mut newest = self.signed.write();
+        let is_newer = signed.serial > newest.0.serial;
+        if is_newer {
+            *newest = (signed.charter.clone(), Some(signed.signature));
+            self.serial.store(signed.serial, Ordering::Release);
+        }
+        is_newer
+    }
+}
+
+impl Deref for Keyring {
+    type Target = Genesis;
+
+    fn deref(&self) -> &Genesis {
+        self.genesis()
+    }
+}
+
+/// Keyrings are equal if they are of one network, whichever charters they have seen.
+impl PartialEq for Keyring {
+    fn eq(&self, other: &Self) -> bool {
+        self.genesis() == other.genesis()
+    }
+}
+
+impl Eq for Keyring {}
+
+impl Keyring {
+    /// Starts at charter 0.
+    pub fn new(genesis: Genesis) -> Self {
+        Self(Arc::new(Shared {
+            newest: Newest::first(&genesis),
+            confirmed: Newest::first(&genesis),
+            genesis,
+        }))
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.0.genesis
+    }
+
+    /// A keyring that knows charter 0 alone, and learns apart from this one.
+    pub fn afresh(&self) -> Self {
+        Self::new(self.genesis().clone())
+    }
+
+    /// The newest charter known.
+    pub fn keys(&self) -> Arc<Charter> {
+        self.0.newest.signed.read().0.clone()
+    }
+
+    /// The same, with its signature. `None` while it is charter 0.
+    pub fn charter(&self) -> Option<SignedCharter> {
+        self.0.newest.signed()
+    }
+
+    pub fn charter_serial(&self) -> u32 {
+        self.0.newest.serial()
+    }
+
+    /// The charter that a server has its callers follow.
+    pub fn confirmed_charter(&self) -> Option<SignedCharter> {
+        self.0.confirmed.signed()
+    }
+
+    pub fn confirmed_serial(&self) -> u32 {
+        self.0.confirmed.serial()
+    }
+
+    /// Follows `signed` from now on, if it is newer, and says whether it was. It may come from anyone.
+    pub fn adopt(&self, signed: &SignedCharter) -> Result<bool, CharterError> {
+        if signed.serial <= self.confirmed_serial() {
+            return Ok(false);
+        }
+        self.check_charter(signed)?;
+        let is_newer = self.0.newest.raise(signed);
+        self.0.confirmed.raise(signed);
+        Ok(is_newer)
+    }
+
+    /// The same for one from a folder, which may be a drill's. It is not confirmed until it is adopted.
+    pub fn recall(&self, signed: &SignedCharter) -> Result<bool, CharterError> {
+        if signed.serial <= self.charter_serial() {
+            return Ok(false);
+        }
+        self.check_charter(signed)?;
+        Ok(self.0.newest.raise(signed))
+    }
+
+    pub fn issuer_account(&self) -> AccountId {
+        self.issuer_under(&self.keys())
+    }
+
+    pub fn replicas(&self) -> Vec<Member> {
+        self.keys().replicas.clone()
+    }
+
+    pub fn replica_count(&self) -> usize {
+        self.0.newest.signed.read().0.replicas.len()
+    }
+
+    pub fn majority(&self) -> usize {
+        self.replica_count() / 2 + 1
+    }
+}
