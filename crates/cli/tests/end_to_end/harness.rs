@@ -6,10 +6,7 @@ use std::{
     ops::Deref,
     path::Path,
     process::Output,
-    sync::{
-        LazyLock,
-        atomic::{AtomicU8, AtomicU16, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicU8, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -27,10 +24,11 @@ use tally_protocol::{
     testing::{key, transaction},
 };
 use tempfile::TempDir;
-use tokio::{
-    process::Command,
-    sync::{Semaphore, SemaphorePermit},
-};
+use tokio::process::Command;
+
+pub use self::sharing::{Turn, free_ports, turn};
+
+mod sharing;
 
 pub const TALLY: &str = env!("CARGO_BIN_EXE_tally");
 pub const OPENING_BALANCE: u64 = 1000;
@@ -38,27 +36,6 @@ const FUNDED_ACCOUNTS: u8 = 200;
 const ISSUER_SEED: u8 = 255;
 /// Long enough for any healthy step on a busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(60);
-
-/// Each network is nine processes, which mostly wait.
-static NETWORKS_AT_ONCE: LazyLock<Semaphore> = LazyLock::new(|| {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new((cores / 3).max(4))
-});
-
-pub async fn turn() -> SemaphorePermit<'static> {
-    NETWORKS_AT_ONCE.acquire().await.unwrap()
-}
-
-/// The first of four, for nodes that are added later. A probe succeeds on a port that a network has
-/// reserved for a node that is down, so these are below all that networks take, and never given twice.
-pub fn free_ports() -> u16 {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(2000..6000).into());
-    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut drawn = std::iter::repeat_with(|| NEXT.fetch_add(4, Relaxed));
-    drawn
-        .find(|first| (*first..first + 4).all(is_free))
-        .unwrap()
-}
 
 pub struct Network {
     cluster: LocalCluster,
@@ -68,7 +45,7 @@ pub struct Network {
     seen: Mutex<CheckedHeader>,
     next_account: AtomicU8,
     _dir: TempDir,
-    _turn: SemaphorePermit<'static>,
+    _turn: Turn,
 }
 
 impl Deref for Network {

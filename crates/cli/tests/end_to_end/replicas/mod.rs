@@ -29,7 +29,6 @@ use tally_protocol::{
     testing::{opening_fields, transaction},
 };
 use tempfile::TempDir;
-use tokio::sync::SemaphorePermit;
 use tonic::transport::Channel;
 
 use crate::{
@@ -50,7 +49,7 @@ pub struct Replicas {
     folder: Batcher,
     verifier: Verifier,
     _dir: TempDir,
-    _turn: SemaphorePermit<'static>,
+    _turn: harness::Turn,
 }
 
 impl Deref for Replicas {
