@@ -12,6 +12,8 @@ PROVER_GRANT, DEVICE_GRANT, GATEWAY_GRANT = b"\0", b"\1", b"\2"
 BATCH, DIRECTIVE = b"\1", b"\2"
 REVOKE, UPGRADE, RESTORED, CHARTER, CONTROL, PERMIT = (uint(kind, 1) for kind in range(6))
 FREEZE, UNFREEZE, CEILING, REQUIRE_PERMITS = (uint(kind, 1) for kind in range(4))
+# Serial 1, and one rule: leaps end no reclaim window.
+FIRST_RULEBOOK = uint(1, 4) + uint(1, 4) + uint(0, 1)
 
 
 def credential_digest(genesis: Genesis, grant: bytes, key: bytes) -> bytes:
@@ -31,7 +33,7 @@ class Prover:
         result = ZERO if timer else transaction
         for _ in range(0 if timer else self.genesis.work_rounds):
             result = named_hash("work", result)
-        work = uint(timer, 1) + result
+        work = uint(timer, 1) + result[:16] + named_hash("rulebook", FIRST_RULEBOOK)[:16]
         return self.credential + work + self.key.sign(named_hash("proof", transaction + work))
 
 

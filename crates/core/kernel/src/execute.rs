@@ -195,7 +195,8 @@ pub(crate) fn nullifiers(
         let found = blocks.binary_search_by_key(&path.height, |block| block.header.height);
         let block = &blocks[found.map_err(|_| ProofError("a note's block is missing"))?];
         let position = path.check(&block.header, &note.commitment())?;
-        if !note.may_be_consumed_by(genesis, account, clock_ms) {
+        let made = genesis.clock_at(&block.header).into();
+        if !note.may_be_consumed_by(genesis, account, made, clock_ms.into()) {
             return Err(KernelError::AnothersNote);
         }
         Ok(note.nullifier(genesis, position))

@@ -1,7 +1,9 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::{AccountId, Genesis, Hash, Namespace, Nullifier, Output, decode, encode};
+use tally_protocol::{
+    AccountId, ChainTime, Genesis, Hash, Namespace, Nullifier, Output, decode, encode,
+};
 
 use crate::{Address, Salt, SealError, SealingSecret};
 
@@ -40,12 +42,17 @@ pub enum Moment {
 }
 
 impl Moment {
-    /// On the chain clock.
+    /// On the chain clock, as it stood at the note's block.
     pub fn clock_ms(self, genesis: &Genesis) -> u64 {
         match self {
             Self::Height(height) => genesis.clock_of_blocks(height),
             Self::Clock(clock_ms) => clock_ms,
         }
+    }
+
+    /// The same once the clock reads `now`, for a note whose block's clock read `made`.
+    pub fn as_of(self, genesis: &Genesis, made: ChainTime, now: ChainTime) -> ChainTime {
+        ChainTime::from(self.clock_ms(genesis)).postponed(made, now)
     }
 }
 
@@ -91,14 +98,16 @@ impl Note {
         }
     }
 
+    /// `made` is the chain clock at the note's block.
     pub fn may_be_consumed_by(
         &self,
         genesis: &Genesis,
         account: &AccountId,
-        clock_ms: u64,
+        made: ChainTime,
+        now: ChainTime,
     ) -> bool {
         let is_reclaim =
-            |it: Reclaim| it.sender == *account && it.from.clock_ms(genesis) <= clock_ms;
+            |it: Reclaim| it.sender == *account && it.from.as_of(genesis, made, now) <= now;
         self.recipient == *account || self.reclaim.is_some_and(is_reclaim)
     }
 

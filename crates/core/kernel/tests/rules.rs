@@ -6,8 +6,8 @@ use tally_kernel::{
     SealError, SealingSecret, SignedIntent, Witness,
 };
 use tally_protocol::{
-    Genesis, Hash, Intent, IntentFields, IntentId, MAX_SEALED_NOTE_BYTES, NetworkId, PublicKey,
-    SigningKey, Supply, testing::TestNetwork,
+    ChainTime, Genesis, Hash, Header, Intent, IntentFields, IntentId, MAX_SEALED_NOTE_BYTES,
+    NetworkId, PublicKey, SigningKey, Supply, testing::TestNetwork,
 };
 
 fn cast() -> (Genesis, Person, Person) {
@@ -221,6 +221,43 @@ fn a_sender_reclaims_from_its_moment_on_and_races_for_the_same_nullifier() {
         let [reclaim, claim] =
             [&ann, &bo].map(|who| consume(who, reclaimable(reached)).unwrap().intent);
         assert!(reclaim.nullifiers().eq(claim.nullifiers()));
+    }
+}
+
+#[test]
+fn no_number_of_leaps_ends_a_reclaim_window() {
+    let (genesis, ann, bo) = cast();
+    let from = ANCHOR_CLOCK + 10_000;
+    let note = Note {
+        reclaim: Some(Reclaim {
+            sender: ann.address.account,
+            from: Moment::Clock(from),
+        }),
+        ..bo.note(9)
+    };
+    let SignedIntent { intent, witness } = (ann.draft(&genesis, 1, &[note]))
+        .sign(&genesis, &ann.key, Vec::new())
+        .unwrap();
+    let (header, path) = reference(&genesis, witness.anchor.as_ref());
+    for leaps in [0, 1, 7] {
+        let reclaim_at = |measured_ms| {
+            let clock_ms = ChainTime::from(measured_ms).with_least_leaps(leaps).into();
+            let reference = Header {
+                clock_ms,
+                ..header.clone()
+            };
+            tally_kernel::execute(
+                &genesis,
+                &genesis.first_charter(),
+                &intent,
+                &witness,
+                &reference,
+                &path,
+            )
+            .map(drop)
+        };
+        assert_eq!(reclaim_at(from - 1), Err(KernelError::AnothersNote));
+        assert_eq!(reclaim_at(from), Ok(()));
     }
 }
 

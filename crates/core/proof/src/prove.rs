@@ -2,10 +2,15 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tally_protocol::{Credential, Genesis, Hash, Namespace, Signature, SigningKey, TxId, encode};
+use tally_protocol::{
+    Credential, Genesis, Hash, Namespace, Rulebook, RulebookId, Signature, SigningKey, TxId, encode,
+};
 
 /// What one proof takes, in CPU or on a timer.
 pub const PROOF_TIME: Duration = tally_timing::PROOF;
+
+/// The rulebook that this program's kernel applies, and that its proofs name.
+const KERNELS_RULEBOOK: Rulebook = Rulebook::FIRST;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Effort {
@@ -18,9 +23,24 @@ pub enum Effort {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Proof {
     pub credential: Credential,
-    pub effort: Effort,
-    pub result: Hash,
+    pub body: Body,
     pub signature: Signature,
+}
+
+/// What a prover signs beside the transaction's id.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Body {
+    pub effort: Effort,
+    /// The start of the work's last hash.
+    result: [u8; 16],
+    /// Release 0.4.0 has the rest of that hash here, which is no rulebook's id.
+    pub rulebook: RulebookId,
+}
+
+impl Body {
+    pub fn digest(&self, id: TxId) -> Hash {
+        Namespace::Proof.hash(&(id, self))
+    }
 }
 
 impl Proof {
@@ -31,19 +51,19 @@ impl Proof {
         result: Hash,
         sign: impl FnOnce(&Hash) -> Signature,
     ) -> Bytes {
-        let signature = sign(&proof_digest(id, effort, &result));
+        let body = Body {
+            effort,
+            result: *result.0.first_chunk().expect("a hash is longer"),
+            rulebook: KERNELS_RULEBOOK.id(),
+        };
+        let signature = sign(&body.digest(id));
         encode(&Self {
             credential,
-            effort,
-            result,
+            body,
             signature,
         })
         .into()
     }
-}
-
-pub(crate) fn proof_digest(id: TxId, effort: Effort, result: &Hash) -> Hash {
-    Namespace::Proof.hash(&(id, effort, result))
 }
 
 #[derive(Debug)]

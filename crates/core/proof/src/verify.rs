@@ -3,15 +3,11 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tally_protocol::{
-    Batch, Credential, DecodeError, Entry, Genesis, Grant, Hash, Intent, PublicKey, Signature,
-    SignatureBatch, Transaction, decode,
+    Batch, Credential, DecodeError, Entry, Genesis, Grant, Hash, Intent, PublicKey, RulebookId,
+    Signature, SignatureBatch, Transaction, decode,
 };
 
-use crate::{
-    Effort,
-    fold::BatchProof,
-    prove::{Proof, proof_digest},
-};
+use crate::{Effort, fold::BatchProof, prove::Proof};
 
 /// Past this many, the memory of checked credentials starts again.
 const REMEMBERED_CREDENTIALS: usize = 1 << 16;
@@ -34,11 +30,13 @@ pub enum VerifyError {
     ForgedDirective,
 }
 
-/// A transaction whose proof holds. Whether its key is revoked is for the ledger to say.
+/// A transaction whose proof holds. Whether its key is revoked, or its rulebook outdated, is for the
+/// chain to say.
 #[derive(Debug, Clone)]
 pub struct Proved {
     transaction: Transaction,
     prover: PublicKey,
+    rulebook: RulebookId,
 }
 
 impl Proved {
@@ -48,6 +46,11 @@ impl Proved {
 
     pub fn prover(&self) -> &PublicKey {
         &self.prover
+    }
+
+    /// The rulebook that the prover's kernel applied.
+    pub fn rulebook(&self) -> RulebookId {
+        self.rulebook
     }
 }
 
@@ -101,11 +104,10 @@ impl Verifier {
             .map(|(index, (transaction, proof))| {
                 let Proof {
                     credential,
-                    effort,
-                    result,
+                    body,
                     signature,
                 } = self.admit(&transaction.intent, proof)?;
-                let digest = proof_digest(transaction.id(), effort, &result);
+                let digest = body.digest(transaction.id());
                 signatures.push(Signed {
                     index,
                     key: credential.key,
@@ -115,6 +117,7 @@ impl Verifier {
                 Ok(Proved {
                     transaction,
                     prover: credential.key,
+                    rulebook: body.rulebook,
                 })
             })
             .collect();
@@ -162,7 +165,7 @@ impl Verifier {
         if ![Grant::Prover, Grant::Device(intent.account())].contains(&proof.credential.grant) {
             return Err(VerifyError::WrongGrant);
         }
-        if proof.effort == Effort::Timer && !self.genesis.parameters().allow_timer_proofs {
+        if proof.body.effort == Effort::Timer && !self.genesis.parameters().allow_timer_proofs {
             return Err(VerifyError::TimerNotAllowed);
         }
         Ok(proof)

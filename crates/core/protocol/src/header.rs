@@ -7,8 +7,8 @@ use parking_lot::RwLock;
 use serde::Serialize;
 
 use crate::{
-    Charter, Close, DecodeError, FIRST_VERSION, Genesis, Hash, Keyring, LIFETIME_BLOCKS, Namespace,
-    NetworkId, Signature, SigningKey, VERSION,
+    ChainTime, Charter, Close, DecodeError, FIRST_VERSION, Genesis, Hash, Keyring, LIFETIME_BLOCKS,
+    Namespace, NetworkId, Signature, SigningKey, VERSION,
 };
 
 /// Clocks that are this close count as the same.
@@ -93,6 +93,11 @@ pub struct Times {
 impl Header {
     pub fn hash(&self) -> Hash {
         Namespace::Header.hash(self)
+    }
+
+    /// The chain clock, with its leaps told apart from its measured time.
+    pub fn clock(&self) -> ChainTime {
+        self.clock_ms.into()
     }
 
     /// The position of the first note after this block.

@@ -4,6 +4,7 @@
 
 mod batch;
 mod block;
+mod chain_time;
 mod charter;
 mod control;
 mod credential;
@@ -19,6 +20,7 @@ mod keys;
 pub mod list_tree;
 mod outcome;
 mod recent_chain;
+mod rulebook;
 pub mod sparse;
 mod state_proof;
 pub mod testing;
@@ -29,6 +31,7 @@ mod wire;
 
 pub use batch::{Batch, MAX_BATCH_BYTES};
 pub use block::{Block, BlockError, JudgedEntry};
+pub use chain_time::ChainTime;
 pub use charter::{
     Charter, CharterError, KeySet, ListedGateway, MAX_CHARTER_BYTES, MAX_REPLICAS, MIN_REPLICAS,
     Member, Quorum, Retired, SignedCharter,
@@ -52,6 +55,7 @@ pub use keys::{PublicKey, SealingKey, Signature, SignatureBatch, SigningKey};
 pub use list_tree::ListTree;
 pub use outcome::{CheckedReceipt, NeverReason, Outcome, Receipt, ReceiptError, Rejection};
 pub use recent_chain::RecentChain;
+pub use rulebook::{Rule, Rulebook, RulebookId};
 pub use state_proof::{
     AccountLeaf, AccountProof, BlockPath, NotePath, NullifierProof, ProofError, era_leaf,
     spent_leaf,

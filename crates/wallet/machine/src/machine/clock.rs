@@ -123,6 +123,7 @@ impl Step<'_> {
         }
         (progress.seen, progress.seen_clock_ms) = (BlockMark::of(header), clock_ms);
         progress.restored_ms = header.restored_ms;
+        core.notes.follow_clock(clock_ms.into());
         (core.tip, core.tip_at) = (Some(header.clone()), self.now);
     }
 }

@@ -3,7 +3,7 @@
 use std::{cmp::Ordering, mem, time::Duration};
 
 use tally_api::{Call, Cause, Refusal};
-use tally_protocol::{CheckedHeader, SignedHeader};
+use tally_protocol::{ChainTime, CheckedHeader, SignedHeader};
 use tally_timing::SLOWEST_ANSWER;
 
 use super::{
@@ -19,6 +19,8 @@ use crate::Time;
 const OUTAGE_FAILURES: u32 = 3;
 /// A calm chain's blocks are late by less than this part of their interval, on average.
 const LATE_PART: u64 = 16;
+/// A leap stands for an outage of unknown length. This is long enough to count as a gap.
+const GAP_OF_A_LEAP: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Default)]
 pub(super) struct Checks {
@@ -93,7 +95,9 @@ impl Step<'_> {
         let steady_ms = header
             .height
             .saturating_mul(to_ms(self.genesis().shortest_interval()));
-        let lag_ms = self.genesis().clock_at(header).saturating_sub(steady_ms);
+        let clock = ChainTime::from(self.genesis().clock_at(header));
+        let lag_ms =
+            to_ms(clock.measured() + GAP_OF_A_LEAP * clock.leaps()).saturating_sub(steady_ms);
         (lag_ms / 1000).try_into().unwrap_or(u32::MAX)
     }
 

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use tally_protocol::{AccountId, Genesis, Hash};
+use tally_protocol::{AccountId, ChainTime, Genesis, Hash};
 
 use super::HeldNote;
 
@@ -54,6 +54,8 @@ struct Indexed {
     spent: BTreeSet<u64>,
     /// Consumed before the wallet read that far in the mailbox.
     consumed_ahead: BTreeSet<u64>,
+    /// Each `reclaim_ms` allows for the leaps up to this reading of the chain clock.
+    as_of: ChainTime,
 }
 
 /// Absent while there are none, which keeps an idle wallet small.
@@ -70,15 +72,34 @@ impl Notes {
             .note
             .reclaim
             .filter(|it| it.sender != held.note.recipient);
+        let notes = self.0.get_or_insert_default();
+        let moment = reclaim.map(|it| it.from.as_of(genesis, held.clock_ms.into(), notes.as_of));
         let entry = Entry {
             incoming: held.note.recipient == own,
-            reclaim_ms: reclaim.map_or(u64::MAX, |it| it.from.clock_ms(genesis)),
+            reclaim_ms: moment.map_or(u64::MAX, u64::from),
             due,
             taken: false,
             spent_at: None,
             held,
         };
-        self.0.get_or_insert_default().put(entry);
+        notes.put(entry);
+    }
+
+    /// Moves every reclaim moment on with the leaps of the chain clock, as the kernel does.
+    pub fn follow_clock(&mut self, now: ChainTime) {
+        let Some(notes) = self.0.as_mut().filter(|it| it.as_of.leaps() < now.leaps()) else {
+            return;
+        };
+        let before = std::mem::replace(&mut notes.as_of, now);
+        let revocable = self.iter().filter(|it| it.reclaim_ms != u64::MAX);
+        for position in Vec::from_iter(revocable.map(|it| it.held.position)) {
+            self.update(position, |entry| {
+                let since = before.max(entry.held.clock_ms.into());
+                entry.reclaim_ms = ChainTime::from(entry.reclaim_ms)
+                    .postponed(since, now)
+                    .into();
+            });
+        }
     }
 
     pub fn get(&self, position: u64) -> Option<&Entry> {

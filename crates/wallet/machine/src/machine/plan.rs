@@ -29,6 +29,7 @@ const STEADY: usize = 6;
 
 impl Step<'_> {
     pub fn plan(&mut self, rng: &mut impl CryptoRng) {
+        (self.core.notes).follow_clock(self.core.progress.seen_clock_ms.into());
         let chain = &mut self.work.chain;
         if mem::take(&mut chain.needs_pause) && chain.setbacks > 1 {
             let until = self.now + pause(RETRY_PAUSE, chain.setbacks - 1, rng);
