@@ -72,6 +72,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [A queue of witnesses, with checks and shares](pool-queue.md)
 - [The pool on real processes, against its simulation](pool-real-runs.md)
 - [Sharing provers and jobs among active dispatchers](pool-routing.md)
+- [Voids wait behind payments](voids-wait.md)
 - [Sizing the pool](scaler.md)
 - [Proving in the gateway's zone, and leaving the silent sooner](pool-zones.md)
 - [Payrolls, surges, and more than a dispatcher can take](pool-overload.md)

@@ -379,6 +379,11 @@ impl Intent {
         self.output_count == 0 && self.nullifier_count > 0 && self.supply() == Supply::Unchanged
     }
 
+    /// It only takes a nonce: a void, a cancel or a change of keys.
+    pub fn moves_nothing(&self) -> bool {
+        self.output_count == 0 && self.nullifier_count == 0 && self.supply() == Supply::Unchanged
+    }
+
     /// The pool has a line of its own for these, as one proof serves many notes.
     pub fn is_bulk_claim(&self) -> bool {
         self.is_claim() && usize::from(self.nullifier_count) >= BULK_CLAIM_NOTES

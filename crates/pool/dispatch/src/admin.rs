@@ -128,6 +128,7 @@ impl From<Report> for pb::Figures {
             payments: Some(class(Class::Payment)),
             claims: Some(class(Class::Claim)),
             bulk_claims: Some(class(Class::BulkClaim)),
+            voids: Some(class(Class::Void)),
             refusals: counters.refusals,
             proofs_made: counters.proofs_made,
             proofs_wasted: counters.proofs_wasted,
@@ -153,6 +154,7 @@ impl From<pb::Figures> for Report {
             payments: wire.payments.unwrap_or_default(),
             claims: wire.claims.unwrap_or_default(),
             bulk_claims: wire.bulk_claims.unwrap_or_default(),
+            voids: wire.voids.unwrap_or_default(),
         };
         let counters = Counters {
             offered: ByClass::from_fn(|class| classes[class].offered),

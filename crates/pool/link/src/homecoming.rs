@@ -9,6 +9,7 @@ use std::time::Duration;
 use tally_timing::RETRY_PAUSE;
 
 use crate::health::Dispatchers;
+use crate::wire::{Backlog, Status};
 use crate::{JobId, Time};
 
 /// The provers that a dispatcher calls have come by then.
@@ -41,6 +42,23 @@ impl Homecoming {
         }
         // An outage of the whole pool leaves equal queues.
         has_gained && !dispatchers.strain.is_from_an_outage()
+    }
+
+    pub fn backlog_for(&self, now: Time, dispatchers: &Dispatchers, index: u32) -> Backlog {
+        let is_new = (self.serving.get(&index)).is_none_or(|(since, _)| now < *since + SETTLING);
+        let is_long =
+            |it: &Status| it.slots > 0 && Duration::from_micros(it.wait_us) > WORTH_MOVING;
+        if !self.jobs.is_empty() {
+            Backlog::Moves
+        } else if is_new
+            && dispatchers
+                .in_use()
+                .any(|(at, it)| at != index && is_long(it))
+        {
+            Backlog::MayMove
+        } else {
+            Backlog::Stays
+        }
     }
 
     /// A job for each slot in a tick is faster than the pool proves, and floods no link.

@@ -9,6 +9,7 @@ mod route;
 mod router;
 mod strain;
 mod types;
+mod voids;
 pub mod wire;
 
 pub use health::TICK;

@@ -15,6 +15,7 @@ use crate::claims::ClaimPace;
 use crate::health::{CLOGGED_AFTER, Dispatchers, Fault};
 use crate::homecoming::Homecoming;
 use crate::recalls::Recalls;
+use crate::voids::Voids;
 use crate::wire::{self, WHOLE_SHARE, from_gateway::Message as Sent, to_gateway::Message as Heard};
 use crate::{
     Cause, Command, Event, Job, JobId, Maker, NEVER_FITS, Outlook, Reference, Refusal, Start, Time,
@@ -74,6 +75,7 @@ pub struct Router {
     /// Jobs that wait for any dispatcher to be in use.
     unplaced: BTreeSet<JobId>,
     claims: ClaimPace,
+    voids: Voids,
     recalls: Recalls,
     homecoming: Homecoming,
     bytes_this_round: usize,
@@ -91,6 +93,9 @@ impl Router {
         match command {
             Command::Prove(job) => {
                 let id = job.id;
+                for void in self.voids.handle_job(&job) {
+                    self.lift(now, void, job.waited);
+                }
                 let tracked = Tracked {
                     wants_check: job.start == Start::Held,
                     job,
@@ -112,8 +117,7 @@ impl Router {
             Command::Promise { job, time_left } => self.promise(now, job, time_left),
             Command::Withdraw(id) => {
                 self.amend(id, Sent::Withdraw(id), |_| {});
-                self.jobs.remove(&id);
-                self.unplaced.remove(&id);
+                self.forget(id);
             }
             Command::BadProof(Maker { dispatcher, prover }) => {
                 self.send(dispatcher, Lane::Main, Sent::BadProof(prover));
@@ -140,7 +144,10 @@ impl Router {
                 if let Some(tracked) = self.jobs.get_mut(&queued.job) {
                     let is_new = !mem::replace(&mut tracked.was_queued, true);
                     // Jobs that are yet to move will pass it, and its quote leaves them out.
-                    let longest_wait = match is_new && !self.homecoming.jobs.is_empty() {
+                    let awaits_backlog = !self.homecoming.jobs.is_empty()
+                        || (self.dispatchers.status_mut(dispatcher))
+                            .is_some_and(|it| it.awaits_backlog);
+                    let longest_wait = match is_new && awaits_backlog {
                         true => NEVER_FITS,
                         false => Duration::from_micros(queued.longest_wait_us),
                     };
@@ -330,8 +337,11 @@ impl Router {
             return self.end(id, Event::Refused { job: id, refusal });
         }
         let tracked = self.jobs.get_mut(&id).expect("it was just found");
-        let (prove, lifted, is_promised) =
-            (tracked.request(now), tracked.lifted, tracked.is_promised);
+        let (prove, lifted, is_promised) = (
+            tracked.request(now, &self.voids),
+            tracked.lifted,
+            tracked.is_promised,
+        );
         let bytes = prove.sealed.as_ref().map_or(0, wire::Sealed::bytes);
         let is_backlog = tracked.was_queued || now >= tracked.since + CLOGGED_AFTER;
         let lane = match bytes > LARGE_JOB_BYTES || is_backlog {
@@ -445,6 +455,9 @@ impl Router {
                     false => 0,
                 },
                 others: others.collect(),
+                backlog: (self.homecoming)
+                    .backlog_for(now, &self.dispatchers, dispatcher)
+                    .into(),
                 padding: vec![0; if it.is_on_trial() { trial_bytes } else { 0 }].into(),
             };
             self.outputs.push_back(Output::Send {
@@ -466,10 +479,14 @@ impl Router {
     }
 
     fn end(&mut self, id: JobId, event: Event) {
-        if self.jobs.remove(&id).is_some() {
-            self.unplaced.remove(&id);
+        if self.forget(id).is_some() {
             self.tell(event);
         }
+    }
+
+    fn forget(&mut self, id: JobId) -> Option<Tracked> {
+        self.unplaced.remove(&id);
+        (self.jobs.remove(&id)).inspect(|it| self.voids.remove(&it.job))
     }
 
     fn tell(&mut self, event: Event) {
@@ -490,7 +507,7 @@ impl Tracked {
         self.at.is_some_and(|(at, _)| at == dispatcher)
     }
 
-    fn request(&self, now: Time) -> wire::Prove {
+    fn request(&self, now: Time, voids: &Voids) -> wire::Prove {
         let (job, here) = (&self.job, now - self.since);
         // A phone that was told to wait may have gone, so it is not told to prove after all.
         let own_proof = job.own_proof.filter(|_| !self.was_queued);
@@ -509,6 +526,7 @@ impl Tracked {
             own_proof_ms: own_proof.map_or(0, |it| it.as_millis().try_into().unwrap_or(0)),
             ticket: job.ticket.clone(),
             moved: self.was_sent,
+            is_void: voids.contains(job),
         }
     }
 }

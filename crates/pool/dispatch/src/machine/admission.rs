@@ -61,6 +61,7 @@ impl Dispatcher {
             return self.refuse(caller, &Cause::Full.refusal(RETRY_PAUSE / 2));
         }
         if let Err(cause) = self.make_room(now, place, &request) {
+            self.departed.insert(applicant, deadline);
             let refusal = self.give_ticket(now, applicant, place, cause);
             return self.refuse(caller, &refusal);
         }
@@ -135,8 +136,8 @@ impl Dispatcher {
         Ok(())
     }
 
-    /// First a job that is beyond its account's share, then one of the kind that has too much of
-    /// the queue, then one of the same class that came later.
+    /// First a job that is beyond its account's share, then a void, then one of the kind that has too
+    /// much of the queue, then one of the same class that came later.
     fn victim(&self, now: Time, class: Class, place: Time) -> Option<JobKey> {
         let later_than = |classes, place| {
             let (rank, key) = self.queue.last(classes)?;
@@ -148,15 +149,20 @@ impl Dispatcher {
             (Class::Claim | Class::BulkClaim, false) => self.queue.last(&[Class::Payment]),
             _ => None,
         };
+        let void = self
+            .queue
+            .last(&[Class::Void])
+            .filter(|_| class != Class::Void);
         let own_class = [class];
         later_than(&Class::ALL, now + self.config.min_come_back)
-            .or(other_kind.map(|(_, key)| key))
+            .or(void.or(other_kind).map(|(_, key)| key))
             .or_else(|| later_than(&own_class, place))
     }
 
     /// Trades an admitted job's witness for a ticket with the same place.
     pub(super) fn evict(&mut self, now: Time, key: JobKey) {
         if let Some(entry) = self.remove_job(now, key) {
+            self.departed.insert(entry.applicant, entry.deadline);
             let refusal = self.give_ticket(now, entry.applicant, entry.asked, Cause::Full);
             for caller in entry.callers {
                 self.refuse(caller, &refusal);
@@ -227,7 +233,7 @@ impl Dispatcher {
         let ahead = self.queue.census(class).ahead_of(place) as f64;
         let lapsing = match class {
             Class::Payment => self.lapsing_payments.per_second,
-            Class::Claim | Class::BulkClaim => 0.0,
+            Class::Claim | Class::BulkClaim | Class::Void => 0.0,
         };
         // A pool with no prover is expected to stay so for as long again as it has.
         let unstaffed = self.last_staffed.filter(|_| self.slots() == 0);
@@ -245,15 +251,16 @@ impl Dispatcher {
         let capacity = self.capacity();
         let guaranteed = capacity / f64::from(self.config.claim_every);
         let queued = self.queue.counts();
+        // A backlog counts as the rate that would clear it in a second.
+        let for_payments = self.arrivals_of.payments.per_second + queued.payments as f64;
         let rival = match class {
             Class::Payment if queued.all_claims() == 0 => return capacity,
             Class::Payment => return (capacity - guaranteed).max(guaranteed),
+            Class::Void => return guaranteed.max(capacity - for_payments),
             Class::Claim => Class::BulkClaim,
             Class::BulkClaim => Class::Claim,
         };
-        // A backlog counts as the rate that would clear it in a second.
-        let for_payments = self.arrivals_of.payments.per_second + queued.payments as f64;
-        let all_claims = guaranteed.max(capacity - for_payments);
+        let all_claims = guaranteed.max(capacity - for_payments - queued.voids as f64);
         all_claims - (queued[rival] as f64).min(all_claims / 2.0)
     }
 }

@@ -76,7 +76,7 @@ impl Dispatcher {
     }
 
     /// How much the gateways use each dispatcher.
-    fn demand(&self, now: Time) -> BTreeMap<u32, u64> {
+    pub(super) fn demand(&self, now: Time) -> BTreeMap<u32, u64> {
         let mut demand = BTreeMap::<u32, u64>::new();
         for ping in self.fresh_pings(now) {
             *demand.entry(self.index).or_default() += u64::from(ping.share);

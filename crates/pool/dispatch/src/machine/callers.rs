@@ -31,6 +31,7 @@ impl Dispatcher {
         if let Some(entry) = self.jobs.get_mut(&key) {
             entry.callers.retain(|other| *other != caller);
             if entry.callers.is_empty() {
+                self.departed.insert(entry.applicant, entry.deadline);
                 self.remove_job(now, key);
             }
         }

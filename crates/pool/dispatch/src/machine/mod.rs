@@ -25,6 +25,7 @@ pub mod testing;
 mod ticket;
 mod turned_away;
 mod types;
+mod voids;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -33,6 +34,7 @@ use foldhash::{HashMap, HashSet};
 use tally_pool_link::wire::{self, MAX_DISPATCHERS, to_gateway, to_prover};
 use tally_proof::Verifier;
 use tally_protocol::{Genesis, PublicKey};
+use tally_timing::READING_LIFE;
 
 use self::attempts::{Made, Strikes};
 use self::chain::Chain;
@@ -49,6 +51,7 @@ use self::shares::Shares;
 pub use self::ticket::{Ticket, TicketKey};
 use self::turned_away::TurnedAway;
 pub use self::types::*;
+use self::voids::Departed;
 use crate::Report;
 
 /// How often to call [`Dispatcher::handle_tick`]. Calling it less often only makes leases longer.
@@ -96,6 +99,7 @@ pub struct Dispatcher {
     unchecked_backlog: VecDeque<JobKey>,
 
     turned_away: TurnedAway,
+    departed: Departed,
     /// Recent proofs, and when to forget each.
     proofs: HashMap<JobKey, Made>,
     proof_expiries: VecDeque<(Time, JobKey)>,
@@ -123,6 +127,8 @@ pub struct Dispatcher {
     last_idle: Time,
     /// When there last was a slot at all.
     last_staffed: Option<Time>,
+    /// Since when there have been slots with no break.
+    staffed_since: Time,
     arrivals_of: ByClass<Rate>,
     /// Payments that leave the queue because their time ran out.
     lapsing_payments: Rate,
@@ -181,6 +187,7 @@ impl Dispatcher {
             unchecked_claims: VecDeque::new(),
             unchecked_backlog: VecDeque::new(),
             turned_away: TurnedAway::default(),
+            departed: Departed::default(),
             proofs: HashMap::default(),
             proof_expiries: VecDeque::new(),
             strikes: HashMap::default(),
@@ -195,6 +202,7 @@ impl Dispatcher {
             others: BTreeMap::new(),
             last_idle: Time::ZERO,
             last_staffed: None,
+            staffed_since: Time::ZERO,
             arrivals_of: ByClass::default(),
             lapsing_payments: Rate::default(),
             last_sample: Time::ZERO,
@@ -293,6 +301,9 @@ impl Dispatcher {
         while let Some((_, key)) = self.proof_expiries.pop_front_if(|(until, _)| *until <= now) {
             self.proofs.remove(&key);
         }
+        if !self.has_been_staffed(now) {
+            self.staffed_since = now;
+        }
         if self.slots() > 0 || self.last_staffed.is_none() {
             self.last_staffed = Some(now);
         }
@@ -306,8 +317,14 @@ impl Dispatcher {
             (self.patience).sample(self.counters, self.queue.counts().total() > 0);
             self.longest_sample = self.lease_time() * 2;
             self.turned_away.forget_absent(now);
+            self.departed.forget_old(now);
             self.strikes.retain(|_, strikes| strikes.until > now);
         }
+    }
+
+    /// It has slots, and has not stood still since it last had some.
+    fn has_been_staffed(&self, now: Time) -> bool {
+        self.slots() > 0 && (self.last_staffed).is_some_and(|at| now < at + READING_LIFE)
     }
 
     /// A slot that would idle is worth a try, whose proof also corrects a time that is too high.

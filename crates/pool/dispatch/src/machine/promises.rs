@@ -72,6 +72,8 @@ impl Dispatcher {
     ) -> Duration {
         let rate = match class {
             Class::Payment => self.service_rate(class),
+            // Its sender stays for the outcome, so a copy at a standby would only be more work.
+            Class::Void => return NEVER_FITS,
             // The two kinds take turns.
             Class::Claim | Class::BulkClaim => {
                 self.capacity() * 0.5 / f64::from(self.config.claim_every)
@@ -144,6 +146,12 @@ impl Dispatcher {
             false => self.config.claim_every,
         };
         let class = self.queue.next_class(claim_every);
+        if class == Class::Payment
+            && let Some(void) = self.next_void(now)
+        {
+            self.start_if_in_time(now, prover, void);
+            return true;
+        }
         let is_heavy_turn = class == Class::Payment && self.queue.may_take_heavy(class);
         let out_of_place = || is_heavy_turn.then(|| self.heavy_in_need(now))?;
         let Some(key) = due_in(class).or_else(out_of_place) else {
@@ -176,7 +184,7 @@ impl Dispatcher {
     }
 
     /// Whether the whole line of payments should have its proofs before any of them is due.
-    fn can_spare_a_turn(&self, now: Time) -> bool {
+    pub(super) fn can_spare_a_turn(&self, now: Time) -> bool {
         let first = self.promised.in_line.payments.first_key_value();
         first.is_none_or(|(&(due, _), _)| now + self.expected_wait(now, Class::Payment, now) < due)
     }

@@ -21,6 +21,7 @@ pub(super) struct Queue {
     census: ByClass<Census>,
     bytes: ByClass<u64>,
     payments_since_claim: u32,
+    payments_since_void: u32,
     last_claim_was_bulk: bool,
 }
 
@@ -50,11 +51,12 @@ impl Queue {
         }
     }
 
-    /// Payments, unless none waits or it is a waiting claim's turn.
+    /// Payments, whose turns voids share, unless neither waits or it is a waiting claim's turn.
     pub fn next_class(&self, claim_every: u32) -> Class {
         let claims_turn = self.payments_since_claim >= claim_every - 1;
         let claims = self.next_claims();
-        let claims = claims.filter(|_| claims_turn || self.census.payments.total() == 0);
+        let others = self.census.payments.total() + self.census.voids.total();
+        let claims = claims.filter(|_| claims_turn || others == 0);
         claims.unwrap_or(Class::Payment)
     }
 
@@ -66,6 +68,10 @@ impl Queue {
             [Class::BulkClaim, Class::Claim]
         };
         order.into_iter().find(|&it| self.census[it].total() > 0)
+    }
+
+    pub fn payments_since_void(&self) -> u32 {
+        self.payments_since_void
     }
 
     pub fn count_heavy(&self, class: Class) -> u64 {
@@ -97,7 +103,12 @@ impl Queue {
     /// A job of this class got a slot.
     pub fn count_turn(&mut self, class: Class, rank: Rank) {
         self.last_was_heavy[class] = rank.is_heavy;
-        if class == Class::Payment {
+        match class {
+            Class::Payment => self.payments_since_void = self.payments_since_void.saturating_add(1),
+            Class::Void => self.payments_since_void = 0,
+            Class::Claim | Class::BulkClaim => {}
+        }
+        if matches!(class, Class::Payment | Class::Void) {
             self.payments_since_claim = self.payments_since_claim.saturating_add(1);
         } else {
             self.payments_since_claim = 0;

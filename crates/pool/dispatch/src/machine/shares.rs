@@ -68,6 +68,10 @@ impl Shares {
         (first.nonce < applicant.nonce).then_some(first.key)
     }
 
+    pub fn keys_of(&self, account: u64) -> impl Iterator<Item = JobKey> {
+        self.jobs_of(account).iter().map(|job| job.key)
+    }
+
     fn jobs_of(&self, account: u64) -> &[Queued] {
         self.accounts.get(&account).map_or(&[], |it| &it.jobs)
     }

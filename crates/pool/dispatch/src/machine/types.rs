@@ -27,10 +27,12 @@ pub enum Class {
     Claim,
     /// A claim of many notes, as a merchant's are. It serves many payments with one proof.
     BulkClaim,
+    /// Moves nothing, and its gateway has said that it can wait.
+    Void,
 }
 
 impl Class {
-    pub const ALL: [Self; 3] = [Self::Payment, Self::Claim, Self::BulkClaim];
+    pub const ALL: [Self; 4] = [Self::Payment, Self::Claim, Self::BulkClaim, Self::Void];
 
     pub fn of(intent: &Intent) -> Self {
         if intent.is_bulk_claim() {
@@ -48,6 +50,7 @@ pub struct ByClass<T> {
     pub payments: T,
     pub claims: T,
     pub bulk_claims: T,
+    pub voids: T,
 }
 
 impl<T> ByClass<T> {
@@ -56,13 +59,14 @@ impl<T> ByClass<T> {
             payments: value(Class::Payment),
             claims: value(Class::Claim),
             bulk_claims: value(Class::BulkClaim),
+            voids: value(Class::Void),
         }
     }
 }
 
 impl ByClass<u64> {
     pub fn total(&self) -> u64 {
-        self.payments + self.all_claims()
+        self.payments + self.all_claims() + self.voids
     }
 
     pub fn all_claims(&self) -> u64 {
@@ -78,6 +82,7 @@ impl<T> Index<Class> for ByClass<T> {
             Class::Payment => &self.payments,
             Class::Claim => &self.claims,
             Class::BulkClaim => &self.bulk_claims,
+            Class::Void => &self.voids,
         }
     }
 }
@@ -88,6 +93,7 @@ impl<T> IndexMut<Class> for ByClass<T> {
             Class::Payment => &mut self.payments,
             Class::Claim => &mut self.claims,
             Class::BulkClaim => &mut self.bulk_claims,
+            Class::Void => &mut self.voids,
         }
     }
 }

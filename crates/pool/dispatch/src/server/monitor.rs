@@ -45,7 +45,7 @@ pub(super) fn show_figures(figures: &Figures) {
     show("pool_slots_busy", "Slots that hold a job", it.slots_busy);
     for (class, label) in Class::ALL
         .into_iter()
-        .zip(["payment", "claim", "bulk_claim"])
+        .zip(["payment", "claim", "bulk_claim", "void"])
     {
         let labels = [("class", label)];
         let help = "Transactions that asked for a proof, each counted once";

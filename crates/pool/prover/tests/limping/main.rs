@@ -2,6 +2,7 @@
 
 mod payrolls;
 mod returns;
+mod voids;
 mod world;
 mod zones;
 

@@ -155,14 +155,21 @@ fn a_backlog_keeps_the_whole_pool_when_a_dispatcher_returns_in_an_overload() {
 }
 
 /// The backlog is of 75 s. A burst with 30 s to live comes as soon as the dispatcher has slots.
-fn burst_at_a_return(gateways_with_a_backlog: usize) {
+fn burst_at_a_return(gateways_with_a_backlog: usize, they_call_late: bool) {
     let mut world = World::new(2, 10);
     world.run(secs(2));
     world.set_fault(0, Fault::Frozen);
     (world.rate, world.live_gateways) = (3000, gateways_with_a_backlog);
     world.run(secs(5));
     (world.rate, world.live_gateways) = (0, GATEWAYS);
-    world.set_fault(0, Fault::None);
+    world.set_fault(
+        0,
+        if they_call_late {
+            Fault::CutFromTwoGateways
+        } else {
+            Fault::None
+        },
+    );
     world.run(PROOF / 20);
     while world.slots()[0] == 0 {
         assert!(world.now < secs(20), "it never serves");
@@ -171,20 +178,32 @@ fn burst_at_a_return(gateways_with_a_backlog: usize) {
     (world.rate, world.patience) = (10_000, Some(secs(30)));
     world.run(secs(1) / 2);
     world.rate = 0;
+    world.set_fault(0, Fault::None);
     world.run(secs(31));
     let (promised, expired) = (world.promised.len(), world.expired);
     assert_eq!(expired, 0, "promised payments expired, of {promised}");
+    assert!(promised == 0 || !they_call_late, "{promised} were promised");
     let is_proved = |job: &u64| world.waits[*job as usize].1.is_some();
     assert!(world.promised.iter().all(is_proved));
+    (world.rate, world.patience) = (100, Some(secs(600)));
+    world.run(secs(1));
+    assert!(
+        world.promised.len() > promised + 90,
+        "promises never resume"
+    );
 }
 
 #[test]
 fn a_returning_dispatcher_promises_no_slot_that_its_backlog_will_need() {
-    burst_at_a_return(GATEWAYS);
+    burst_at_a_return(GATEWAYS, false);
 }
 
 #[test]
-#[should_panic(expected = "promised payments expired")]
 fn a_gateway_with_no_backlog_promises_no_slot_that_anothers_will_need() {
-    burst_at_a_return(1);
+    burst_at_a_return(1, false);
+}
+
+#[test]
+fn a_returning_dispatcher_waits_for_a_gateway_that_has_not_reached_it_yet() {
+    burst_at_a_return(1, true);
 }

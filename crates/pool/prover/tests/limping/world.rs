@@ -10,7 +10,7 @@ use tally_dispatch::machine::{self, Config, Dispatcher, testing};
 use tally_pool_link::wire::{self, answer, from_gateway, to_prover};
 use tally_pool_link::{self as link, Command, Event, Job, Lane, Router, Start, Time};
 use tally_protocol::testing::{TestNetwork, opening_fields};
-use tally_protocol::{AccountId, Namespace, Nullifier};
+use tally_protocol::{AccountId, IntentFields, Namespace, Nullifier};
 use tally_prover::slots::{self, Connection, Slots};
 use tally_timing::{PROOF, ZONE_ROUND_TRIP};
 
@@ -24,6 +24,8 @@ const WITNESS_BYTES: usize = 1000;
 const FIRST_GATEWAY_LINK: u64 = 1 << 32;
 /// Claims are numbered from here, and payments below.
 const FIRST_CLAIM: u64 = 1 << 32;
+/// A void's number is its account's plus this.
+const FIRST_VOID: u64 = 1 << 40;
 
 #[derive(Clone, Copy, PartialEq, Debug)]
 pub enum Fault {
@@ -86,6 +88,8 @@ pub struct World {
     /// When each claim was proved, and how often one was refused.
     pub claims_proved: Vec<Time>,
     pub claims_refused: usize,
+    /// When each account's void was proved.
+    pub voids_proved: BTreeMap<u64, Time>,
     /// When a gateway left a dispatcher.
     pub resets: Vec<Time>,
     /// Whether a job may be refused for want of room.
@@ -147,6 +151,7 @@ impl World {
             waits: Vec::new(),
             claims_proved: Vec::new(),
             claims_refused: 0,
+            voids_proved: BTreeMap::new(),
             resets: Vec::new(),
             may_shed: false,
             patience: None,
@@ -230,6 +235,22 @@ impl World {
         }
     }
 
+    /// A payment's account has the payment's number, and its nonce is 1.
+    pub fn void(&mut self, account: u64, nonce: u64) {
+        let mut fields = opening_fields(AccountId(Namespace::Work.hash(&account).0));
+        (fields.nonce, fields.record) = (nonce, vec![0; 100]);
+        let job = Job {
+            time_left: Duration::from_hours(1),
+            ..self.job(FIRST_VOID + account, &fields)
+        };
+        self.routers[account as usize % GATEWAYS].handle_command(self.now, Command::Prove(job));
+    }
+
+    pub fn withdraw(&mut self, payment: u64) {
+        self.routers[payment as usize % GATEWAYS]
+            .handle_command(self.now, Command::Withdraw(payment));
+    }
+
     pub fn queued_claims(&self) -> u64 {
         let queued = |it: &Host| it.machine.figures(self.now).queued.claims;
         self.dispatchers.iter().map(queued).sum()
@@ -287,6 +308,15 @@ impl World {
             self.unquoted.insert(id, self.now + patience);
         }
         let job = Job {
+            ticket,
+            ..self.job(id, &fields)
+        };
+        self.routers[id as usize % self.live_gateways]
+            .handle_command(self.now, Command::Prove(job));
+    }
+
+    fn job(&self, id: u64, fields: &IntentFields) -> Job {
+        Job {
             id,
             intent: fields.encode(&self.network.genesis.network()).unwrap(),
             sealed_witness: [0; WITNESS_BYTES][..].into(),
@@ -295,10 +325,8 @@ impl World {
             time_left: self.patience.unwrap_or(Duration::from_secs(600)),
             waited: Duration::ZERO,
             own_proof: None,
-            ticket,
-        };
-        self.routers[id as usize % self.live_gateways]
-            .handle_command(self.now, Command::Prove(job));
+            ticket: Bytes::new(),
+        }
     }
 
     fn handle_quote(&mut self, gateway: usize, job: u64, longest_wait: Duration) {
@@ -444,6 +472,9 @@ impl World {
                         self.now + PROOF,
                         Happening::Connected(gateway, dispatcher as usize),
                     );
+                }
+                link::Output::Event(Event::Proved { job, .. }) if job >= FIRST_VOID => {
+                    self.voids_proved.insert(job - FIRST_VOID, self.now);
                 }
                 link::Output::Event(Event::Proved { job, .. }) if job >= FIRST_CLAIM => {
                     self.claims_proved.push(self.now)

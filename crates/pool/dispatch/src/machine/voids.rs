@@ -1,0 +1,75 @@
+//! Transactions that move nothing, and whose senders can wait.
+//!
+//! A wallet sends one for each payment that has expired, to make that failure final. After an outage
+//! they all come at once, so they get the slots that payments leave. A cancel looks the same, and is
+//! told apart by the payment that it races: the pool has that, or had it lately with time to spare.
+
+use std::{mem, time::Duration};
+
+use foldhash::HashMap;
+use tally_timing::SLOWEST_ANSWER;
+
+use super::{Applicant, Class, Dispatcher, JobKey, Time};
+
+/// Voids take turns from payments only as far as they must to be proved within this. The rest of a
+/// minute is for the commit, and for the wallet's reads.
+const VOIDS_PROVED_WITHIN: Duration = Duration::from_secs(50);
+/// A payment that has left is remembered for once or twice this long, which outlasts the pause before
+/// a ticket holder's next try.
+const REMEMBERED_FOR: Duration = Duration::from_secs(30);
+const MOST_REMEMBERED: usize = 1 << 20;
+
+/// Payments that were withdrawn or turned away: the nonce and deadline of each account's last.
+#[derive(Default)]
+pub(super) struct Departed {
+    newer: HashMap<u64, (u64, Time)>,
+    older: HashMap<u64, (u64, Time)>,
+    newer_since: Time,
+}
+
+impl Departed {
+    pub fn insert(&mut self, applicant: Applicant, deadline: Time) {
+        if applicant.class == Class::Payment && self.newer.len() < MOST_REMEMBERED {
+            (self.newer).insert(applicant.account, (applicant.nonce, deadline));
+        }
+    }
+
+    pub fn forget_old(&mut self, now: Time) {
+        if now >= self.newer_since + REMEMBERED_FOR {
+            (self.older, self.newer_since) = (mem::take(&mut self.newer), now);
+        }
+    }
+
+    fn get(&self, account: u64) -> Option<(u64, Time)> {
+        (self.newer.get(&account).or(self.older.get(&account))).copied()
+    }
+}
+
+impl Dispatcher {
+    /// Whether this void would stop a payment that has time left to commit.
+    pub(super) fn cancels_a_live_payment(&self, now: Time, void: Applicant) -> bool {
+        let queued = self
+            .shares
+            .keys_of(void.account)
+            .map(|key| &self.jobs[&key]);
+        let payments = queued.filter(|it| it.applicant.class == Class::Payment);
+        (payments.map(|it| (it.applicant.nonce, it.deadline)))
+            .chain(self.departed.get(void.account))
+            .any(|(nonce, deadline)| nonce >= void.nonce && deadline > now + SLOWEST_ANSWER)
+    }
+
+    /// The void that takes the turn of a payment, if one should.
+    pub(super) fn next_void(&self, now: Time) -> Option<JobKey> {
+        let (key, queued) = (self.queue.next(Class::Void)?, self.queue.counts());
+        let at_every_other_turn =
+            Duration::from_secs_f64(2.0 * queued.voids as f64 / self.capacity());
+        let is_due = now + at_every_other_turn >= self.jobs[&key].asked + VOIDS_PROVED_WITHIN;
+        // No payment's quote counts the voids, so beside promised ones they get no more than claims do.
+        let payments_between = match self.can_spare_a_turn(now) {
+            true => 1,
+            false => self.config.claim_every,
+        };
+        let has_waited = self.queue.payments_since_void() >= payments_between;
+        (queued.payments == 0 || (is_due && has_waited)).then_some(key)
+    }
+}
