@@ -238,7 +238,7 @@ def time_python(watch: Stopwatch, notes: int) -> None:
     shop = Wallet.create("python shop", Path("net/client.json").read_text(), new_phrase())
     to = shop.address()
     rows = [Payment(key=f"row {n}", to=to, amount=1) for n in range(notes)]
-    watch.time(f"pay_many from Python, {notes}", lambda: wallet.pay_many(rows))
+    watch.time(f"pay_each from Python, {notes}", lambda: wallet.pay_each(rows))
     watch.time(f"claim from Python, {notes}", shop.claim)
     assert shop.balance().balance == notes
     watch.time(f"history from Python, {notes}", shop.history)

@@ -220,9 +220,7 @@ pub async fn report_loss(open: &OpenWallet) -> Option<Loss> {
     const NAMED: usize = 20;
     let loss = open.take_news_of_loss().await.ok()??;
     let lost = &loss.payments;
-    eprintln!(
-        "The network was restored from a backup, and has lost blocks that this wallet had seen."
-    );
+    eprintln!("The network was restored from a backup, and has lost blocks.");
     eprintln!(
         "This account's payments that were lost with them: {}",
         lost.len()
@@ -261,6 +259,12 @@ pub async fn report_loss(open: &OpenWallet) -> Option<Loss> {
         }
     };
     name(unvoided, &loss.unvoided);
+    if let count @ 1.. = loss.withdrawn.len() {
+        eprintln!(
+            "Unfinished payments that the wallet sends no more unless you repeat them, since a cancel may have been lost: {count} {:?}",
+            &loss.withdrawn[..count.min(NAMED)]
+        );
+    }
     Some(loss)
 }
 

@@ -3,6 +3,7 @@ use std::{
     sync::Arc,
 };
 
+use futures::future::join_all;
 use tally_wallet::{
     Action, Balance, Book, Connection, Event, Key, OpenWallet, PaymentProof, PaymentRequest,
     Refund, Seed, Terms,
@@ -243,12 +244,28 @@ impl Wallet {
         wait(open.look_up(&paid)).map(Into::into)
     }
 
-    /// Pays all of them, or none if one is not valid or the money is short. Only a race, such as
-    /// with another device, can end in `Partial`. After `Unknown`, repeat the list to finish it.
+    /// Pays up to 1,024 in one transaction, or none if one is not valid or the money is short. Only
+    /// a key that was paid apart from the list leads to `Partial`. After `Unknown`, repeat the list.
     fn pay_many(&self, payments: Vec<Payment>) -> Result<Vec<Commit>> {
         let genesis = self.0.get()?.genesis();
         let orders = payments.into_iter().map(|it| it.into_order(genesis));
         wait(self.0.get()?.order_all(orders.collect::<Result<_>>()?)).map(each)
+    }
+
+    /// Pays any number in their order, each by itself. If one is not paid, it raises that one's
+    /// error once all have ended, and `pay` tells what became of each. After `Unknown`, repeat the list.
+    fn pay_each(&self, payments: Vec<Payment>) -> Result<Vec<Commit>> {
+        let open = self.0.get()?;
+        let order = |payment: Payment| {
+            let (key, action) = payment.into_order(open.genesis())?;
+            Ok((Terms::default(), key, action))
+        };
+        let orders = payments.into_iter().map(order).collect::<Result<_>>()?;
+        wait(async {
+            let outcomes = join_all(open.order_each(orders).await).await;
+            outcomes.into_iter().collect()
+        })
+        .map(each)
     }
 
     fn claim(&self) -> Result<Claimed> {

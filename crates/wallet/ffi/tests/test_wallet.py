@@ -126,6 +126,19 @@ def test_pay_many_with_too_little_money_pays_none(tmp_path: Path) -> None:
     assert shop.sync().unclaimed == 900
 
 
+def test_a_list_that_no_transaction_holds_is_paid_only_by_pay_each(tmp_path: Path) -> None:
+    payer = funded(tmp_path / "payer", new_phrase())
+    subprocess.run([os.environ["TALLY"], "wallet", "pay", payer.address(), "25"], check=True)
+    shop = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase())
+    payments = [Payment(key=str(n), to=shop.address(), amount=1) for n in range(1026)]
+    with pytest.raises(WalletError.Invalid, match="holds 1024 payments"):
+        payer.pay_many(payments[:1025])
+    assert [commit.repeat for commit in payer.pay_each(payments[:1025])] == [False] * 1025
+    with pytest.raises(WalletError.Failed, match='"1025"'):
+        payer.pay_each(payments[1023:])
+    assert shop.sync().unclaimed == 1025
+
+
 def test_calls_that_overlap_count_a_note_once(tmp_path: Path) -> None:
     shop = funded(tmp_path / "shop", new_phrase())
     with ThreadPoolExecutor(4) as threads:

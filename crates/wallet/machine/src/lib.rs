@@ -6,15 +6,20 @@ mod order;
 mod payment_proof;
 mod record;
 mod request;
+mod subject;
 
 pub use keys::{Generation, Keys, PhraseError, Seed, new_phrase};
 pub use machine::{
-    BlockMark, CallId, Change, DeviceJob, Done, Event, Exposure, HeldNote, Limit, List, OpenOrder,
-    Output, Progress, ProgressV1, Proving, Saved, Settled, Wallet, is_unsound,
+    BlockMark, CallId, Change, CheckedHistory, DeviceJob, Done, Event, Exposure, HeldNote, Limit,
+    List, OpenOrder, Output, Precondition, Progress, ProgressV1, Proving, Saved, Settled, TryId,
+    TryStart, Wallet, is_unsound,
 };
 pub use order::{
     Action, Failure, Key, MAX_KEY_BYTES, MAX_ORDERS, Order, OrderError, Payment, Time,
 };
 pub use payment_proof::{Delivery, PaymentProof, ProofError, ProvedPayment};
-pub use record::{Recorded, TYPICAL_RECORD_BYTES};
+pub use record::{Recorded, TYPICAL_RECORD_BYTES, Writer};
 pub use request::{PaymentRequest, RequestError};
+pub use subject::{
+    Subject, folded, may_be_cut, payout_of, refund_prefix, request_of, split_row_key,
+};

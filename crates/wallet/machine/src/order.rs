@@ -160,6 +160,13 @@ impl Action {
         }
     }
 
+    pub fn payment(&self) -> Option<&Payment> {
+        match self {
+            Self::Pay(payment) => Some(payment),
+            _ => None,
+        }
+    }
+
     /// What it takes from the balance.
     pub fn cost(&self) -> u64 {
         match self {
@@ -224,7 +231,7 @@ pub enum Failure {
     #[error("it was cancelled, or has failed, on another device")]
     Voided,
     /// See `Wallet::withdraw`. It is no final answer.
-    #[error("it was stopped, to be checked against what another device has paid")]
+    #[error("it was stopped, since the history that it was checked against has changed")]
     Withdrawn,
     /// No final answer either: such an account can make no transaction, and so void no key.
     #[error("the account has never had money")]

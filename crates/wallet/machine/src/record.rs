@@ -79,6 +79,23 @@ pub(crate) fn take_voids(orders: &mut Vec<Done>, rotated: bool) -> Vec<Key> {
     voids.map(|it| it.key).collect()
 }
 
+/// The release of the wallet that wrote a record. Every device of the account reads the same.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Writer {
+    /// 0.4.0 or earlier, whose nonces are all random.
+    Earlier,
+    /// 0.5.0 or later, whose nonces end in a check.
+    Current,
+}
+
+/// The check covers the account's nonce, so all 96 bits keep two transactions' nonces apart.
+pub(crate) fn record_nonce(keys: &Keys, account_nonce: u64, random: [u8; 8]) -> RecordNonce {
+    let checked = [random, account_nonce.to_le_bytes()].concat();
+    let mut nonce: RecordNonce = leading(derive(&keys.record_secret(0), "nonce", &checked));
+    nonce[..random.len()].copy_from_slice(&random);
+    nonce
+}
+
 /// The secrets of one transaction, which its record's key and random nonce fix.
 pub(crate) struct Envelope {
     pub generation: Generation,
@@ -116,6 +133,14 @@ impl Envelope {
         key.seal_in_place_append_tag(nonce, Aad::empty(), &mut buffer)
             .expect("a record is far below the cipher's limit");
         [&self.nonce[..], &buffer].concat()
+    }
+
+    pub fn writer(&self, keys: &Keys, account_nonce: u64) -> Writer {
+        let random = *self.nonce.first_chunk().expect("a nonce is longer");
+        match self.nonce == record_nonce(keys, account_nonce, random) {
+            true => Writer::Current,
+            false => Writer::Earlier,
+        }
     }
 
     pub fn salt(&self) -> Salt {

@@ -4,7 +4,7 @@ use std::{sync::mpsc, time::Duration};
 
 use futures::{future::join_all, poll};
 use tally_kernel::Address;
-use tally_protocol::SealingKey;
+use tally_protocol::{MAX_NOTES, SealingKey};
 use tally_wallet::{Action, Error, Key, OpenWallet, Options, Payment, Status, Terms};
 
 use super::{Person, Town};
@@ -108,11 +108,11 @@ async fn a_list_is_checked_again_when_the_network_has_lost_its_money() {
 }
 
 #[tokio::test]
-async fn a_list_with_an_unfinished_payment_keeps_its_money_from_a_later_call() {
+async fn a_list_takes_in_no_unfinished_payment_and_keeps_its_money_from_a_later_call() {
     let (town, issuer) = Town::start().await;
     let ann = town.funded(&issuer, "ann", 100).await;
-    let [goods, delivery, lunch] =
-        [("goods", 30), ("delivery", 50), ("lunch", 60)].map(|it| order(it.0, &issuer, it.1));
+    let orders = [("goods", 30), ("delivery", 40), ("tip", 10), ("lunch", 60)];
+    let [goods, delivery, tip, lunch] = orders.map(|it| order(it.0, &issuer, it.1));
     town.stop_proving();
     let patient = Options {
         patience: Duration::from_secs(120),
@@ -123,14 +123,45 @@ async fn a_list_with_an_unfinished_payment_keeps_its_money_from_a_later_call() {
         .place(vec![goods.clone()], Terms::default())
         .await
         .unwrap();
+    let mixed = wallet.order_all(vec![goods, delivery.clone()]).await;
+    assert!(
+        mixed
+            .unwrap_err()
+            .to_string()
+            .contains("\"goods\" is under way")
+    );
     let later = async {
         let is_kept = async || (wallet.balance().await.unwrap().set_aside == 80).then_some(());
         eventually("the list's money is set aside", is_kept).await;
         tokio::join!(wallet.order(lunch.0, lunch.1), town.start_proving()).0
     };
-    let (list, later) = tokio::join!(wallet.order_all(vec![goods, delivery]), later);
-    assert_eq!(list.unwrap().len(), 2);
+    let list = || wallet.order_all(vec![delivery.clone(), tip.clone()]);
+    let (first, repeat, later) = tokio::join!(list(), list(), later);
+    let commits = [first.unwrap(), repeat.unwrap()].concat();
+    assert!(
+        commits
+            .iter()
+            .all(|it| it.transaction == commits[0].transaction)
+    );
     assert_eq!(later.unwrap_err().code(), "overdraft");
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_list_that_no_transaction_holds_is_refused() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let mut list = Vec::from_iter((0..=MAX_NOTES).map(|n| order(&n.to_string(), &shop, 1)));
+    let wallet = issuer.open().await;
+    let refused = wallet.order_all(list.clone()).await;
+    assert_eq!(refused.unwrap_err().code(), "invalid");
+    list.pop();
+    let commits = wallet.order_all(list).await.unwrap();
+    assert!(
+        commits
+            .iter()
+            .all(|it| !it.repeat && it.nonce == commits[0].nonce)
+    );
     town.network.finish().await;
 }
 

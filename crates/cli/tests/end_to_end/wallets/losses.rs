@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use tally_node::Role;
-use tally_wallet::{Event, Key, OpenWallet, Options};
+use tally_wallet::{Action, Event, Key, OpenWallet, Options, Payment, Terms};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, BufReader},
     net::TcpListener,
@@ -363,7 +363,44 @@ async fn money_sent_to_a_lost_rotations_address_shows_at_once_on_a_restored_wall
     assert_eq!(new.money().await, [1000, 50, 0], "the note is not seen");
 }
 
-/// A known issue: only the phone's file knows of the failure.
+#[tokio::test]
+async fn an_unfinished_payment_whose_cancel_was_lost_is_withdrawn_and_named() {
+    let (town, issuer) = Town::start().await;
+    let (phone, landlord) = (
+        town.funded(&issuer, "phone", 700).await,
+        town.person("landlord").await,
+    );
+    let tablet = town.restore("tablet", &phone).await;
+    town.back_up().await;
+    town.stop_proving();
+    let (rent, to) = (Key::new("rent").unwrap(), landlord.address.parse().unwrap());
+    let patient = Options {
+        give_up_after: 30 * PATIENCE,
+        ..Options::default()
+    };
+    for device in [&tablet, &phone] {
+        let open = OpenWallet::open(&device.file, patient.clone())
+            .await
+            .unwrap();
+        // A recent header gives the order a deadline, so that it goes on unasked.
+        open.sync().await.unwrap();
+        let order = (rent.clone(), Action::Pay(Payment::new(to, 300)));
+        open.place(vec![order], Terms::default()).await.unwrap();
+        open.sync().await.unwrap();
+        open.close().await;
+    }
+    town.drop_jobs().await;
+    town.start_proving().await;
+    phone.json(&["cancel", "rent"]).await;
+    town.lose_every_disk().await;
+
+    let told = String::from_utf8(tablet.run(&["balance"]).await.0.stderr).unwrap();
+    tablet.pay(&issuer, 1, &[]).await;
+    assert_eq!(landlord.money().await, [0, 0, 0]);
+    assert!(told.contains("may have been lost: 1 [\"rent\"]"), "{told}");
+}
+
+/// A limit: only the phone's file knows of the failure.
 #[tokio::test]
 #[should_panic(expected = "the failed key is paid")]
 async fn a_key_whose_void_was_lost_is_paid_by_no_device() {

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Action, Key, Order,
-    record::{Envelope, Record, VOID_ROOM, listed_bytes},
+    record::{Envelope, Record, VOID_ROOM, listed_bytes, record_nonce},
 };
 
 /// A reclaim moment counts from the attempt's deadline, since it can commit that late. So that the
@@ -140,7 +140,8 @@ impl Step<'_> {
             .core
             .next_generation()
             .filter(|_| plan.goal == Goal::Rotation);
-        let envelope = Envelope::new(keys, rotated.unwrap_or(generation), rng.random());
+        let nonce = record_nonce(keys, old.nonce + 1, rng.random());
+        let envelope = Envelope::new(keys, rotated.unwrap_or(generation), nonce);
         let mut draft = Draft::new(keys.account(), old, envelope.salt(), plan.deadline_ms);
         let mut record = Record::default();
         if let Some(Inputs { paths, positions }) = &plan.inputs {

@@ -47,7 +47,8 @@ impl Step<'_> {
     }
 
     fn proof_time(&self) -> Option<Duration> {
-        let (time, chain) = (self.core.proof_time?, &self.work.chain);
+        let time = Duration::from_millis(self.core.proof_ms?.into());
+        let chain = &self.work.chain;
         (!chain.device_refused).then_some(time.max(chain.slowest_proof))
     }
 

@@ -1,25 +1,18 @@
-//! Lists of orders that are carried out whole or not at all.
-//!
-//! None of a list is built until the account holds the money for all of it, and its payments share a
-//! transaction if they fit in one. The ledger commits each transaction by itself, so a longer list
-//! can be left half paid. Its other keys are then never voided, and its caller can finish it.
+//! Lists of payments that are made whole or not at all, since they share one transaction.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::MAX_NOTES;
 
-use super::{
-    Core, Wallet,
-    orders::{Pending, Stage, Voiding},
-    work::Work,
-};
+use super::{Core, Limit, OpenOrder, Wallet, orders::Pending, work::Work};
 use crate::{Failure, Key};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct List {
     /// No other unfinished list has it.
     pub id: u64,
-    /// How many keys it has, with those that are paid or were given before it.
+    /// How many keys it has, with those that were paid before it.
     pub size: u64,
 }
 
@@ -27,9 +20,6 @@ pub struct List {
 #[derive(Clone, Default)]
 pub(super) struct Members {
     pub places: BTreeSet<u64>,
-    /// How many of them are in no attempt, and what those cost.
-    pub waiting: usize,
-    waiting_cost: u128,
     cost: u128,
 }
 
@@ -41,24 +31,16 @@ impl Lists {
         self.0.get(&list)
     }
 
-    pub fn add(&mut self, list: List, place: u64, stage: Stage, cost: u64) {
+    pub fn add(&mut self, list: List, place: u64, cost: u64) {
         let members = self.0.entry(list).or_default();
         members.places.insert(place);
         members.cost += u128::from(cost);
-        if stage == Stage::Waiting {
-            members.waiting += 1;
-            members.waiting_cost += u128::from(cost);
-        }
     }
 
-    pub fn remove(&mut self, list: List, place: u64, stage: Stage, cost: u64) {
+    pub fn remove(&mut self, list: List, place: u64, cost: u64) {
         let members = self.0.get_mut(&list).expect("it was added");
         members.places.remove(&place);
         members.cost -= u128::from(cost);
-        if stage == Stage::Waiting {
-            members.waiting -= 1;
-            members.waiting_cost -= u128::from(cost);
-        }
         if members.places.is_empty() {
             self.0.remove(&list);
         }
@@ -66,40 +48,43 @@ impl Lists {
 
     /// What the account must hold before the order is built.
     pub fn needs(&self, pending: &Pending) -> u64 {
-        let cost = match pending.list.and_then(|it| self.get(it)) {
-            Some(members) if pending.stage == Stage::Waiting => members.waiting_cost,
-            Some(members) => members.cost,
-            None => pending.order.action.cost().into(),
-        };
-        cost.try_into().unwrap_or(u64::MAX)
+        match pending.list.and_then(|it| self.get(it)) {
+            Some(members) => members.cost.try_into().unwrap_or(u64::MAX),
+            None => pending.order.action.cost(),
+        }
     }
 }
 
-impl Wallet {
-    /// Makes a list of the `new` orders, which were just given. They are all withdrawn if one is
-    /// stopped or the money is short. At their give-up time they all fail, unless a part of the list
-    /// is paid or was given earlier: then too they are only withdrawn.
-    ///
-    /// So they are if one of the list's `unfinished` orders from earlier is stopped, or the wallet is
-    /// loaded again before those have committed. Orders go first come first served, so no attempt that
-    /// was built until then pays the new ones alone.
-    pub fn tie(&mut self, list: List, unfinished: BTreeSet<Key>, new: BTreeSet<Key>) {
-        let is_stopped = |it: &&Key| self.stopped_by(it).is_some();
-        let stopped = unfinished.iter().find(is_stopped).cloned();
-        let Some(work) = &mut self.work else { return };
-        for key in &new {
-            work.orders.update(key, |it| it.list = Some(list));
+/// The saved lists that cannot go on: one of their orders was stopped, or no transaction holds them.
+pub(super) fn broken(saved: &[OpenOrder]) -> BTreeSet<List> {
+    let (mut sizes, mut broken) = (BTreeMap::<List, usize>::new(), BTreeSet::new());
+    for (list, limit) in saved.iter().filter_map(|it| Some((it.list?, it.limit))) {
+        let size = sizes.entry(list).or_default();
+        *size += 1;
+        if *size > MAX_NOTES || matches!(limit, Limit::Cancelled | Limit::Withdrawn) {
+            broken.insert(list);
         }
-        if !(unfinished.is_empty() || new.is_empty()) {
-            work.orders.tie(unfinished, new);
-            stopped.inspect(|it| work.withdraw_followers(&mut self.core, it));
+    }
+    broken
+}
+
+impl Wallet {
+    /// Makes a list of new payments, which were just given in a row and with one give-up time. They
+    /// are all withdrawn if one is stopped or the money is short. At their give-up time they all
+    /// fail, unless a key of the list was paid apart from it: then too they are only withdrawn.
+    pub fn make_list(&mut self, list: List, keys: &[Key]) {
+        assert!(keys.len() <= MAX_NOTES, "a list is one transaction");
+        let Some(work) = &mut self.work else { return };
+        for key in keys {
+            work.orders.update(key, |it| {
+                assert!(it.sent_in == 0, "an earlier attempt could pay it alone");
+                it.list = Some(list);
+            });
         }
     }
 
-    /// The keys of the unfinished orders that belong to lists.
-    pub fn listed(&self) -> impl Iterator<Item = &Key> {
-        let orders = self.work.iter().flat_map(|work| work.orders.all());
-        orders.filter_map(|it| it.list.and(Some(&it.order.key)))
+    pub fn list_of(&self, key: &Key) -> Option<List> {
+        self.work.as_ref()?.orders.get(key)?.list
     }
 }
 
@@ -115,32 +100,6 @@ impl Work {
                 _ if member == *key => self.doom_alone(core, &member, failure),
                 _ => self.withdraw_alone(core, &member),
             }
-        }
-    }
-
-    /// An order of the list has committed, which may have happened just before the list gave up.
-    /// That transaction has beaten the one that was to void the keys.
-    pub fn keep_keys_of(&mut self, core: &mut Core, list: List) {
-        if self.orders.doomed().next().is_none() {
-            return;
-        }
-        for key in self.orders.members(list) {
-            let gave_up = self.orders.update(&key, |it| {
-                let gave_up = it.stage == Stage::Doomed(Failure::GaveUp) && !it.was_stopped();
-                if gave_up {
-                    (it.stage, it.voiding) = (Stage::Doomed(Failure::Withdrawn), Voiding::Needless);
-                }
-                gave_up
-            });
-            if gave_up == Some(true) {
-                self.withdraw_alone(core, &key);
-            }
-        }
-    }
-
-    pub fn withdraw_followers(&mut self, core: &mut Core, leader: &Key) {
-        for key in self.orders.untie(leader) {
-            self.withdraw(core, &key);
         }
     }
 }

@@ -182,6 +182,13 @@ impl Step<'_> {
             ..
         } = self.core.progress;
         if seen.height == 0 {
+            // Nothing says whether an order is older than the loss.
+            let Progress {
+                state, rereading, ..
+            } = self.core.progress;
+            if header.restored_ms > 0 && state.is_none() && !rereading {
+                self.withdraw_after_loss();
+            }
             return Ok(());
         }
         let by_height = header.height.cmp(&seen.height);
@@ -194,7 +201,11 @@ impl Step<'_> {
                 Err(self.start_over())
             }
             Ordering::Greater => {
-                self.work.checks.restored_ms = header.restored_ms;
+                if mem::replace(&mut self.work.checks.restored_ms, header.restored_ms)
+                    < header.restored_ms
+                {
+                    self.withdraw_after_loss();
+                }
                 self.work.checks.add(seen);
                 self.work.checks.add(notes_block);
                 let why = "the network was restored, and the wallet is checking what it holds";
@@ -208,11 +219,12 @@ impl Step<'_> {
         }
     }
 
-    /// Forgets all that it has read. Unfinished orders go on.
+    /// Forgets all that it has read, and withdraws the unfinished orders.
     ///
     /// The refusal is for the answer that showed the loss.
     pub fn start_over(&mut self) -> Refusal {
         self.drop_attempts(0);
+        self.withdraw_after_loss();
         if !self.core.is_alone {
             // The void that stopped one may be gone.
             (self.work.orders).owe_voids(|it| it.limit == Limit::Cancelled);

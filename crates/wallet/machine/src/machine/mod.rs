@@ -3,13 +3,15 @@
 //! After any input, call [`Wallet::poll_output`] until it gives `None`, and again at
 //! [`Wallet::wake_at`]. Nothing is built before that poll, so orders given together travel together.
 //!
-//! Three rules keep an order from committing twice, or after it was reported failed:
+//! Four rules keep an order from committing twice, or after it was reported failed:
 //! - Along any branch of attempts a key appears at most once. The wallet builds only on its own
 //!   attempts, or on a state whose records it has all read, which ends the orders in them.
 //! - An order fails only on a checked account proof that shows no unread transaction, when no
 //!   branch that holds it can commit. A server's "never" only sends the wallet to look.
 //! - Another device may hold the same key, so a transaction voids it before the order fails. A void
 //!   ends only the tries that came before it, so each cancel makes its own.
+//! - An order is withdrawn once the history that it was checked against has changed: see
+//!   [`Precondition`].
 //!
 //! `docs/wallet-rules.md` has them all, and `tests/rules` searches a model of them.
 
@@ -29,14 +31,16 @@ mod notes;
 mod orders;
 mod paths;
 mod plan;
+mod precondition;
 mod saved;
 mod settle;
 mod stops;
+mod tries;
 mod types;
 mod verdicts;
 mod work;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::CryptoRng;
@@ -49,9 +53,17 @@ use self::{
     chain::EARLIER_RUN,
     notes::Notes,
     orders::{Pending, Stage, Voiding},
+    precondition::Watched,
     work::{Step, Work},
 };
-pub use self::{lists::List, saved::*, types::*, work::is_unsound};
+pub use self::{
+    lists::List,
+    precondition::{CheckedHistory, Precondition},
+    saved::*,
+    tries::{TryId, TryStart},
+    types::*,
+    work::is_unsound,
+};
 use crate::{Failure, Generation, Key, Keys, MAX_ORDERS, Order, OrderError, Seed, Time};
 
 /// One device's view of one account. It holds no history: see [`Wallet::order`].
@@ -67,13 +79,14 @@ struct Core {
     keys: Keys,
     progress: Progress,
     notes: Notes,
+    watched: Option<Box<Watched>>,
     /// The newest header since the wallet was loaded, and when it last came.
     tip: Option<CheckedHeader>,
     tip_at: Time,
     /// How far that header set the reckoning of the chain clock back. It may be so old.
     tip_set_back_ms: u64,
     /// How long the device takes over a proof, if it can make one.
-    proof_time: Option<Time>,
+    proof_ms: Option<u32>,
     always_proves: bool,
     is_alone: bool,
     next_call: CallId,
@@ -86,10 +99,11 @@ impl Wallet {
             keys,
             progress: Progress::default(),
             notes: Notes::default(),
+            watched: None,
             tip: None,
             tip_at: Time::ZERO,
             tip_set_back_ms: 0,
-            proof_time: None,
+            proof_ms: None,
             always_proves: false,
             is_alone: false,
             next_call: 1,
@@ -124,12 +138,11 @@ impl Wallet {
             // An attempt from before the restart may have committed since.
             work.mark_stale(core);
         }
-        let is_stopped = |it: &&OpenOrder| matches!(it.limit, Limit::Cancelled | Limit::Withdrawn);
-        let stopped_lists = saved.orders.iter().filter(is_stopped);
-        let stopped_lists = BTreeSet::from_iter(stopped_lists.filter_map(|it| it.list));
+        let broken_lists = lists::broken(&saved.orders);
         for OpenOrder { order, limit, list } in saved.orders {
-            let is_left_over = list.is_some_and(|it| stopped_lists.contains(&it));
-            let limit = match is_left_over && limit != Limit::Cancelled {
+            let is_withdrawn =
+                core.progress.rereading || list.is_some_and(|it| broken_lists.contains(&it));
+            let limit = match is_withdrawn && limit != Limit::Cancelled {
                 true => Limit::Withdrawn,
                 false => limit,
             };
@@ -146,6 +159,7 @@ impl Wallet {
             work.orders.push(Pending {
                 limit,
                 list,
+                precondition: Precondition::RESUMED,
                 latest_ms,
                 stage,
                 exposure: core.progress.exposure,
@@ -240,10 +254,10 @@ impl Wallet {
     }
 
     pub fn set_proving(&mut self, proving: Proving) {
-        (self.core.proof_time, self.core.always_proves) = match proving {
+        (self.core.proof_ms, self.core.always_proves) = match proving {
             Proving::Pool => (None, false),
-            Proving::Either(time) => (Some(time), false),
-            Proving::Device(time) => (Some(time), true),
+            Proving::Either(time) => (Some(calls::millis(time)), false),
+            Proving::Device(time) => (Some(calls::millis(time)), true),
         };
     }
 
@@ -255,6 +269,17 @@ impl Wallet {
     /// one, nor a failed or voided one unless its user asks for a new try: remembering those is the
     /// store's job. A key that has ended in a transaction which is yet to be read is safe.
     pub fn order(&mut self, keyring: &Keyring, order: Order) -> Result<(), OrderError> {
+        self.order_if(keyring, order, Precondition::default())
+    }
+
+    /// Like [`order`](Self::order), for one that the caller has checked against all that the wallet
+    /// has read. It ends as [`Failure::Withdrawn`] if it must be checked again.
+    pub fn order_if(
+        &mut self,
+        keyring: &Keyring,
+        order: Order,
+        precondition: Precondition,
+    ) -> Result<(), OrderError> {
         order.action.check(keyring, &self.account())?;
         let (orders, key) = (
             &mut self.work.get_or_insert_default().orders,
@@ -262,6 +287,7 @@ impl Wallet {
         );
         let voiding = self.core.voiding();
         orders.update(&key, |known| {
+            known.precondition = known.precondition.and(precondition);
             if known.voiding == Voiding::Needless && !known.was_stopped() {
                 known.voiding = voiding;
             }
@@ -274,14 +300,17 @@ impl Wallet {
                 return Err(OrderError::KeyReused(key));
             }
             Some(known) if known.stage != Stage::Dormant => return Ok(()),
-            Some(_) => {
-                orders.update(&key, |known| {
-                    known.order.give_up_at = known.order.give_up_at.min(order.give_up_at);
-                    known.stage = Stage::Waiting;
-                });
+            Some(known) => {
+                let members = known.list.map(|list| orders.members(list));
+                for key in members.unwrap_or_else(|| vec![key.clone()]) {
+                    orders.wake(key, order.give_up_at);
+                }
             }
             None if orders.len() >= MAX_ORDERS => return Err(OrderError::TooManyOrders),
-            None => orders.push(Pending::new(order, self.core.next_call, voiding)),
+            None => orders.push(Pending {
+                precondition,
+                ..Pending::new(order, self.core.next_call, voiding)
+            }),
         }
         orders.unsaved.push(key.clone());
         orders.unmeasured.push(key);

@@ -5,8 +5,8 @@ use std::{
     mem,
 };
 
-use super::{CallId, Exposure, Limit, List, OpenOrder, chain::Serial, lists::Lists};
-use crate::{Action, Failure, Key, Order, Time};
+use super::{CallId, Exposure, Limit, List, OpenOrder, Precondition, chain::Serial, lists::Lists};
+use crate::{Action, Failure, Key, Order, Subject, Time};
 
 /// The places before this one are for the voids that go first.
 const AFTER_THE_FRONT: u64 = 1 << 63;
@@ -45,6 +45,7 @@ pub(super) struct Pending {
     pub order: Order,
     pub limit: Limit,
     pub list: Option<List>,
+    pub precondition: Precondition,
     /// No attempt gets a later deadline. It comes from an earlier run, whose clock is gone.
     pub latest_ms: u64,
     pub stage: Stage,
@@ -74,6 +75,7 @@ impl Pending {
             order,
             limit: Limit::Unmeasured,
             list: None,
+            precondition: Precondition::default(),
             latest_ms: u64::MAX,
             stage: Stage::Waiting,
             voiding,
@@ -103,6 +105,21 @@ impl Pending {
         matches!(self.limit, Limit::Cancelled | Limit::Withdrawn)
     }
 
+    fn to_open(&self) -> OpenOrder {
+        OpenOrder {
+            order: self.order.clone(),
+            limit: self.limit,
+            list: self.list,
+        }
+    }
+
+    fn subjects(&self) -> Vec<Subject> {
+        match self.is_bare {
+            true => Vec::new(),
+            false => self.precondition.subjects(&self.order),
+        }
+    }
+
     /// What decides the sets that it is in.
     fn listing(&self) -> Listing {
         let share = self.list.map(|list| (list, self.order.action.cost()));
@@ -117,13 +134,6 @@ impl Exposure {
     }
 }
 
-/// Orders that are to be carried out only if earlier ones are.
-#[derive(Clone)]
-struct Tie {
-    leaders: BTreeSet<Key>,
-    followers: BTreeSet<Key>,
-}
-
 /// Orders stand under their place in line. The sets only find them.
 #[derive(Clone, Default)]
 pub(super) struct Orders {
@@ -136,7 +146,7 @@ pub(super) struct Orders {
     /// Of those that are not doomed.
     give_up_times: BTreeSet<(Time, u64)>,
     arrivals: u64,
-    ties: Vec<Tie>,
+    subjects: BTreeSet<(Subject, u64)>,
     pub lists: Lists,
     /// Those that the store lacks, or has another limit for.
     pub unsaved: Vec<Key>,
@@ -173,25 +183,13 @@ impl Orders {
             .into_iter()
             .map(|it| &self.all[it])
             .filter(|it| !it.is_bare)
-            .map(|it| self.to_open(it))
+            .map(Pending::to_open)
             .collect()
     }
 
     /// All of them, as the store is to have them.
     pub fn open(&self) -> impl Iterator<Item = OpenOrder> {
-        self.all().map(|it| self.to_open(it))
-    }
-
-    /// A later run knows of no tie, so it must not go on with a follower.
-    fn to_open(&self, pending: &Pending) -> OpenOrder {
-        let order = pending.order.clone();
-        let follows = self.ties.iter().any(|it| it.followers.contains(&order.key));
-        let limit = match follows && !pending.was_stopped() {
-            true => Limit::Withdrawn,
-            false => pending.limit,
-        };
-        let list = pending.list;
-        OpenOrder { order, limit, list }
+        self.all().map(Pending::to_open)
     }
 
     /// In their order of arrival.
@@ -200,14 +198,25 @@ impl Orders {
         places.map(|it| self.all[it].order.key.clone()).collect()
     }
 
-    pub fn tie(&mut self, leaders: BTreeSet<Key>, followers: BTreeSet<Key>) {
-        self.ties.push(Tie { leaders, followers });
+    pub fn have_subjects(&self) -> bool {
+        !self.subjects.is_empty()
     }
 
-    /// Gives the orders that followed `leader`.
-    pub fn untie(&mut self, leader: &Key) -> Vec<Key> {
-        let ties = self.ties.extract_if(.., |it| it.leaders.contains(leader));
-        ties.flat_map(|it| it.followers).collect()
+    pub fn about(&self, subject: &Subject) -> impl Iterator<Item = &Order> + use<'_> {
+        let places = (subject.clone(), 0)..=(subject.clone(), u64::MAX);
+        self.subjects
+            .range(places)
+            .map(|(_, place)| &self.all[place].order)
+    }
+
+    /// A dormant order has been given again.
+    pub fn wake(&mut self, key: Key, give_up_at: Time) {
+        self.update(&key, |it| {
+            it.order.give_up_at = it.order.give_up_at.min(give_up_at);
+            it.stage = Stage::Waiting;
+        });
+        self.unsaved.push(key.clone());
+        self.unmeasured.push(key);
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = &Pending> {
@@ -241,6 +250,8 @@ impl Orders {
         self.arrivals += 1;
         self.places.insert(pending.order.key.clone(), place);
         self.list(place, pending.listing());
+        self.subjects
+            .extend(pending.subjects().into_iter().map(|it| (it, place)));
         self.all.insert(place, pending);
     }
 
@@ -248,7 +259,15 @@ impl Orders {
         let place = *self.places.get(key)?;
         let pending = self.all.get_mut(&place)?;
         let before = pending.listing();
+        let (precondition, was_bare) = (pending.precondition, pending.is_bare);
         let result = change(pending);
+        if (precondition, was_bare) != (pending.precondition, pending.is_bare) {
+            for subject in precondition.subjects(&pending.order) {
+                self.subjects.remove(&(subject, place));
+            }
+            self.subjects
+                .extend(pending.subjects().into_iter().map(|it| (it, place)));
+        }
         let after = pending.listing();
         if after != before {
             self.unlist(place, before);
@@ -271,12 +290,9 @@ impl Orders {
         let place = self.places.remove(key)?;
         let pending = self.all.remove(&place)?;
         self.unlist(place, pending.listing());
-        for tie in &mut self.ties {
-            tie.leaders.remove(key);
-            tie.followers.remove(key);
+        for subject in pending.subjects() {
+            self.subjects.remove(&(subject, place));
         }
-        let freed = self.ties.extract_if(.., |it| it.leaders.is_empty());
-        self.unsaved.extend(freed.flat_map(|it| it.followers));
         Some(pending)
     }
 
@@ -300,7 +316,7 @@ impl Orders {
 
     fn list(&mut self, place: u64, (stage, voiding, give_up_at, share): Listing) {
         if let Some((list, cost)) = share {
-            self.lists.add(list, place, stage, cost);
+            self.lists.add(list, place, cost);
         }
         if matches!(stage, Stage::Doomed(_)) {
             self.doomed.insert(place);
@@ -314,9 +330,9 @@ impl Orders {
         }
     }
 
-    fn unlist(&mut self, place: u64, (stage, _, give_up_at, share): Listing) {
+    fn unlist(&mut self, place: u64, (.., give_up_at, share): Listing) {
         if let Some((list, cost)) = share {
-            self.lists.remove(list, place, stage, cost);
+            self.lists.remove(list, place, cost);
         }
         self.give_up_times.remove(&(give_up_at, place));
         self.waiting.remove(&place);

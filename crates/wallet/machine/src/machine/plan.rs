@@ -89,8 +89,8 @@ impl Step<'_> {
         self.chain_ms(give_up_at).min(pending.latest_ms)
     }
 
-    /// The run of payments at the front, or one order of another kind. A list that fits in a
-    /// transaction waits for the next, rather than be split.
+    /// The run of payments at the front, or one order of another kind. A list that has no room
+    /// waits for the next transaction.
     fn front_run(&self) -> impl Iterator<Item = &Pending> {
         let is_payment = |it: &&Pending| matches!(it.order.action, Action::Pay(_));
         let first = self.work.orders.waiting().next();
@@ -101,10 +101,8 @@ impl Step<'_> {
         let run = run.take_while(move |(before, it)| {
             let begins = mem::replace(&mut last_list, it.list) != it.list;
             let list = it.list.and_then(|it| orders.lists.get(it));
-            let size = list.filter(|_| begins).map_or(1, |it| it.waiting);
-            (size > MAX_NOTES || before + size <= MAX_NOTES)
-                && (most == 1 || is_payment(it))
-                && it.latest_ms > seen_ms
+            let size = list.filter(|_| begins).map_or(1, |it| it.places.len());
+            before + size <= MAX_NOTES && (most == 1 || is_payment(it)) && it.latest_ms > seen_ms
         });
         run.map(|(_, pending)| pending)
     }

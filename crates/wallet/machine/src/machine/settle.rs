@@ -1,6 +1,6 @@
 //! Moves the wallet past a committed transaction, whichever device made it.
 
-use std::{collections::BTreeSet, iter, sync::Arc};
+use std::{iter, sync::Arc};
 
 use tally_api::{CommittedTransaction, Refusal};
 use tally_kernel::AccountState;
@@ -126,6 +126,7 @@ impl Step<'_> {
         let voided = take_voids(&mut orders, rotated);
         self.hold_reclaimable(&opened, &orders);
         let settled = Arc::new(Settled {
+            writer: opened.envelope.writer(&self.core.keys, state.nonce),
             intent: opened.intent,
             receipt: opened.receipt,
             orders,
@@ -138,7 +139,13 @@ impl Step<'_> {
         if state.nonce == 1 {
             self.resume_voiding();
         }
+        let outdated = self.outdated_by(&settled);
         self.end_orders(&settled, serial);
+        for key in outdated {
+            self.work.withdraw(self.core, &key);
+        }
+        let clock_ms = self.genesis().clock_at(settled.receipt.header());
+        self.core.show_voids_to_tries(&settled, clock_ms);
         self.consume_notes(&settled);
         self.narrow_exposure();
         self.save_progress();
@@ -148,23 +155,15 @@ impl Step<'_> {
 
     fn end_orders(&mut self, settled: &Arc<Settled>, own: Option<Serial>) {
         let mut commitments = settled.intent.outputs().map(|output| output.commitment);
-        let mut begun = BTreeSet::new();
         for done in &settled.orders {
             let note = done.note.as_ref().and_then(|_| commitments.next());
             let known = self.work.orders.get(&done.key);
             if known.is_some_and(|it| !it.is_bare && it.order.action != done.action) {
                 self.doom(&done.key, Failure::KeyReused);
             }
-            let Some(Pending {
-                order,
-                is_bare,
-                list,
-                ..
-            }) = self.work.orders.remove(&done.key)
-            else {
+            let Some(Pending { order, is_bare, .. }) = self.work.orders.remove(&done.key) else {
                 continue;
             };
-            begun.extend(list);
             self.tell(if is_bare || order.action == done.action {
                 Event::Committed {
                     key: order.key,
@@ -177,9 +176,6 @@ impl Step<'_> {
                     failure: Failure::KeyReused,
                 }
             });
-        }
-        for list in begun {
-            self.work.keep_keys_of(self.core, list);
         }
         for key in &settled.voided {
             self.voided(key, own);

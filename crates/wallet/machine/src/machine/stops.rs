@@ -39,6 +39,7 @@ impl Wallet {
     /// transaction that is built from now on voids its key, and races any attempt with it for the
     /// nonce. The order ends as `Committed` if such an attempt wins.
     pub fn cancel(&mut self, key: &Key) -> bool {
+        self.core.cancel_tries(key);
         let (Some(work), voiding) = (&mut self.work, self.core.voiding()) else {
             return false;
         };
@@ -82,6 +83,7 @@ impl Wallet {
         if work.orders.get(key).is_none() {
             let bare = Pending::bare(key.clone(), self.core.next_call);
             push(&mut work.orders, bare);
+            self.core.let_tries_pass(key);
             work.doom(&mut self.core, key, failure);
         }
     }

@@ -8,7 +8,7 @@ use tally_kernel::{Executed, KernelError, Note, SignedIntent, execute};
 use tally_protocol::{CheckedHeader, CheckedReceipt, Hash, Intent, IntentId, Keyring};
 
 use super::Change;
-use crate::{Action, Failure, Key};
+use crate::{Action, Failure, Key, Writer};
 
 /// Names one question of one wallet. The same question may be sent more than once.
 pub type CallId = u64;
@@ -130,6 +130,11 @@ pub enum Event {
         seen_height: u64,
     },
     Reread,
+    /// The chain has lost blocks, which may have held a cancel of these orders. Unless an attempt
+    /// that was sent commits, they are paid only if they are given again.
+    WithdrawnByLoss {
+        keys: Vec<Key>,
+    },
     /// The account has a record that these keys cannot read: its key was rotated elsewhere.
     /// The wallet does nothing more.
     LockedOut,
@@ -163,6 +168,7 @@ pub struct Settled {
     pub balance: u64,
     /// This wallet built it, since it was loaded. Otherwise another device or an earlier run did.
     pub own: bool,
+    pub writer: Writer,
 }
 
 impl std::fmt::Debug for Settled {

@@ -37,7 +37,6 @@ impl Work {
             (pending.stage, pending.since) = (Stage::Doomed(failure), core.next_call);
         });
         self.account.read_by(Time::ZERO);
-        self.withdraw_followers(core, key);
     }
 
     pub fn withdraw(&mut self, core: &mut Core, key: &Key) -> bool {

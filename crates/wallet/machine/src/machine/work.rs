@@ -188,6 +188,9 @@ impl<'a> Step<'a> {
             self.ask_once(Lane::Probe, Call::TIP);
         }
         match question.lane {
+            // The answer showed a loss of blocks, which withdrew the attempt's orders.
+            Lane::Attempt(serial) | Lane::Reference(serial)
+                if self.work.chain.get(serial).is_none() => {}
             Lane::Attempt(serial) => self.attempt_refused(serial, question, &refusal),
             Lane::Doubt(serial) => self.ask_after(serial, &question),
             Lane::Probe => {}

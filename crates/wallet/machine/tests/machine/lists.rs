@@ -1,9 +1,9 @@
 //! Lists that are paid whole or not at all.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use tally_protocol::MAX_NOTES;
-use tally_wallet_machine::{Action, Event, Failure, List, Payment};
+use tally_wallet_machine::{Action, Event, Failure, List, Payment, Wallet};
 
 use crate::{
     chain::OPENING_BALANCE,
@@ -19,14 +19,14 @@ fn synced(world: &mut World) -> Device {
 
 /// Under the keys "0", "1" and so on.
 fn give_list(world: &World, device: &mut Device, amounts: &[u64], give_up: Duration) {
-    let (to, mut keys) = (world.keys(1).address(), BTreeSet::new());
+    let (to, mut keys) = (world.keys(1).address(), Vec::new());
     for (n, amount) in amounts.iter().enumerate() {
         let pay = Action::Pay(Payment::new(to, *amount));
         world.order_until(device, &n.to_string(), pay, give_up);
-        keys.insert(key(&n.to_string()));
+        keys.push(key(&n.to_string()));
     }
     let size = keys.len() as u64;
-    device.tie(List { id: 1, size }, BTreeSet::new(), keys);
+    device.make_list(List { id: 1, size }, &keys);
 }
 
 /// Lets that many attempts through. Unless `is_seen`, no answer comes back in time.
@@ -111,80 +111,55 @@ fn a_list_that_fits_in_a_transaction_is_not_split_by_a_full_one_or_by_a_claim() 
 }
 
 #[test]
-fn a_long_list_that_gives_up_voids_all_its_keys_or_none() {
-    for (passes, is_seen, restarts) in [
-        (0, false, false),
-        (0, false, true),
-        (1, true, false),
-        (1, true, true),
-        (1, false, false),
-        (1, false, true),
-    ] {
-        let mut world = World::new();
-        let mut phone = synced(&mut world);
-        pass_only(&mut phone, passes, is_seen);
-        give_list(&world, &mut phone, &[1; MAX_NOTES + 2], 5 * SECOND);
-        world.run(4, &mut [&mut phone]);
-        world.run(40, &mut []);
-        if restarts {
-            phone = phone.restarted();
-        }
-        phone.network = Box::new(|_| Fate::Deliver);
-        world.finish(&mut [&mut phone]);
-        let ends = (world.notes_made() as usize, phone.store.voided.len());
-        match passes {
-            0 => assert_eq!(ends, (0, MAX_NOTES + 2)),
-            _ => assert_eq!(
-                (ends, failures(&phone, Failure::Withdrawn)),
-                ((MAX_NOTES, 0), 2)
-            ),
-        }
-    }
-}
-
-#[test]
-fn an_order_that_is_tied_to_another_is_not_paid_without_it() {
-    for (gives_up, restarts) in [(false, false), (true, false), (true, true)] {
-        let mut world = World::new();
-        let mut phone = world.device(0);
-        let pay = Action::Pay(Payment::new(world.keys(1).address(), 5));
-        phone.sync();
-        world.finish(&mut [&mut phone]);
-        phone.network = Box::new(move |call| match gives_up && is_attempt(call) {
-            true => Fate::Swallow,
-            false => Fate::Deliver,
-        });
-        world.order_until(&mut phone, "goods", pay.clone(), 5 * SECOND);
-        world.order(&mut phone, "delivery", pay);
-        phone.tie(
-            List { id: 1, size: 2 },
-            [key("goods")].into(),
-            [key("delivery")].into(),
-        );
-        world.run(2, &mut [&mut phone]);
-        if gives_up {
+fn the_longest_list_is_paid_whole_or_voided_whole_by_its_give_up_time() {
+    for (passes, is_seen) in [(0, false), (1, true), (1, false)] {
+        for restarts in [false, true] {
+            let mut world = World::new();
+            let mut phone = synced(&mut world);
+            pass_only(&mut phone, passes, is_seen);
+            give_list(&world, &mut phone, &[1; MAX_NOTES], 5 * SECOND);
+            world.run(4, &mut [&mut phone]);
             world.run(40, &mut []);
+            if restarts {
+                phone = phone.restarted();
+            }
+            phone.network = Box::new(|_| Fate::Deliver);
+            world.finish(&mut [&mut phone]);
+            let ends = (world.notes_made() as usize, phone.store.voided.len());
+            assert_eq!(ends, (passes * MAX_NOTES, (1 - passes) * MAX_NOTES));
         }
-        if restarts {
-            phone = phone.restarted();
-        }
-        phone.network = Box::new(|_| Fate::Deliver);
-        world.finish(&mut [&mut phone]);
-        assert_eq!(world.notes_made(), if gives_up { 0 } else { 2 });
     }
 }
 
-/// A known issue: the ledger commits each transaction by itself, and may stop between two.
 #[test]
-#[should_panic(expected = "it is paid in part")]
-fn a_long_list_is_paid_whole_or_not_at_all_by_its_give_up_time() {
+fn a_saved_list_that_no_transaction_holds_is_withdrawn() {
     let mut world = World::new();
     let mut phone = synced(&mut world);
-    pass_only(&mut phone, 1, true);
-    give_list(&world, &mut phone, &[1; MAX_NOTES + 2], 5 * SECOND);
-    world.run(44, &mut [&mut phone]);
-    let paid = world.notes_made() as usize;
-    assert!(paid == 0 || paid == MAX_NOTES + 2, "it is paid in part");
+    pass_only(&mut phone, 0, true);
+    give_list(&world, &mut phone, &[1; MAX_NOTES], GIVE_UP);
+    world.tap(&mut phone, "one more", world.keys(1).address(), 1);
+    world.run(2, &mut [&mut phone]);
+    let mut saved = phone.store.saved();
+    saved.orders[MAX_NOTES].list = saved.orders[0].list;
+    let genesis = world.chain.genesis();
+    let mut phone = Device::new(genesis, Wallet::load(genesis, saved));
+    world.finish(&mut [&mut phone]);
+    assert_eq!(
+        (world.notes_made(), failures(&phone, Failure::Withdrawn)),
+        (0, MAX_NOTES + 1)
+    );
+}
+
+#[test]
+fn repeating_one_payment_of_a_list_of_unknown_age_pays_all_of_it() {
+    let mut world = World::new();
+    let mut phone = world.device(0);
+    phone.network = Box::new(|_| Fate::Swallow);
+    give_list(&world, &mut phone, &[3, 4], GIVE_UP);
+    world.run(1, &mut [&mut phone]);
+    let mut phone = phone.restarted();
+    world.pay(&mut phone, "0", world.keys(1).address(), 3);
+    assert_eq!((world.notes_made(), phone.attempts().len()), (2, 1));
 }
 
 #[test]

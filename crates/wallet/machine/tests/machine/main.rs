@@ -10,6 +10,7 @@ mod losses;
 mod notes;
 mod payments;
 mod pool;
+mod preconditions;
 mod random;
 mod server;
 mod store;

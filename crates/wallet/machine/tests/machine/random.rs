@@ -41,7 +41,7 @@ struct Run {
     lost_blocks: bool,
 }
 
-fn bad_network(mut luck: ChaCha8Rng) -> Box<dyn FnMut(&Call) -> Fate> {
+pub fn bad_network(mut luck: ChaCha8Rng) -> Box<dyn FnMut(&Call) -> Fate> {
     Box::new(move |call| match luck.random_range(..16u8) {
         0 => Fate::Swallow,
         1 | 2 => Fate::LoseReply,

@@ -9,19 +9,10 @@ use tally_protocol::Genesis;
 
 use super::{Objection, Row};
 use crate::{Action, Book, Commit, Error, Fate, Key, Payment, StoredOrder, shell::folded};
+pub(crate) use crate::{payout_of, split_row_key};
 
 /// Longer than a weekend, and shorter than a weekly payroll.
 const RECENT: Duration = Duration::from_secs(3 * 24 * 3600);
-
-/// The payout that a key of the form `NAME:n` belongs to.
-pub(crate) fn payout_of(key: &Key) -> Option<&str> {
-    split_row_key(key.as_str()).map(|(name, _)| name)
-}
-
-pub(super) fn split_row_key(key: &str) -> Option<(&str, usize)> {
-    let (name, index) = key.rsplit_once(':')?;
-    Some((name, index.parse().ok()?))
-}
 
 /// Where the last three days begin. Any date can be wrong, and none can hurry the blocks, so a
 /// payment is older only if both the date and the count of blocks say so.

@@ -152,7 +152,6 @@ pub(super) async fn wait_for_all(stopped: Vec<Placed>) -> Result<(), Error> {
 impl Driver {
     /// `None` if nothing is to be stopped, as far as the file knows.
     fn cancel(&mut self, key: Key) -> Result<Option<Placed>, Error> {
-        self.guards.tries.cancel(&key);
         if self.wallet.pending(&key).is_none()
             && let Some(action) = self.store.book().dropped(&key)?
         {
@@ -256,7 +255,6 @@ impl Driver {
                 if owed.is_cancel {
                     self.wallet.cancel(&owed.key);
                 } else {
-                    self.guards.tries.owe(&owed.key);
                     self.owed_voids.begun.push(owed.key);
                 }
             }

@@ -28,12 +28,11 @@ use super::{
     Cores, Options, SystemClocks,
     answers::OwedVoids,
     exchange::{Exchange, Outputs},
-    guards::Guards,
     listening::Expecting,
     saving::Meanwhile,
     waiters::Waiters,
 };
-use crate::{Balance, CallId, Change, Error, Event, OpenOrder, Output, Store, Time, Wallet};
+use crate::{Balance, CallId, Change, Error, Event, Key, OpenOrder, Output, Store, Time, Wallet};
 
 /// While page after page of notes comes in, they are saved together this often.
 const SAVE_PAGES_EVERY: Duration = HICCUP.saturating_mul(3);
@@ -62,7 +61,11 @@ pub(super) struct Driver {
     pub store: Store,
     pub handles: Handles,
     pub waiters: Waiters,
-    pub guards: Guards,
+    /// For a command that had to wait for the file: when it was given, and the chain clock that the
+    /// file had seen by then. The process that held the file may have read voids since.
+    pub backdated: Option<(Time, u64)>,
+    /// The orders that a loss of blocks has withdrawn, of which the user has not been told.
+    pub withdrawn_by_loss: Vec<Key>,
     pub owed_voids: OwedVoids,
     pub expecting: Expecting,
     /// With the time at which a watching wallet starts the next.
@@ -89,7 +92,9 @@ impl Driver {
             run_out_of_time(&mut store)?;
         }
         let mut wallet = Wallet::load(handles.headers.genesis(), store.load()?);
-        let guards = Guards::resume(store.book().unfinished_payout()?, &mut wallet);
+        if let Some(name) = store.book().unfinished_payout()? {
+            wallet.resume_payout(&name);
+        }
         if options.alone {
             wallet.set_alone();
         }
@@ -108,7 +113,8 @@ impl Driver {
             patience: options.patience,
             waits_for_first_call: options.waits_for_first_call,
             prover: prover.map(Arc::new),
-            guards,
+            backdated: None,
+            withdrawn_by_loss: Vec::new(),
             owed_voids: OwedVoids::default(),
             outputs: Outputs::default(),
             inputs,
@@ -148,7 +154,6 @@ impl Driver {
             wallet: &mut self.wallet,
             handles: &self.handles,
             waiters: &mut self.waiters,
-            guards: &mut self.guards,
             outputs: &mut self.outputs,
         };
         (exchange, &mut self.store, &self.inputs, &mut self.queue)

@@ -7,7 +7,6 @@ use tokio::{sync::oneshot, task::AbortHandle};
 
 use super::{
     driver::{Handles, Input},
-    guards::Guards,
     pulse::Pulse,
     waiters::Waiters,
 };
@@ -41,7 +40,6 @@ pub(super) struct Exchange<'a> {
     pub wallet: &'a mut Wallet,
     pub handles: &'a Handles,
     pub waiters: &'a mut Waiters,
-    pub guards: &'a mut Guards,
     pub outputs: &'a mut Outputs,
 }
 
@@ -58,20 +56,13 @@ impl Exchange<'_> {
             false => self.wallet.poll_output(now, &self.handles.headers, rng),
         } {
             match output {
-                Output::Save(change) => {
-                    if matches!(change, Change::StartOver) {
-                        self.guards.blocks_were_lost(self.wallet);
-                    }
-                    self.outputs.unsaved.push(change);
-                }
+                Output::Save(change) => self.outputs.unsaved.push(change),
                 Output::Send { call, request }
                     if !is_submission(&request) || self.holds_no_order(call) =>
                 {
                     self.send(call, request)
                 }
                 Output::Event(Event::Settled(settled)) => {
-                    self.guards.inspect(&settled, self.wallet);
-                    self.guards.tries.inspect(genesis, &settled);
                     // A new address is shown only once the file has it.
                     if settled.own && settled.orders.iter().all(|it| it.action != Action::Rotate) {
                         self.waiters

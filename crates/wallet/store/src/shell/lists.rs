@@ -1,43 +1,27 @@
-//! Lists of orders that are carried out whole or not at all.
+//! Lists of payments that are made whole or not at all, in one transaction.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use super::{OpenWallet, Placed, Prepared, driver::Driver};
-use crate::{
-    Action, Book, Commit, Error, Failure, Fate, Key, List, MAX_ORDERS, OrderError, Wallet,
-};
+use tally_protocol::MAX_NOTES;
 
-/// The keys of the lists that may be unfinished.
-#[derive(Default)]
-pub(super) struct ListGuard(HashSet<Key>);
+use super::{OpenWallet, Placed, Prepared, answers::wait_for_all, driver::Driver};
+use crate::{Action, Book, Commit, Error, Failure, Fate, Key, List, MAX_ORDERS, OrderError, Time};
 
-impl ListGuard {
-    pub fn resume(&mut self, wallet: &Wallet) {
-        self.0.extend(wallet.listed().cloned());
-    }
-
-    /// The money that a list was checked against may be gone.
-    pub fn blocks_were_lost(&mut self, wallet: &mut Wallet) {
-        self.0.drain().for_each(|key| _ = wallet.withdraw(&key));
-    }
+enum Step {
+    Placed(Vec<(Key, Placed)>),
+    /// These orders from earlier are being withdrawn. Until they have ended, one could commit alone.
+    Withdrawing(Vec<Placed>),
 }
 
 impl OpenWallet {
-    /// Carries out all of the orders, or none if one is not valid or has failed, or the money is
-    /// short. Only a race, such as with another device, can still end in [`Error::Partly`].
+    /// Makes up to 1,024 payments in one transaction. It makes none if one is not valid, has failed
+    /// or is under way by itself, or if the money is short.
     ///
-    /// Once a part of the list is paid, the give-up time fails none of the rest. The call goes on for
-    /// as long as each such time sees more paid. It then gives [`Error::Unknown`], and a repeat goes on.
+    /// Keys that are paid already count as repeats. Only such a key leads to [`Error::Partly`].
     pub async fn order_all(&self, orders: Vec<(Key, Action)>) -> Result<Vec<Commit>, Error> {
         let mut paid = HashMap::<Key, Commit>::new();
         let cause = loop {
-            let placed = async {
-                let orders = orders.clone();
-                self.sync().await?;
-                let place = |it: &mut Driver| Ok((it.now(), it.place_list(orders)?));
-                self.with(place).await
-            };
-            let (began, placed) = match placed.await {
+            let (began, placed) = match self.place_list(&orders).await {
                 Ok(placed) => placed,
                 Err(refusal) => {
                     // The network may have lost what an earlier round paid.
@@ -47,15 +31,12 @@ impl OpenWallet {
                     break Some(refusal);
                 }
             };
-            let (mut withdrawn, mut cause, mut has_paid_more) = (None, None, false);
+            let (mut withdrawn, mut cause) = (None, None);
             for (key, placed) in placed {
                 match placed.outcome().await {
                     // An earlier round of this call may have paid it.
                     Ok(commit) if commit.repeat => _ = paid.entry(key).or_insert(commit),
-                    Ok(commit) => {
-                        paid.insert(key, commit);
-                        has_paid_more = true;
-                    }
+                    Ok(commit) => _ = paid.insert(key, commit),
                     Err(Error::Failed(_, Failure::Withdrawn)) => _ = withdrawn.get_or_insert(key),
                     Err(error @ (Error::Failed(..) | Error::TakenBack(_) | Error::Refused(_))) => {
                         cause.get_or_insert(error);
@@ -67,9 +48,9 @@ impl OpenWallet {
                 break cause;
             };
             let is_late = move |it: &mut Driver| Ok(it.now() - began >= it.give_up_after);
-            if !(has_paid_more || paid.is_empty() || cause.is_some()) && self.with(is_late).await? {
+            if !paid.is_empty() && cause.is_none() && self.with(is_late).await? {
                 let why = format!(
-                    "{} of the list's payments are made, and the network has not taken the rest in time. Repeat the list to finish it",
+                    "{} of the list's payments were made apart from it, and the network has not taken the rest in time. Repeat the list to finish it",
                     paid.len()
                 );
                 return Err(Error::Unknown(unpaid, why));
@@ -95,6 +76,28 @@ impl OpenWallet {
             },
         })
     }
+
+    /// Also gives the time at which the wallet took it.
+    async fn place_list(
+        &self,
+        orders: &[(Key, Action)],
+    ) -> Result<(Time, Vec<(Key, Placed)>), Error> {
+        loop {
+            self.sync().await?;
+            let orders = orders.to_vec();
+            match self
+                .with(|it| Ok((it.now(), it.place_list(orders)?)))
+                .await?
+            {
+                (now, Step::Placed(placed)) => return Ok((now, placed)),
+                (_, Step::Withdrawing(earlier)) => wait_for_all(earlier).await?,
+            }
+        }
+    }
+}
+
+fn refused(why: impl std::fmt::Display) -> Error {
+    Error::Setup(format!("nothing was paid now: {why}"))
 }
 
 fn still_paid(book: &Book, paid: HashMap<Key, Commit>) -> Result<HashMap<Key, Commit>, Error> {
@@ -108,9 +111,16 @@ fn still_paid(book: &Book, paid: HashMap<Key, Commit>) -> Result<HashMap<Key, Co
 }
 
 impl Driver {
-    /// Refuses new orders if it is known already that not all of the list can be carried out. One
-    /// that an earlier call left unfinished may yet fail alone, so the new ones are tied to it.
-    fn place_list(&mut self, orders: Vec<(Key, Action)>) -> Result<Vec<(Key, Placed)>, Error> {
+    fn place_list(&mut self, orders: Vec<(Key, Action)>) -> Result<Step, Error> {
+        if orders.iter().any(|(_, action)| action.payment().is_none()) {
+            return Err(refused("only payments can share a transaction"));
+        }
+        let keys = Vec::from_iter(orders.iter().map(|(key, _)| key.clone()));
+        let is_withdrawn = |key: &&Key| self.wallet.stopped_by(key) == Some(Failure::Withdrawn);
+        let withdrawn = Vec::from_iter(keys.iter().filter(is_withdrawn).cloned());
+        if !withdrawn.is_empty() {
+            return Ok(Step::Withdrawing(self.wait_for_stopped(withdrawn)));
+        }
         let (mut new, mut unfinished, mut dead) = (HashMap::new(), BTreeSet::new(), None);
         for ((key, action), fate) in orders.iter().zip(self.fates(&orders, Prepared::default())?) {
             if self.wallet.pending(key).is_some() {
@@ -122,26 +132,45 @@ impl Driver {
                 .or_else(|| self.ending(key, fate)?.err())
                 .or_else(|| self.why_dead(key, action));
         }
+        if let Some(why) = dead.filter(|_| !new.is_empty()) {
+            return Err(refused(why));
+        }
+        self.check_one_transaction(&unfinished, new.len())?;
         if !new.is_empty() {
-            if let Some(why) = dead {
-                return Err(Error::Setup(format!("nothing was paid now: {why}")));
-            }
             if self.wallet.unfinished().count() + new.len() > MAX_ORDERS {
                 return Err(OrderError::TooManyOrders.into());
             }
             self.balance()?.check_covers(new.values().sum())?;
         }
-        let keys = Vec::from_iter(orders.iter().map(|(key, _)| key.clone()));
         let placed = self.place(orders, Prepared::default())?;
         let list = List {
             id: rand::random(),
             size: HashSet::<&Key>::from_iter(&keys).len() as u64,
         };
-        self.wallet.tie(list, unfinished, new.into_keys().collect());
-        let guarded = &mut self.guards.lists.0;
-        guarded.extend(keys.iter().cloned());
-        guarded.retain(|key| self.wallet.pending(key).is_some());
-        Ok(keys.into_iter().zip(placed).collect())
+        self.wallet
+            .make_list(list, &Vec::from_iter(new.into_keys()));
+        Ok(Step::Placed(keys.into_iter().zip(placed).collect()))
+    }
+
+    /// An order that an earlier call left `unfinished` has an attempt of its own, which may commit.
+    fn check_one_transaction(&self, unfinished: &BTreeSet<Key>, new: usize) -> Result<(), Error> {
+        if new > MAX_NOTES {
+            return Err(refused(format_args!(
+                "all or none means one transaction, which holds {MAX_NOTES} payments, and this list has {new} to pay. Use `pay_each` or a payout, or split the list"
+            )));
+        }
+        let Some(first) = unfinished.first() else {
+            return Ok(());
+        };
+        let list = self.wallet.list_of(first);
+        let goes_with_it =
+            |key| key == first || (list.is_some() && self.wallet.list_of(key) == list);
+        if new > 0 || !unfinished.iter().all(goes_with_it) {
+            return Err(refused(format_args!(
+                "the payment under key {first:?} is under way apart from this list, and could be made without the rest. Finish it by repeating its own call, and then give the list again"
+            )));
+        }
+        Ok(())
     }
 
     /// Why the order gets no attempt, though the file does not call it failed.

@@ -20,6 +20,8 @@ pub struct Loss {
     pub can_void: bool,
     /// Such keys that another device has paid meanwhile.
     pub paid_after_all: Vec<Key>,
+    /// Orders that were unfinished. A cancel of one may be lost, so it is sent again only if it is repeated.
+    pub withdrawn: Vec<Key>,
 }
 
 impl OpenWallet {
@@ -27,8 +29,14 @@ impl OpenWallet {
     pub async fn take_news_of_loss(&self) -> Result<Option<Loss>, Error> {
         self.with(|driver| {
             let can_void = driver.can_void();
-            let Driver { store, wallet, .. } = driver;
-            if !store.memory.has_news_of_loss || wallet.progress().rereading {
+            let Driver {
+                store,
+                wallet,
+                withdrawn_by_loss,
+                ..
+            } = driver;
+            let has_news = store.memory.has_news_of_loss || !withdrawn_by_loss.is_empty();
+            if !has_news || wallet.progress().rereading {
                 return Ok(None);
             }
             store.memory.has_news_of_loss = false;
@@ -41,6 +49,7 @@ impl OpenWallet {
                     .filter(|it| !is_mark(it) && !is_note_mark(it))
                     .collect(),
                 can_void,
+                withdrawn: mem::take(withdrawn_by_loss),
                 paid_after_all: book.paid_after_lost_voids()?,
             }))
         })

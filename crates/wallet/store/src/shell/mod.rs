@@ -9,7 +9,6 @@ mod cross_check;
 mod driver;
 mod exchange;
 mod expiry;
-mod guards;
 mod listening;
 mod lists;
 mod live;
@@ -22,7 +21,6 @@ mod pulse;
 mod refunds;
 mod requests;
 mod saving;
-mod spelling;
 mod tries;
 mod unnamed;
 mod waiters;
@@ -57,12 +55,10 @@ pub(crate) use self::{
     cores::Cores,
     cross_check::Listed,
     orders::Prepared,
-    payouts::CheckedHistory,
-    requests::request_of,
-    spelling::folded,
     unnamed::CutOff,
 };
 use crate::{Balance, Book, Error, Event, Incoming, Keys, Seed, Store, store::Unpublished};
+pub(crate) use crate::{CheckedHistory, folded, request_of};
 
 /// A subscriber that falls further behind misses events. No outcome depends on them.
 const EVENT_BACKLOG: usize = 4096;
@@ -197,7 +193,7 @@ impl OpenWallet {
         let seen_ms = self.first_seen_ms;
         self.with(move |driver| {
             driver.give_up_after = driver.give_up_after.saturating_sub(by);
-            driver.guards.tries.given = Some((driver.now().saturating_sub(by), seen_ms));
+            driver.backdated = Some((driver.now().saturating_sub(by), seen_ms));
             Ok(())
         })
         .await

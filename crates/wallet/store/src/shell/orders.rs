@@ -6,7 +6,8 @@ use tokio::sync::{broadcast::error::RecvError, oneshot};
 
 use super::{OpenWallet, call, driver::Driver, request_of, saving::LONG_WRITE, tries::NewTry};
 use crate::{
-    Action, Commit, Error, Event, Failure, Fate, Key, Order, OrderError, Payment, Seed, Time,
+    Action, Commit, Error, Event, Failure, Fate, Key, Order, OrderError, Payment, Precondition,
+    Seed, Time,
 };
 
 /// An order that the wallet has taken. Dropping this does not cancel it.
@@ -66,6 +67,8 @@ pub(crate) struct Prepared {
     pub began_ms: Option<u64>,
     /// When the call began. Its give-up time counts from then, and otherwise from its placing.
     pub given_at: Option<Time>,
+    /// The orders are a payout's.
+    pub are_rows: bool,
 }
 
 impl From<Terms> for Prepared {
@@ -180,11 +183,10 @@ impl OpenWallet {
         loop {
             let (key, action) = order.clone();
             let step = self.with(move |driver| {
-                if checks_spelling {
-                    if let Some(earlier) = driver.store.book().near_miss(&key, &action)? {
-                        return Ok(Step::NearMiss(earlier));
-                    }
-                    driver.guards.spelling.note(&key);
+                if checks_spelling
+                    && let Some(earlier) = driver.store.book().near_miss(&key, &action)?
+                {
+                    return Ok(Step::NearMiss(earlier));
                 }
                 let placed = driver.place(vec![(key.clone(), action)], prepared)?;
                 note(driver, &key);
@@ -244,6 +246,15 @@ impl OpenWallet {
 
     /// Shuts out every other device of the account. The address changes, and old ones still work.
     pub async fn rotate(&self, seed: &Seed) -> Result<Commit, Error> {
+        loop {
+            match self.rotate_on_this_chain(seed).await {
+                Err(Error::Failed(_, Failure::Withdrawn)) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn rotate_on_this_chain(&self, seed: &Seed) -> Result<Commit, Error> {
         // A device that is shut out already may have passed over notes that it could not read.
         self.sync().await?;
         let seed = seed.clone();
@@ -333,23 +344,27 @@ impl Driver {
         let give_up_at = (prepared.given_at.unwrap_or(now)).saturating_add(self.give_up_after);
         let give_up_at = give_up_at.min(now.saturating_add(terms.time_left()));
         self.outputs.holds_building |= orders.len() >= LONG_WRITE;
+        let precondition = Precondition {
+            request_is_unpaid: !terms.again,
+            has_no_near_miss: terms.is_typed && !terms.again,
+            is_row: prepared.are_rows,
+        };
         let mut outcomes = Vec::with_capacity(orders.len());
         for ((key, action), fate) in orders.into_iter().zip(fates) {
             if let Some(ending) = self.ending(&key, fate) {
                 outcomes.push(Placed::ended(ending));
                 continue;
             }
-            if !terms.again {
-                self.guards.requests.note(&key, &action);
-            }
-            self.guards.refunds.note(&key);
             let order = Order {
                 key: key.clone(),
                 action,
                 give_up_at,
             };
             outcomes.push(
-                match self.wallet.order(self.handles.headers.keyring(), order) {
+                match self
+                    .wallet
+                    .order_if(self.handles.headers.keyring(), order, precondition)
+                {
                     Ok(()) => self.wait_for(now, key),
                     Err(error) => Placed::ended(Err(error.into())),
                 },

@@ -6,86 +6,13 @@
 //! until it has checked them again. So they are when it voids a key under that name, whose row may
 //! have moved, and when the network has lost blocks.
 
-use std::collections::HashSet;
-
 use tally_protocol::AccountId;
 
-use super::{OpenWallet, Placed, Prepared, driver::Driver, folded};
-use crate::{Action, Done, Error, Key, Order, Settled, Wallet, payout::payout_of};
-
-#[derive(Default)]
-pub(super) struct PayoutGuard {
-    /// Every row that may be unfinished.
-    pub rows: Vec<Key>,
-    /// Of the payouts that have been checked or resumed.
-    names: HashSet<String>,
-    recipients: HashSet<AccountId>,
-    history: CheckedHistory,
-}
-
-/// The history that a payout's rows were checked against.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct CheckedHistory {
-    /// How many transactions from elsewhere have held rows that its check would have looked at.
-    pub rivals: u64,
-    /// How many have voided a key under its name.
-    pub voids: u64,
-    pub losses: u64,
-}
+use super::{OpenWallet, Placed, Prepared, driver::Driver};
+use crate::{Action, CheckedHistory, Error, Key, payout_of};
 
 fn is_row_of(payout: Option<&str>, key: &Key) -> bool {
     payout.is_some() && payout_of(key) == payout
-}
-
-fn recipient(action: &Action) -> Option<AccountId> {
-    match action {
-        Action::Pay(payment) => Some(payment.to.account),
-        _ => None,
-    }
-}
-
-impl PayoutGuard {
-    /// Whether `order` is a row of the `unfinished` payout.
-    pub fn resume(&mut self, unfinished: Option<&str>, order: &Order) -> bool {
-        let is_row = is_row_of(unfinished, &order.key);
-        if is_row {
-            self.names
-                .extend(unfinished.filter(|_| self.rows.is_empty()).map(folded));
-            self.recipients.extend(recipient(&order.action));
-            self.rows.push(order.key.clone());
-        }
-        is_row
-    }
-
-    pub fn inspect(&mut self, settled: &Settled, wallet: &mut Wallet) {
-        if settled.own || self.names.is_empty() {
-            return;
-        }
-        let has_our_name =
-            |key: &Key| payout_of(key).is_some_and(|it| self.names.contains(&folded(it)));
-        let is_rival = |done: &Done| {
-            let is_for_ours =
-                recipient(&done.action).is_some_and(|it| self.recipients.contains(&it));
-            (is_for_ours && payout_of(&done.key).is_some()) || has_our_name(&done.key)
-        };
-        if settled.orders.iter().any(is_rival) {
-            self.history.rivals += 1;
-        } else if settled.voided.iter().any(has_our_name) {
-            self.history.voids += 1;
-        } else {
-            return;
-        }
-        self.withdraw_rows(wallet);
-    }
-
-    pub fn blocks_were_lost(&mut self, wallet: &mut Wallet) {
-        self.history.losses += 1;
-        self.withdraw_rows(wallet);
-    }
-
-    fn withdraw_rows(&mut self, wallet: &mut Wallet) {
-        (self.rows.drain(..)).for_each(|key| _ = wallet.withdraw(&key));
-    }
 }
 
 impl OpenWallet {
@@ -95,19 +22,14 @@ impl OpenWallet {
         name: &str,
         recipients: Vec<AccountId>,
     ) -> Result<CheckedHistory, Error> {
-        let name = folded(name);
-        self.with(|driver| {
-            let guard = &mut driver.guards.payouts;
-            guard.names.insert(name);
-            guard.recipients.extend(recipients);
-            Ok(guard.history)
-        })
-        .await
+        let name = name.to_owned();
+        self.with(move |driver| Ok(driver.wallet.watch_payout(&name, recipients)))
+            .await
     }
 
     /// Rows that have their receipts may then be unpaid. A wallet that has stopped reads no more.
     pub(crate) async fn has_lost_blocks_since(&self, checked: CheckedHistory) -> bool {
-        let losses = self.with(|driver| Ok(driver.guards.payouts.history.losses));
+        let losses = self.with(|driver| Ok(driver.wallet.checked_history().losses));
         losses.await.is_ok_and(|it| it > checked.losses)
     }
 
@@ -136,25 +58,17 @@ impl OpenWallet {
         prepared: Prepared,
     ) -> Result<Option<Vec<Placed>>, Error> {
         self.with(move |driver| {
-            if checked != driver.guards.payouts.history {
+            if checked != driver.wallet.checked_history() {
                 return Ok(None);
             }
-            let keys = Vec::from_iter(rows.iter().map(|(key, _)| key.clone()));
-            let placed = driver.place_locally(rows, prepared)?;
-            driver.guards.payouts.rows.extend(keys);
-            Ok(Some(placed))
+            driver.place_locally(rows, prepared).map(Some)
         })
         .await
     }
 
     pub(crate) async fn set_unfinished_payout(&self, name: Option<String>) -> Result<(), Error> {
-        self.with(move |driver| {
-            if name.is_none() {
-                driver.guards.payouts.rows = Vec::new();
-            }
-            driver.store.set_unfinished_payout(name.as_deref())
-        })
-        .await
+        self.with(move |driver| driver.store.set_unfinished_payout(name.as_deref()))
+            .await
     }
 }
 
@@ -166,7 +80,13 @@ impl Driver {
         prepared: Prepared,
     ) -> Result<Vec<Placed>, Error> {
         let keys = Vec::from_iter(rows.iter().map(|(key, _)| key.clone()));
-        let placed = self.place(rows, prepared)?;
+        let placed = self.place(
+            rows,
+            Prepared {
+                are_rows: true,
+                ..prepared
+            },
+        )?;
         keys.iter().for_each(|key| self.wallet.keep_local(key));
         Ok(placed)
     }

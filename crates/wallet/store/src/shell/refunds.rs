@@ -3,17 +3,15 @@
 //! As with [payouts](super::payouts), a device that loses a race reads the winner, and counts again
 //! what is left before it builds. So does one that finds that the network has lost blocks.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use tally_protocol::Hash;
 
 use super::{OpenWallet, Terms, call, driver::Driver, orders::only_outcome};
 use crate::{
-    Action, Commit, Error, Failure, Fate, Key, OrderError, Payment, PaymentRequest, Settled, Wallet,
+    Action, Commit, Error, Failure, Fate, Key, OrderError, Payment, PaymentRequest, Subject,
+    refund_prefix,
 };
-
-const PREFIX: &str = "refund-";
-const STEM_DIGITS: usize = 32;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Refund {
@@ -26,36 +24,6 @@ pub struct Refund {
     pub part: u32,
     /// Try the part again if it has failed or was cancelled.
     pub again: bool,
-}
-
-/// The keys of the refunds that may be unfinished.
-#[derive(Default)]
-pub(super) struct RefundGuard(HashSet<Key>);
-
-/// What all parts of one payment's refund have in common.
-fn stem(key: &Key) -> Option<&str> {
-    let (stem, _) = key.as_str().strip_prefix(PREFIX)?.rsplit_once('-')?;
-    (stem.len() == STEM_DIGITS && stem.bytes().all(|it| it.is_ascii_hexdigit())).then_some(stem)
-}
-
-impl RefundGuard {
-    pub fn note(&mut self, key: &Key) {
-        self.0.extend(stem(key).map(|_| key.clone()));
-    }
-
-    pub fn inspect(&mut self, settled: &Settled, wallet: &mut Wallet) {
-        let others = settled.orders.iter().filter(|_| !settled.own);
-        let stems: HashSet<_> = others.filter_map(|it| stem(&it.key)).collect();
-        self.0.retain(|key| match stem(key) {
-            Some(it) if stems.contains(it) => wallet.withdraw(key),
-            _ => wallet.pending(key).is_some(),
-        });
-    }
-
-    /// The payment that it gives back may be gone.
-    pub fn blocks_were_lost(&mut self, wallet: &mut Wallet) {
-        self.0.retain(|key| wallet.withdraw(key));
-    }
 }
 
 impl OpenWallet {
@@ -97,7 +65,7 @@ impl OpenWallet {
 
 impl Refund {
     fn prefix(&self) -> String {
-        format!("{PREFIX}{:.STEM_DIGITS$}-", self.note)
+        refund_prefix(&self.note)
     }
 
     fn key(&self, part: u32) -> Key {
@@ -123,9 +91,8 @@ impl Driver {
                 *made = made.saturating_add(order.action.cost());
             }
         }
-        let keys = self.guards.refunds.0.iter();
-        let keys = keys.filter(|key| key.as_str().starts_with(&prefix));
-        let unfinished = keys.filter_map(|key| self.wallet.pending(key));
+        let subject = Subject::Refund(prefix);
+        let unfinished = self.wallet.unfinished_about(&subject);
         parts.extend(unfinished.map(|it| (it.key.clone(), it.action.cost())));
         Ok(parts)
     }

@@ -3,56 +3,12 @@
 //! A payment names its request in its memo, so every device finds it in the account's history. As
 //! with [payouts](super::payouts), a device that loses a race reads the winner before it builds again.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use tally_kernel::MAX_MEMO_BYTES;
 
 use super::{OpenWallet, Terms, driver::Driver};
-use crate::{Action, Error, Fate, Key, Order, PaymentRequest, Requested, Settled, Wallet};
-
-#[derive(Default)]
-pub(super) struct RequestGuard {
-    /// For each request, the key of the unfinished order that pays it.
-    under_way: HashMap<Key, Key>,
-    /// The keys of those whose memo may have been cut for the id.
-    cut: HashSet<Key>,
-}
-
-/// The key of the one-time request that `action` pays.
-pub(crate) fn request_of(action: &Action) -> Option<Key> {
-    match action {
-        Action::Pay(payment) => PaymentRequest::key_answered_by(payment),
-        _ => None,
-    }
-}
-
-impl RequestGuard {
-    pub fn note(&mut self, key: &Key, action: &Action) {
-        let entry = request_of(action).map(|request| (request, key.clone()));
-        self.under_way.extend(entry);
-        self.cut.extend(may_be_cut(action).then(|| key.clone()));
-    }
-
-    pub fn inspect(&mut self, settled: &Settled, wallet: &mut Wallet) {
-        self.cut.retain(|key| wallet.pending(key).is_some());
-        for key in self.cut.iter().filter(|_| !settled.own) {
-            let is_rival = |own: &Order| {
-                (settled.orders.iter()).any(|it| may_have_paid(&it.key, &it.action, &own.action))
-            };
-            if wallet.pending(key).is_some_and(is_rival) {
-                wallet.withdraw(key);
-            }
-        }
-        for done in &settled.orders {
-            // An earlier release's payment may name its request only by its key.
-            let request = request_of(&done.action);
-            let own = self.under_way.remove(request.as_ref().unwrap_or(&done.key));
-            if let Some(own) = own.filter(|own| *own != done.key && !settled.own) {
-                wallet.withdraw(&own);
-            }
-        }
-    }
-}
+use crate::{Action, Error, Fate, Key, PaymentRequest, Requested, Subject, may_be_cut, request_of};
 
 /// Whether `paid` holds an id, and as much of `whole` as that leaves room for.
 fn is_cut_from(whole: &str, paid: &str) -> bool {
@@ -60,12 +16,6 @@ fn is_cut_from(whole: &str, paid: &str) -> bool {
     let room = MAX_MEMO_BYTES.saturating_sub(paid.len() - memo.len());
     PaymentRequest::split_memo(whole).1.is_none()
         && whole[..whole.floor_char_boundary(room)] == *memo
-}
-
-/// Whether it pays a request, and has no room for another character of the memo.
-fn may_be_cut(action: &Action) -> bool {
-    matches!(action, Action::Pay(it) if it.memo.len() + char::MAX.len_utf8() > MAX_MEMO_BYTES
-        && PaymentRequest::split_memo(&it.memo).1.is_some())
 }
 
 /// Whether the `earlier` order is what release 447d41e made of the request that `action` pays. It
@@ -135,7 +85,7 @@ impl OpenWallet {
 impl Driver {
     /// Refuses new orders if another key has paid the request of one, or is paying it.
     pub(super) fn check_requests<'a>(
-        &mut self,
+        &self,
         orders: impl Iterator<Item = &'a (Key, Action)>,
     ) -> Result<(), Error> {
         let mut listed = HashMap::new();
@@ -143,15 +93,10 @@ impl Driver {
             let Some(request) = request_of(action) else {
                 continue;
             };
-            if let Some(other) = self.guards.requests.under_way.remove(&request)
-                && self.wallet.pending(&other).is_some()
-            {
+            let subject = Subject::Request(request.clone());
+            if let Some(other) = self.wallet.unfinished_about(&subject).next() {
                 let why = "it is for the same request, so nothing more was sent".to_owned();
-                self.guards
-                    .requests
-                    .under_way
-                    .insert(request, other.clone());
-                return Err(Error::Unknown(other, why));
+                return Err(Error::Unknown(other.key.clone(), why));
             }
             for paid in self.store.book().payments_of_request(&request)? {
                 if let Fate::Committed(commit) = paid.fate {

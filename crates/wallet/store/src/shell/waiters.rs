@@ -74,6 +74,11 @@ impl Waiters {
         self.next_overdue = until.min(self.next_overdue);
     }
 
+    pub fn has_caller(&self, key: &Key) -> bool {
+        let mut answers = self.orders.get(key).into_iter().flat_map(|it| &it.answers);
+        answers.any(|it| !it.is_closed())
+    }
+
     /// A sync that began again for each caller would never end, and nothing would be built.
     pub fn wait_for_sync(&mut self, answer: Answer<()>) {
         self.next_syncs.push(answer);

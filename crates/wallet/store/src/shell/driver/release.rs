@@ -69,6 +69,11 @@ impl Driver {
             }
             Event::Submitted { .. } => self.waiters.stall.queued(now, Duration::ZERO),
             Event::BlocksLost { .. } => self.waiters.blocks_lost(),
+            // A caller who still waits gives its order again.
+            Event::WithdrawnByLoss { keys } => {
+                let unattended = keys.into_iter().filter(|it| !self.waiters.has_caller(it));
+                self.withdrawn_by_loss.extend(unattended);
+            }
             Event::Reread => {
                 self.waiters.progress();
                 self.soon(|it| _ = it.make_good());
