@@ -22,6 +22,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [One sync before a payment leaves](wallet-first-sync.md)
 - [A wallet after a restore that lost blocks](wallet-lost-blocks.md)
 - [Paying once](wallet-payments.md)
+- [One precondition in place of six guards, and lists as one transaction](wallet-precondition.md)
 - [Payouts from spreadsheets](wallet-payouts.md)
 - [Reading a payroll without guessing](payroll-reading.md)
 - [Why large payouts and claims were far from their floor](wallet-pipeline.md)
