@@ -192,7 +192,7 @@ async fn list(operator: &Operator) -> Result<()> {
         };
         let scope = match line.grant {
             Grant::Device(account) => format!(" for account {account}"),
-            Grant::Prover | Grant::Gateway => String::new(),
+            Grant::Prover | Grant::Gateway | Grant::Officer => String::new(),
         };
         println!("{:<12} {state:<8} {}{scope}", line.name, line.key);
     }

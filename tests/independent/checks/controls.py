@@ -30,10 +30,12 @@ class Controls:
 
     def obey(self, body: bytes, height: int) -> None:
         reader = Reader(body)
-        serial, kind = reader.uint(8), reader.take(1)
-        if serial <= self._serial:
-            return
-        self._serial = serial
+        if (serial := reader.uint(8)) > self._serial:
+            self.change(reader.rest(), serial, height)
+
+    def change(self, control: bytes, serial: int, height: int) -> None:
+        self._serial = max(self._serial, serial)
+        kind, reader = control[:1], Reader(control[1:])
         if kind in (FREEZE, UNFREEZE):
             self._set("FROZEN", reader.take(32), kind == FREEZE, height)
         elif kind == CEILING:

@@ -9,13 +9,19 @@ from tally.v1 import public_pb2 as api
 
 from checks.controls import Controls
 from checks.findings import Check, Findings
+from checks.register import Register
 from checks.state_roots import ACCOUNT_TREE, Changes, StateRoots
+from protocol.amendments import Amendment, Change
 from protocol.charters import LARGEST_CHARTER, Charter
 from protocol.encoding import ZERO, Invalid, Reader, decode, named_hash, uint
 from protocol.headers import Header, Reference, SignedHeader
 from protocol.proofs import (
+    AMEND,
+    BATCH,
     CHARTER,
     CONTROL,
+    DIRECTIVE,
+    OFFICERS_PERMIT,
     PERMIT,
     RESTORED,
     REVOKE,
@@ -91,7 +97,7 @@ class Replay:
         self.issuer = self.genesis.issuer_account
         self.chain_tree = GrowingList()
         self.supply = self.genesis.header.supply
-        self.revoked: set[bytes] = set()
+        self.register = Register()
         self.rejected: Counter[str] = Counter()
         self.in_last_block = 0
         self.upgrades = [(self.genesis.header.version, 0)]
@@ -110,6 +116,10 @@ class Replay:
         self.chain.signed.append(signed)
         if not headers:
             block.changes[ACCOUNT_TREE] = [key + value for key, value in self.accounts.items()]
+        starts = {each.entry[:2] for each in served.entries}
+        has_batch = any(start[:1] == BATCH for start in starts)
+        if has_batch and starts & {DIRECTIVE + AMEND, DIRECTIVE + OFFICERS_PERMIT}:
+            self.findings.add(Check.LEDGER_RULES, f"old wallets cannot read block {block.height}")
         for entry in served.entries:
             try:
                 self.add_entry(block, entry)
@@ -183,7 +193,7 @@ class Replay:
 
     def obey(self, block: OpenBlock, directive: Directive) -> None:
         if directive.kind == REVOKE:
-            self.revoked.add(directive.body)
+            self.register.revoked.add(directive.body)
         elif directive.kind == RESTORED:
             self.restored_ms = max(self.restored_ms, int.from_bytes(directive.body, "little"))
         elif directive.kind == UPGRADE:
@@ -191,14 +201,31 @@ class Replay:
             if height > block.height:
                 self.upgrades.append((version, height))
         elif directive.kind == CHARTER:
-            charter, charters = decode(Charter.read, directive.body), self.chain.charters
-            if charter.may_follow(charters[-1][1]) and len(directive.body) <= LARGEST_CHARTER:
-                charters.append((block.height, charter))
-                self.issuer = self.genesis.account_of(charter.issuer)
+            self.take_charter(block, directive.body)
         elif directive.kind == CONTROL:
             self.chain.controls.obey(directive.body, block.height)
-        elif directive.kind == PERMIT:
+        elif directive.kind == AMEND:
+            self.amend(block, decode(Amendment.read, directive.body), directive.officer)
+        elif directive.kind == PERMIT or self.register.is_officer(directive.officer or b""):
             self.chain.controls.permits.update(decode(Reader.hashes, directive.body))
+
+    def amend(self, block: OpenBlock, amendment: Amendment, officer: bytes | None) -> None:
+        if not self.register.compare_and_set(amendment, officer):
+            return
+        for kind, body in amendment.changes:
+            if kind == Change.CONTROL:
+                serial = min(max(amendment.time_ms, 1), 1 << 42) << 20
+                self.chain.controls.change(body, serial, block.height)
+            elif kind == Change.CHARTER:
+                self.take_charter(block, body[:-64])
+            else:
+                self.register.change(kind, body)
+
+    def take_charter(self, block: OpenBlock, body: bytes) -> None:
+        charter, charters = decode(Charter.read, body), self.chain.charters
+        if charter.may_follow(charters[-1][1]) and len(body) <= LARGEST_CHARTER:
+            charters.append((block.height, charter))
+            self.issuer = self.genesis.account_of(charter.issuer)
 
     def broken_rules(
         self,
@@ -219,7 +246,7 @@ class Replay:
             broken.append(Check.NOT_LATE)
         elif self.chain.hashes[reference.height] != reference.hash:
             broken.append(Check.LEDGER_RULES)
-        if prover in self.revoked or gateway in self.revoked:
+        if not (self.register.admits(prover) and self.register.admits(gateway)):
             broken.append(Check.LEDGER_RULES)
         if intent.network_prefix != self.genesis.network[:4]:
             broken.append(Check.LEDGER_RULES)
@@ -291,7 +318,7 @@ def replay(
         "accounts": len(replayed.accounts),
         "nullifiers": len(chain.spent),
         "eras": setting.genesis.era_count(chain.headers[-1]),
-        "revoked_keys": len(replayed.revoked),
+        "revoked_keys": len(replayed.register.revoked),
         "committed_at_reference_plus_60": replayed.in_last_block,
         "rightly_rejected": replayed.rejected,
     }

@@ -8,9 +8,10 @@ from protocol.encoding import ZERO, Reader, decode, named_hash, require, uint
 from protocol.headers import Genesis, Reference
 from protocol.transactions import intent_id
 
-PROVER_GRANT, DEVICE_GRANT, GATEWAY_GRANT = b"\0", b"\1", b"\2"
+PROVER_GRANT, DEVICE_GRANT, GATEWAY_GRANT, OFFICER_GRANT = (uint(kind, 1) for kind in range(4))
 BATCH, DIRECTIVE = b"\1", b"\2"
 REVOKE, UPGRADE, RESTORED, CHARTER, CONTROL, PERMIT = (uint(kind, 1) for kind in range(6))
+AMEND, OFFICERS_PERMIT = b"\6", b"\7"
 FREEZE, UNFREEZE, CEILING, REQUIRE_PERMITS = (uint(kind, 1) for kind in range(4))
 # Serial 1, and one rule: leaps end no reclaim window.
 FIRST_RULEBOOK = uint(1, 4) + uint(1, 4) + uint(0, 1)
@@ -18,6 +19,16 @@ FIRST_RULEBOOK = uint(1, 4) + uint(1, 4) + uint(0, 1)
 
 def credential_digest(genesis: Genesis, grant: bytes, key: bytes) -> bytes:
     return named_hash("credential", genesis.network + grant + key)
+
+
+def read_grant(reader: Reader) -> bytes:
+    kind = reader.take(1)
+    return kind + reader.take(32 if kind == DEVICE_GRANT else 0)
+
+
+def read_credential(reader: Reader) -> tuple[bytes, bytes, bytes]:
+    """The grant, the key and the authority's signature."""
+    return read_grant(reader), reader.take(32), reader.take(64)
 
 
 class Prover:
@@ -64,6 +75,26 @@ class Directive:
     proof_holds: bool
     kind: bytes
     body: bytes
+    officer: bytes | None
+    """The key that signed it, if the authority did not."""
+
+    @classmethod
+    def decode(cls, genesis: Genesis, directive: bytes, signature: bytes) -> "Directive":
+        kind, reader = directive[:1], Reader(directive[1:])
+        credential, body = None, directive[1:]
+        if kind == AMEND:
+            reader.take(64)  # The revision that it expects, and how it was drafted.
+            credential = reader.option(read_credential)
+        elif kind == OFFICERS_PERMIT:
+            credential, body = read_credential(reader), reader.rest()
+        officer, holds = None, True
+        if credential:
+            grant, officer, certified = credential
+            granted = credential_digest(genesis, grant, officer)
+            holds = grant == OFFICER_GRANT and signed_by(genesis.authority, granted, certified)
+        digest = directive_digest(genesis, directive)
+        holds = holds and signed_by(officer or genesis.authority, digest, signature)
+        return cls(digest, holds, kind, body, officer)
 
 
 @dataclass(frozen=True)
@@ -77,10 +108,7 @@ class Batch:
 
 def decode_entry(genesis: Genesis, entry: bytes) -> Batch | Directive:
     if entry[:1] == DIRECTIVE:
-        directive = entry[1:-64]
-        digest = directive_digest(genesis, directive)
-        holds = signed_by(genesis.authority, digest, entry[-64:])
-        return Directive(digest, holds, directive[:1], directive[1:])
+        return Directive.decode(genesis, entry[1:-64], entry[-64:])
 
     reader = Reader(entry)
     kind, version, gateway = reader.take(1), reader.uint(1), reader.take(32)

@@ -151,8 +151,8 @@ def a_batch_has_a_false_signature(run: Run) -> None:
 @flagged_as(Check.LEDGER_RULES)
 def a_revoked_gateway_commits(run: Run) -> None:
     entries = [served.entry for block in run.blocks for served in block.entries]
-    batch = decode_entry(run.setting.genesis, entries[0])
-    assert isinstance(batch, Batch)
+    decoded = (decode_entry(run.setting.genesis, entry) for entry in entries)
+    batch = next(each for each in decoded if isinstance(each, Batch))
     run.direct(1, REVOKE + batch.gateway)
 
 

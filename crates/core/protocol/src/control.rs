@@ -1,6 +1,6 @@
 //! The operator's limits on what accounts may do.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,55 @@ pub enum Control {
     Ceiling(Option<u64>),
     /// Whether an account needs a permit to open.
     RequirePermits(bool),
+}
+
+impl Control {
+    /// Whether it forbids something that a new network allows.
+    pub fn restricts(self) -> bool {
+        matches!(
+            self,
+            Self::Freeze(_) | Self::Ceiling(Some(_)) | Self::RequirePermits(true)
+        )
+    }
+}
+
+/// The limits as they stand.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Controls {
+    /// A [`Directive::Control`](crate::Directive::Control) counts only above this.
+    pub serial: u64,
+    pub frozen: BTreeSet<AccountId>,
+    pub ceiling: Option<u64>,
+    pub requires_permits: bool,
+}
+
+impl Controls {
+    /// A serial above those of all controls that were signed before `time_ms`.
+    pub fn serial_at(time_ms: u64) -> u64 {
+        // A date after the year 2109 must not use up the serials.
+        time_ms.clamp(1, 1 << 42) << 20
+    }
+
+    pub fn obey(&mut self, serial: u64, control: Control) {
+        if serial > self.serial {
+            self.serial = serial;
+            self.set(control);
+        }
+    }
+
+    /// A numbered control that is still on its way must not undo an amendment.
+    pub(crate) fn overrule_until(&mut self, time_ms: u64) {
+        self.serial = self.serial.max(Self::serial_at(time_ms));
+    }
+
+    pub(crate) fn set(&mut self, control: Control) {
+        match control {
+            Control::Freeze(account) => _ = self.frozen.insert(account),
+            Control::Unfreeze(account) => _ = self.frozen.remove(&account),
+            Control::Ceiling(supply) => self.ceiling = supply,
+            Control::RequirePermits(is_on) => self.requires_permits = is_on,
+        }
+    }
 }
 
 impl fmt::Display for Control {

@@ -1,4 +1,4 @@
-//! The authority's word that a key may prove or fold.
+//! The authority's word that a key may prove, fold or act as an officer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ pub enum Grant {
     Device(AccountId),
     /// Fold proofs into batches.
     Gateway,
+    /// Give permits and freeze accounts.
+    Officer,
 }
 
 #[derive(

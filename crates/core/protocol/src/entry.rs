@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    AccountId, Batch, Charter, Control, DecodeError, Genesis, Hash, Header, Intent, Namespace,
-    NetworkId, PublicKey, Signature, SigningKey, decode, encode,
+    AccountId, Amendment, Batch, Change, Charter, Control, Credential, DecodeError, Genesis, Grant,
+    Hash, Header, Intent, Namespace, NetworkId, PublicKey, Signature, SigningKey, decode, encode,
 };
 
 // An entry's first byte.
@@ -101,6 +101,19 @@ impl Entry {
         }
     }
 
+    pub fn needs_own_block(&self) -> bool {
+        matches!(self, Self::Directive(signed) if signed.directive.needs_own_block())
+    }
+
+    /// The places, falling, of the entries between two closes that their block leaves out: those
+    /// that [need their own block](Directive::needs_own_block), if there is a batch. A leader never
+    /// mixes the two, but it can fail before its close and leave the block to the next.
+    pub fn left_out_of(entries: &[Self]) -> Vec<usize> {
+        let has_batch = entries.iter().any(|it| matches!(it, Self::Batch(_)));
+        let places = (0..entries.len()).rev();
+        (places.filter(|at| has_batch && entries[*at].needs_own_block())).collect()
+    }
+
     /// Empty unless this is a batch.
     pub fn intents(&self) -> &[Intent] {
         match self {
@@ -151,6 +164,10 @@ pub enum Directive {
     Control { serial: u64, control: Control },
     /// These accounts may open.
     Permit(Vec<AccountId>),
+    /// A change to the [`Register`](crate::Register).
+    Amend(Arc<Amendment>),
+    /// A permit that this officer signs.
+    OfficersPermit(Arc<Credential>, Vec<AccountId>),
 }
 
 impl fmt::Display for Directive {
@@ -161,7 +178,11 @@ impl fmt::Display for Directive {
             Self::Restored { time_ms } => write!(f, "restored from a backup at {time_ms} ms"),
             Self::Charter(charter) => write!(f, "charter {}", charter.serial),
             Self::Control { control, .. } => control.fmt(f),
-            Self::Permit(accounts) => {
+            Self::Amend(amendment) => {
+                let changes = amendment.changes.iter().map(Change::to_string);
+                f.write_str(&Vec::from_iter(changes).join("; "))
+            }
+            Self::Permit(accounts) | Self::OfficersPermit(_, accounts) => {
                 f.write_str("permit")?;
                 accounts.iter().try_for_each(|it| write!(f, " {it}"))
             }
@@ -181,6 +202,28 @@ impl Directive {
         }
     }
 
+    /// Wallets of release 0.4.0 parse every block that has transactions, and know only the other
+    /// kinds. So these go in blocks without batches.
+    pub fn needs_own_block(&self) -> bool {
+        matches!(self, Self::Amend(_) | Self::OfficersPermit(..))
+    }
+
+    pub fn holds_charter(&self) -> bool {
+        match self {
+            Self::Amend(it) => it.changes.iter().any(|it| matches!(it, Change::Charter(_))),
+            _ => matches!(self, Self::Charter(_)),
+        }
+    }
+
+    /// Who signs it, if the authority does not.
+    pub fn officer(&self) -> Option<&Credential> {
+        match self {
+            Self::Amend(amendment) => amendment.officer.as_ref(),
+            Self::OfficersPermit(officer, _) => Some(officer),
+            _ => None,
+        }
+    }
+
     fn digest(&self, network: &NetworkId) -> Hash {
         Namespace::Directive.hash(&(network, self))
     }
@@ -193,11 +236,14 @@ pub struct SignedDirective {
 }
 
 impl SignedDirective {
+    /// Whether the authority signed it, or an officer whom the authority has certified. The register
+    /// decides whether that officer still is one.
     pub fn is_issued_by(&self, genesis: &Genesis) -> bool {
-        let digest = self.directive.digest(&genesis.network());
-        genesis
-            .parameters()
-            .authority
-            .signed(&digest, &self.signature)
+        let signer = match self.directive.officer() {
+            None => &genesis.parameters().authority,
+            Some(it) if it.grant == Grant::Officer && it.is_issued_by(genesis) => &it.key,
+            Some(_) => return false,
+        };
+        signer.signed(&self.directive.digest(&genesis.network()), &self.signature)
     }
 }

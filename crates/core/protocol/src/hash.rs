@@ -42,6 +42,7 @@ pub enum Namespace {
     Mailbox,
     SealingSeed,
     Pass,
+    Amendment,
 }
 
 impl Namespace {
@@ -73,6 +74,7 @@ impl Namespace {
             Self::Mailbox => b"tally1 mailbox\n",
             Self::SealingSeed => b"tally1 sealing seed\n",
             Self::Pass => b"tally1 pass\n",
+            Self::Amendment => b"tally1 amendment\n",
         }
     }
 

@@ -2,6 +2,7 @@
 //! over them. Nothing here can see a balance or an amount. `docs/protocol.md` defines the same
 //! bytes in prose.
 
+mod amendment;
 mod batch;
 mod block;
 mod chain_time;
@@ -20,6 +21,7 @@ mod keys;
 pub mod list_tree;
 mod outcome;
 mod recent_chain;
+mod register;
 mod rulebook;
 pub mod sparse;
 mod state_proof;
@@ -29,6 +31,9 @@ mod transaction;
 mod wide_hash;
 mod wire;
 
+pub use amendment::{
+    Amendment, Change, Drafted, RegisteredKey, RegisteredNode, Revision, SignedAmendment,
+};
 pub use batch::{Batch, MAX_BATCH_BYTES};
 pub use block::{Block, BlockError, JudgedEntry};
 pub use chain_time::ChainTime;
@@ -36,7 +41,7 @@ pub use charter::{
     Charter, CharterError, KeySet, ListedGateway, MAX_CHARTER_BYTES, MAX_REPLICAS, MIN_REPLICAS,
     Member, Quorum, Retired, SignedCharter,
 };
-pub use control::Control;
+pub use control::{Control, Controls};
 pub use credential::{Credential, Grant};
 pub use entry::{Close, Directive, Entry, Pace, SignedDirective, entries_hash};
 pub use genesis::{FundedAccount, Funding, Genesis, GenesisError, Parameters};
@@ -55,6 +60,7 @@ pub use keys::{PublicKey, SealingKey, Signature, SignatureBatch, SigningKey};
 pub use list_tree::ListTree;
 pub use outcome::{CheckedReceipt, NeverReason, Outcome, Receipt, ReceiptError, Rejection};
 pub use recent_chain::RecentChain;
+pub use register::{AmendmentError, Register, Requirements};
 pub use rulebook::{Rule, Rulebook, RulebookId};
 pub use state_proof::{
     AccountLeaf, AccountProof, BlockPath, NotePath, NullifierProof, ProofError, era_leaf,
@@ -62,6 +68,9 @@ pub use state_proof::{
 };
 pub use transaction::{Reference, Transaction};
 pub use wire::{DecodeError, decode, encode};
+
+/// This program's release, 0.5.0, as [`Register::least_release`] counts it.
+pub const RELEASE: u16 = 5;
 
 /// The version of the rules that new blocks, transactions and networks follow.
 pub const VERSION: u8 = 2;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tally_api::pb::{
-    GetRulesRequest, Rules, TellDateRequest, TellDateResponse,
+    GetRegisterRequest, GetRulesRequest, RegisterHistory, Rules, TellDateRequest, TellDateResponse,
     authority_server::{Authority, AuthorityServer},
 };
 use tally_node::Role;
-use tally_protocol::{AccountId, encode};
+use tally_protocol::{AccountId, Revision, decode, encode};
 use tonic::{Request, Response, Status};
 
 use crate::driver::Driver;
@@ -24,6 +24,24 @@ pub fn server(driver: Arc<Driver>) -> AuthorityServer<Service> {
 
 #[tonic::async_trait]
 impl Authority for Service {
+    async fn get_register(
+        &self,
+        request: Request<GetRegisterRequest>,
+    ) -> Result<Response<RegisterHistory>, Status> {
+        let view = self.0.tip.borrow().view.clone();
+        let (history, header) = (view.register().history(), view.header());
+        let known = decode::<Revision>("revision", &request.get_ref().known);
+        let news = known.ok().and_then(|it| view.register().history_after(it));
+        Ok(Response::new(RegisterHistory {
+            amendments: Vec::from_iter(news.unwrap_or(history).iter().map(|it| encode(it).into())),
+            revision: history.len() as u64,
+            notarized: 0,
+            height: header.height,
+            restored_ms: header.restored_ms,
+            time_ms: header.time_ms,
+        }))
+    }
+
     async fn get_rules(
         &self,
         request: Request<GetRulesRequest>,
@@ -31,7 +49,7 @@ impl Authority for Service {
         let view = self.0.serving_tip()?.view.clone();
         let (controls, asked) = (view.controls(), request.into_inner().accounts);
         let lacks_permit =
-            |it: &AccountId| !controls.permits.contains(it) && view.account(it).is_none();
+            |it: &AccountId| !view.permits().contains(it) && view.account(it).is_none();
         let asked = asked.as_chunks().0.iter().copied().map(AccountId);
         Ok(Response::new(Rules {
             height: view.height(),
@@ -39,7 +57,7 @@ impl Authority for Service {
             serial: controls.serial,
             ceiling: controls.ceiling,
             requires_permits: controls.requires_permits,
-            unused_permits: controls.permits.size() as u64,
+            unused_permits: view.permits().size() as u64,
             frozen: pack(controls.frozen.iter().copied()),
             without_permit: pack(asked.filter(lacks_permit)),
         }))

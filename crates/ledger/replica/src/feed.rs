@@ -9,7 +9,8 @@ use tally_api::{
     AccountRow, Cause, Refusal,
     pb::{BlockSummary, FollowRequest},
 };
-use tally_protocol::{Entry, LIFETIME_BLOCKS, PublicKey, encode};
+use tally_ledger::View;
+use tally_protocol::{Entry, LIFETIME_BLOCKS, PublicKey, Requirements, encode};
 use tokio::sync::watch;
 use tonic::Status;
 
@@ -30,6 +31,7 @@ struct Recent {
     /// The newest summary's height, and every key revoked up to it.
     newest: u64,
     revoked: Bytes,
+    requirements: Bytes,
     /// Rises to end every stream.
     generation: u64,
 }
@@ -68,10 +70,18 @@ pub fn summarize(block: &AppliedBlock) -> BlockSummary {
         accepted: Bytes::copy_from_slice(bytemuck::cast_slice(accepted)),
         rejected: encode(&rejected).into(),
         revoked: pack(block.revoked()),
+        requirements: match block.has_amendment() {
+            true => requirements(&block.view),
+            false => Bytes::new(),
+        },
         changes: changes.into(),
         notes: notes.into(),
         ..BlockSummary::default()
     }
+}
+
+fn requirements(view: &View) -> Bytes {
+    encode(&Requirements::of(view.register())).into()
 }
 
 fn pack(keys: impl Iterator<Item = PublicKey>) -> Bytes {
@@ -84,6 +94,9 @@ impl Feed {
         self.0.send_modify(|recent| {
             if recent.summaries.is_empty() || !summary.revoked.is_empty() {
                 recent.revoked = pack(view.revoked().copied());
+            }
+            if recent.summaries.is_empty() || !summary.requirements.is_empty() {
+                recent.requirements = requirements(view);
             }
             while recent.summaries.len() >= KEPT_BLOCKS || recent.bytes > KEPT_BYTES {
                 recent.bytes -= recent
@@ -127,6 +140,7 @@ impl Feed {
         let none = || Refusal::new(Cause::Behind, "this replica has attested no block yet");
         let first = BlockSummary {
             revoked: recent.revoked.clone(),
+            requirements: recent.requirements.clone(),
             ..recent.get(height).ok_or_else(none)?.clone()
         };
         let next = move |(mut feed, height): (watch::Receiver<Recent>, u64)| async move {

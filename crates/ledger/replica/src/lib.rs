@@ -27,6 +27,7 @@ mod links;
 mod logged;
 pub mod machine;
 mod offers;
+mod opening;
 mod peers;
 mod publish;
 mod reads;

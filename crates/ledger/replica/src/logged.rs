@@ -116,6 +116,9 @@ impl LoggedBlocks {
                 let entry = verifier.verify_entry_bytes(bodies.read(*location)?);
                 match entry.map(|it| it.into_inner()) {
                     Ok(Entry::Close(close)) => {
+                        for place in Entry::left_out_of(&entries) {
+                            entries.remove(place);
+                        }
                         made(ledger.apply(&mem::take(&mut entries), &close)?)
                     }
                     Ok(entry) => entries.push(entry),
@@ -144,7 +147,7 @@ impl LoggedBlocks {
                 restored_ms = time_ms.max(restored_ms);
             } else if let Some(Directive::Control { .. }) = directive {
                 controls.push(bytes);
-            } else if let Some(Directive::Charter(_)) = directive {
+            } else if directive.is_some_and(|it| it.holds_charter()) {
                 self.has_charter = true;
             } else if Entry::is_close(&bytes) {
                 self.controls.append(&mut controls);

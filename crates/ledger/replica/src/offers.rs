@@ -23,6 +23,7 @@ use crate::{
 
 pub type Grants = BoxStream<'static, Result<Grant, Status>>;
 
+#[derive(Clone)]
 pub struct Offers {
     pub driver: Arc<Driver>,
     pub verifier: Arc<Verifier>,

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use tally_archive::Archive;
 use tally_consensus::{Config, Consensus, MAX_REPLICAS, ReplicaSet};
 use tally_history::Keeper;
-use tally_node::{InternalServer, NodeFolder, Role, status};
+use tally_node::{InternalServer, NodeFolder, Role, amendments, status};
 use tally_proof::Verifier;
 use tally_timing::RETRY_PAUSE;
 use tokio::{
@@ -275,6 +275,9 @@ async fn start(
         driver: driver.clone(),
         restore: restore.clone(),
     };
+    for first in amendments::read(&folder.path().join(amendments::OPENING))? {
+        stages.task(crate::opening::order(first, service.offers.clone()));
+    }
     let server = InternalServer::on_chain(&folder.tls, restore.chain())
         .service(consensus.service(), &[Role::Replica])
         .service(authority::server(driver.clone()), authority::CALLERS)

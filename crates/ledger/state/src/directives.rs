@@ -1,39 +1,68 @@
 //! What the authority has ordered so far.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::{
-    AccountId, Directive, Genesis, Header, PublicKey, SignedCharter, SignedDirective,
+    AccountId, Controls, Directive, Genesis, Header, PublicKey, Register, SignedCharter,
+    SignedDirective, encode,
 };
 
-use crate::Controls;
-
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Directives {
-    revoked: BTreeSet<PublicKey>,
+    pub register: Arc<Register>,
+    /// Those not yet used. Persistent, as each block that uses one needs its own copy.
+    pub permits: rpds::RedBlackTreeSetSync<AccountId>,
     /// Each height with the version that starts there, in log order.
     upgrades: Vec<(u64, u8)>,
-    #[borsh(skip)]
-    pub appendix: Appendix,
 }
 
-/// Follows a checkpoint's manifest, and only if it is in use. Until then a program that knows none
-/// of this can read the checkpoint.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Appendix {
-    pub charter: Option<SignedCharter>,
-    pub controls: Controls,
+/// A manifest holds only this part in place. The rest is its [appendix](Directives::appendix).
+impl BorshSerialize for Directives {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        (self.register.revoked(), &self.upgrades).serialize(out)
+    }
+}
+
+impl BorshDeserialize for Directives {
+    fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+        let (revoked, upgrades) = <(BTreeSet<PublicKey>, _)>::deserialize_reader(input)?;
+        Ok(Self {
+            register: Register::unopened(revoked, None, Controls::default()).into(),
+            upgrades,
+            ..Self::default()
+        })
+    }
 }
 
 impl Directives {
+    /// What follows a checkpoint's manifest. The whole register comes last and only once it is open,
+    /// so that a replica of release 0.4.0 can read the checkpoint until then.
+    pub fn appendix(&self) -> Vec<u8> {
+        let (register, permits) = (&*self.register, Vec::from_iter(&self.permits));
+        let mut bytes = encode(&(register.charter(), register.controls(), permits));
+        if register.is_open() {
+            bytes.extend(encode(register));
+        }
+        bytes
+    }
+
+    pub fn read_appendix(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        let (charter, controls, permits) =
+            <(Option<SignedCharter>, Controls, Vec<AccountId>)>::deserialize(&mut bytes)?;
+        self.permits = permits.into_iter().collect();
+        self.register = Arc::new(match bytes {
+            [] => Register::unopened(self.register.revoked().clone(), charter, controls),
+            open => borsh::from_slice(open)?,
+        });
+        Ok(())
+    }
+
     /// Takes a directive that is ordered into block `height`. An upgrade counts only if it names a
     /// later block, as no order can change the rules of a block already begun.
     pub fn obey(&mut self, genesis: &Genesis, signed: &SignedDirective, height: u64) {
-        let Appendix { charter, controls } = &mut self.appendix;
-        match signed.directive {
-            Directive::Revoke(key) => _ = self.revoked.insert(key),
-            Directive::Upgrade {
+        match &signed.directive {
+            &Directive::Upgrade {
                 version,
                 height: from,
             } => {
@@ -43,36 +72,23 @@ impl Directives {
             }
             // The header keeps that.
             Directive::Restored { .. } => {}
-            Directive::Charter(ref next) => {
-                let follows = match charter {
-                    Some(earlier) => next.check_follows(earlier),
-                    None => next.check_follows(&genesis.first_charter()),
-                };
-                if follows.is_ok() {
-                    *charter = signed.to_charter();
-                }
+            Directive::OfficersPermit(by, _) if self.register.check_officer(by).is_err() => {}
+            Directive::Permit(accounts) | Directive::OfficersPermit(_, accounts) => {
+                accounts.iter().for_each(|it| self.permits.insert_mut(*it));
             }
-            Directive::Control { serial, control } => controls.obey(serial, control),
-            Directive::Permit(ref accounts) => {
-                accounts
-                    .iter()
-                    .for_each(|it| controls.permits.insert_mut(*it));
+            Directive::Revoke(_)
+            | Directive::Charter(_)
+            | Directive::Control { .. }
+            | Directive::Amend(_) => {
+                Arc::make_mut(&mut self.register).obey(genesis, signed, height)
             }
         }
     }
 
     pub fn issuer(&self, genesis: &Genesis) -> AccountId {
-        let named = self.appendix.charter.as_ref().map(|it| &it.issuer);
+        let named = self.register.charter().map(|it| &it.issuer);
         let key = named.unwrap_or(&genesis.parameters().issuer);
         AccountId::derive(&genesis.network(), key)
-    }
-
-    pub fn revoked(&self) -> impl Iterator<Item = &PublicKey> {
-        self.revoked.iter()
-    }
-
-    pub fn is_revoked(&self, key: &PublicKey) -> bool {
-        self.revoked.contains(key)
     }
 
     /// The rules of the block after `parent`. Of two upgrades that name one height, the one ordered

@@ -11,7 +11,9 @@ const MAGIC: &[u8; 12] = b"tally-ledger";
 /// That of every file but a manifest, which has its header's. So an older program can take a
 /// checkpoint for as long as it can follow the chain, and then says that it is too old.
 pub(crate) const VERSION: u32 = 1;
-const NEWEST_VERSION: u32 = tally_protocol::VERSION as u32;
+/// That of a manifest once the register is open.
+pub(crate) const WITH_REGISTER: u32 = 3;
+const NEWEST_VERSION: u32 = WITH_REGISTER;
 pub(crate) const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u32>();
 pub(crate) const UNFINISHED: &str = "unfinished";
 

@@ -96,13 +96,13 @@ impl<'a> Judge<'a> {
         batch: &Batch,
         intents: impl Iterator<Item = &'s Intent>,
     ) -> Vec<Verdict> {
-        let gateway_revoked = self.directives.is_revoked(batch.gateway());
+        let gateway_revoked = !self.directives.register.admits(batch.gateway());
         let judge = |(index, intent): (usize, &Intent)| {
             let verdict = if batch.version() != self.version {
                 Err(Rejection::WrongVersion)
             } else if gateway_revoked {
                 Err(Rejection::RevokedGateway)
-            } else if self.directives.is_revoked(batch.prover_of(index)) {
+            } else if !self.directives.register.admits(batch.prover_of(index)) {
                 Err(Rejection::RevokedProver)
             } else {
                 self.transaction(intent, batch.window_of(index))
@@ -147,7 +147,7 @@ impl<'a> Judge<'a> {
         }
         let supply = change.apply_to(self.supply).ok_or(Rejection::Supply)?;
         // Until the first control there is nothing to look up.
-        if self.directives.appendix.controls.serial != 0 {
+        if self.directives.register.controls().serial != 0 {
             self.pass_controls(intent.account(), &current, supply)?;
         }
         self.supply = supply;
@@ -180,7 +180,7 @@ impl<'a> Judge<'a> {
 
     /// The last check, since passing it uses up a permit.
     fn pass_controls(&mut self, account: AccountId, current: &AccountLeaf, supply: u64) -> Verdict {
-        let controls = &self.directives.appendix.controls;
+        let controls = self.directives.register.controls();
         if controls.frozen.contains(&account) {
             return Err(Rejection::Frozen);
         }
@@ -188,9 +188,10 @@ impl<'a> Judge<'a> {
             return Err(Rejection::OverCeiling);
         }
         if current.commitment == EMPTY_COMMITMENT && current.nonce == 0 {
-            if controls.permits.contains(&account) {
-                let controls = &mut Arc::make_mut(&mut self.directives).appendix.controls;
-                controls.permits.remove_mut(&account);
+            if self.directives.permits.contains(&account) {
+                Arc::make_mut(&mut self.directives)
+                    .permits
+                    .remove_mut(&account);
             } else if controls.requires_permits && account != self.issuer {
                 return Err(Rejection::NoPermit);
             }

@@ -7,7 +7,7 @@ use std::{mem, slice};
 use rayon::prelude::*;
 use tally_protocol::{
     AccountLeaf, Close, Entry, FIRST_VERSION, FundedAccount, Funding, Genesis, Header, ListTree,
-    VERSION, entries_hash,
+    RELEASE, VERSION, entries_hash,
 };
 
 use crate::judge::{Judge, Verdict};
@@ -55,6 +55,8 @@ pub enum ApplyError {
          version {VERSION}: upgrade it"
     )]
     UnknownRules { version: u8, height: u64 },
+    #[error("this network needs release 0.{0}.0 or later: upgrade this program")]
+    Outdated(u16),
     #[error("block {0} holds more transactions or notes than a header can count")]
     TooLarge(u64),
     #[error(transparent)]
@@ -182,6 +184,10 @@ impl Ledger {
         let version = self.view.next_version();
         if version > VERSION {
             return Err(ApplyError::UnknownRules { version, height });
+        }
+        let least_release = self.view.register().least_release();
+        if least_release > RELEASE {
+            return Err(ApplyError::Outdated(least_release));
         }
         let intents = entries.iter().flat_map(Entry::intents);
         let keys: usize = intents.map(|intent| 1 + intent.nullifiers().len()).sum();

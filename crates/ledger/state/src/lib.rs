@@ -5,7 +5,6 @@
 //! delaying the next block. Nothing here checks a batch's proof, reads a clock or opens a socket.
 
 mod checkpoint;
-mod controls;
 mod directives;
 mod file;
 mod judge;
@@ -18,7 +17,6 @@ mod view;
 mod workers;
 
 pub use checkpoint::{Checkpoints, DEFAULT_RESIDENT_ERAS};
-pub use controls::Controls;
 pub use file::StorageError;
 pub use judge::Verdict;
 pub use ledger::{Applied, ApplyError, FundingError, Ledger, funding};

@@ -10,8 +10,7 @@ use tally_files::read_twice_if;
 use tally_protocol::Header;
 
 use crate::StorageError;
-use crate::directives::Appendix;
-use crate::file::{FileInfo, FileReader, FileWriter, sync_dir};
+use crate::file::{FileInfo, FileReader, FileWriter, WITH_REGISTER, sync_dir};
 use crate::leaves::Spent;
 use crate::tree::{Run, SavedPages, Tree};
 use crate::view::Summary;
@@ -29,16 +28,24 @@ pub(crate) struct Manifest {
 
 impl Manifest {
     fn to_bytes(&self) -> Vec<u8> {
-        match &self.summary.directives.appendix {
-            unused if *unused == Appendix::default() => tally_protocol::encode(self),
-            appendix => tally_protocol::encode(&(self, appendix)),
+        [
+            tally_protocol::encode(self),
+            self.summary.directives.appendix(),
+        ]
+        .concat()
+    }
+
+    fn format(&self) -> u32 {
+        match self.summary.directives.register.is_open() {
+            true => WITH_REGISTER,
+            false => self.summary.header.version.into(),
         }
     }
 
     fn from_bytes(mut bytes: &[u8]) -> std::io::Result<Self> {
         let mut manifest = Self::deserialize(&mut bytes)?;
         if !bytes.is_empty() {
-            Arc::make_mut(&mut manifest.summary.directives).appendix = borsh::from_slice(bytes)?;
+            Arc::make_mut(&mut manifest.summary.directives).read_appendix(bytes)?;
         }
         Ok(manifest)
     }
@@ -169,7 +176,7 @@ impl Checkpoint {
         let mut out = FileWriter::create(
             dir,
             format!("{STEM}{}", manifest.summary.header.height),
-            manifest.summary.header.version.into(),
+            manifest.format(),
             None,
         )?;
         out.append(|bytes| bytes.extend(manifest.to_bytes()))?;

@@ -9,15 +9,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::list_tree::Frontier;
 use tally_protocol::sparse::SparseProof;
 use tally_protocol::{
-    AccountId, AccountLeaf, AccountProof, Genesis, Hash, Header, Intent, LIFETIME_BLOCKS, ListTree,
-    NeverReason, Nullifier, NullifierProof, PublicKey, SignedCharter, era_leaf,
+    AccountId, AccountLeaf, AccountProof, Controls, Genesis, Hash, Header, Intent, LIFETIME_BLOCKS,
+    ListTree, NeverReason, Nullifier, NullifierProof, PublicKey, Register, SignedCharter, era_leaf,
 };
 
 use crate::directives::Directives;
 use crate::judge::current_state;
 use crate::leaves::{Account, Spent};
 use crate::tree::Tree;
-use crate::{Controls, StorageError, workers};
+use crate::{StorageError, workers};
 
 /// The whole state after one block. It never changes, and cloning it is cheap.
 ///
@@ -94,19 +94,28 @@ impl View {
 
     /// The charter in force, unless that is charter 0.
     pub fn charter(&self) -> Option<&SignedCharter> {
-        self.0.summary.directives.appendix.charter.as_ref()
+        self.register().charter()
     }
 
     pub fn controls(&self) -> &Controls {
-        &self.0.summary.directives.appendix.controls
+        self.register().controls()
+    }
+
+    pub fn register(&self) -> &Arc<Register> {
+        &self.0.summary.directives.register
+    }
+
+    /// The permits that no account has used yet.
+    pub fn permits(&self) -> &rpds::RedBlackTreeSetSync<AccountId> {
+        &self.0.summary.directives.permits
     }
 
     pub fn is_revoked(&self, key: &PublicKey) -> bool {
-        self.0.summary.directives.is_revoked(key)
+        self.register().is_revoked(key)
     }
 
     pub fn revoked(&self) -> impl Iterator<Item = &PublicKey> {
-        self.0.summary.directives.revoked()
+        self.register().revoked().iter()
     }
 
     pub fn account(&self, id: &AccountId) -> Option<AccountLeaf> {

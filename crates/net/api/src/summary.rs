@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use tally_protocol::{
-    AccountId, DecodeError, Hash, IntentId, Keyring, Output, PublicKey, Rejection, SignedHeader,
-    decode,
+    AccountId, DecodeError, Hash, IntentId, Keyring, Output, PublicKey, Rejection, Requirements,
+    SignedHeader, decode,
 };
 
 use crate::{field::to_bytes, pb};
@@ -52,6 +52,8 @@ pub struct BlockSummary {
     pub notes: Bytes,
     /// The newest charter, for a follower that has yet to get it. See [`adopt_charter`].
     pub charter: Bytes,
+    /// In a stream's first summary, and whenever they may have changed.
+    pub requirements: Option<Requirements>,
 }
 
 impl BlockSummary {
@@ -81,6 +83,7 @@ impl From<BlockSummary> for pb::BlockSummary {
             changes: Bytes::copy_from_slice(bytemuck::cast_slice(&summary.changes)),
             notes: summary.notes,
             charter: summary.charter,
+            requirements: (summary.requirements.as_ref().map(to_bytes)).unwrap_or_default(),
         }
     }
 }
@@ -122,6 +125,9 @@ impl TryFrom<pb::BlockSummary> for BlockSummary {
             changes: AccountRow::unpack(&summary.changes)?.to_vec(),
             notes: summary.notes,
             charter: summary.charter,
+            requirements: (!summary.requirements.is_empty())
+                .then(|| decode("requirements", &summary.requirements))
+                .transpose()?,
         })
     }
 }

@@ -1,5 +1,6 @@
 //! What every Tally process shares: its folder, TLS links, metrics, status and logs.
 
+pub mod amendments;
 mod certificates;
 mod chain;
 mod channel;

@@ -28,7 +28,8 @@ pub struct NodeStatus {
     pub protocol: u8,
     /// How many kinds of directive the program reads. Those that know no charters report none.
     pub directives: u8,
-    /// Release 71001ba does not say.
+    /// The program's [`RELEASE`](tally_protocol::RELEASE). Release 0.4.0 does not say.
+    pub release: u16,
     pub network: Option<NetworkId>,
     /// The serial of the newest charter that it knows.
     pub charter: u32,
@@ -82,6 +83,7 @@ pub fn current() -> NodeStatus {
         directives: tally_protocol::Directive::KINDS,
         ready: status.ready && READY_AT.lock().is_none_or(|at| at < Instant::now()),
         protocol: tally_protocol::VERSION,
+        release: tally_protocol::RELEASE,
         run: *RUN,
         ..status
     }

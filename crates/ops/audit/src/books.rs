@@ -59,10 +59,9 @@ impl Books {
             let batch = match &judged.entry {
                 Entry::Batch(batch) => batch,
                 Entry::Directive(signed) => {
-                    if let Some(order) = self.directives.obey(&signed.directive) {
-                        self.report.orders.push((header.height, order));
-                        self.issuer = self.directives.issuer(&self.keyring);
-                    }
+                    let orders = self.directives.obey(&self.keyring, signed, header.height);
+                    (self.report.orders).extend(orders.into_iter().map(|it| (header.height, it)));
+                    self.issuer = self.directives.issuer(&self.keyring);
                     continue;
                 }
                 Entry::Close(_) => continue,
@@ -139,10 +138,10 @@ impl Books {
         report.notes_made += intent.outputs().len() as u64;
         report.notes_spent += intent.nullifiers().len() as u64;
 
-        if keys.iter().any(|key| self.directives.revoked.contains(key)) {
+        if keys.iter().any(|key| !self.directives.register.admits(key)) {
             report.flag(
                 |it| &mut it.revoked_committed,
-                format_args!("{id} rests on a revoked key"),
+                format_args!("{id} rests on a revoked key, or one that is not registered"),
             );
         }
         let new = (intent.nonce(), intent.new_commitment());

@@ -1,17 +1,15 @@
-//! What the authority has ordered, kept apart from the ledger's own record of it.
+//! What the authority has ordered, followed from the blocks alone.
 
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use tally_protocol::{AccountId, Charter, Control, Directive, Genesis, Intent, PublicKey, Supply};
+use tally_protocol::{
+    AccountId, Change, Charter, Directive, Genesis, Intent, Register, SignedDirective, Supply,
+};
 
 pub(crate) struct Directives {
     pub charter: Arc<Charter>,
-    pub revoked: HashSet<PublicKey>,
-    serial: u64,
-    frozen: HashSet<AccountId>,
-    ceiling: Option<u64>,
-    requires_permits: bool,
+    pub register: Register,
     permits: HashSet<AccountId>,
 }
 
@@ -19,46 +17,60 @@ impl Directives {
     pub fn new(genesis: &Genesis) -> Self {
         Self {
             charter: genesis.first_charter().into(),
-            revoked: HashSet::default(),
-            serial: 0,
-            frozen: HashSet::default(),
-            ceiling: None,
-            requires_permits: false,
+            register: Register::default(),
             permits: HashSet::default(),
         }
     }
 
-    /// Returns what to show of it: nothing for a repeat, which changes nothing.
-    pub fn obey(&mut self, directive: &Directive) -> Option<String> {
-        let is_news = match directive {
-            Directive::Revoke(key) => self.revoked.insert(*key),
-            Directive::Charter(next) if next.check_follows(&self.charter).is_ok() => {
-                let changes = next.changes_from(&self.charter).join(", ");
-                self.charter = next.clone();
-                let changes = if changes.is_empty() {
-                    "no change"
-                } else {
-                    &changes
-                };
-                return Some(format!("charter {}: {changes}", next.serial));
+    /// Returns its controls, permits, revocations and charter in words: none if it was refused.
+    pub fn obey(
+        &mut self,
+        genesis: &Genesis,
+        signed: &SignedDirective,
+        height: u64,
+    ) -> Vec<String> {
+        let register = &mut self.register;
+        let (revision, serial) = (register.revision(), register.controls().serial);
+        let revoked = register.revoked().clone();
+        register.obey(genesis, signed, height);
+        let mut orders = Vec::new();
+        match &signed.directive {
+            Directive::Amend(amendment) if register.revision() != revision => {
+                let is_control = |it: &&Change| matches!(it, Change::Control(_));
+                orders.extend(
+                    amendment
+                        .changes
+                        .iter()
+                        .filter(is_control)
+                        .map(Change::to_string),
+                );
             }
-            Directive::Control { serial, control } if *serial > self.serial => {
-                self.serial = *serial;
-                match *control {
-                    Control::Freeze(account) => _ = self.frozen.insert(account),
-                    Control::Unfreeze(account) => _ = self.frozen.remove(&account),
-                    Control::Ceiling(supply) => self.ceiling = supply,
-                    Control::RequirePermits(is_on) => self.requires_permits = is_on,
-                }
-                true
+            Directive::Control { control, .. } if register.controls().serial != serial => {
+                orders.push(control.to_string());
             }
-            Directive::Permit(accounts) => {
+            Directive::OfficersPermit(by, _) if register.check_officer(by).is_err() => {}
+            Directive::Permit(accounts) | Directive::OfficersPermit(_, accounts) => {
                 let new = accounts.iter().filter(|it| self.permits.insert(**it));
-                new.count() > 0
+                orders.extend((new.count() > 0).then(|| signed.directive.to_string()));
             }
-            _ => false,
-        };
-        is_news.then(|| directive.to_string())
+            _ => {}
+        }
+        let newly_revoked = register.revoked().difference(&revoked);
+        orders.extend(newly_revoked.map(|key| Change::Revoke(*key).to_string()));
+        if let Some(next) = register
+            .charter()
+            .filter(|it| it.serial > self.charter.serial)
+        {
+            let changes = next.changes_from(&self.charter).join(", ");
+            let changes = if changes.is_empty() {
+                "no change"
+            } else {
+                &changes
+            };
+            orders.push(format!("charter {}: {changes}", next.serial));
+            self.charter = next.charter.clone();
+        }
+        orders
     }
 
     pub fn issuer(&self, genesis: &Genesis) -> AccountId {
@@ -68,11 +80,12 @@ impl Directives {
     /// The control that forbids `intent`, which leaves `supply` and `opens` its account or not.
     pub fn forbids(&self, intent: &Intent, supply: Option<u64>, opens: bool) -> Option<&str> {
         let is_mint = matches!(intent.supply(), Supply::Mint(_));
-        if self.frozen.contains(&intent.account()) {
+        let controls = self.register.controls();
+        if controls.frozen.contains(&intent.account()) {
             Some("is of a frozen account")
-        } else if is_mint && self.ceiling.is_some() && supply > self.ceiling {
+        } else if is_mint && controls.ceiling.is_some() && supply > controls.ceiling {
             Some("mints above the ceiling")
-        } else if opens && self.requires_permits && !self.permits.contains(&intent.account()) {
+        } else if opens && controls.requires_permits && !self.permits.contains(&intent.account()) {
             Some("opens an account that has no permit")
         } else {
             None

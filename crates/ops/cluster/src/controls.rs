@@ -308,7 +308,7 @@ impl Operator {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use tally_ledger::Controls;
+    use tally_protocol::Controls;
 
     use super::*;
 

@@ -52,9 +52,7 @@ impl Operator {
 
     /// Moves the network to this program's rules. Returns a height from which they hold.
     pub async fn upgrade(&self) -> Result<u64> {
-        if self.chain().await?.tip.version < VERSION {
-            self.check_upgraded(&[]).await?;
-        }
+        self.open_register().await?;
         let upgrade =
             |it: &ChainState| Ok((it.tip.version < VERSION).then(|| upgrade_after(it.tip.height)));
         self.order_for_good("upgrade", upgrade).await

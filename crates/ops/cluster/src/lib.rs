@@ -27,6 +27,7 @@ mod retry;
 mod survey;
 mod tls_authority;
 mod turn;
+mod upgrade;
 mod witness;
 
 pub use controls::accounts_in;

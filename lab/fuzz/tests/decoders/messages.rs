@@ -181,6 +181,7 @@ fn a_block_summary_that_decodes_encodes_to_the_same_fields() {
     let chain = Chain::new();
     let id = chain.transaction.intent.id();
     let sample = pb::BlockSummary::from(BlockSummary {
+        requirements: Some(Default::default()),
         header: chain.tip(),
         accepted: vec![id.into(); 2],
         rejected: vec![(id, Rejection::NoteSpent)],

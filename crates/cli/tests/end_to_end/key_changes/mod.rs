@@ -18,7 +18,7 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use tally_api::pb::{
-    GetRulesRequest, Rules, TellDateRequest, TellDateResponse,
+    GetRegisterRequest, GetRulesRequest, RegisterHistory, Rules, TellDateRequest, TellDateResponse,
     authority_server::{Authority, AuthorityServer},
 };
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape, accounts_in};
@@ -277,6 +277,13 @@ struct Stale(Rules, Arc<Notify>);
 
 #[tonic::async_trait]
 impl Authority for Stale {
+    async fn get_register(
+        &self,
+        _: Request<GetRegisterRequest>,
+    ) -> tonic::Result<Response<RegisterHistory>> {
+        Ok(Response::new(RegisterHistory::default()))
+    }
+
     async fn get_rules(&self, _: Request<GetRulesRequest>) -> tonic::Result<Response<Rules>> {
         self.1.notify_one();
         Ok(Response::new(self.0.clone()))

@@ -8,8 +8,8 @@ use tally_archive::{Archive, NewBlock};
 use tally_consensus::{Location, Position};
 use tally_ledger::{Applied, ApplyError, Ledger, View};
 use tally_protocol::{
-    Attestation, CheckedHeader, Close, Directive, Entry, JudgedEntry, Keyring, PublicKey,
-    SignedHeader, SigningKey,
+    Attestation, CheckedHeader, Close, Entry, JudgedEntry, Keyring, PublicKey, SignedHeader,
+    SigningKey,
 };
 
 /// Its close is committed.
@@ -29,6 +29,8 @@ pub struct AppliedBlock {
     pub applied: Applied,
     /// The state after it.
     pub view: View,
+    /// The keys that it revokes.
+    revoked: Vec<PublicKey>,
 }
 
 /// It has its block proof.
@@ -57,11 +59,18 @@ pub(crate) fn adopt_charter_of(view: &View, keyring: &Keyring) {
 
 impl ClosedBlock {
     pub fn apply(self, ledger: &mut Ledger, keyring: &Keyring) -> Result<AppliedBlock, ApplyError> {
+        let before = ledger.view().register().clone();
         let applied = ledger.apply(&self.entries, &self.close)?;
         adopt_charter_of(ledger.view(), keyring);
+        let after = ledger.view().register();
+        let revoked = match Arc::ptr_eq(&before, after) {
+            true => Vec::new(),
+            false => Vec::from_iter(after.revoked() - before.revoked()),
+        };
         Ok(AppliedBlock {
             applied,
             view: ledger.view().clone(),
+            revoked,
             closed: self,
         })
     }
@@ -74,13 +83,12 @@ impl AppliedBlock {
 
     /// The keys that this block revokes.
     pub fn revoked(&self) -> impl Iterator<Item = PublicKey> {
-        self.closed.entries.iter().filter_map(|entry| match entry {
-            Entry::Directive(signed) => match signed.directive {
-                Directive::Revoke(key) => Some(key),
-                _ => None,
-            },
-            Entry::Batch(_) | Entry::Close(_) => None,
-        })
+        self.revoked.iter().copied()
+    }
+
+    pub fn has_amendment(&self) -> bool {
+        let amends = |it: &Entry| matches!(it, Entry::Directive(it) if it.to_amendment().is_some());
+        self.closed.entries.iter().any(amends)
     }
 }
 
@@ -90,6 +98,7 @@ impl AttestedBlock {
             closed,
             applied,
             view,
+            ..
         } = self.block;
         let header = self.signed.check(keyring)?;
         let entries = (closed.entries.into_iter().zip(&applied.verdicts))

@@ -47,6 +47,10 @@ impl Replica {
         if let Ok(Entry::Close(_)) = entry {
             let bytes = intake.locations.iter().map(Location::length).sum();
             (self.copying).handle_close(now, bytes, self.keyring.shortest_interval());
+            for place in Entry::left_out_of(&intake.entries) {
+                intake.entries.remove(place);
+                intake.locations.remove(place);
+            }
         }
         match entry {
             Ok(Entry::Close(close)) => intake.waiting.push_back(ClosedBlock {

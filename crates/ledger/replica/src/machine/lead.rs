@@ -39,6 +39,9 @@ impl Lead {
 
     pub fn take(&mut self, now: Duration, stream: StreamId, entry: Entry) -> Result<(), NoCredit> {
         let sequencer = self.sequencer.as_mut().ok_or(NoCredit)?;
+        if entry.needs_own_block() {
+            return sequencer.handle_entry_for_own_block(stream, entry.to_bytes());
+        }
         sequencer.handle_entry(now, stream, entry.to_bytes())?;
         self.checked.push_back(entry);
         Ok(())

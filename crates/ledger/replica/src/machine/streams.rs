@@ -32,8 +32,13 @@ pub struct Offer {
 impl Offer {
     pub fn check(verifier: &Verifier, offered: Offered) -> Result<Self, Refusal> {
         let entries = (offered.entries.iter()).map(|bytes| check(verifier, bytes.clone()));
+        let entries: Vec<_> = entries.collect::<Result<_, _>>()?;
+        if entries.iter().any(Entry::needs_own_block) {
+            let why = "this directive cannot keep its place among batches: send it with Order";
+            return Err(Refusal::new(Cause::Malformed, why));
+        }
         Ok(Self {
-            entries: entries.collect::<Result<_, _>>()?,
+            entries,
             hint: Some(offered),
         })
     }

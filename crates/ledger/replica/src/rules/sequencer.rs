@@ -23,6 +23,18 @@ const HINT_LASTS: Duration = READING_LIFE;
 /// The leader keeps in memory what its own ledger has not applied. One that lags has long handed
 /// over by this many blocks, if anybody is better.
 const MAX_UNAPPLIED_BLOCKS: u64 = 32;
+/// A block that is kept free of batches delays them by one interval, so at most one in this many is.
+const BLOCKS_PER_RESERVED: u64 = 8;
+
+/// What the open block has been given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum OpenBlock {
+    Empty,
+    /// It may hold a batch, if only one of an earlier leader's.
+    Used,
+    /// It is for the entries that need their own block. All others wait for its close.
+    Reserved,
+}
 
 /// One unbroken time as leader. If a group fails to commit, drop it and end every stream.
 #[derive(Debug)]
@@ -35,6 +47,11 @@ pub struct Sequencer {
     gathered: Vec<(StreamId, Bytes)>,
     gathered_bytes: usize,
     gathered_since: Duration,
+    open: OpenBlock,
+    /// These go to the log with the close of the next block that has nothing else.
+    for_own_block: Vec<(StreamId, Bytes)>,
+    /// No block is reserved until this one is closed.
+    may_reserve_after: u64,
     /// The sender of each entry in each group that is not stored yet, oldest first.
     unstored: VecDeque<Vec<StreamId>>,
     /// The streams that are owed a grant.
@@ -66,6 +83,9 @@ impl Sequencer {
             gathered: Vec::new(),
             gathered_bytes: 0,
             gathered_since: Duration::ZERO,
+            open: OpenBlock::Used,
+            for_own_block: Vec::new(),
+            may_reserve_after: 0,
             unstored: VecDeque::new(),
             owed: BTreeSet::new(),
         }
@@ -121,6 +141,18 @@ impl Sequencer {
         Ok(stream.taken)
     }
 
+    /// Takes a checked entry that [needs its own block](Entry::needs_own_block). It is its stream's
+    /// only one, since it does not keep its place among the others.
+    pub fn handle_entry_for_own_block(
+        &mut self,
+        id: StreamId,
+        entry: Bytes,
+    ) -> Result<(), NoCredit> {
+        self.admission.admit(id, entry.len())?;
+        self.for_own_block.push((id, entry));
+        Ok(())
+    }
+
     /// A majority has stored the oldest group that was not stored yet.
     pub fn handle_stored(&mut self) {
         for id in self.unstored.pop_front().unwrap_or_default() {
@@ -148,6 +180,7 @@ impl Sequencer {
     pub fn due_at(&self) -> Option<Duration> {
         let gathered = match self.gathered_bytes {
             0 => None,
+            _ if self.open == OpenBlock::Reserved => None,
             GATHER_BYTES.. => Some(self.gathered_since),
             _ => Some(self.gathered_since + GATHER_FOR),
         };
@@ -161,18 +194,40 @@ impl Sequencer {
         date_ms: impl FnOnce() -> u64,
     ) -> Option<Vec<Bytes>> {
         self.due_at().filter(|due| *due <= now)?;
-        let (senders, mut entries): (_, Vec<_>) = mem::take(&mut self.gathered).into_iter().unzip();
-        self.gathered_bytes = 0;
+        let closes = self.close_due_at().is_some_and(|due| due <= now);
+        if self.open == OpenBlock::Empty && !self.gathered.is_empty() {
+            self.open = OpenBlock::Used;
+        }
+        let group = match self.open {
+            OpenBlock::Used => {
+                self.gathered_bytes = 0;
+                mem::take(&mut self.gathered)
+            }
+            OpenBlock::Empty | OpenBlock::Reserved => {
+                assert!(closes, "only its close is due in a block without batches");
+                mem::take(&mut self.for_own_block)
+            }
+        };
+        let (senders, mut entries): (_, Vec<_>) = group.into_iter().unzip();
         self.unstored.push_back(senders);
-        if self.close_due_at().is_some_and(|due| due <= now) {
+        if closes {
             // The least wait, so that one gateway's bad link to the pool slows nobody else.
             let waits = self.hints(now).map(|(_, hint)| hint.pool);
             let pool = waits.min().unwrap_or(PoolWait::Quoted(Duration::ZERO));
             entries.push(Entry::Close(self.closer.close(now, date_ms(), pool)).to_bytes());
             (self.admission).handle_closed(now, self.closer.height(), self.closer.interval());
             self.owed.extend(self.streams.keys());
+            self.open_next_block();
         }
         Some(entries)
+    }
+
+    fn open_next_block(&mut self) {
+        self.open = OpenBlock::Empty;
+        if !self.for_own_block.is_empty() && self.closer.height() >= self.may_reserve_after {
+            self.open = OpenBlock::Reserved;
+            self.may_reserve_after = self.closer.height() + BLOCKS_PER_RESERVED;
+        }
     }
 
     pub fn poll_grant(&mut self, now: Duration) -> Option<(StreamId, Grant)> {

@@ -251,3 +251,42 @@ fn a_gateway_is_compared_with_the_typical_other_and_with_none_if_most_have_no_ro
     assert_eq!(told(&[Some(90), None, Some(5), Some(80)]), Some(80));
     assert_eq!(told(&[None, Some(5), None]), None);
 }
+
+#[test]
+fn amendments_get_one_block_in_eight_to_themselves_and_no_batch_is_lost() {
+    const AMENDMENT: Bytes = Bytes::from_static(&[2; 100]);
+    let (mut leader, mut blocks, mut sent) = (Leader::new(1), vec![(0, 0)], 0);
+    for at in 0..6000 {
+        if at < 5000 && at % 10 == 0 {
+            sent = leader.send(ms(at), 0).unwrap();
+            leader.sequencer.handle_opened(at + 1);
+            (leader
+                .sequencer
+                .handle_entry_for_own_block(at + 1, AMENDMENT))
+            .unwrap();
+        }
+        for entry in leader
+            .sequencer
+            .poll_group(ms(at), || 0)
+            .unwrap_or_default()
+        {
+            let (batches, amendments) = blocks.last_mut().unwrap();
+            if Entry::is_close(&entry) {
+                blocks.push((0, 0));
+                leader.prove(ms(at), true);
+            } else if entry == AMENDMENT {
+                *amendments += 1;
+            } else {
+                *batches += 1;
+            }
+        }
+    }
+    assert!(blocks.iter().all(|it| it.0 == 0 || it.1 == 0));
+    let totals = blocks
+        .iter()
+        .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    assert_eq!(totals, (sent, sent));
+    for eight in blocks[..40].windows(8) {
+        assert_eq!(eight.iter().filter(|it| it.1 > 0).count(), 1);
+    }
+}

@@ -96,6 +96,6 @@ fn only_an_unopened_account_needs_a_permit_and_a_restart_keeps_all_that_was_orde
             Ok(())
         ]
     );
-    assert!(chain.view().controls().permits.is_empty());
+    assert!(chain.view().permits().is_empty());
     assert_eq!(chain.commit(&[&chain.next(account(10))]), [Ok(())]);
 }

@@ -2,5 +2,6 @@ mod checkpoints;
 mod controls;
 mod model;
 mod properties;
+mod register;
 mod rules;
 mod support;

@@ -165,6 +165,7 @@ impl Ledger {
         }
         let row = |it: &Intent| AccountRow::new(&it.account(), it.nonce(), &it.new_commitment());
         let summary = BlockSummary {
+            requirements: None,
             header,
             accepted: transaction_tree(&intents).leaves().to_vec(),
             rejected,
