@@ -37,6 +37,10 @@ pub const MAX_AGE: Duration = SLOWEST_ROUND_TRIP.saturating_mul(3);
 pub const MAX_LEAD: Duration = Duration::from_millis(2500);
 /// The longest that a datagram may wait for a payment's outcome.
 pub const MAX_OUTCOME_WAIT_MS: u32 = 10_000;
+/// Set in a request's `copy` by a phone that knows [`Kind::Wait`]. Others take that for silence.
+pub const OBEYS_WAIT: u16 = 1 << 15;
+/// A `Wait` is not authenticated, so it holds a call for no longer than this.
+pub const MAX_WAIT: Duration = Duration::from_secs(1);
 
 const MAX_REPLY_PACKETS: u8 = MAX_REQUEST_PACKETS * AMPLIFICATION as u8;
 const HEAD_BYTES: usize = 13;
@@ -70,6 +74,8 @@ pub enum Kind {
     Pad = 4,
     /// The call is not under way, and this request will not start it.
     UseSession = 5,
+    /// The gateway is too busy to open the request. Send it again after [`Packet::pause`].
+    Wait = 6,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -94,6 +100,7 @@ impl<'a> Packet<'a> {
             3 => (Kind::Reply, MAX_REPLY_PACKETS),
             4 => (Kind::Pad, MAX_REQUEST_PACKETS),
             5 => (Kind::UseSession, 1),
+            6 => (Kind::Wait, 1),
             _ => return None,
         };
         (index < count && count <= most && bytes.len() <= MAX_PACKET_BYTES).then_some(Self {
@@ -130,9 +137,27 @@ impl<'a> Packet<'a> {
         Self::signal(Kind::Request, call, copy, 1, &PROBE_PART)
     }
 
-    /// What a `Received` or a `UseSession` says of its gateway. Earlier releases say nothing.
+    /// The `Wait` that answers this request, unless its sender would not know one. It is never
+    /// larger than the request.
+    pub fn wait(&self, condition: Condition, pause: Duration) -> Option<Vec<u8>> {
+        let pause = (pause.min(MAX_WAIT).as_millis() as u16).to_be_bytes();
+        let part = [&condition.encode()[..], &pause].concat();
+        let may_wait = self.copy & OBEYS_WAIT != 0 && self.part.len() >= part.len();
+        may_wait.then(|| Self::signal(Kind::Wait, self.call, self.copy, 1, &part))
+    }
+
+    /// What a `Wait` asks for.
+    pub fn pause(&self) -> Option<Duration> {
+        let &[_, _, _, high, low] = self
+            .part
+            .first_chunk()
+            .filter(|_| self.kind == Kind::Wait)?;
+        Some(Duration::from_millis(u16::from_be_bytes([high, low]).into()).min(MAX_WAIT))
+    }
+
+    /// What a `Received`, a `UseSession` or a `Wait` says of its gateway.
     pub fn condition(&self) -> Option<Condition> {
-        let is_signal = matches!(self.kind, Kind::Received | Kind::UseSession);
+        let is_signal = matches!(self.kind, Kind::Received | Kind::UseSession | Kind::Wait);
         let &[flags, high, low] = self.part.first_chunk().filter(|_| is_signal)?;
         Some(Condition {
             is_turning_away: flags & 1 != 0,

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use crate::{
     Dialer, Gateways, Learned, Link, Patience, Sent, Trust,
+    budget::{BACK_END_RESERVE, Budget, Extra, PHONE_RESERVE},
     delivery::Delivery,
     link::Shared,
     memory::Memory,
@@ -49,6 +50,7 @@ pub enum Connection {
 pub(crate) struct Servers {
     links: Vec<Link>,
     pub ranking: Mutex<Ranking>,
+    pub budget: Mutex<Budget>,
     pub seed: u64,
     /// A phone's.
     memory: Option<Arc<Mutex<Memory>>>,
@@ -109,6 +111,15 @@ impl Servers {
         }
     }
 
+    pub fn spend(&self, extra: Extra) -> bool {
+        self.budget.lock().spend(self.now(), extra)
+    }
+
+    /// When `server` last refused a call, if that was lately.
+    pub fn refused_at(&self, server: usize) -> Option<Duration> {
+        self.ranking.lock().refused_at(self.now(), server)
+    }
+
     pub fn expects_money(&self) -> bool {
         self.expects_money.load(Relaxed)
     }
@@ -124,10 +135,10 @@ impl Servers {
         }
     }
 
-    pub fn may_copy(&self, server: usize, held: Duration) -> bool {
+    pub fn is_worth_a_copy(&self, server: usize, held: Duration) -> bool {
         let told = self.memory.as_ref().and_then(|it| it.lock().shared_delay);
         let shared_delay = told.filter(|it| it.0.elapsed() < SLOWEST_ANSWER);
-        (self.ranking.lock()).may_copy(self.now(), server, held, shared_delay.map(|it| it.1))
+        (self.ranking.lock()).is_worth_a_copy(self.now(), server, held, shared_delay.map(|it| it.1))
     }
 
     fn order(&self, wallet: u64) -> Vec<usize> {
@@ -204,7 +215,9 @@ impl Client {
             Some(memory) => Ranking::new(start.1, LONG_RESTS, memory.lock().rests()),
             None => Ranking::new(start.1, SHORT_RESTS, vec![None; links.len()]),
         };
+        let reserve = memory.as_ref().map_or(BACK_END_RESERVE, |_| PHONE_RESERVE);
         Self(Arc::new(Servers {
+            budget: Budget::new(start.1, reserve).into(),
             links,
             ranking: ranking.into(),
             seed,

@@ -1,5 +1,6 @@
 //! One call of a client, on its way through as many servers as it takes. Every call is safe to
-//! repeat, so it may be on several at once, and the first answer ends it.
+//! repeat, so it may be on several at once, and the first answer ends it. Each try after the
+//! first is charged to the client's budget.
 
 use std::{
     mem,
@@ -9,11 +10,12 @@ use std::{
 
 use parking_lot::Mutex;
 use tally_api::{CallBody, Cause, Refusal, ReplyBody, pb::outcome_response::Outcome};
-use tally_timing::{RETRY_PAUSE, SLOWEST_ANSWER};
+use tally_timing::{RETRY_PAUSE, STALL};
 use tokio::time::Instant;
 
 use crate::{
     Sent,
+    budget::Extra,
     client::Servers,
     link::{Caller, Scout, Wait},
     sent::Done,
@@ -23,13 +25,11 @@ use crate::{
 const ROUND: Duration = RETRY_PAUSE.checked_div(2).unwrap();
 /// How many more gateways a phone probes each time that one leaves it waiting.
 const SCOUTS_ON_SILENCE: usize = 3;
-
-/// How much longer a gateway may hold a payment that is `overdue` at so many others. One copy gets
-/// past any one failure. If that is held too, the pool or the ledger has probably stopped, and
-/// further copies only add sessions and proofs.
-fn extra_time(overdue: usize) -> Duration {
-    SLOWEST_ANSWER * (overdue * overdue) as u32
-}
+/// A server that has been late for this long is not just busy. Each call may leave one such server
+/// free of charge, since a long wait for a note or an outcome earns no refund.
+const GONE_AFTER: Duration = STALL.checked_div(2).unwrap();
+/// The least that a refused caller is told to wait while the budget is spent.
+const PAUSE_IN_DEBT: Duration = RETRY_PAUSE.checked_div(2).unwrap();
 
 pub(crate) struct Delivery {
     /// Weak, or a call in flight would keep its own link alive.
@@ -53,22 +53,53 @@ struct Progress {
     failed: Vec<usize>,
     refusal: Option<Refusal>,
     next_round: Instant,
+    has_free_move: bool,
 }
 
 struct Copy {
     server: usize,
     id: u64,
     since: Instant,
-    is_silent: bool,
+    is_charged: bool,
+    silent_since: Option<Instant>,
     was_silent: bool,
     /// Its server is alive, and has held this call for too long.
     is_overdue: bool,
+}
+
+impl Copy {
+    fn is_silent(&self) -> bool {
+        self.silent_since.is_some()
+    }
+
+    fn withdraw(&self, servers: &Servers) {
+        let link = servers.link(self.server);
+        if self.is_charged && !link.has_sent(self.id) {
+            servers.budget.lock().refund();
+        }
+        link.cancel(self.id);
+    }
+}
+
+/// What the next copy costs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Charge {
+    /// No live server has worked on this call, or a listener wants it at two.
+    Free,
+    Budget(Extra),
 }
 
 enum Next {
     Wait,
     Answer(ReplyBody),
     Drop,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Copied {
+    Yes,
+    NoServer,
+    OverBudget,
 }
 
 /// Which servers may take the next copy.
@@ -92,6 +123,7 @@ impl Delivery {
             failed: Vec::new(),
             refusal: None,
             next_round: Instant::now(),
+            has_free_move: true,
         });
         let delivery = Arc::new(Self {
             servers: Arc::downgrade(servers),
@@ -100,8 +132,9 @@ impl Delivery {
             order,
             state,
         });
+        servers.budget.lock().handle_new_call(servers.now());
         delivery.step(|servers, progress| {
-            let next = delivery.go_on(servers, progress);
+            let next = delivery.go_on(servers, progress, Charge::Free);
             if delivery.wait == Wait::SmallPayment {
                 delivery.scout(servers, progress, servers.scouts_for(delivery.order[0]));
             }
@@ -123,14 +156,15 @@ impl Delivery {
                     if refusal.cause() == Cause::Unavailable {
                         progress.failed.push(server);
                     }
+                    servers.ranking.lock().refused(servers.now(), server);
                     progress.refusal = Some(refusal);
                     self.doubt_twins(servers, progress);
-                    self.go_on(servers, progress)
+                    self.go_on(servers, progress, Charge::Budget(Extra::Retry))
                 }
                 // A copy that is only there for speed must not spoil the first one's chance.
                 ReplyBody::Refusal(refusal)
                     if refusal.cause().is_temporary()
-                        && progress.copies.iter().any(|it| !it.is_silent) =>
+                        && progress.copies.iter().any(|it| !it.is_silent()) =>
                 {
                     progress.refusal = Some(refusal);
                     Next::Wait
@@ -145,11 +179,30 @@ impl Delivery {
         });
     }
 
+    /// The connection has ended, or could not be made. Each link paces its own dialling.
+    pub fn failed_on(self: &Arc<Self>, server: usize, refusal: Refusal) {
+        self.step(|servers, progress| {
+            progress.copies.retain(|it| it.server != server);
+            progress.failed.push(server);
+            progress.refusal = Some(refusal);
+            self.doubt_twins(servers, progress);
+            self.go_on(servers, progress, Charge::Free)
+        });
+    }
+
+    /// Whether a link may send this call again, after a refusal.
+    pub fn may_retry(&self) -> bool {
+        (self.servers.upgrade()).is_some_and(|servers| servers.spend(Extra::Retry))
+    }
+
     /// Called at each check for as long as the server is silent.
     pub fn silent_on(self: &Arc<Self>, server: usize) {
         self.step(|servers, progress| {
             let copy = progress.copies.iter_mut().find(|it| it.server == server);
-            let is_news = copy.is_some_and(|it| !mem::replace(&mut it.is_silent, true));
+            let fresh = copy.filter(|it| !it.is_silent());
+            let is_news = fresh
+                .map(|it| it.silent_since = Some(Instant::now()))
+                .is_some();
             if is_news {
                 self.doubt_twins(servers, progress);
             }
@@ -167,7 +220,7 @@ impl Delivery {
     pub fn heard_from(self: &Arc<Self>, server: usize) {
         self.step(|servers, progress| {
             if let Some(copy) = progress.copies.iter_mut().find(|it| it.server == server) {
-                copy.was_silent |= mem::take(&mut copy.is_silent);
+                copy.was_silent |= copy.silent_since.take().is_some();
                 self.withdraw_spares(servers, progress, server);
             }
             Next::Wait
@@ -186,7 +239,7 @@ impl Delivery {
     /// Whether an earlier copy, on another server, still has a chance.
     pub fn is_spare_on(&self, server: usize) -> bool {
         let progress = self.state.lock();
-        let first = progress.copies.iter().find(|it| !it.is_silent);
+        let first = progress.copies.iter().find(|it| !it.is_silent());
         first.is_some_and(|it| it.server != server)
     }
 
@@ -206,7 +259,7 @@ impl Delivery {
 
     /// A live server has `held` this payment for too long. Returns `false` to be told again.
     pub fn overdue_on(self: &Arc<Self>, server: usize, held: Duration) -> bool {
-        self.hedge(server, |servers| servers.may_copy(server, held))
+        self.hedge(server, |servers| servers.is_worth_a_copy(server, held))
     }
 
     /// Copies this read if the client has left `server`. Returns `false` if it has not.
@@ -216,17 +269,17 @@ impl Delivery {
         })
     }
 
-    fn hedge(self: &Arc<Self>, server: usize, may_copy: impl FnOnce(&Servers) -> bool) -> bool {
+    fn hedge(self: &Arc<Self>, server: usize, is_worth_it: impl FnOnce(&Servers) -> bool) -> bool {
         let mut is_handled = true;
         self.step(|servers, progress| {
-            let is_elsewhere = |it: &Copy| it.server != server && !it.is_silent && !it.is_overdue;
-            let has_hope = progress.copies.iter().any(is_elsewhere);
-            is_handled = has_hope || may_copy(servers);
+            let is_elsewhere = |it: &Copy| it.server != server && !it.is_silent() && !it.is_overdue;
+            let charge = Charge::Budget(Extra::Hedge);
+            is_handled = progress.copies.iter().any(is_elsewhere)
+                || (is_worth_it(servers)
+                    && self.send_copy(servers, progress, charge, false, Among::Promising)
+                        != Copied::OverBudget);
             let copies = progress.copies.iter_mut();
             (copies.filter(|it| it.server == server)).for_each(|it| it.is_overdue = is_handled);
-            if is_handled && !has_hope {
-                self.send_copy(servers, progress, false, Among::Promising);
-            }
             Next::Wait
         });
         is_handled
@@ -250,7 +303,7 @@ impl Delivery {
         progress.scouts.clear();
         drop(progress);
         for copy in copies {
-            servers.link(copy.server).cancel(copy.id);
+            copy.withdraw(&servers);
         }
         if let Some((done, reply)) = done.zip(reply) {
             done(reply);
@@ -272,12 +325,12 @@ impl Delivery {
             {
                 return true;
             }
-            if !copy.is_silent && room > 0 {
+            if !copy.is_silent() && room > 0 {
                 room -= 1;
                 return true;
             }
-            link.cancel(copy.id);
-            if copy.is_silent && is_older {
+            copy.withdraw(servers);
+            if copy.is_silent() && is_older {
                 (servers.ranking.lock()).lost(servers.now(), copy.server, server);
             }
             false
@@ -290,25 +343,42 @@ impl Delivery {
             progress.next_round = now + ROUND;
             progress.untried = servers.order_now().unwrap_or_else(|| self.order.clone());
         }
-        self.go_on(servers, progress)
+        let is_gone = |it: &Copy| it.silent_since.is_some_and(|at| at.elapsed() >= GONE_AFTER);
+        if !progress.copies.iter().any(Copy::is_silent) {
+            self.go_on(servers, progress, Charge::Free)
+        } else if progress.has_free_move && progress.copies.iter().any(is_gone) {
+            let copies = progress.copies.len();
+            let next = self.go_on(servers, progress, Charge::Free);
+            progress.has_free_move = progress.copies.len() == copies;
+            next
+        } else {
+            self.go_on(servers, progress, Charge::Budget(Extra::Retry))
+        }
     }
 
     /// Sees that enough servers with a chance have the call, or ends it if none has it at all.
-    fn go_on(self: &Arc<Self>, servers: &Servers, progress: &mut Progress) -> Next {
-        let hopeful = progress.copies.iter().filter(|it| !it.is_silent).count();
+    fn go_on(self: &Arc<Self>, servers: &Servers, progress: &mut Progress, charge: Charge) -> Next {
+        let hopeful = progress.copies.iter().filter(|it| !it.is_silent()).count();
         let racing = progress.copies.len() > hopeful;
         // With two gateways silent, the fault is more likely the phone's own, and its scouts are out.
-        let is_recent = |it: &&Copy| it.is_silent && it.since.elapsed() < RETRY_PAUSE;
+        let is_recent = |it: &&Copy| it.is_silent() && it.since.elapsed() < RETRY_PAUSE;
         let among = match progress.copies.iter().filter(is_recent).count() {
             2.. if servers.can_scout() => Among::Heard,
             _ => Among::Promising,
         };
         for _ in hopeful..self.copies_wanted(servers, progress) {
-            self.send_copy(servers, progress, racing, among);
+            self.send_copy(servers, progress, charge, racing, among);
         }
-        let is_placed =
-            !progress.copies.is_empty() || self.send_copy(servers, progress, false, Among::All);
-        match progress.refusal.take_if(|_| !is_placed) {
+        if !progress.copies.is_empty() {
+            return Next::Wait;
+        }
+        let copied = self.send_copy(servers, progress, charge, false, Among::All);
+        match progress.refusal.take_if(|_| copied != Copied::Yes) {
+            // The caller's own retry is a new call, which only this can slow.
+            Some(refusal) if copied == Copied::OverBudget => {
+                let pause = refusal.retry_after().max(PAUSE_IN_DEBT);
+                Next::Answer(refusal.with_retry_after(pause).into())
+            }
             Some(refusal) => Next::Answer(refusal.into()),
             None => Next::Wait,
         }
@@ -328,22 +398,46 @@ impl Delivery {
         self: &Arc<Self>,
         servers: &Servers,
         progress: &mut Progress,
+        charge: Charge,
+        racing: bool,
+        among: Among,
+    ) -> Copied {
+        if matches!(charge, Charge::Budget(extra) if !servers.spend(extra)) {
+            return Copied::OverBudget;
+        }
+        let is_charged = charge != Charge::Free;
+        let has_scouts = among == Among::Promising && !progress.scouts.is_empty();
+        if (has_scouts && self.place(servers, progress, is_charged, racing, Among::Heard))
+            || self.place(servers, progress, is_charged, racing, among)
+        {
+            return Copied::Yes;
+        }
+        if is_charged {
+            servers.budget.lock().refund();
+        }
+        Copied::NoServer
+    }
+
+    /// Returns whether a server took the copy.
+    fn place(
+        self: &Arc<Self>,
+        servers: &Servers,
+        progress: &mut Progress,
+        is_charged: bool,
         racing: bool,
         among: Among,
     ) -> bool {
-        if among == Among::Promising
-            && !progress.scouts.is_empty()
-            && self.send_copy(servers, progress, racing, Among::Heard)
-        {
-            return true;
-        }
         let is_spare =
-            self.wait == Wait::Subscription && progress.copies.iter().any(|it| !it.is_silent);
+            self.wait == Wait::Subscription && progress.copies.iter().any(|it| !it.is_silent());
         let mut passed_over = Vec::new();
         servers.put_other_zones_first(
             &mut progress.untried,
             progress.copies.iter().map(|it| it.server),
         );
+        if is_charged {
+            // A call may get only one retry, so those of successive calls must not all go the same way.
+            (progress.untried).sort_by_cached_key(|&server| servers.refused_at(server));
+        }
         let mut at = 0;
         while let Some(&server) = progress.untried.get(at) {
             at += 1;
@@ -351,6 +445,9 @@ impl Delivery {
             let has_it = progress.copies.iter().any(|it| it.server == server);
             let is_fit = || link.is_promising() && (!racing || link.may_stand_in());
             if has_it || (among != Among::All && !is_fit()) || (is_spare && !link.takes_spares()) {
+                continue;
+            }
+            if among == Among::Heard && servers.refused_at(server).is_some() {
                 continue;
             }
             if among == Among::Heard && !link.has_just_answered() {
@@ -363,14 +460,13 @@ impl Delivery {
             let caller = Caller::Delivery((self.clone(), server), racing);
             match link.submit(self.body.clone(), caller) {
                 Ok(id) => {
-                    let overdue = progress.copies.iter().filter(|it| it.is_overdue);
-                    link.give_time(id, extra_time(overdue.filter(|it| !it.is_silent).count()));
                     let since = Instant::now();
                     progress.copies.push(Copy {
                         server,
                         id,
                         since,
-                        is_silent: false,
+                        is_charged,
+                        silent_since: None,
                         was_silent: false,
                         is_overdue: false,
                     });
@@ -386,21 +482,32 @@ impl Delivery {
     }
 
     fn record(&self, servers: &Servers, progress: &Progress, winner: &Copy, reply: &ReplyBody) {
+        let is_lost = |it: &Copy| {
+            it.is_silent() || servers.ranking.lock().is_resting(servers.now(), it.server)
+        };
+        if winner.is_charged
+            && !matches!(reply, ReplyBody::Refusal(_))
+            && progress.copies.iter().all(is_lost)
+        {
+            servers.budget.lock().refund();
+        }
         let is_receipt = matches!(reply, ReplyBody::Outcome(it) if matches!(it.outcome, Some(Outcome::Committed(_))));
         let is_sample = is_receipt && self.wait == Wait::SmallPayment;
         let is_slow =
             |it: &Copy| it.is_overdue || (it.was_silent && self.wait == Wait::SmallPayment);
-        let is_overtaken = |it: &&Copy| it.since < winner.since && (it.is_silent || is_slow(it));
+        let is_overtaken = |it: &&Copy| it.since < winner.since && (it.is_silent() || is_slow(it));
         let overtaken = progress.copies.iter().filter(is_overtaken);
         let mut losers = (overtaken.map(|it| it.server))
             .chain(progress.failed.iter().copied())
             .filter(|&it| it != winner.server)
             .peekable();
         if is_sample || losers.peek().is_some() {
+            let took =
+                (winner.since.elapsed()).saturating_sub(servers.link(winner.server).distance());
             let (now, mut ranking) = (servers.now(), servers.ranking.lock());
             losers.for_each(|server| ranking.lost(now, server, winner.server));
             if is_sample {
-                ranking.paid(now, winner.server, winner.since.elapsed());
+                ranking.paid(now, winner.server, took);
             }
         }
     }

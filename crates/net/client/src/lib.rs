@@ -1,6 +1,7 @@
 //! Calls to gateways or replicas. A [`Link`] carries them to one server, by datagram or on a
 //! session, and a [`Client`] moves between several.
 
+mod budget;
 pub mod channel;
 mod client;
 mod delivery;

@@ -46,15 +46,13 @@ pub(crate) const LONG_RESTS: Policy = Policy {
 const DOUBLINGS: u32 = 6;
 const STEP: Duration = SHORT_RESTS.first_rest;
 
-/// An overdue payment may be copied for every this many that completed, as in gRPC's retry budget.
-const PAYMENTS_PER_COPY: u32 = 10;
-const MOST_CREDIT: u32 = 20 * PAYMENTS_PER_COPY;
+/// A server that has refused a call is the last choice for a retry for this long.
+const REFUSAL_LIFE: Duration = tally_timing::RESTART.saturating_mul(6);
 
 /// Its times are since the Unix epoch, so that a phone can store its rests.
 pub(crate) struct Ranking {
     policy: Policy,
     servers: Vec<Record>,
-    credit: u32,
 }
 
 #[derive(Default)]
@@ -69,6 +67,7 @@ struct Record {
     reached: Duration,
     /// Since when it has held payments well older than those that another has finished.
     behind_since: Option<Duration>,
+    refused_at: Option<Duration>,
 }
 
 impl Record {
@@ -91,9 +90,9 @@ impl Record {
         // Its other calls fail for a while yet, which says nothing new.
         if !self.health.is_resting(now) {
             self.health.fail(now, policy);
-            let rest = self.health.rest;
+            let kept = (self.health.rest, self.refused_at);
             *self = Self::default();
-            self.health.rest = rest;
+            (self.health.rest, self.refused_at) = kept;
         }
     }
 }
@@ -110,7 +109,6 @@ impl Ranking {
         Self {
             policy,
             servers: rests.into_iter().map(record).collect(),
-            credit: MOST_CREDIT,
         }
     }
 
@@ -144,13 +142,21 @@ impl Ranking {
 
     /// A small payment got its receipt from `server`.
     pub fn paid(&mut self, now: Duration, server: usize, wait: Duration) {
-        self.credit = MOST_CREDIT.min(self.credit + 1);
         let record = &mut self.servers[server];
         (record.paid_at, record.reached) = (now, record.reached.max(now.saturating_sub(wait)));
         if wait < OVERDUE {
             record.behind_since = None;
         }
         self.add(now, server, wait);
+    }
+
+    /// `server` could not serve a call, and sent it on.
+    pub fn refused(&mut self, now: Duration, server: usize) {
+        self.servers[server].refused_at = Some(now);
+    }
+
+    pub fn refused_at(&self, now: Duration, server: usize) -> Option<Duration> {
+        (self.servers[server].refused_at).filter(|&at| now < at + REFUSAL_LIFE)
     }
 
     /// `winner` answered a call that `server` had failed or kept waiting.
@@ -169,7 +175,7 @@ impl Ranking {
 
     /// Whether to copy a payment that `server` has `held` for longer than [`OVERDUE`], beyond the
     /// round trip. `shared_delay` is what gateways say that all of them add.
-    pub fn may_copy(
+    pub fn is_worth_a_copy(
         &mut self,
         now: Duration,
         server: usize,
@@ -187,13 +193,7 @@ impl Ranking {
             record.leave(now, &self.policy);
         }
         let limit = shared_delay.map_or(UNANSWERED, |it| UNANSWERED.min(OVERDUE + it));
-        let is_due = is_behind || held >= limit;
-        if !record.is_trusted(now) {
-            return is_due;
-        }
-        let may = is_due && self.credit >= PAYMENTS_PER_COPY;
-        self.credit -= u32::from(may) * PAYMENTS_PER_COPY;
-        may
+        is_behind || held >= limit
     }
 
     /// Half of the servers always stay in use.

@@ -5,13 +5,15 @@ use std::{collections::BTreeMap, future::poll_fn, io, mem, task::Poll, time::Dur
 
 use futures::FutureExt;
 use tally_api::{
-    CallBody, Cause, ReplyBody,
-    datagram::{self, DatagramCall, Kind, MAX_PACKET_BYTES, Packet, Parts, ReplyKey},
+    CallBody, Cause, Refusal, ReplyBody,
+    datagram::{
+        self, DatagramCall, Kind, MAX_PACKET_BYTES, MAX_WAIT, OBEYS_WAIT, Packet, Parts, ReplyKey,
+    },
 };
-use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
+use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP, backoff};
 use tokio::{
     io::ReadBuf,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use super::{
@@ -24,6 +26,8 @@ use crate::sockets::Datagrams;
 const MAX_UNANSWERED: u32 = 2;
 /// `Received` is not authenticated, so no number of them keeps a call from the session.
 const MAX_SENDS: usize = 6;
+/// Nor is `Wait`, and one more than this counts as a refusal for overload.
+const MAX_WAITS: u32 = 3;
 /// A gateway of an earlier release answers each repeat anew, and with its own nonce.
 const MAX_PARTIAL_REPLIES: usize = MAX_SENDS;
 
@@ -69,6 +73,7 @@ fn offer_to_session(state: &mut State, call: &NewDatagram) -> bool {
 enum Outcome {
     Reply(Box<ReplyBody>),
     Pad(u8),
+    Wait(Duration),
     /// The gateway has finished with the request, and its reply has not come.
     Lost,
     UseSession,
@@ -81,7 +86,7 @@ async fn ask(link: &Shared, call: &NewDatagram) -> io::Result<Option<ReplyBody>>
         link.probe(&mut *socket).await?;
         link.greet();
     }
-    let (mut packets, mut was_lost) = (1, false);
+    let (mut packets, mut was_lost, mut waits) = (1, false, 0);
     while link.state.lock().begin_sending(call.id) {
         let sealed = datagram::seal_request(&key, link.for_datagram(call.body.clone()), packets);
         let (sealed, reply_key) = sealed.map_err(io::Error::other)?;
@@ -93,8 +98,20 @@ async fn ask(link: &Shared, call: &NewDatagram) -> io::Result<Option<ReplyBody>>
             reply_key,
         };
         match exchange.run(&mut *socket).await? {
-            // Anyone can forge an address and fill the datagrams' share. A session has its own.
-            Outcome::Reply(reply) if is_overloaded(&reply) => break,
+            Outcome::Reply(reply) if is_overloaded(&reply) => {
+                return Ok(link.unless_retried(call, *reply));
+            }
+            Outcome::Wait(pause) if waits < MAX_WAITS => {
+                waits += 1;
+                link.sit_out(&mut *socket, pause).await?;
+            }
+            Outcome::Wait(_) => {
+                let refusal = Refusal::new(
+                    Cause::Overloaded,
+                    "the gateway is too busy to open the call",
+                );
+                return Ok(link.unless_retried(call, refusal.with_retry_after(MAX_WAIT).into()));
+            }
             Outcome::Reply(reply) => return Ok(Some(*reply)),
             Outcome::Pad(more) if more > packets => packets = more,
             Outcome::Lost if !mem::replace(&mut was_lost, true) => {
@@ -115,6 +132,28 @@ impl Shared {
             sealed_at: memory.gateway_time(),
             wants_directory: memory.wants_directory(),
         }
+    }
+
+    /// Anyone can forge an address and fill the datagrams' share. A session has its own, so the call
+    /// goes there if the budget allows.
+    fn unless_retried(&self, call: &NewDatagram, refusal: ReplyBody) -> Option<ReplyBody> {
+        let delivery = self.state.lock().deliveries_among(vec![call.id]).pop();
+        delivery
+            .is_some_and(|it| !it.0.may_retry())
+            .then_some(refusal)
+    }
+
+    /// Lets half to all of `pause` pass. Probes show meanwhile that the gateway is alive.
+    async fn sit_out(&self, socket: &mut dyn Datagrams, pause: Duration) -> io::Result<()> {
+        let probing = async {
+            loop {
+                sleep(self.patience.quiet).await;
+                self.probe(socket).await?;
+                self.greet();
+            }
+        };
+        let until = Instant::now() + backoff(pause, pause, 1, rand::random());
+        timeout_at(until, probing).await.unwrap_or(Ok(()))
     }
 
     /// The gateway has answered a packet.
@@ -153,7 +192,7 @@ impl Exchange<'_> {
                 }
                 is_spent = !may_send;
                 next_step = if may_send {
-                    self.send(socket, sent_at.len() as u16, has_arrived)?;
+                    self.send(socket, sent_at.len() as u16 | OBEYS_WAIT, has_arrived)?;
                     sent_at.push(Instant::now());
                     unanswered += 1;
                     self.unacknowledged(sent_at.len() == 1).boxed()
@@ -170,17 +209,18 @@ impl Exchange<'_> {
             }
             let packet = Packet::decode(packet.filled()).filter(|it| it.call == self.number);
             let Some(packet) = packet else { continue };
-            let sent = sent_at.get(usize::from(packet.copy));
-            if let (Kind::Received | Kind::UseSession, Some(sent)) = (packet.kind, sent) {
+            let copy = packet.copy & !OBEYS_WAIT;
+            let sent = sent_at.get(usize::from(copy));
+            if let (Kind::Received | Kind::UseSession | Kind::Wait, Some(sent)) =
+                (packet.kind, sent)
+            {
                 self.link.note_answer(&packet, sent.elapsed());
                 self.link.greet();
             }
             match packet.kind {
                 Kind::Received if unanswered > 0 && sent.is_some() => {
                     (unanswered, has_arrived, is_spent) = (0, true, false);
-                    if !self.link.memory.lock().doubts_datagrams() {
-                        (self.link).change(|state| state.unwritten.remove(&self.call.id));
-                    }
+                    self.spare_the_session();
                     next_step = sleep(self.time_to_probe(sent_at[sent_at.len() - 1])).boxed();
                 }
                 Kind::Reply
@@ -193,10 +233,21 @@ impl Exchange<'_> {
                     }
                 }
                 Kind::Pad => return Ok(Outcome::Pad(packet.count)),
-                Kind::UseSession if packet.copy > 0 => return Ok(Outcome::Lost),
+                Kind::Wait if !has_arrived && let Some(pause) = packet.pause() => {
+                    self.spare_the_session();
+                    return Ok(Outcome::Wait(pause));
+                }
+                Kind::UseSession if copy > 0 => return Ok(Outcome::Lost),
                 Kind::UseSession => return Ok(Outcome::UseSession),
                 _ => {}
             }
+        }
+    }
+
+    /// Datagrams get through, so the call needs no handshake.
+    fn spare_the_session(&self) {
+        if !self.link.memory.lock().doubts_datagrams() {
+            (self.link).change(|state| state.unwritten.remove(&self.call.id));
         }
     }
 

@@ -204,6 +204,11 @@ impl Shared {
         }
     }
 
+    /// The least round trip that it has measured, which is its server's distance and no fault.
+    pub fn distance(&self) -> Duration {
+        self.memory.lock().least_round_trip().unwrap_or_default()
+    }
+
     pub fn takes_spares(&self) -> bool {
         let state = self.state.lock();
         state.is_open || state.spare_at <= Some(Instant::now())
@@ -261,14 +266,6 @@ impl Shared {
             self.start(state);
             Ok(state.add(now, body, caller, outlook))
         })
-    }
-
-    /// Puts off the moment when a phone's payment is overdue. A back end has a budget for copies
-    /// instead, and its later payments must not wait behind this one.
-    pub fn give_time(&self, id: u64, time: Duration) {
-        if self.on_demand {
-            self.state.lock().give_time(id, time);
-        }
     }
 
     pub fn cancel(&self, id: u64) {
@@ -388,6 +385,10 @@ impl Shared {
 
 fn fail(callers: Vec<Caller>, why: &str) {
     for caller in callers {
-        caller.answer(Refusal::new(Cause::Unavailable, why).into());
+        let refusal = Refusal::new(Cause::Unavailable, why);
+        match caller {
+            Caller::Direct(done) => done(refusal.into()),
+            Caller::Delivery((delivery, index), _) => delivery.failed_on(index, refusal),
+        }
     }
 }

@@ -89,7 +89,7 @@ impl Wait {
 pub(super) struct Flight {
     caller: Caller,
     wait: Wait,
-    /// Its time counts from then, which may be still to come.
+    /// Its time counts from then.
     since: Instant,
     /// It has gone out on the session.
     pub is_written: bool,
@@ -387,9 +387,15 @@ impl State {
         ids.into_iter().filter_map(delivery).collect()
     }
 
-    /// All of them, which are then racing.
+    /// All of them, which are then racing. Payments come first, as the budget may not reach to all.
     pub fn deliveries(&mut self) -> Vec<Carried> {
-        self.racing = self.flights.keys().copied().collect();
+        let ids = |are_payments| {
+            let flights = self.flights.iter();
+            let flights =
+                flights.filter(move |it| (it.1.wait == Wait::SmallPayment) == are_payments);
+            flights.map(|(&id, _)| id)
+        };
+        self.racing = ids(true).chain(ids(false)).collect();
         self.deliveries_among(self.racing.clone())
     }
 
@@ -408,10 +414,6 @@ impl State {
         subscriptions
             .filter_map(|it| it.caller.delivery())
             .collect()
-    }
-
-    pub fn give_time(&mut self, id: u64, time: Duration) {
-        self.flights.entry(id).and_modify(|it| it.since += time);
     }
 
     /// Time in which a phone's link is being opened, or is busy with a large message of its own,

@@ -104,37 +104,23 @@ fn a_quiet_client_or_a_phone_leaves_a_server_that_lost_one_call_and_comes_back()
 }
 
 #[test]
-fn overdue_payments_are_copied_only_within_a_budget() {
-    let (now, mut ranking) = (START, ranking(2));
-    let copies = |ranking: &mut Ranking| {
-        (0..1000)
-            .filter(|_| ranking.may_copy(now, 0, UNANSWERED, None))
-            .count()
-    };
-    assert_eq!(copies(&mut ranking), 20);
-    (0..50).for_each(|_| ranking.paid(now, 1, HICCUP));
-    assert_eq!(copies(&mut ranking), 5);
-}
-
-#[test]
 fn a_payment_is_not_copied_for_a_delay_that_every_gateway_shares() {
     let (mut ranking, queue) = (ranking(2), 3 * HICCUP);
-    assert!(!ranking.may_copy(START, 0, OVERDUE, None));
-    assert!(!ranking.may_copy(START, 0, OVERDUE, Some(queue)));
-    assert!(ranking.may_copy(START, 0, OVERDUE + queue, Some(queue)));
-    assert!(ranking.may_copy(START, 0, OVERDUE, Some(Duration::ZERO)));
+    assert!(!ranking.is_worth_a_copy(START, 0, OVERDUE, None));
+    assert!(!ranking.is_worth_a_copy(START, 0, OVERDUE, Some(queue)));
+    assert!(ranking.is_worth_a_copy(START, 0, OVERDUE + queue, Some(queue)));
+    assert!(ranking.is_worth_a_copy(START, 0, OVERDUE, Some(Duration::ZERO)));
 }
 
 #[test]
 fn a_server_that_finishes_nothing_while_others_do_loses_all_its_payments_within_a_window() {
     let mut ranking = ranking(3);
-    let mut copies = |after: Duration| {
+    let mut is_left = |after: Duration| {
         ranking.paid(START + after, 1, CALM_PAYMENT / 2);
-        let may_copy = |_: &_| ranking.may_copy(START + after, 0, OVERDUE + after, None);
-        (0..1000).filter(may_copy).count()
+        assert!(ranking.is_worth_a_copy(START + after, 0, OVERDUE + after, None));
+        (0..100).all(|wallet| ranking.order(START + after, wallet, None)[2] == 0)
     };
-    assert_eq!([Duration::ZERO, WINDOW].map(&mut copies), [20, 1000]);
-    assert!((0..100).all(|wallet| ranking.order(START + WINDOW, wallet, None)[2] == 0));
+    assert_eq!([Duration::ZERO, WINDOW].map(&mut is_left), [false, true]);
 }
 
 #[test]
@@ -160,7 +146,7 @@ fn when_every_server_is_slow_no_payment_is_copied_for_speed() {
     let (mut ranking, later) = (ranking(3), START + 3 * SHORT_RESTS.first_rest);
     ranking.lost(START, 0, 1);
     ranking.paid(later, 1, OVERDUE);
-    assert!((0..3).all(|server| !ranking.may_copy(later, server, OVERDUE * 3 / 2, None)));
+    assert!((0..3).all(|server| !ranking.is_worth_a_copy(later, server, OVERDUE * 3 / 2, None)));
 }
 
 #[test]

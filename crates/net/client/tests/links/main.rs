@@ -1,5 +1,6 @@
 //! The client and the serving shell, over real sockets and TLS, against scripted servers.
 
+mod budget;
 mod charters;
 mod clock;
 mod datagrams;

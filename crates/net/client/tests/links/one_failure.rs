@@ -110,13 +110,12 @@ async fn a_payment_leaves_a_gateway_that_vanishes_after_acknowledging_it_by_data
 }
 
 #[tokio::test]
-async fn a_payment_that_every_gateway_holds_is_copied_ever_more_slowly() {
+async fn a_payment_that_every_gateway_holds_is_copied_slowly() {
     let zones = Zones::holding(6).await;
     let (phone, start) = (zones.phone(), Instant::now());
     let _sent = phone.send(payment(900), drop);
     let asked = || zones.calls().iter().filter(|&&calls| calls > 0).count();
     eventually("a fourth gateway has it", || asked() >= 4).await;
-    // The second and the third get 2 s and 8 s more than the first.
     assert!(start.elapsed() > Duration::from_secs(10));
 }
 

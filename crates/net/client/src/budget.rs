@@ -1,0 +1,154 @@
+//! A client's one budget for all its copies and retries. It does no I/O.
+//!
+//! As in gRPC's proposal A6, each new call earns a tenth of a further try. A further try puts the
+//! client in debt, and the debt has a limit. So when every server is in trouble, a client sends about
+//! a tenth more than it is asked to. When only one is, the tries that succeed elsewhere are refunded,
+//! and its calls leave as fast as the others answer them.
+
+use std::time::Duration;
+
+use tally_timing::READING_LIFE;
+
+/// What each new call pays off.
+const EARNED_BY_A_CALL: f64 = 0.1;
+/// Time alone pays off one try in this long, so that a phone's only call is never stuck.
+const TRY_EVERY: Duration = Duration::from_secs(5);
+/// A failed server holds under half a second of calls by the time that it is noticed. Below 0.9, no
+/// second's calls can double.
+const LIMIT_IN_SECONDS_OF_CALLS: f64 = 0.75;
+
+/// Millions of phones each start with this, so it is what trouble can multiply their calls by.
+pub(crate) const PHONE_RESERVE: u8 = 2;
+pub(crate) const BACK_END_RESERVE: u8 = 40;
+
+/// Why a call is sent once more.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Extra {
+    /// Its server is alive and may yet answer. These get half the limit, and leave the rest for retries.
+    Hedge,
+    /// Its server has refused it, or is silent.
+    Retry,
+}
+
+pub(crate) struct Budget {
+    reserve: f64,
+    debt: f64,
+    /// New calls, each of which fades in about a second.
+    recent_calls: f64,
+    as_of: Duration,
+}
+
+impl Budget {
+    pub fn new(now: Duration, reserve: u8) -> Self {
+        Self {
+            reserve: reserve.into(),
+            debt: 0.0,
+            recent_calls: 0.0,
+            as_of: now,
+        }
+    }
+
+    pub fn handle_new_call(&mut self, now: Duration) {
+        self.advance(now);
+        self.recent_calls += 1.0;
+        self.pay_off(EARNED_BY_A_CALL);
+    }
+
+    /// Returns whether the try may be made.
+    pub fn spend(&mut self, now: Duration, extra: Extra) -> bool {
+        self.advance(now);
+        let limit = self.reserve + LIMIT_IN_SECONDS_OF_CALLS * self.recent_calls;
+        let has_room = self.debt + 1.0
+            <= match extra {
+                Extra::Hedge => limit / 2.0,
+                Extra::Retry => limit,
+            };
+        self.debt += f64::from(has_room);
+        has_room
+    }
+
+    /// A try has cost the servers nothing extra: it never went out, or it did another's work.
+    pub fn refund(&mut self) {
+        self.pay_off(1.0);
+    }
+
+    fn advance(&mut self, now: Duration) {
+        let passed = now.saturating_sub(self.as_of);
+        self.as_of += passed;
+        self.recent_calls *= (-passed.div_duration_f64(READING_LIFE)).exp();
+        self.pay_off(passed.div_duration_f64(TRY_EVERY));
+    }
+
+    fn pay_off(&mut self, tries: f64) {
+        self.debt = (self.debt - tries).max(0.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    fn spend_all(budget: &mut Budget, now: Duration, extra: Extra) -> usize {
+        std::iter::from_fn(|| budget.spend(now, extra).then_some(())).count()
+    }
+
+    /// After 5 s of 10,000 calls a second.
+    fn busy() -> Budget {
+        let mut budget = Budget::new(ms(0), BACK_END_RESERVE);
+        (0..50_000).for_each(|call| budget.handle_new_call(ms(call / 10)));
+        budget
+    }
+
+    #[test]
+    fn whatever_is_asked_no_second_doubles_and_a_minute_gains_under_an_eighth() {
+        for seed in 0..50 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let (per_ms, trouble) = (rng.random_range(1..10), 0.1f64.powi(rng.random_range(0..5)));
+            let (mut budget, mut extras) = (Budget::new(ms(0), BACK_END_RESERVE), [0; 60]);
+            for now in 0..60_000 {
+                (0..per_ms).for_each(|_| budget.handle_new_call(ms(now)));
+                if rng.random_bool(trouble) {
+                    let extra = [Extra::Hedge, Extra::Retry][rng.random_range(..2usize)];
+                    extras[now as usize / 1000] += spend_all(&mut budget, ms(now), extra);
+                }
+            }
+            assert!(extras.iter().all(|&it| it < 1000 * per_ms), "seed {seed}");
+            assert!(
+                extras.iter().sum::<usize>() < 60_000 * per_ms / 8,
+                "seed {seed}"
+            );
+        }
+    }
+
+    #[test]
+    fn hedges_leave_half_for_a_server_that_fails() {
+        let mut budget = busy();
+        let spent = [Extra::Hedge, Extra::Retry].map(|it| spend_all(&mut budget, ms(5000), it));
+        assert!(
+            spent.iter().all(|it| (3700..3800).contains(it)),
+            "{spent:?}"
+        );
+    }
+
+    #[test]
+    fn a_refund_buys_another_try_but_is_not_saved_up() {
+        let mut budget = Budget::new(ms(0), PHONE_RESERVE);
+        (0..100).for_each(|_| budget.refund());
+        assert_eq!(spend_all(&mut budget, ms(0), Extra::Retry), 2);
+        budget.refund();
+        assert_eq!(spend_all(&mut budget, ms(0), Extra::Retry), 1);
+    }
+
+    #[test]
+    fn a_phone_with_no_new_call_still_gets_a_try_now_and_then() {
+        let mut budget = Budget::new(ms(0), PHONE_RESERVE);
+        let tries = (0..=61_000).map(|now| spend_all(&mut budget, ms(now), Extra::Retry));
+        assert_eq!(tries.sum::<usize>(), 2 + 12);
+    }
+}

@@ -1,0 +1,121 @@
+//! Trouble at every gateway adds few calls, and trouble at some still lets every call through.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tally_api::{
+    Call, Cause,
+    datagram::{Condition, Kind, MAX_PACKET_BYTES, Packet},
+};
+use tally_client::{Client, Gateways, Learned};
+use tally_node::testing::{Conditions, Proxy, loopback_listener};
+use tokio::{
+    net::UdpSocket,
+    time::{Instant, sleep},
+};
+
+use crate::servers::{Network, Script, eventually, payment, subscription};
+
+fn calls_seen(network: &Network) -> usize {
+    (network.servers.iter().map(|it| it.calls.lock().len())).sum()
+}
+
+#[tokio::test]
+async fn a_phone_that_every_gateway_refuses_asks_three_and_then_slows_down() {
+    let network = Network::serve((0..18).map(|_| Script::At(1))).await;
+    let phone = network.phone(&network.addresses, Some(600));
+    let refusal = phone.call(Call::TIP.at_least(2)).await.unwrap_err();
+    assert_eq!((refusal.cause(), calls_seen(&network)), (Cause::Behind, 3));
+    assert!(refusal.retry_after() >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn a_phone_that_keeps_asking_finds_the_one_gateway_that_can_answer() {
+    for well in 1..6 {
+        let height = |gateway| Script::At(if gateway == well { 2 } else { 1 });
+        let network = Network::serve((0..6).map(height)).await;
+        let (phone, start) = (network.phone(&network.addresses, Some(600)), Instant::now());
+        while let Err(refusal) = phone.call(Call::TIP.at_least(2)).await {
+            assert!(start.elapsed() < Duration::from_secs(15), "gateway {well}");
+            sleep(refusal.retry_after()).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_back_end_that_every_gateway_refuses_adds_under_a_quarter_in_ten_seconds() {
+    let network = Network::serve((0..6).map(|_| Script::At(1))).await;
+    let client = network.back_end().await;
+    for _ in 0..100 {
+        join_all((0..50).map(|_| client.call(Call::TIP.at_least(2)))).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(
+        (5000..6250).contains(&calls_seen(&network)),
+        "{}",
+        calls_seen(&network)
+    );
+}
+
+#[tokio::test]
+async fn a_stutter_copies_few_of_the_calls_that_wait_and_a_long_silence_moves_them_all() {
+    const WAITING: usize = 2000;
+    let network = Network::serve([Script::Holds, Script::Holds]).await;
+    let first = Proxy::to(&network.addresses[0], Conditions::default());
+    let addresses = [first.address.clone(), network.addresses[1].clone()];
+    let client = Client::to_gateways(&network.authority, &addresses).unwrap();
+    join_all(client.links().iter().map(|link| link.wait_until_up())).await;
+    for _ in 0..WAITING {
+        client.send_from(0, subscription().into(), drop);
+    }
+    eventually("all wait", || calls_seen(&network) == WAITING).await;
+    sleep(Duration::from_secs(10)).await;
+
+    first.vanish();
+    eventually("it is late", || !client.links()[0].is_up()).await;
+    let late = Instant::now();
+    sleep(Duration::from_millis(500)).await;
+    assert!(client.links()[1].calls_in_flight() < WAITING / 10);
+    eventually("all have moved", || {
+        client.links()[1].calls_in_flight() == WAITING
+    })
+    .await;
+    assert!(late.elapsed() < Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn a_phone_that_is_told_to_wait_does_so_three_times_before_it_shakes_hands() {
+    let network = Network::serve([Script::Holds]).await;
+    let (_takes_connections, address) = loopback_listener();
+    let door = UdpSocket::bind(&address).await.unwrap();
+    let gateways = Gateways::new(&network.authority, &[address], &network.keys).unwrap();
+    let learned = serde_json::json!({ "round_trip_ms": 600 });
+    let phone = Client::phone(
+        &gateways,
+        serde_json::from_value::<Learned>(learned).unwrap(),
+    );
+    phone.send(payment(900), drop);
+
+    let (mut requests, mut space) = (Vec::new(), [0; MAX_PACKET_BYTES]);
+    while requests.len() < 4 {
+        let (length, from) = door.recv_from(&mut space).await.unwrap();
+        assert_eq!(gateways.take_traffic().handshakes, 0);
+        let packet = Packet::decode(&space[..length]).unwrap();
+        let wait = packet.wait(Condition::default(), Duration::from_secs(60));
+        requests.extend(wait.is_some().then(Instant::now));
+        let alive = Packet {
+            kind: Kind::UseSession,
+            ..packet
+        };
+        door.send_to(&wait.unwrap_or(alive.encode()), from)
+            .await
+            .unwrap();
+    }
+    for [before, after] in requests.array_windows() {
+        assert!((500..1100).contains(&(*after - *before).as_millis()));
+    }
+    eventually("it tries a session", || {
+        gateways.take_traffic().handshakes > 0
+    })
+    .await;
+}
