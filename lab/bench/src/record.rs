@@ -86,12 +86,31 @@ pub struct WalletSecond {
     pub expiries: u32,
     pub reads_served: u32,
     pub reads_failed: u32,
-    pub late_ms: Ms,
+    /// By [`GeneratorPart`].
+    pub late_ms: [Ms; 4],
     /// Calls that were handed to a client.
     pub calls_asked: u32,
     /// What the clients sent for them, with every copy and retry.
     pub calls_sent: u32,
     pub handshakes: u32,
+}
+
+/// Where in the generator work may wait for a thread.
+#[derive(Debug, Clone, Copy)]
+pub enum GeneratorPart {
+    Phones,
+    /// Phones' claims and extra reads, which give way to their other work.
+    Chores,
+    Servers,
+    /// The processes that hold phones' own connections.
+    Connections,
+}
+
+impl WalletSecond {
+    pub fn note_lateness(&mut self, part: GeneratorPart, ms: Ms) {
+        let worst = &mut self.late_ms[part as usize];
+        *worst = ms.max(*worst);
+    }
 }
 
 /// What a group of wallets has to show the audit.
@@ -144,7 +163,7 @@ impl Evidence {
             ours.calls_asked += theirs.calls_asked;
             ours.calls_sent += theirs.calls_sent;
             ours.handshakes += theirs.handshakes;
-            ours.late_ms = ours.late_ms.max(theirs.late_ms);
+            ours.late_ms = std::array::from_fn(|part| ours.late_ms[part].max(theirs.late_ms[part]));
         }
     }
 }

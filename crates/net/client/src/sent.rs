@@ -27,6 +27,15 @@ impl Sent {
         Self(Some(Place::Delivery(Arc::downgrade(delivery))))
     }
 
+    /// False once a call of a [`Client`](crate::Client) has ended, or its link has gone.
+    pub fn is_under_way(&self) -> bool {
+        match &self.0 {
+            Some(Place::Link(link, _)) => link.strong_count() > 0,
+            Some(Place::Delivery(delivery)) => delivery.strong_count() > 0,
+            None => false,
+        }
+    }
+
     /// Tells the server that nobody waits, and drops the callback if it has not been called.
     pub fn cancel(self) {
         match self.0 {

@@ -135,6 +135,7 @@ impl Shard<'_> {
         reply: Reply,
         sound: bool,
     ) {
+        device.under_way.retain(|it| it.1 != asker.ticket);
         if asked.connection != device.connection {
             return;
         }

@@ -12,6 +12,7 @@ use tally_wallet_machine::{
 
 use super::{
     impatience::Pestered,
+    network::Ticket,
     shard::{Shard, Task},
 };
 use crate::{
@@ -60,6 +61,8 @@ pub(super) struct Device {
     /// A phone's unanswered calls and unresolved payments.
     pub calls: Vec<CallId>,
     pub open: Vec<PaymentId>,
+    /// The wallet's calls that a client has, each with its ticket.
+    pub under_way: Vec<(CallId, Ticket)>,
     /// A `Task::Pester` is scheduled.
     pub is_pestering: bool,
 }
@@ -161,6 +164,7 @@ impl Shard<'_> {
             used_at: None,
             calls: Vec::new(),
             open: Vec::new(),
+            under_way: Vec::new(),
             is_pestering: false,
             wallet,
         })
@@ -234,6 +238,7 @@ impl Shard<'_> {
                 Output::Event(event) => self.observe(device, event),
             }
         }
+        self.cancel_calls(device, |wallet, call| !wallet.awaits(call));
         if let Some(at) = device.wallet.wake_at() {
             let ms = at
                 .saturating_sub(self.time_at(device, 0))
@@ -247,6 +252,7 @@ impl Shard<'_> {
             device.attempts = Vec::new();
             device.calls.retain(|&call| device.wallet.awaits(call));
             device.calls.shrink_to_fit();
+            device.under_way.shrink_to_fit();
         }
         setback
     }

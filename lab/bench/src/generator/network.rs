@@ -3,7 +3,7 @@
 use rand::RngExt;
 use tally_api::{Call, Request};
 use tally_protocol::{Intent, IntentId};
-use tally_wallet_machine::CallId;
+use tally_wallet_machine::{CallId, Wallet};
 
 use super::{
     device::{Device, DeviceId},
@@ -19,6 +19,9 @@ const LONGEST_DUPLICATE_DELAY_MS: f64 = 30_000.0;
 const LONGEST_RESEND_DELAY_MS: Ms = 600;
 /// Tries at drawing one of this shard's phones, of which a tiny workload may leave it none.
 const READER_DRAWS: usize = 10_000;
+
+/// Names one call of a shard's.
+pub(super) type Ticket = u64;
 
 pub(super) struct Outgoing {
     pub request: Request,
@@ -40,6 +43,8 @@ pub(super) enum Route {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Asker {
     pub purpose: CallPurpose,
+    /// 0 for a call that no device made.
+    pub ticket: Ticket,
     /// The highest header that it had been sent when it asked.
     pub seen_height: u64,
     /// The transaction that the call is about.
@@ -75,6 +80,7 @@ impl Asker {
     fn new(purpose: CallPurpose, seen_height: u64) -> Self {
         Self {
             purpose,
+            ticket: 0,
             seen_height,
             about: None,
             alone: false,
@@ -200,8 +206,14 @@ impl Shard<'_> {
         request: Request,
     ) {
         if device.offline_until.is_none() {
+            self.last_ticket += 1;
+            if let CallPurpose::Wallet(asked) = purpose {
+                self.cancel_calls(device, |_, call| call == asked.call);
+                device.under_way.push((asked.call, self.last_ticket));
+            }
             let asker = Asker {
                 purpose,
+                ticket: self.last_ticket,
                 seen_height: device.seen_height,
                 about,
                 alone: device.traits.presence != Presence::Shared,
@@ -213,6 +225,25 @@ impl Shard<'_> {
             match asker.alone {
                 true => self.call_on_own_connection(device, asker, request),
                 false => self.travel(device.traits, Route::Of(device.id), asker, request),
+            }
+        }
+    }
+
+    /// Withdraws calls, as the wallet's library does with one that is replaced or no longer needed.
+    pub fn cancel_calls(
+        &mut self,
+        device: &mut Device,
+        is_unwanted: impl Fn(&Wallet, CallId) -> bool,
+    ) {
+        let unwanted = (device.under_way).extract_if(.., |it| is_unwanted(&device.wallet, it.0));
+        for (_, ticket) in unwanted.collect::<Vec<_>>() {
+            match device.traits.presence {
+                Presence::Shared => {
+                    self.schedule(self.now + device.traits.uplink_ms(), Task::Cancel(ticket))
+                }
+                Presence::Cold | Presence::Listening => {
+                    self.cancel_on_own_connection(device, ticket)
+                }
             }
         }
     }
@@ -239,7 +270,7 @@ impl Shard<'_> {
         };
         self.evidence.second(self.now).calls_asked += 1;
         let client = &self.shared;
-        _ = match outgoing.route {
+        let sent = match outgoing.route {
             Route::Of(device) => client.send_as(device.number(), request, done),
             Route::Via(gateway) => client.send_from(gateway as usize, request, done),
             Route::Flood(gateway) => {
@@ -247,6 +278,9 @@ impl Shard<'_> {
                 client.send_from(gateway as usize, request, done)
             }
         };
+        if matches!(asker.purpose, CallPurpose::Wallet(_)) {
+            self.shared_calls.insert(asker.ticket, sent);
+        }
     }
 
     /// An extra read: the chain's tip, and a phone's own account under it.

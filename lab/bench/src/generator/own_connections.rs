@@ -13,12 +13,13 @@ use tally_wallet_machine::Wallet;
 use super::{
     World,
     device::{Device, DeviceId},
-    network::{Asker, CallPurpose},
+    network::{Asker, CallPurpose, Ticket},
     shard::{Shard, Task},
 };
 use crate::{
     draws::Presence,
     phones::{APP_CLOSES_AFTER_MS, Connection, News, PhoneCommand, Phones},
+    record::GeneratorPart,
     workload::{Ms, WalletId},
 };
 
@@ -37,8 +38,7 @@ const LEAST_TIME_TO_ARRIVE_MS: Ms = 50;
 
 pub(super) struct OwnConnections {
     pub phones: Phones,
-    last_call: u64,
-    askers: HashMap<u64, Asker>,
+    askers: HashMap<Ticket, Asker>,
 }
 
 impl OwnConnections {
@@ -60,7 +60,6 @@ impl OwnConnections {
         let hear = move |news| _ = inbox.send((None, Task::Hear(news)));
         Ok(Self {
             phones: Phones::start(&world.network, world.options.block_udp, processes, hear)?,
-            last_call: 0,
             askers: HashMap::default(),
         })
     }
@@ -127,10 +126,9 @@ impl Shard<'_> {
         device.used_at = Some(self.now);
         self.evidence.second(self.now).calls_asked += 1;
         let own = &mut self.own;
-        own.last_call += 1;
-        own.askers.insert(own.last_call, asker);
+        own.askers.insert(asker.ticket, asker);
         let call = pb::Call {
-            id: own.last_call,
+            id: asker.ticket,
             body: Some(request.into()),
         };
         let (on, call) = (device.own_connection(), call.encode_to_vec().into());
@@ -140,11 +138,23 @@ impl Shard<'_> {
         );
     }
 
+    pub fn cancel_on_own_connection(&mut self, device: &Device, id: Ticket) {
+        let (on, slot) = (
+            device.own_connection(),
+            self.world.placement.of(device.owner).1,
+        );
+        self.own.askers.remove(&id);
+        self.own.phones.send(slot, PhoneCommand::Cancel { on, id });
+    }
+
     pub fn hear(&mut self, news: Option<News>) {
         match news.expect("a process that holds phones' connections has ended") {
             News::Late(_) | News::Sent { .. } if self.now == 0 => {}
             News::Sent { calls, handshakes } => self.count_sent(Traffic { calls, handshakes }),
-            News::Late(ms) => self.note_lateness(self.now.saturating_sub(ms), self.now),
+            News::Late(ms) => self
+                .evidence
+                .second(self.now)
+                .note_lateness(GeneratorPart::Connections, ms),
             News::Reply(reply) => {
                 let reply = pb::Reply::decode(reply).expect("this program wrote it");
                 if let Some((asker, body)) = self.own.askers.remove(&reply.id).zip(reply.body) {

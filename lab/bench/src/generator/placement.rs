@@ -2,7 +2,8 @@
 //!
 //! A transaction of a thousand notes takes its wallet about 100 ms. That is part of its own wait,
 //! and must not be part of anyone else's. So servers are kept apart from phones, and a wallet that
-//! pays a burst or takes a whole share of the taps has a thread to itself.
+//! pays a burst, takes a whole share of the taps or gets a rush of notes after an outage has a
+//! thread to itself.
 
 use std::{ops::Range, thread};
 
@@ -11,7 +12,7 @@ use tally_proof::PROOF_TIME;
 use super::Options;
 use crate::{
     plan::Part,
-    workload::{Action, Burst, FIRST_PHONE, Fault, WalletId, Workload},
+    workload::{Action, Burst, FIRST_PHONE, Fault, Skew, WalletId, Workload},
 };
 
 /// Keeps a shard under about half a core: a payment with its claim takes it about 0.4 ms.
@@ -23,7 +24,9 @@ const READS_A_PAYMENT_COSTS: f64 = 30.0;
 /// A phone that the pool turns away builds its transaction several times.
 const OVERLOAD_COST: f64 = 2.0;
 const PHONE_SHARDS_A_SERVER_SHARD: u32 = 3;
-const MAX_LONERS: usize = 8;
+/// Unsealing and claiming this many notes at once takes a wallet about 50 ms.
+const HELD_NOTES_OF_A_LONER: f64 = 500.0;
+const MAX_LONERS: usize = 32;
 
 /// The phones' shards come first, then the servers', then one for each loner.
 pub(super) struct Placement {
@@ -55,16 +58,13 @@ impl Placement {
             (options.shards).unwrap_or((steady + for_rush).max(for_outage).min(cores));
 
         let ranges = workload.payer_skew.iter().chain(&workload.payee_skew);
-        let single = ranges
-            .filter(|range| range.ids.len() == 1)
-            .map(|range| range.ids.start);
+        let is_heavy = |range: &&Skew| {
+            let held_each = held * f64::from(part.of) * range.share / range.ids.len() as f64;
+            range.ids.len() == 1 || held_each >= HELD_NOTES_OF_A_LONER
+        };
+        let heavy = ranges.filter(is_heavy).flat_map(|range| range.ids.clone());
         let mut loners = Vec::new();
-        for wallet in workload
-            .bursts
-            .iter()
-            .map(|burst| burst.payer)
-            .chain(single)
-        {
+        for wallet in workload.bursts.iter().map(|burst| burst.payer).chain(heavy) {
             if part.holds(wallet) && !loners.contains(&wallet) && loners.len() < MAX_LONERS {
                 loners.push(wallet);
             }

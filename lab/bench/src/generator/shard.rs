@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tally_api::ReplyBody;
-use tally_client::{Client, Gateways, Link, Traffic};
+use tally_client::{Client, Gateways, Link, Sent, Traffic};
 use tally_protocol::{Hash, Header, HeaderChecker, Transaction};
 use tally_wallet_machine::DeviceJob;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -21,7 +21,7 @@ use super::{
     World,
     claims::Claims,
     device::{Device, DeviceId},
-    network::{self, Asker, Outgoing, Route},
+    network::{self, Asker, Outgoing, Route, Ticket},
     own_connections::OwnConnections,
 };
 use crate::{
@@ -29,7 +29,7 @@ use crate::{
     draws::{Arrivals, Purpose, Stream, stream},
     phones::{Connection, News},
     plan::{Kind, PaymentId},
-    record::{Belief, Evidence},
+    record::{Belief, Evidence, GeneratorPart},
     workload::{FIRST_PHONE, Ms, WalletId},
 };
 
@@ -41,6 +41,8 @@ pub(super) enum Task {
     Wake(DeviceId),
     /// A call reaches its gateway.
     Arrive(Box<Outgoing>),
+    /// So does its withdrawal.
+    Cancel(Ticket),
     /// A reply reaches its asker.
     Deliver(Box<(Asker, ReplyBody)>),
     Proved(DeviceId, Arc<DeviceJob>),
@@ -80,6 +82,9 @@ pub(super) struct Shard<'a> {
     pub index: u32,
     /// For all its wallets that have no connection of their own.
     pub shared: Client,
+    /// The wallets' calls that are under way on it.
+    pub shared_calls: HashMap<Ticket, Sent>,
+    pub last_ticket: Ticket,
     /// A flood's calls come on other connections than payments do.
     pub flooding: Option<Client>,
     gateways: Gateways,
@@ -158,6 +163,8 @@ impl<'a> Shard<'a> {
             world,
             index,
             shared,
+            shared_calls: HashMap::default(),
+            last_ticket: 0,
             flooding: workload.flood.map(|_| Client::back_end(&gateways)),
             gateways,
             own: OwnConnections::start(world, index)?,
@@ -327,7 +334,9 @@ impl<'a> Shard<'a> {
         let Some((due, task)) = self.chores.pop_front() else {
             return false;
         };
-        self.note_lateness(due, self.now);
+        self.evidence
+            .second(self.now)
+            .note_lateness(GeneratorPart::Chores, self.now - due);
         self.perform(due, task);
         true
     }
@@ -338,9 +347,14 @@ impl<'a> Shard<'a> {
         second.handshakes += traffic.handshakes;
     }
 
-    pub fn note_lateness(&mut self, due: Ms, started: Ms) {
-        let worst = &mut self.evidence.second(started).late_ms;
-        *worst = (started - due).max(*worst);
+    fn note_lateness(&mut self, due: Ms, started: Ms) {
+        let part = match self.world.placement.holds_phones(self.index) {
+            true => GeneratorPart::Phones,
+            false => GeneratorPart::Servers,
+        };
+        self.evidence
+            .second(started)
+            .note_lateness(part, started - due);
     }
 
     fn tap(&mut self, id: PaymentId, at: Ms) {
@@ -369,7 +383,15 @@ impl<'a> Shard<'a> {
                 }
             }),
             Task::Arrive(outgoing) => self.hand_to_gateway(*outgoing),
-            Task::Deliver(reply) => self.deliver(reply.0, reply.1),
+            Task::Cancel(ticket) => self
+                .shared_calls
+                .remove(&ticket)
+                .unwrap_or_default()
+                .cancel(),
+            Task::Deliver(reply) => {
+                self.shared_calls.remove(&reply.0.ticket);
+                self.deliver(reply.0, reply.1);
+            }
             Task::Proved(id, job) => {
                 self.with_device(id, |shard, device| shard.finish_proof(device, &job))
             }

@@ -52,6 +52,7 @@ impl Run<'_> {
             tables::write_payments(&dir.join("payments.csv"), self, &taps)?;
             tables::write_unresolved(&dir.join("unresolved.csv"), self, &taps)?;
             tables::write_rows(&dir.join("seconds.csv"), &seconds)?;
+            tables::write_rows(&dir.join("generator.csv"), &tables::generator(self))?;
             tables::write_rows(&dir.join("calls.csv"), &calls)?;
             fs::write(
                 dir.join("report.html"),

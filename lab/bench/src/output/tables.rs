@@ -1,4 +1,4 @@
-//! `payments.csv`, `unresolved.csv` and `seconds.csv`.
+//! `payments.csv`, `unresolved.csv`, `seconds.csv` and `generator.csv`.
 
 use std::path::Path;
 
@@ -9,6 +9,7 @@ use tally_node::Role;
 use super::{Run, Tap};
 use crate::{
     draws::{Presence, Traits},
+    meter::GENERATOR,
     record::ServerSecond,
     workload::{Ms, WalletId},
 };
@@ -157,7 +158,7 @@ pub(super) fn seconds(run: &Run) -> Vec<Second> {
                 .map(u64::to_string)
                 .collect::<Vec<_>>()
                 .join("+"),
-            generator_late_ms: wallets.late_ms,
+            generator_late_ms: wallets.late_ms.into_iter().fold(0, Ms::max),
             memory_mb: servers.memory_mb,
             prover_cpu_ms: servers.cpu_ms_of(&[Role::Prover]),
             server_cpu_ms: servers.cpu_ms_of(&ServerSecond::SERVER_ROLES),
@@ -175,6 +176,37 @@ pub(super) fn seconds(run: &Run) -> Vec<Second> {
         }
     }
     seconds
+}
+
+#[derive(Serialize)]
+pub(super) struct GeneratorSecond {
+    second: usize,
+    cpu_ms: Option<u64>,
+    phones_late_ms: Ms,
+    chores_late_ms: Ms,
+    servers_late_ms: Ms,
+    connections_late_ms: Ms,
+}
+
+pub(super) fn generator(run: &Run) -> Vec<GeneratorSecond> {
+    let seconds = run.record.evidence.seconds.iter().zip(&run.record.servers);
+    let rows = seconds.enumerate().map(|(second, (wallets, seen))| {
+        let [
+            phones_late_ms,
+            chores_late_ms,
+            servers_late_ms,
+            connections_late_ms,
+        ] = wallets.late_ms;
+        GeneratorSecond {
+            second,
+            cpu_ms: seen.cpu_ms.get(GENERATOR).copied(),
+            phones_late_ms,
+            chores_late_ms,
+            servers_late_ms,
+            connections_late_ms,
+        }
+    });
+    rows.collect()
 }
 
 pub(super) fn write_rows(path: &Path, rows: &[impl Serialize]) -> Result<()> {

@@ -3,6 +3,7 @@
 //! Their wallets live in the generator like any other, and their clients in child processes, since
 //! one process may not be allowed as many sockets as a workload needs. This is the parent's side.
 
+mod delay;
 mod network;
 mod news;
 mod process;
@@ -46,6 +47,8 @@ pub(crate) enum PhoneCommand {
     Join { network: String, block_udp: bool },
     /// Makes the client if there is none. `call` is a protobuf `Call`.
     Call { on: Connection, call: Bytes },
+    /// Withdraws the call with this id.
+    Cancel { on: Connection, id: u64 },
     /// Drops the client and its calls.
     Close(Connection),
 }

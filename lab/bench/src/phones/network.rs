@@ -1,9 +1,11 @@
 //! A phone's network: real sockets, with half its round trip added to everything each way.
 
+mod datagrams;
+
 use std::{
-    collections::VecDeque,
-    future::{pending, poll_fn},
-    io,
+    io, mem,
+    pin::Pin,
+    sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
@@ -12,16 +14,19 @@ use futures::{FutureExt, future::BoxFuture};
 use tally_client::sockets::{Datagrams, Sockets, Stream, System};
 use tally_node::testing::relay::carry;
 use tokio::{
-    io::{ReadBuf, duplex, split},
-    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    time::{Instant, sleep, sleep_until},
+    io::{AsyncRead, AsyncWrite, ReadBuf, duplex, empty, split},
+    time::sleep,
 };
+use tokio_util::task::AbortOnDropHandle;
+
+pub(super) use datagrams::UdpPorts;
+
+use super::delay::DelayLine;
 
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
-/// No larger datagram crosses the internet whole.
-const MAX_DATAGRAM_BYTES: usize = 1500;
 
 pub(super) struct PhoneNetwork {
+    pub ports: Arc<UdpPorts>,
     pub one_way: Duration,
     /// Datagrams are then lost without a word, as behind a firewall.
     pub blocks_udp: bool,
@@ -29,12 +34,57 @@ pub(super) struct PhoneNetwork {
 
 impl Sockets for PhoneNetwork {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        let (one_way, address) = (self.one_way, address.to_owned());
-        async move {
+        let (one_way, line) = (self.one_way, self.ports.line.clone());
+        let connect = System.connect(address);
+        // As a task, its steps do not each wake the phone's whole link.
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep(one_way).await;
-            let socket = System.connect(&address).await;
+            let socket = connect.await;
             sleep(one_way).await;
-            let (socket, (near, far)) = (socket?, duplex(STREAM_BUFFER_BYTES));
+            Ok(Box::new(DelayedStream {
+                end: socket?,
+                is_relayed: false,
+                one_way,
+                line,
+            }) as _)
+        }));
+        async move { task.await? }.boxed()
+    }
+
+    fn datagrams(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Datagrams>>> {
+        match self.blocks_udp {
+            true => async { Ok(Box::new(Firewall) as _) }.boxed(),
+            false => self.ports.lend(address, self.one_way),
+        }
+    }
+}
+
+struct Firewall;
+
+impl Datagrams for Firewall {
+    fn send(&mut self, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn poll_recv(&mut self, _: &mut Context, _: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Poll::Pending
+    }
+}
+
+/// Most of a cold phone's connections close unused, so the relay starts only at the first use.
+struct DelayedStream {
+    /// The socket, and then the phone's end of the relay.
+    end: Box<dyn Stream>,
+    is_relayed: bool,
+    one_way: Duration,
+    line: Arc<DelayLine>,
+}
+
+impl DelayedStream {
+    fn relayed(&mut self) -> Pin<&mut Box<dyn Stream>> {
+        if !mem::replace(&mut self.is_relayed, true) {
+            let ((near, far), one_way) = (duplex(STREAM_BUFFER_BYTES), self.one_way);
+            let socket = mem::replace(&mut self.end, Box::new(near));
             let ((from_phone, to_phone), (from_gateway, to_gateway)) = (split(far), split(socket));
             tokio::spawn(async move {
                 tokio::select! {
@@ -42,86 +92,106 @@ impl Sockets for PhoneNetwork {
                     _ = carry(from_gateway, to_phone, one_way) => {}
                 }
             });
-            Ok(Box::new(near) as _)
         }
-        .boxed()
+        Pin::new(&mut self.end)
+    }
+}
+
+impl Drop for DelayedStream {
+    fn drop(&mut self) {
+        if !self.is_relayed {
+            let socket = mem::replace(&mut self.end, Box::new(empty()));
+            self.line.after(self.one_way, || drop(socket));
+        }
+    }
+}
+
+impl AsyncRead for DelayedStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.relayed().poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for DelayedStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.relayed().poll_write(cx, bytes)
     }
 
-    fn datagrams(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Datagrams>>> {
-        let one_way = self.one_way;
-        let socket = (!self.blocks_udp).then(|| System.datagrams(address));
-        async move {
-            let ((up, sent), (arrived, down)) = (unbounded_channel(), unbounded_channel());
-            if let Some(socket) = socket {
-                tokio::spawn(relay(socket.await?, one_way, sent, arrived));
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.relayed().poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.relayed().poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::{TcpListener, UdpSocket},
+        time::Instant,
+    };
+
+    use super::*;
+
+    const ONE_WAY: Duration = Duration::from_millis(40);
+
+    fn network() -> PhoneNetwork {
+        PhoneNetwork {
+            ports: UdpPorts::new(DelayLine::start()).into(),
+            one_way: ONE_WAY,
+            blocks_udp: false,
+        }
+    }
+
+    #[tokio::test]
+    async fn a_datagram_takes_half_the_round_trip_each_way_and_reaches_only_its_own_phone() {
+        let (network, gateway) = (network(), UdpSocket::bind("127.0.0.1:0").await.unwrap());
+        let address = gateway.local_addr().unwrap().to_string();
+        // The second round's phones get the first one's ports.
+        for round in 0..2 {
+            let (start, mut phones) = (Instant::now(), Vec::new());
+            for phone in 0..3 {
+                phones.push(network.datagrams(&address).await.unwrap());
+                phones[usize::from(phone)].send(&[round, phone]).unwrap();
             }
-            Ok(Box::new(PhoneEnd { one_way, up, down }) as _)
-        }
-        .boxed()
-    }
-}
-
-type Packet = Vec<u8>;
-
-struct PhoneEnd {
-    one_way: Duration,
-    /// Each with when it reaches the gateway.
-    up: UnboundedSender<(Instant, Packet)>,
-    down: UnboundedReceiver<io::Result<Packet>>,
-}
-
-impl Datagrams for PhoneEnd {
-    fn send(&mut self, packet: &[u8]) -> io::Result<()> {
-        _ = self
-            .up
-            .send((Instant::now() + self.one_way, packet.to_vec()));
-        Ok(())
-    }
-
-    fn poll_recv(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        match self.down.poll_recv(cx) {
-            Poll::Ready(Some(packet)) => Poll::Ready(packet.map(|it| buffer.put_slice(&it))),
-            _ => Poll::Pending,
-        }
-    }
-}
-
-/// Returns once the phone has closed its end and its last packet has arrived.
-async fn relay(
-    mut socket: Box<dyn Datagrams>,
-    one_way: Duration,
-    mut sent: UnboundedReceiver<(Instant, Packet)>,
-    arrived: UnboundedSender<io::Result<Packet>>,
-) {
-    let (mut up, mut down, mut is_open) = (VecDeque::new(), VecDeque::new(), true);
-    while is_open || !up.is_empty() {
-        tokio::select! {
-            packet = sent.recv(), if is_open => match packet {
-                Some(packet) => up.push_back(packet),
-                None => is_open = false,
-            },
-            packet = poll_fn(|cx| poll_packet(&mut *socket, cx)) => {
-                down.push_back((Instant::now() + one_way, packet));
+            let mut bytes = [0; 2];
+            for _ in &phones {
+                let (_, from) = gateway.recv_from(&mut bytes).await.unwrap();
+                assert!(start.elapsed() >= ONE_WAY);
+                gateway.send_to(&bytes, from).await.unwrap();
             }
-            packet = next_due(&mut up) => if let Err(error) = socket.send(&packet) {
-                down.push_back((Instant::now() + one_way, Err(error)));
-            },
-            packet = next_due(&mut down) => drop(arrived.send(packet)),
+            for (phone, mut socket) in (0..).zip(phones) {
+                let mut echo = ReadBuf::new(&mut bytes);
+                poll_fn(|cx| socket.poll_recv(cx, &mut echo)).await.unwrap();
+                assert_eq!(echo.filled(), [round, phone]);
+                assert!(start.elapsed() >= 2 * ONE_WAY);
+            }
         }
     }
-}
 
-fn poll_packet(socket: &mut dyn Datagrams, cx: &mut Context) -> Poll<io::Result<Packet>> {
-    let mut bytes = [0; MAX_DATAGRAM_BYTES];
-    let mut buffer = ReadBuf::new(&mut bytes);
-    let received = socket.poll_recv(cx, &mut buffer);
-    received.map_ok(|()| buffer.filled().to_vec())
-}
-
-async fn next_due<T>(queue: &mut VecDeque<(Instant, T)>) -> T {
-    match queue.front() {
-        Some(&(due, _)) => sleep_until(due).await,
-        None => pending().await,
+    #[tokio::test]
+    async fn a_connection_takes_a_round_trip_and_its_first_answer_another() {
+        let gateway = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, start) = (gateway.local_addr().unwrap().to_string(), Instant::now());
+        let mut phone = network().connect(&address).await.unwrap();
+        phone.write_u8(7).await.unwrap();
+        let (mut accepted, _) = gateway.accept().await.unwrap();
+        let byte = accepted.read_u8().await.unwrap();
+        accepted.write_u8(byte).await.unwrap();
+        assert_eq!(phone.read_u8().await.unwrap(), 7);
+        assert!(start.elapsed() >= 4 * ONE_WAY);
     }
-    queue.pop_front().expect("it was just there").1
 }

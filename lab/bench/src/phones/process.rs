@@ -6,17 +6,21 @@ use anyhow::{Result, bail};
 use foldhash::HashMap;
 use futures::StreamExt;
 use prost::Message;
-use tally_api::{ReplyBody, Request, pb};
-use tally_client::{Client, Gateways, Learned, Traffic};
+use tally_api::pb;
+use tally_client::{Client, Gateways, Learned, Sent, Traffic};
 use tally_node::ClientFile;
 use tokio::{
     net::unix::pipe,
-    task::JoinSet,
     time::{Instant, sleep_until},
 };
 
 use super::{
-    Connection, News, PhoneCommand, network::PhoneNetwork, news::Teller, read_from, visit::Visit,
+    Connection, News, PhoneCommand,
+    delay::DelayLine,
+    network::{PhoneNetwork, UdpPorts},
+    news::Teller,
+    read_from,
+    visit::Visit,
 };
 use crate::workload::Ms;
 
@@ -42,21 +46,30 @@ async fn obey(orders: pipe::Receiver, news: pipe::Sender) -> Result<()> {
     let visit = Visit::make(&gateways).await?;
     // What each device's client has left in its storage.
     let mut stored = HashMap::<u64, Learned>::default();
-    let mut open = HashMap::<Connection, (Client, JoinSet<()>)>::default();
+    let mut open = HashMap::<Connection, (Client, Vec<(u64, Sent)>)>::default();
+    let ports = Arc::new(UdpPorts::new(DelayLine::start()));
     while let Some(order) = orders.next().await {
         match order {
             PhoneCommand::Join { .. } => bail!("the network was named twice"),
             PhoneCommand::Close(connection) => {
-                let learned = open
-                    .remove(&connection)
-                    .and_then(|(client, _)| client.take_learned());
-                stored.extend(learned.map(|learned| (connection.device, learned)));
+                if let Some((client, calls)) = open.remove(&connection) {
+                    calls.into_iter().for_each(|(_, call)| call.cancel());
+                    stored.extend(client.take_learned().map(|it| (connection.device, it)));
+                }
+            }
+            PhoneCommand::Cancel { on, id } => {
+                if let Some((_, calls)) = open.get_mut(&on) {
+                    calls
+                        .extract_if(.., |it| it.0 == id)
+                        .for_each(|(_, call)| call.cancel());
+                }
             }
             PhoneCommand::Call { on, call } => {
                 let (client, calls) = match open.entry(on) {
                     Entry::Occupied(it) => it.into_mut(),
                     Entry::Vacant(place) => {
                         let sockets = Arc::new(PhoneNetwork {
+                            ports: ports.clone(),
                             one_way: Duration::from_millis(on.rtt_ms.into()) / 2,
                             blocks_udp: block_udp,
                         });
@@ -64,28 +77,20 @@ async fn obey(orders: pipe::Receiver, news: pipe::Sender) -> Result<()> {
                         let learned = learned.unwrap_or_else(|| visit.by(&on));
                         let client = Client::phone_over(&gateways, learned, sockets);
                         client.expect_money(on.expects_money);
-                        place.insert((client, JoinSet::new()))
+                        place.insert((client, Vec::new()))
                     }
                 };
-                while calls.try_join_next().is_some() {}
-                let pb::Call { id, body } = pb::Call::decode(call)?;
-                let request = Request::try_from(body.expect("the generator gave it one"))?;
-                let (client, news) = (client.clone(), news.clone());
-                calls.spawn(async move {
-                    let body = Some(match client.call(request).await {
-                        Ok(response) => response.into(),
-                        Err(refusal) => ReplyBody::Refusal(refusal),
-                    });
-                    news.tell(News::Reply(
-                        pb::Reply {
-                            id,
-                            body,
-                            charter: 0,
-                        }
-                        .encode_to_vec()
-                        .into(),
-                    ));
+                let (pb::Call { id, body }, news) = (pb::Call::decode(call)?, news.clone());
+                let call = client.send(body.expect("the generator gave it one"), move |body| {
+                    let reply = pb::Reply {
+                        id,
+                        body: Some(body),
+                        charter: 0,
+                    };
+                    news.tell(News::Reply(reply.encode_to_vec().into()));
                 });
+                calls.retain(|(_, call)| call.is_under_way());
+                calls.push((id, call));
             }
         }
     }
