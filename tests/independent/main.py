@@ -33,9 +33,6 @@ def main() -> int:
     record.add_argument("--seconds", type=float, default=60)
     record.add_argument("--households", type=int, default=100, help="pairs of wallets")
     record.add_argument("--seed", type=int, default=0)
-    record.add_argument(
-        "--no-controls", dest="controls", action="store_false", help="if 447d41e runs at first"
-    )
     record.add_argument("--patience", type=float, default=120, help="seconds allowed for closing")
     check = commands.add_parser("judge", help="hold a record against the promises")
     check.add_argument("folder", type=Path)

@@ -23,7 +23,7 @@ WITH_A_PASS = "with a pass"
 """The scenarios that the checks know by name."""
 ACCEPTED_ALONE_SECONDS = 20
 """How long after sending it the client leaves an accepted job alone."""
-EFFECTS = ("unwell", "restart", "clock", "old release")
+EFFECTS = ("unwell", "restart", "clock")
 REPLAYED = "replayed datagram"
 """The way of a call whose very packets were sent before."""
 UNCERTIFIED = " without a certificate"

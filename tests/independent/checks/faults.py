@@ -76,11 +76,6 @@ class Faults:
         members = {member.name for member in charter.replicas}
         return [members, members | {member.name for member in charter.leaving}]
 
-    def by_old_release(self, each: Decoded) -> bool:
-        """Excuses the five faults of release 447d41e that README.md names, and nothing else."""
-        exchange = each.exchange
-        return exchange.server in self._hit(exchange.sent, exchange.ended, "old release")
-
     def most_clocks_wrong(self, start: float, end: float) -> bool:
         wrong = self._hit(start, end, "clock")
         return any(2 * len(wrong & voters) > len(voters) for voters in self._voters(start))

@@ -5,7 +5,6 @@ from collections import Counter
 from tally.v1 import public_pb2 as api
 
 from checks.decoded import Decoded
-from checks.faults import Faults
 from checks.findings import Check, Findings
 from checks.replay import Chain
 from protocol.encoding import decode
@@ -31,14 +30,14 @@ def check_forgeries(
             findings.add(Check.ACCEPTED_IS_TRUE, f"{each}: {attempt.forgery}")
 
 
-def check_passes(exchanges: list[Decoded], faults: Faults, findings: Findings) -> None:
+def check_passes(exchanges: list[Decoded], findings: Findings) -> None:
     counts: Counter[str] = Counter()
     for each in exchanges:
         if getattr(getattr(each.call, each.asked), "pass", b""):
             limited = each.reply.refusal.cause == api.Refusal.RATE_LIMITED
             if not each.exchange.honest:
                 counts["false_and_turned_away"] += limited
-            elif not faults.by_old_release(each):
+            else:
                 counts["true"] += 1
                 if limited:
                     findings.add(Check.PASS_HOLDS, f"{each}: {each.reply.refusal.message}")

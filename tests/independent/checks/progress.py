@@ -122,8 +122,6 @@ def check_jobs_go_on(
             hit = faults.gateways_hit(sent, due)
             if due <= sent + ACCEPTED_ALONE_SECONDS and faults.spare_a_standby(hit):
                 bereft = job.exchange.server in hit
-                if bereft and faults.by_old_release(job):
-                    continue
                 counts["accepted_at_a_lost_gateway" if bereft else "accepted"] += 1
                 if late(job, due):
                     findings.add(Check.ACCEPTED_OUTLIVES if bereft else Check.JOB_GOES_ON, str(job))

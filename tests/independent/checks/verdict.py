@@ -36,9 +36,7 @@ def check_record(setting: Setting, chain: Chain, record: Record, findings: Findi
     faults = Faults(setting.nodes, charters, record, exchanges)
     answers = Answers(genesis, chain, exchanges, findings)
     for each in exchanges:
-        unknown_call = each.asked == "get_note_positions" and faults.by_old_release(each)
-        if not (unknown_call and each.height is None):
-            answers.check(each)
+        answers.check(each)
     findings.figures["calls"] = len(exchanges)
     findings.figures["answers"] = dict(sorted(answers.seen.items()))
     check_timing(genesis, chain, exchanges, seen, faults, findings)
@@ -46,10 +44,10 @@ def check_record(setting: Setting, chain: Chain, record: Record, findings: Findi
     check_jobs_go_on(genesis, chain, record.attempts, exchanges, seen, faults, findings)
     check_subscriptions(chain, exchanges, seen, faults, findings)
     check_traffic(record.traffic, findings)
-    check_reply_ids(exchanges, record.strays, faults, findings)
-    check_replays(exchanges, faults, findings)
+    check_reply_ids(exchanges, record.strays, findings)
+    check_replays(exchanges, findings)
     check_payments(genesis, chain, record.attempts, exchanges, findings)
-    check_passes(exchanges, faults, findings)
+    check_passes(exchanges, findings)
     check_copies(chain, record.copies, findings)
     for trouble in record.troubles:
         findings.add(Check.ALL_END, trouble.message)

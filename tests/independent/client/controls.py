@@ -70,17 +70,16 @@ async def open_by_permit(home: Household, unopened: Wallet) -> None:
     await control(home, REQUIRE_PERMITS + b"\0")
 
 
-async def govern(home: Household, others: list[Wallet], until: float, *, controls: bool) -> None:
+async def govern(home: Household, others: list[Wallet], until: float) -> None:
     """Only this household orders controls, so their serials rise. It holds the issuer."""
     issuer, wallet = home.wallets
     await home.claim_all(issuer)
     while not all(other.state.nonce for other in others):  # So that none needs a permit.
         await asyncio.sleep(0.1)
-    await (open_by_permit(home, wallet) if controls else home.claim_all(wallet))
+    await open_by_permit(home, wallet)
     while time.monotonic() < until:
-        if controls:
-            await freeze(home, wallet, issuer)
-            await cap_supply(home, issuer)
+        await freeze(home, wallet, issuer)
+        await cap_supply(home, issuer)
         await home.carry_out(Plan(issuer, "mint", minted=home.rng.randint(1, 1000)))
         await home.carry_out(Plan(issuer, "redeem", minted=-home.rng.randint(1, 1000)))
         await asyncio.sleep(PAUSE_SECONDS)

@@ -64,7 +64,6 @@ class Options:
     seconds: float
     households: int
     seed: int
-    controls: bool
     patience: float
     """How long the network may take to finish everything, once `seconds` are over."""
 
@@ -148,7 +147,7 @@ class Run:
         until, limit = time.monotonic() + options.seconds, options.seconds + options.patience
         paying = [play(home, until) for home in self.homes]
         others = self.wallets[len(self.treasury.wallets) :]
-        paying.append(controls.govern(self.treasury, others, until, controls=options.controls))
+        paying.append(controls.govern(self.treasury, others, until))
         paying += [
             watchers.keep_paying(home, *habit, until)
             for home, habit in zip(self.payers, self.habits, strict=True)

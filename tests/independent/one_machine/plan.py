@@ -10,7 +10,6 @@ from random import Random
 from one_machine import faults as f
 from one_machine.cluster import Cluster
 from one_machine.shapes import Shape
-from record import Fault
 
 Kind = tuple[f.Harm, f.Targets]
 REPLICA, GATEWAYS, POOL = f.one("replica"), f.machine_with("gateway"), f.machine_with("dispatcher")
@@ -108,14 +107,12 @@ def sleep_until(moment: float) -> None:
     time.sleep(max(moment - time.time(), 0))
 
 
-def upgrade(cluster: Cluster, tally: str, *, from_447d41e: bool) -> None:
+def upgrade(cluster: Cluster, tally: str) -> None:
     cluster.tally, nodes = tally, cluster.nodes()
     Random(cluster.shape.seed).shuffle(nodes)
     for node in nodes:
         with cluster.fault("restart", "kill", node):
             cluster.stop(node, by=signal.SIGTERM)
-            if from_447d41e:
-                cluster.faults.append(("", Fault(0, time.time(), [node], "old release")))
             if node in cluster.replicas:
                 cluster.limit_disks(node)
             cluster.start(node)

@@ -15,7 +15,7 @@ from one_machine.cluster import BENCH, CLIENT, Cluster
 from one_machine.links import LARGE_PACKETS
 from one_machine.plan import UPGRADE_FROM, inflict, sleep_until, upgrade
 from one_machine.shapes import Shape
-from one_machine.tools import is_447d41e, shell
+from one_machine.tools import shell
 from record import FAULTS
 
 MAIN = Path(__file__).parent.parent / "main.py"
@@ -82,7 +82,6 @@ def suffer(
 ) -> tuple[int, subprocess.Popen[bytes]]:
     """Says when the load began. The judge may still be at work."""
     shape = cluster.shape
-    from_447d41e = is_447d41e(cluster.tally)
     seconds = shape.last_fault + CALM_END_SECONDS
     start = round(time.time() + BENCH_START_SECONDS)
     (cluster.folder / "faults.toml").touch()
@@ -93,14 +92,13 @@ def suffer(
         CLIENT,
         *(sys.executable, MAIN, "record", f"--network={cluster.network}"),
         *(f"--out={cluster.folder / 'record'}", f"--seconds={seconds}", "--seed=1"),
-        *["--no-controls"] * from_447d41e,
     )
     threading.Thread(target=watch_this_machine, args=(start, stalls), daemon=True).start()
     threading.Thread(target=use_small_packets, args=(cluster, start), daemon=True).start()
     sleep_until(start + UPGRADE_FROM)
     judge = start_judge(cluster.folder)
     if shape.is_upgraded:
-        upgrade(cluster, tally, from_447d41e=from_447d41e)
+        upgrade(cluster, tally)
         print(f"{UPGRADE_FROM:5.1f} to {time.time() - start:5.1f} s: upgrade", flush=True)
     sleep_until(start + shape.first_fault)
     if bench.poll() is not None:

@@ -12,8 +12,3 @@ def compiled(name: str, folder: Path, *options: str) -> Path:
     source = Path(__file__).with_name(f"{name}.c")
     shell("gcc", "-O2", "-Wall", "-pthread", *options, "-o", folder / name, source)
     return folder / name
-
-
-def is_447d41e(tally: str) -> bool:
-    """Only that release is excused anything. It has no controls."""
-    return subprocess.run([tally, "control", "--help"], capture_output=True).returncode != 0

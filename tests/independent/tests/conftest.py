@@ -35,7 +35,6 @@ def short_run(tmp_path_factory: pytest.TempPathFactory) -> ShortRun:
     network, record = LocalNetwork(old or tally, scratch / "network"), scratch / "record"
     seconds = SECONDS + (2 * CALM_SECONDS if old else 0)
     options = [f"--network={network.folder}", f"--out={record}", f"--seconds={seconds}"]
-    options += ["--no-controls"] if old else []
     try:
         network.start(*NODES)
         network.recover()

@@ -169,10 +169,9 @@ def a_late_resubmission_is_called_stale(run: Run) -> None:
 
 
 @flagged_as(Check.HONEST_NOT_REFUSED)
-def a_gateway_of_the_old_release_refuses_a_payment(run: Run) -> None:
+def a_gateway_calls_a_sound_payment_malformed(run: Run) -> None:
     with run.answer(paid_by_own_proof) as each:
         each.reply.refusal.cause = api.Refusal.MALFORMED
-    run.add_fault(0, each.exchange.ended + 1, each.exchange.server, "old release")
 
 
 @flagged_as(Check.REPLY_ID)
@@ -275,7 +274,6 @@ def a_list_of_positions_ends_early_and_does_not_say_so(run: Run) -> None:
 
 @flagged_as(Check.PASS_HOLDS)
 def a_job_with_its_owners_pass_is_pushed_out(run: Run) -> None:
-    run.record.faults = [each for each in run.record.faults if each.effect != "old release"]
     shown = run.built(WITH_A_PASS)
     with run.answer(
         lambda each: each.intent in shown and getattr(getattr(each.call, each.asked), "pass", b"")

@@ -57,7 +57,6 @@ def a_gateway_with_no_fault_sends_wallets_away_for_half_a_minute(run: Run) -> No
 
 def accept_and_drop(run: Run) -> tuple[float, float, str]:
     """A job's own call hears `accepted`, 12 s before it commits."""
-    run.record.faults = [each for each in run.record.faults if each.effect != "old release"]
     left = run.built(LEFT_ALONE)
     job = next(
         each
@@ -141,11 +140,10 @@ def a_listener_is_told_late_while_one_replica_is_down(run: Run) -> None:
 
 
 @flagged_as(Check.SUBSCRIPTION)
-def a_gateway_of_the_old_release_holds_no_long_poll(run: Run) -> None:
+def a_gateway_holds_no_long_poll(run: Run) -> None:
     def empty(each: Decoded) -> object:
         page = each.reply.notes
         return each.call.get_notes.wait_ms and page.tip and not page.notes and not page.more
 
     with run.answer(empty) as each:
         each.exchange.sent = each.exchange.ended
-    run.add_fault(0, each.exchange.ended + 1, each.exchange.server, "old release")

@@ -152,7 +152,6 @@ class LocalNetwork:
                 self.running[node].terminate()
                 self.running[node].wait()
                 self.running.pop(node).communicate()
-                self.faults.append(Fault(0, time.time(), [node], "old release"))
                 self.start(node)
             self.recover()
 

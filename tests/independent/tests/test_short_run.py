@@ -1,4 +1,3 @@
-import os
 from typing import Any
 
 import pytest
@@ -20,7 +19,7 @@ def test_the_run_tried_everything(short_run: ShortRun, findings: Findings) -> No
     assert short_run.only_in_store
     assert checked["keys"]["removed_keys"] > 1 and checked["keys"]["pool_keys"] > 1
     stops = {"refused FROZEN", "refused OVER_CEILING", "refused NO_PERMIT"}
-    assert "TALLY_OLD" in os.environ or stops <= checked["answers"].keys()
+    assert stops <= checked["answers"].keys()
     assert checked["client"]["forged"]
     assert checked["answers"]["get_note_positions"]
     assert checked["passes"]["true"] and checked["passes"]["false_and_turned_away"]
