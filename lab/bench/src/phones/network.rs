@@ -4,6 +4,7 @@ mod datagrams;
 
 use std::{
     io, mem,
+    net::{SocketAddr, SocketAddrV4},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -15,6 +16,7 @@ use tally_client::sockets::{Datagrams, Sockets, Stream, System};
 use tally_node::testing::relay::carry;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf, duplex, empty, split},
+    net::TcpSocket,
     time::sleep,
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -27,6 +29,7 @@ const STREAM_BUFFER_BYTES: usize = 64 << 10;
 
 pub(super) struct PhoneNetwork {
     pub ports: Arc<UdpPorts>,
+    pub device: u64,
     pub one_way: Duration,
     /// Datagrams are then lost without a word, as behind a firewall.
     pub blocks_udp: bool,
@@ -35,7 +38,12 @@ pub(super) struct PhoneNetwork {
 impl Sockets for PhoneNetwork {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
         let (one_way, line) = (self.one_way, self.ports.line.clone());
-        let connect = System.connect(address);
+        let connect = match address.parse() {
+            Ok(SocketAddr::V4(to)) if cfg!(target_os = "linux") && to.ip().is_loopback() => {
+                connect_from_own_address(self.device, to).boxed()
+            }
+            _ => System.connect(address),
+        };
         // As a task, its steps do not each wake the phone's whole link.
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep(one_way).await;
@@ -57,6 +65,17 @@ impl Sockets for PhoneNetwork {
             false => self.ports.lend(address, self.one_way),
         }
     }
+}
+
+/// Each phone has an address of its own. From one for all, Linux takes over a millisecond to find a
+/// free port once a gateway has 14,000 connections.
+async fn connect_from_own_address(device: u64, to: SocketAddrV4) -> io::Result<Box<dyn Stream>> {
+    let [.., high, middle, low] = device.to_be_bytes();
+    let socket = TcpSocket::new_v4()?;
+    socket.bind(([127, 1 + high % 254, middle, low], 0).into())?;
+    socket.set_nodelay(true)?;
+    socket.set_zero_linger()?;
+    Ok(Box::new(socket.connect(to.into()).await?))
 }
 
 struct Firewall;
@@ -151,6 +170,7 @@ mod tests {
     fn network() -> PhoneNetwork {
         PhoneNetwork {
             ports: UdpPorts::new(DelayLine::start()).into(),
+            device: 1,
             one_way: ONE_WAY,
             blocks_udp: false,
         }

@@ -70,6 +70,7 @@ async fn obey(orders: pipe::Receiver, news: pipe::Sender) -> Result<()> {
                     Entry::Vacant(place) => {
                         let sockets = Arc::new(PhoneNetwork {
                             ports: ports.clone(),
+                            device: on.device,
                             one_way: Duration::from_millis(on.rtt_ms.into()) / 2,
                             blocks_udp: block_udp,
                         });
