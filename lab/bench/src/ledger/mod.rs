@@ -73,8 +73,6 @@ pub struct Args {
     seed: Option<u64>,
     #[arg(long, default_value_t = 3)]
     replicas: u32,
-    #[arg(long, default_value_t = 2)]
-    gateways: u32,
     #[command(flatten)]
     settings: Settings,
     /// Keep the cluster's data under this folder during the run, instead of under --out.
@@ -83,7 +81,7 @@ pub struct Args {
     /// Drive the running network whose operator folder this is, with newly opened accounts. It must
     /// allow timer proofs. With --part, the accounts and the rate are those of all parts together,
     /// which need the same --seed.
-    #[arg(long, conflicts_with_all = ["replicas", "gateways", "data"])]
+    #[arg(long, conflicts_with_all = ["replicas", "data"])]
     cluster: Option<PathBuf>,
     #[command(flatten)]
     parts: Parts,
@@ -118,7 +116,7 @@ async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
     let scratch = setup::scratch_folder(args.data.as_ref().unwrap_or(&args.out))?;
     let shape = Shape {
         replicas: args.replicas,
-        gateways: args.gateways,
+        gateways: args.settings.gateways,
         provers: 1,
         ..Shape::default()
     };
@@ -133,7 +131,7 @@ async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
         shape,
         spec,
     )?;
-    cluster.start_all().await?;
+    args.settings.start(&cluster, &cluster.nodes()).await?;
     let summary = measure(args, cluster.operator(), accounts, Some(&cluster)).await;
     let exits: String = cluster
         .unordered_exits()

@@ -90,10 +90,7 @@ impl Servers {
         let nodes: Vec<_> = nodes
             .filter(|node| !matches!(node.role, Role::Prover | Role::Scaler))
             .collect();
-        for &node in &nodes {
-            settings.pinned(node.role, || cluster.start(node))?;
-        }
-        cluster.wait_ready(&nodes).await?;
+        settings.start(&cluster, &nodes).await?;
 
         let prover = Peer::new(Role::Prover, 0);
         let keys = (0..provers.max).map(|_| cluster.operator().certify(Grant::Prover));

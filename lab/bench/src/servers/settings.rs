@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use tally_cluster::{NetworkSpec, Shape};
-use tally_node::Role;
+use tally_cluster::{LocalCluster, NetworkSpec, Shape};
+use tally_node::{Peer, Role};
 use tally_protocol::Parameters;
 
 use crate::cores::Cores;
@@ -25,7 +25,7 @@ pub struct Settings {
     pin: Vec<(Role, Cores)>,
     /// How many gateways to run.
     #[arg(long, default_value_t = Shape::default().gateways, value_parser = clap::value_parser!(u32).range(1..=64))]
-    pub(super) gateways: u32,
+    pub gateways: u32,
 }
 
 fn pin(text: &str) -> Result<(Role, Cores)> {
@@ -39,6 +39,14 @@ fn by_role(text: &str) -> Result<ByRole> {
 }
 
 impl Settings {
+    /// Returns once they are ready.
+    pub async fn start(&self, cluster: &LocalCluster, nodes: &[Peer]) -> Result<()> {
+        for &node in nodes {
+            self.pinned(node.role, || cluster.start(node))?;
+        }
+        cluster.wait_ready(nodes).await
+    }
+
     /// Runs `start`, which spawns a process of that role.
     pub(super) fn pinned<T>(&self, role: Role, start: impl FnOnce() -> Result<T>) -> Result<T> {
         match self.pin.iter().rfind(|it| it.0 == role) {
