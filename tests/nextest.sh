@@ -12,10 +12,12 @@ install_nextest() {
 
 build_tests() {
     install_nextest
-    mkdir -p "$built"
+    mkdir -p "$built/new"
     cargo nextest list --workspace --locked --list-type binaries-only --message-format json \
-        > "$built/binaries.json"
-    cargo metadata --locked --format-version 1 --no-deps > "$built/cargo.json"
+        > "$built/new/binaries.json"
+    cargo metadata --locked --format-version 1 --no-deps > "$built/new/cargo.json"
+    # Another lane may be reading them.
+    mv "$built"/new/* "$built"
 }
 
 # nextest AT_ONCE FILTER [OPTION...]
