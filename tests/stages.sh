@@ -34,7 +34,7 @@ stage() {
         printf '== %-22s %-6s %4d s, from %4d s\n' "$name" $verdict $((SECONDS - began)) $began |
             tee --append "$logs/times"
         if [[ $verdict == ok ]]; then
-            grep -E '^== |^ +(Summary|SLOW) \[[^>]|[1-9][0-9]* x?passed' "$log" || true
+            grep -E '^== |^ +(Summary|SLOW|SLOW . LEAK) \[[^>]|[1-9][0-9]* x?passed' "$log" || true
         else
             grep -Ev '^ +PASS \[' "$log" || true
         fi
