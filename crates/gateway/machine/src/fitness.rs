@@ -14,7 +14,7 @@ use tally_timing::STALL;
 use crate::{
     limits::{
         BLOCKS_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_BLOCK, LONGEST_PROBATION,
-        PROVERS_COME_WITHIN, SILENCE, TICK,
+        PEER_FAR_AHEAD, PROVERS_COME_WITHIN, SILENCE, TICK,
     },
     peers::Standing,
 };
@@ -65,6 +65,14 @@ impl Trouble {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PoolReach {
+    Reached,
+    /// No gateway reaches a prover, so jobs wait where they are.
+    LostByAll,
+    LostHere,
+}
+
 /// What the other parts of the gateway see.
 pub(crate) struct Signs {
     /// The tip's height, and when the next block is overdue.
@@ -73,6 +81,8 @@ pub(crate) struct Signs {
     pub any_replica_serves: bool,
     /// Most other gateways fell silent when the blocks did, as when this one's zone is cut off.
     pub lost_its_peers: bool,
+    pub hears_all_peers: bool,
+    pub peers_height: Option<u64>,
     pub delay: Duration,
     pub stuck_since: Option<Instant>,
     pub fruitless_since: Option<Instant>,
@@ -150,8 +160,18 @@ impl Fitness {
         self.proverless_alone_since = is_alone.then(|| self.proverless_alone_since.unwrap_or(now));
     }
 
+    pub fn pool_reach(&self, now: Instant, hears_all_peers: bool) -> PoolReach {
+        let is_passed_over =
+            (self.proverless_alone_since).is_some_and(|it| now + TICK >= it + SILENCE);
+        match self.has_pool(now) {
+            true => PoolReach::Reached,
+            false if hears_all_peers && !is_passed_over => PoolReach::LostByAll,
+            false => PoolReach::LostHere,
+        }
+    }
+
     /// A start or a failover is over before this turns false.
-    pub fn has_pool(&self, now: Instant) -> bool {
+    fn has_pool(&self, now: Instant) -> bool {
         self.no_pool_since.is_none_or(|since| now < since + SILENCE)
             && (self.proverless_alone_since).is_none_or(|since| now < since + PROVERS_COME_WITHIN)
     }
@@ -196,7 +216,8 @@ impl Fitness {
         }
         self.forget_if_stored(signs.stuck_since);
         let is_cut_off = signs.tip.is_some_and(|(height, overdue)| {
-            let is_alone = self.pool.height.is_none() || signs.lost_its_peers;
+            let is_alone =
+                (self.pool.height.is_none() && !signs.hears_all_peers) || signs.lost_its_peers;
             let reaches_nobody = !signs.any_replica_serves && is_alone;
             let behind = self.behind_pool.filter(|(then, _)| *then == height);
             self.behind_pool =
@@ -207,7 +228,8 @@ impl Fitness {
                 now >= since + SILENCE && (!is_after_outage || now >= since + LONGEST_BLOCK)
             });
             let pool_is_ahead = has_had_time && self.pool.height > Some(height + BLOCKS_AHEAD / 2);
-            now > overdue && (reaches_nobody || pool_is_ahead)
+            let peer_is_ahead = signs.peers_height > Some(height + PEER_FAR_AHEAD);
+            now > overdue && (reaches_nobody || pool_is_ahead || peer_is_ahead)
         });
         let is_passed_over =
             (self.passed_over).is_some_and(|[first, last]| last >= first + SILENCE);

@@ -104,8 +104,10 @@ pub const ORPHANED_HOLD: Duration = part(PEER_SILENCE, 3, 1);
 /// Other gateways' jobs: as much as a gateway's own, since each job has one copy.
 pub const DORMANT_BYTES: usize = JOB_BYTES;
 pub const DORMANT_OVERHEAD_BYTES: usize = 320;
-/// Of each peer's dormant jobs, so many are looked at in a tick: more than it can commit.
-pub const DORMANT_SWEPT: usize = 8 << 10;
+/// A hold that no block has ended is looked at this often, to free its memory if it is over.
+pub const HOLD_REVIEW_PERIOD: Duration = RESTART;
+/// Of all dormant jobs, so many are looked at after a block: more than one gateway's part of it.
+pub const DORMANT_SWEPT: usize = 16 << 10;
 /// Copies on their way to one peer: 100 MB/s to another zone.
 pub const COPY_WINDOW: usize = 1 << 20;
 pub const BULLETIN_BYTES: usize = COPY_WINDOW / 8;
@@ -148,6 +150,8 @@ pub const QUEUED_READ_BYTES: usize = 512 << 20;
 /// Callers' reads that wait out an outage: 49,000 small ones. That is more than come in a stall, and
 /// about half a second's work. A wallet that has given up learns its outcome by a read, behind these.
 pub const OUTAGE_READ_BYTES: usize = 24 << 20;
+/// Of those beyond that, so many are told in a tick to come again: about 10 ms of work.
+pub const OVERFLOW_REFUSED: usize = 16 << 10;
 /// Work with the replicas at once, in each lane, and one client's part of it.
 pub const READ_WINDOW: usize = 16 << 20;
 pub const CLIENT_READ_WINDOW: usize = READ_WINDOW / 8;
@@ -234,7 +238,9 @@ pub const SILENCE: Duration = part(STALL, 1, 2);
 pub const PROVERS_COME_WITHIN: Duration = part(STALL, 5, 4);
 /// The longest that a busy gateway takes to receive a block that holds an outage's backlog.
 pub const LONGEST_BLOCK: Duration = part(SILENCE, 3, 1);
-/// An outage this long may after all be a partition that left this gateway no replica.
+/// A peer with so many more blocks got the first of them about `LONGEST_BLOCK` ago.
+pub const PEER_FAR_AHEAD: u64 = 3 * BLOCKS_AHEAD;
+/// An outage this long may be a partition that left this gateway no replica, if a peer is silent too.
 pub const LONG_OUTAGE: Duration = part(RESTART, 2, 1);
 /// A tip counts as the newest for this long after a replica was no further.
 pub const FRESH_FOR: Duration = READING_LIFE;

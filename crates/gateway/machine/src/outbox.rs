@@ -9,7 +9,10 @@ use crate::{
     Caller, Client, Output, StreamId,
     budget::Budget,
     jobs::JobId,
-    limits::{HELD_REFUSALS, POOL_FULL_COST, REFUSAL_COST, REFUSAL_HOLD},
+    limits::{
+        HELD_REFUSALS, LONGEST_READ_WAIT, OVERFLOW_REFUSED, POOL_FULL_COST, REFUSAL_COST,
+        REFUSAL_HOLD,
+    },
     listeners::Listener,
     reads::{Reads, too_many_reads},
     relayed::RelayedTip,
@@ -52,6 +55,9 @@ pub(crate) struct Outbox<C> {
     pub relayed: RelayedTip,
     refusals: Budget,
     held: VecDeque<(Instant, C, Refusal)>,
+    /// Readers for whom an outage has left no room, each with when it came. A refusal would only bring
+    /// them back sooner, so they get theirs when replicas serve again or a read's time is over.
+    overflow: VecDeque<(Instant, C)>,
     last_stream: StreamId,
 }
 
@@ -65,6 +71,7 @@ impl<C: Caller> Outbox<C> {
             relayed: RelayedTip::default(),
             refusals: Budget::default(),
             held: VecDeque::new(),
+            overflow: VecDeque::new(),
             last_stream: 0,
         }
     }
@@ -109,11 +116,14 @@ impl<C: Caller> Outbox<C> {
         let Some(purpose) = refused else {
             return true;
         };
-        let refusal = too_many_reads();
-        match purpose {
-            Purpose::Relay(caller, _) => self.refuse(caller, client, refusal),
-            Purpose::Listen(listener) => self.refuse(listener.asker.caller, client, refusal),
-            Purpose::Job(_) | Purpose::Paths => {}
+        let caller = match purpose {
+            Purpose::Relay(caller, _) => caller,
+            Purpose::Listen(listener) => listener.asker.caller,
+            Purpose::Job(_) | Purpose::Paths => return false,
+        };
+        match self.reads.are_held() && self.overflow.len() < HELD_REFUSALS {
+            true => self.overflow.push_back((self.now, caller)),
+            false => self.refuse(caller, client, too_many_reads()),
         }
         false
     }
@@ -127,6 +137,14 @@ impl<C: Caller> Outbox<C> {
         self.refusals.forget_paid(self.now);
         while let Some((_, caller, refusal)) = self.held.pop_front_if(|it| it.0 <= self.now) {
             self.refuse_now(caller, refusal);
+        }
+        self.reads.tick();
+        let wait = LONGEST_READ_WAIT * u32::from(self.reads.are_held());
+        for _ in 0..OVERFLOW_REFUSED {
+            let Some((_, caller)) = self.overflow.pop_front_if(|it| it.0 + wait <= self.now) else {
+                break;
+            };
+            self.refuse_now(caller, too_many_reads());
         }
     }
 }

@@ -3,7 +3,10 @@
 //! Few reads are with the replicas at once. The rest wait here, where they cost nothing and can
 //! still be dropped when their caller has gone.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use foldhash::HashMap;
 use slotmap::SlotMap;
@@ -89,10 +92,12 @@ pub(crate) struct Reads<P> {
     entries: SlotMap<ReadId, Entry<P>>,
     readers: HashMap<(Client, Lane), Reader>,
     lanes: [Queue; 3],
+    /// Oldest first, with some that have ended.
+    by_age: VecDeque<ReadId>,
     /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
     waiting: Vec<ReadId>,
     pace: Pace,
-    /// More than a window of reads is not looked through again before then.
+    /// The reads are not searched for those past their client's share again before then.
     next_sweep: Option<Instant>,
     #[default(Shares::new(QUEUED_READ_BYTES))]
     bytes: Shares<Client>,
@@ -103,9 +108,14 @@ impl<P> Reads<P> {
         self.entries.len()
     }
 
+    /// No replica serves, or the feed has not caught up since.
+    pub fn are_held(&self) -> bool {
+        matches!(self.pace, Pace::Held(_))
+    }
+
     /// Whether an outage has left so many waiting that this read had better come again.
     pub fn would_pile_up(&self, client: Client, call: &Call) -> bool {
-        matches!(self.pace, Pace::Held(_))
+        self.are_held()
             && lane(call) != Lane::Outcome
             && !(self.bytes).has_room_within(OUTAGE_READ_BYTES, &client.holder(), size(call))
     }
@@ -131,6 +141,7 @@ impl<P> Reads<P> {
             tried: 0,
             with: None,
         });
+        self.by_age.push_back(id);
         self.readers.entry(key).or_default().backlog.push_back(id);
         self.admit(key);
         None
@@ -240,16 +251,10 @@ impl<P> Reads<P> {
         self.remove(id)
     }
 
-    /// Ends the waiting reads that are unwanted, too old or past their client's share, or all of them
-    /// if there is a `refusal` for all. Returns those that are owed one.
-    pub fn sweep(
-        &mut self,
-        now: Instant,
-        refusal: Option<Refusal>,
-        is_wanted: impl Fn(&P) -> bool,
-    ) -> Vec<(P, Refusal)> {
+    /// Gives every replica another chance at the reads that all of them refused.
+    pub fn tick(&mut self) {
         if self.entries.is_empty() && self.entries.capacity() > READ_WINDOW / SMALL_READ {
-            // Or every later sweep would walk the room that a flood once took.
+            // Frees the room that a flood took.
             *self = Self::default();
         }
         for id in std::mem::take(&mut self.waiting) {
@@ -259,38 +264,48 @@ impl<P> Reads<P> {
                 queue.turns.push(&mut LastTurn::default(), 0, id);
             }
         }
-        let is_long = self.entries.len() > READ_WINDOW / SMALL_READ;
-        if is_long && refusal.is_none() && self.next_sweep > Some(now) {
+    }
+
+    /// Ends the reads that have waited for `age` and are with no replica. It looks at no younger one.
+    pub fn end_older(&mut self, now: Instant, age: Duration) -> Vec<P> {
+        let (mut ended, mut in_flight) = (Vec::new(), Vec::new());
+        while let Some(&id) = self.by_age.front() {
+            match self.entries.get(id) {
+                Some(entry) if now < entry.since + age => break,
+                Some(entry) if entry.with.is_some() => in_flight.push(id),
+                _ => ended.extend(self.remove(id)),
+            }
+            self.by_age.pop_front();
+        }
+        (in_flight.into_iter().rev()).for_each(|id| self.by_age.push_front(id));
+        self.forget_ended();
+        ended
+    }
+
+    /// Ends waiting reads of the clients that hold more than their share.
+    pub fn end_excess(&mut self, now: Instant) -> Vec<P> {
+        if !self.bytes.is_tight() || self.next_sweep > Some(now) {
             return Vec::new();
         }
         self.next_sweep = Some(now + REVIEW_PERIOD);
-        let (ids, mut owed): (Vec<_>, _) = (self.entries.keys().collect(), Vec::new());
-        for id in &ids {
-            let entry = &self.entries[*id];
-            let refusal = if entry.with.is_some() {
-                continue;
-            } else if !is_wanted(&entry.purpose) {
-                None
-            } else if refusal.is_some() {
-                refusal.clone()
-            } else if now >= entry.since + LONGEST_READ_WAIT {
-                Some(Refusal::new(
-                    Cause::Unavailable,
-                    "no replica has answered in time",
-                ))
-            } else if self.bytes.is_over(&entry.client.holder()) {
-                Some(too_many_reads())
-            } else {
-                continue;
-            };
-            owed.extend(self.remove(*id).zip(refusal));
+        let mut ended = Vec::new();
+        for id in self.by_age.clone() {
+            let is_excess =
+                |it: &Entry<P>| it.with.is_none() && self.bytes.is_over(&it.client.holder());
+            if self.entries.get(id).is_some_and(is_excess) {
+                ended.extend(self.remove(id));
+            }
         }
-        if self.entries.len() < ids.len() {
-            let is_kept = |id: ReadId| self.entries.contains_key(id);
-            (self.lanes.iter_mut()).for_each(|queue| queue.turns.retain(is_kept));
-            (self.readers.values_mut()).for_each(|reader| reader.backlog.retain(|id| is_kept(*id)));
+        ended
+    }
+
+    /// In an outage nothing takes its turn, so nothing else would clear the queues.
+    fn forget_ended(&mut self) {
+        for queue in &mut self.lanes {
+            if queue.turns.len() > 2 * self.entries.len() {
+                queue.turns.retain(|id| self.entries.contains_key(id));
+            }
         }
-        owed
     }
 
     fn remove(&mut self, id: ReadId) -> Option<P> {

@@ -44,7 +44,12 @@ impl<Holder: Hash + Eq> Shares<Holder> {
     /// one item for each that another takes.
     pub fn is_over(&self, holder: &Holder) -> bool {
         let free = self.capacity.saturating_sub(self.used);
-        self.used > 2 * free && self.held.get(holder).is_some_and(|held| *held > 2 * free)
+        self.is_tight() && self.held_by(holder) > 2 * free
+    }
+
+    /// So little is free that a holder may be over.
+    pub fn is_tight(&self) -> bool {
+        self.used > 2 * self.capacity.saturating_sub(self.used)
     }
 
     #[must_use]

@@ -84,6 +84,7 @@ impl<C: Caller> Gateway<C> {
             || (charter.added_gateways.iter()).any(|it| it.datagram_key != self.datagram_key);
         chain.compare(now, &self.replicas);
         _ = chain.accounts.merge(height, &block.changes);
+        self.jobs.peers.block_came(height, &block.changes);
         let foreign = self.jobs.settle(chain, out, &block);
         self.jobs.advance(chain, out);
         self.listeners.match_tip(chain, out);

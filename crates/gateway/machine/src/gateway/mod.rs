@@ -5,7 +5,7 @@ mod calls;
 
 use std::time::{Duration, Instant};
 
-use tally_api::{Answer, ReplyBody, Response, pb};
+use tally_api::{Answer, Cause, Refusal, ReplyBody, Response, pb};
 use tally_pool_link::Event;
 use tally_proof::Batcher;
 use tally_protocol::{Intent, Keyring, PublicKey, SealingKey};
@@ -16,11 +16,12 @@ use crate::{
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Blocks, Jobs},
-    limits::{LISTENERS_MOVED, LONG_OUTAGE, TICK},
+    limits::{LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, TICK},
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
     placed::Placed,
+    reads::too_many_reads,
     replicas::Replicas,
 };
 
@@ -238,28 +239,48 @@ impl<C: Caller> Gateway<C> {
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
         self.jobs.peers.stand(now, self.fitness.standing(now));
         self.jobs.peers.tick(now, accounts);
-        let unfit =
-            (self.fitness.unfit()).filter(|it| it.affects_reads() && *it != Unfit::Draining);
-        for (purpose, refusal) in
-            (self.out.reads).sweep(now, unfit.map(Unfit::refusal), Purpose::is_wanted)
-        {
-            self.deliver(purpose, ReplyBody::Refusal(refusal));
-        }
+        self.end_waiting_reads(now);
         if let Some(chain) = &self.chain {
-            let blocks = if now <= chain.quiet_after(&self.keyring) {
-                Blocks::Coming
-            } else if (1..self.keyring.majority()).contains(&self.replicas.reachable())
-                || now > chain.tip_came + LONG_OUTAGE
-            {
-                Blocks::MaybeCutOff
-            } else {
-                Blocks::Stopped
-            };
-            (self.jobs).set_has_pool(chain, &mut self.out, self.fitness.has_pool(now));
+            let blocks = self.blocks(now, chain);
+            let reach = self
+                .fitness
+                .pool_reach(now, self.jobs.peers.are_all_heard());
+            self.jobs.set_pool_reach(chain, &mut self.out, reach);
             self.jobs.tick(chain, &mut self.out, blocks);
             self.jobs.advance(chain, &mut self.out);
         }
         self.listeners.tick(self.chain.as_ref(), &mut self.out);
+    }
+
+    /// A caller that is sent away tries every other gateway, so that is done only if one may do better.
+    fn blocks(&self, now: Instant, chain: &Chain) -> Blocks {
+        let looks_cut_off = (1..self.keyring.majority()).contains(&self.replicas.reachable())
+            || now > chain.tip_came + LONG_OUTAGE;
+        if now <= chain.quiet_after(&self.keyring) {
+            Blocks::Coming
+        } else if looks_cut_off && !self.jobs.peers.are_all_heard() {
+            Blocks::MaybeCutOff
+        } else {
+            Blocks::Stopped
+        }
+    }
+
+    fn end_waiting_reads(&mut self, now: Instant) {
+        let unfit =
+            (self.fitness.unfit()).filter(|it| it.affects_reads() && *it != Unfit::Draining);
+        let may_be_cut_off = self.replicas.usable().is_empty() && !self.jobs.peers.are_all_heard();
+        let too_old = |cause| Refusal::new(cause, "no replica has answered in time");
+        let (age, refusal) = match unfit {
+            Some(unfit) => (Duration::ZERO, unfit.refusal()),
+            None if may_be_cut_off => (LONGEST_READ_WAIT, too_old(Cause::Unavailable)),
+            None => (LONGEST_READ_WAIT, too_old(Cause::Overloaded)),
+        };
+        let old = (self.out.reads.end_older(now, age), refusal);
+        for (ended, refusal) in [old, (self.out.reads.end_excess(now), too_many_reads())] {
+            for purpose in ended.into_iter().filter(Purpose::is_wanted) {
+                self.deliver(purpose, ReplyBody::Refusal(refusal.clone()));
+            }
+        }
     }
 
     pub fn poll_output(&mut self, now: Instant) -> Option<Output<C>> {
@@ -330,13 +351,16 @@ impl<C: Caller> Gateway<C> {
             offers_to: self.offers.target(),
             delay: self.replicas.own_delay(),
             pool_slots: self.fitness.pool_slots(),
-            shared_delay: self.shared_delay(),
+            shared_delay: self.shared_delay(now),
             ..self.jobs.figures(now)
         }
     }
 
-    fn shared_delay(&self) -> Duration {
-        let ledgers = self.chain.as_ref().map(|it| it.extra_wait(&self.keyring));
+    fn shared_delay(&self, now: Instant) -> Duration {
+        let ledgers = self.chain.as_ref().map(|it| match self.blocks(now, it) {
+            Blocks::Stopped => now - it.tip_came,
+            Blocks::Coming | Blocks::MaybeCutOff => it.extra_wait(&self.keyring),
+        });
         let pools = Some(self.fitness.pool_wait()).filter(|it| *it != Duration::MAX);
         [ledgers, pools, self.overload().map(|it| it.backlog)]
             .into_iter()
@@ -357,6 +381,7 @@ impl<C: Caller> Gateway<C> {
     }
 
     fn signs(&self) -> Signs {
+        let peers = &self.jobs.peers;
         Signs {
             tip: self
                 .chain
@@ -365,7 +390,9 @@ impl<C: Caller> Gateway<C> {
             is_revoked: (self.chain.as_ref()).is_some_and(|it| it.revoked.contains(&self.key)),
             any_replica_serves: self.replicas.highest().is_some(),
             lost_its_peers: (self.chain.as_ref())
-                .is_some_and(|it| self.jobs.peers.most_were_lost_at(it.tip_came)),
+                .is_some_and(|it| peers.most_were_lost_at(it.tip_came)),
+            hears_all_peers: peers.are_all_heard(),
+            peers_height: peers.highest(),
             delay: self.replicas.own_delay(),
             stuck_since: self.offers.stuck_since(),
             fruitless_since: self.jobs.fruitless_since,

@@ -111,10 +111,8 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn refusal_at_door(&mut self, now: Instant, job: &Job<C>) -> Option<Refusal> {
-        if let Some(witness) = job.witness().filter(|_| !self.has_pool) {
-            return Some(no_pool(witness.own_proof_ms));
-        }
-        if let Some(refusal) = self.junk.refusal(now, job.client) {
+        let no_pool = (job.witness()).and_then(|it| no_pool(self.pool_reach, it.own_proof_ms));
+        if let Some(refusal) = no_pool.or_else(|| self.junk.refusal(now, job.client)) {
             return Some(refusal);
         }
         let (cause, why) = if !self.table.has_room_for(job) && job.witness().is_some() {

@@ -57,6 +57,7 @@ use self::{
 use crate::{
     Caller, Config, Figures,
     chain::Chain,
+    fitness::PoolReach,
     limits::{PEER_SILENCE, REVIEW_PERIOD},
     outbox::{Asker, Outbox},
     peers::Peers,
@@ -86,8 +87,7 @@ pub(crate) struct Jobs<C> {
     pub admission: Admission,
     /// The jobs that [`Job::is_being_proved`].
     proving: usize,
-    /// False while no dispatcher has been reached for a while.
-    has_pool: bool,
+    pool_reach: PoolReach,
     /// Every job is in one of these, so each is in order of time.
     reviews: VecDeque<(Instant, JobId)>,
     queued_reviews: VecDeque<(Instant, JobId)>,
@@ -131,7 +131,7 @@ impl<C: Caller> Jobs<C> {
             to_send: ToSend::default(),
             admission: Admission::new(now),
             proving: 0,
-            has_pool: true,
+            pool_reach: PoolReach::Reached,
             reviews: VecDeque::new(),
             queued_reviews: VecDeque::new(),
             short_waits: BinaryHeap::new(),
@@ -213,9 +213,10 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    /// With no pool to be reached, the callers of unproved jobs had better go elsewhere.
-    pub fn set_has_pool(&mut self, chain: &Chain, out: &mut Outbox<C>, has_pool: bool) {
-        if !std::mem::replace(&mut self.has_pool, has_pool) || has_pool {
+    /// Without the pool, the callers of unproved jobs had better prove for themselves, or go to a
+    /// gateway that has it.
+    pub fn set_pool_reach(&mut self, chain: &Chain, out: &mut Outbox<C>, reach: PoolReach) {
+        if std::mem::replace(&mut self.pool_reach, reach) == reach || reach == PoolReach::Reached {
             return;
         }
         for id in self.table.ids() {
@@ -224,11 +225,12 @@ impl<C: Caller> Jobs<C> {
                 continue;
             };
             if job.has_sender() && !job.is_promised() {
-                let refusal = no_pool(witness.own_proof_ms);
-                self.end(chain, out, id, Ending::Refuse(refusal));
-            } else {
+                if let Some(refusal) = no_pool(reach, witness.own_proof_ms) {
+                    self.end(chain, out, id, Ending::Refuse(refusal));
+                }
+            } else if let Some(refusal) = no_pool(reach, 0) {
                 for waiter in std::mem::take(&mut job.waiters) {
-                    out.refuse_now(waiter.asker.caller, no_pool(0));
+                    out.refuse_now(waiter.asker.caller, refusal.clone());
                 }
             }
         }
@@ -303,15 +305,16 @@ impl<C: Caller> Jobs<C> {
     }
 }
 
-/// A phone that can prove for itself is told to, and any other to try another gateway.
-fn no_pool(own_proof_ms: u32) -> Refusal {
+/// A phone that can prove for itself is told to, and any other to try a gateway that has the pool.
+fn no_pool(reach: PoolReach, own_proof_ms: u32) -> Option<Refusal> {
     let why = "this gateway cannot reach the pool";
-    match own_proof_ms {
-        0 => Refusal::new(Cause::Unavailable, why),
-        _ => Refusal {
+    match (reach, own_proof_ms) {
+        (PoolReach::Reached, _) | (PoolReach::LostByAll, 0) => None,
+        (PoolReach::LostHere, 0) => Some(Refusal::new(Cause::Unavailable, why)),
+        _ => Some(Refusal {
             expected_wait_ms: u32::MAX,
             ..Refusal::new(Cause::PoolFull, why)
-        },
+        }),
     }
 }
 

@@ -20,6 +20,7 @@ use super::{
 use crate::{
     Caller,
     chain::Chain,
+    fitness::PoolReach,
     limits::{ACCEPT_AFTER, TICK},
     offers::millis,
     outbox::{Asker, Outbox},
@@ -61,6 +62,12 @@ impl<C: Caller> Jobs<C> {
         let is_second_claim = is_queued && is_owners && !is_checked && job.intent.is_claim;
         let is_sure =
             is_checked && is_in_time && !may_be_cut_off && chain.has_had_a_block_lately(now);
+        // Silence would have its sender copy it to gateways that can do no more.
+        let waits_everywhere = self.pool_reach == PoolReach::LostByAll
+            || (self.blocks == Blocks::Stopped
+                && is_owners
+                && !is_sure
+                && self.peers.are_all_heard());
         if is_sure || (is_checked && !job.intent.is_claim) {
             self.hold_line(chain, now, id);
         }
@@ -78,7 +85,9 @@ impl<C: Caller> Jobs<C> {
         };
         for waiter in std::mem::take(&mut job.waiters) {
             let proves_sooner = waiter.own_proof.is_some_and(|own| own < wait);
-            let must_stay = is_too_late || (is_second_claim && waiter.until <= Some(now + TICK));
+            let must_stay = is_too_late
+                || waits_everywhere
+                || (is_second_claim && waiter.until <= Some(now + TICK));
             if !is_due(&waiter) {
                 job.waiters.push(waiter);
             } else if waiter.is_sender && is_open && (must_stay || proves_sooner) {

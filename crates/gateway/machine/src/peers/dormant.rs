@@ -12,7 +12,7 @@ use tally_protocol::Intent;
 use crate::{
     accounts::{Accounts, key_of},
     jobs::JobId,
-    limits::{DORMANT_OVERHEAD_BYTES, DORMANT_SWEPT, LONGEST_JOB},
+    limits::{DORMANT_OVERHEAD_BYTES, LONGEST_JOB},
     placed::{Placed, Slot},
 };
 
@@ -114,11 +114,11 @@ impl Dormant {
         Some(sleeper)
     }
 
-    /// Drops some of those that a block has decided, or whose time is over. Nobody need tell it to.
-    pub(super) fn sweep(&mut self, now: Instant, accounts: Option<&Accounts>) {
+    /// Looks at the next `most`, and drops those that a block has decided or whose time is over.
+    pub(super) fn sweep(&mut self, now: Instant, accounts: Option<&Accounts>, most: usize) {
         let (mut over, mut resume) = (Vec::new(), 0);
         for (count, (number, it)) in self.sleepers.range(self.swept_below..).enumerate() {
-            if count == DORMANT_SWEPT {
+            if count == most {
                 resume = *number;
                 break;
             }

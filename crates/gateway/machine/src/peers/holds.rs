@@ -9,11 +9,13 @@ use std::{
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tally_api::pb::{Bulletin, Promised};
+use tally_api::{
+    AccountRow,
+    pb::{Bulletin, Promised},
+};
 
 use crate::{
-    accounts::Accounts,
-    limits::{ACCEPT_AFTER, DORMANT_SWEPT, LONGEST_JOB, ORPHANED_HOLD, PROMISES_IN_BULLETIN},
+    limits::{ACCEPT_AFTER, HOLD_REVIEW_PERIOD, LONGEST_JOB, ORPHANED_HOLD, PROMISES_IN_BULLETIN},
     placed::Slot,
 };
 
@@ -27,27 +29,26 @@ pub(crate) enum Grip {
     Firm,
 }
 
-struct Hold {
-    intent: u64,
+pub(super) struct Hold {
+    pub peer: u32,
+    pub intent: u64,
+    pub grip: Grip,
     /// The highest of all if it is from an earlier run.
     number: u64,
-    grip: Grip,
     ends: Instant,
 }
 
-impl Hold {
-    fn stands(&self, now: Instant, void: u64) -> bool {
-        now < self.ends && self.number > void
-    }
-}
-
-/// What one peer and this gateway have told each other.
+/// Every peer's holds. One ends with the block that decides its nonce, or else at a review.
 #[derive(Default)]
 pub(super) struct Holds {
-    /// Its holds. They outlast its run until its standby has had time to announce them as its own.
-    theirs: HashMap<Slot, SmallVec<[Hold; 1]>>,
-    /// Every key of `theirs`, in the order of the sweep.
-    slots: VecDeque<Slot>,
+    by_slot: HashMap<Slot, SmallVec<[Hold; 1]>>,
+    /// When to look at each key of `by_slot`, soonest first. A block may have removed it since.
+    reviews: VecDeque<(Instant, Slot)>,
+}
+
+/// How far one peer and this gateway have got in telling each other their holds.
+#[derive(Default)]
+pub(super) struct Announcements {
     received: u64,
     lost: u64,
     /// Those up to this number that it has not told again are over.
@@ -63,18 +64,69 @@ pub(crate) fn slot_of(promised: &Promised) -> Option<Slot> {
 }
 
 impl Holds {
-    pub fn start_run(&mut self, now: Instant) {
-        for hold in self.theirs.values_mut().flatten() {
-            let is_void = hold.number <= self.void;
-            hold.ends = hold.ends.min(now + ORPHANED_HOLD * u32::from(!is_void));
-            hold.number = u64::MAX;
+    pub fn at(&self, slot: &Slot) -> impl Iterator<Item = &Hold> + use<'_> {
+        self.by_slot.get(slot).into_iter().flatten()
+    }
+
+    /// A peer has restarted. Its holds last until its standby has had time to announce them as its own.
+    pub fn orphan(&mut self, now: Instant, peer: u32, told: &Announcements) {
+        for hold in (self.by_slot.values_mut().flatten()).filter(|it| it.peer == peer) {
+            let left = ORPHANED_HOLD * u32::from(told.upholds(now, hold));
+            (hold.ends, hold.number) = (hold.ends.min(now + left), u64::MAX);
         }
+    }
+
+    /// The last of `promised` has the number `through`.
+    pub fn hear(&mut self, now: Instant, peer: u32, promised: &[Promised], through: u64) {
+        let before = through.saturating_sub(promised.len() as u64);
+        for (place, it) in (1..).zip(promised) {
+            let Some(slot) = slot_of(it) else { continue };
+            let holds = self.by_slot.entry(slot).or_insert_with(|| {
+                self.reviews.push_back((now + HOLD_REVIEW_PERIOD, slot));
+                SmallVec::new()
+            });
+            holds.retain(|known| (known.peer, known.intent) != (peer, it.intent));
+            let left = Duration::from_millis(it.time_left_ms.into());
+            holds.extend((!it.is_over).then(|| Hold {
+                peer,
+                intent: it.intent,
+                grip: match (it.may_yield, it.is_unchecked) {
+                    (false, _) => Grip::Firm,
+                    (true, true) => Grip::Unchecked,
+                    (true, false) => Grip::Loose,
+                },
+                number: before.saturating_add(place),
+                ends: now + left.clamp(ACCEPT_AFTER, LONGEST_JOB),
+            }));
+        }
+    }
+
+    /// `rows` are a block's.
+    pub fn settle(&mut self, rows: &[AccountRow]) {
+        if !self.by_slot.is_empty() {
+            (rows.iter()).for_each(|row| _ = self.by_slot.remove(&(row.account, row.nonce())));
+        }
+    }
+
+    /// Of the holds whose review is due, keeps those that still `stand`.
+    pub fn review(&mut self, now: Instant, stand: impl Fn(&Slot, &[Hold]) -> bool) {
+        while let Some((_, slot)) = self.reviews.pop_front_if(|it| it.0 <= now) {
+            match self.by_slot.get(&slot).is_some_and(|it| stand(&slot, it)) {
+                true => self.reviews.push_back((now + HOLD_REVIEW_PERIOD, slot)),
+                false => _ = self.by_slot.remove(&slot),
+            }
+        }
+    }
+}
+
+impl Announcements {
+    pub fn start_run(&mut self) {
         (self.received, self.lost, self.heeded, self.void) = (0, 0, 0, 0);
     }
 
-    /// `promised` has been taken out of `word`.
-    pub fn hear(&mut self, now: Instant, promised: &[Promised], word: &Bulletin) {
-        let before = word.promised_through.saturating_sub(promised.len() as u64);
+    /// `word` brought `count` holds.
+    pub fn hear(&mut self, count: usize, word: &Bulletin) {
+        let before = word.promised_through.saturating_sub(count as u64);
         if before > self.received {
             self.lost = before;
         }
@@ -82,30 +134,11 @@ impl Holds {
         if self.lost <= word.promises_void {
             self.void = self.void.max(word.promises_void);
         }
-        for (place, it) in (1..).zip(promised) {
-            let Some(slot) = slot_of(it) else { continue };
-            let holds = self.theirs.entry(slot).or_insert_with(|| {
-                self.slots.push_back(slot);
-                SmallVec::new()
-            });
-            holds.retain(|known| known.intent != it.intent);
-            let left = Duration::from_millis(it.time_left_ms.into());
-            holds.extend((!it.is_over).then(|| Hold {
-                intent: it.intent,
-                number: before.saturating_add(place),
-                grip: match (it.may_yield, it.is_unchecked) {
-                    (false, _) => Grip::Firm,
-                    (true, true) => Grip::Unchecked,
-                    (true, false) => Grip::Loose,
-                },
-                ends: now + left.clamp(ACCEPT_AFTER, LONGEST_JOB),
-            }));
-        }
     }
 
-    pub fn has_rival(&self, now: Instant, slot: &Slot, intent: u64, least: Grip) -> bool {
-        let mut holds = self.theirs.get(slot).into_iter().flatten();
-        holds.any(|it| it.intent != intent && it.grip >= least && it.stands(now, self.void))
+    /// Whether a hold of this peer's is still in force.
+    pub fn upholds(&self, now: Instant, hold: &Hold) -> bool {
+        now < hold.ends && hold.number > self.void
     }
 
     /// `last` is the number of this gateway's last hold. All in force were told again after `renewed`.
@@ -119,19 +152,36 @@ impl Holds {
         }
         (bulletin.promises_heeded, bulletin.promises_lost) = (Some(self.heeded), self.lost);
     }
+}
 
-    /// Drops some of those that a block has decided, or whose time is over.
-    pub fn sweep(&mut self, now: Instant, accounts: Option<&Accounts>) {
-        for _ in 0..self.slots.len().min(DORMANT_SWEPT) {
-            let slot = self.slots.pop_front().expect("they were counted");
-            let state = accounts.and_then(|accounts| accounts.get(&slot.0));
-            let is_held = self.theirs[&slot]
-                .iter()
-                .any(|it| it.stands(now, self.void));
-            match !is_held || state.is_some_and(|it| it.nonce >= slot.1) {
-                true => _ = self.theirs.remove(&slot),
-                false => self.slots.push_back(slot),
-            }
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use tally_protocol::{AccountId, Hash};
+
+    use super::*;
+    use crate::limits::TICK;
+
+    #[test]
+    fn a_waiting_hold_is_seldom_looked_at_and_ends_with_its_block() {
+        let (start, mut holds, looks) = (Instant::now(), Holds::default(), Cell::new(0));
+        let row = AccountRow::new(&AccountId([1; 32]), 7, &Hash([0; 32]));
+        let promised = Promised {
+            account: row.account.to_vec().into(),
+            nonce: 7,
+            time_left_ms: 60_000,
+            ..Promised::default()
+        };
+        holds.hear(start, 0, &[promised], 1);
+        for tick in 0..150 {
+            holds.review(start + TICK * tick, |_, _| {
+                looks.set(looks.get() + 1);
+                true
+            });
         }
+        assert_eq!((looks.get(), holds.at(&(row.account, 7)).count()), (1, 1));
+        holds.settle(&[row]);
+        assert!(holds.by_slot.is_empty());
     }
 }

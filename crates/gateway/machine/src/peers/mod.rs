@@ -9,10 +9,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_api::pb::{Bulletin, JobCopy, Promised, RosterEntry, bulletin::State};
+use tally_api::{
+    AccountRow,
+    pb::{Bulletin, JobCopy, Promised, RosterEntry, bulletin::State},
+};
 use tally_health::Silence;
 
-use self::holds::Holds;
+use self::holds::{Announcements, Holds};
 pub(crate) use self::{
     dormant::{Dormant, Sleeper},
     holds::{Grip, slot_of},
@@ -22,7 +25,7 @@ use crate::{
     jobs::JobId,
     limits::{
         ANNOUNCE_WITHIN, BULLETIN_BYTES, BULLETIN_PERIOD, COPY_WINDOW, DORMANT_BYTES,
-        ORPHANED_HOLD, PEER_SILENCE, ROSTER_MEMORY, TICK,
+        DORMANT_SWEPT, ORPHANED_HOLD, PEER_SILENCE, ROSTER_MEMORY, TICK,
     },
     placed::{Placed, Slot},
 };
@@ -45,7 +48,7 @@ struct Peer {
     /// For how long it has not said that it can finish its jobs, while this gateway could.
     absence: Silence,
     next_bulletin: Instant,
-    holds: Holds,
+    announcements: Announcements,
     outgoing: Outgoing,
     incoming: Incoming,
 }
@@ -160,7 +163,12 @@ pub(crate) enum Duty {
 pub(crate) struct Peers {
     run: u64,
     own: Standing,
+    /// This gateway's newest block.
+    height: u64,
     all: BTreeMap<u32, Peer>,
+    holds: Holds,
+    /// With no block before then, the dormant jobs are swept all the same.
+    next_sweep: Option<Instant>,
     /// Copies have been voided since [`Self::take_voided`].
     has_voided: bool,
     /// The number of the last hold that was announced.
@@ -178,7 +186,10 @@ impl Peers {
         Self {
             run: run.max(1),
             own: Standing::default(),
+            height: 0,
             all: BTreeMap::new(),
+            holds: Holds::default(),
+            next_sweep: None,
             has_voided: false,
             announced: 0,
             renewed: (0, None),
@@ -196,7 +207,7 @@ impl Peers {
             silence: Silence::default(),
             absence: Silence::default(),
             next_bulletin: now,
-            holds: Holds::default(),
+            announcements: Announcements::default(),
             outgoing: Outgoing::default(),
             incoming: Incoming::default(),
         });
@@ -224,9 +235,11 @@ impl Peers {
         if incoming.run != word.run {
             (incoming.run, incoming.received, incoming.lost) = (word.run, 0, 0);
             incoming.dormant.orphan_all();
-            peer.holds.start_run(now);
+            self.holds.orphan(now, from, &peer.announcements);
+            peer.announcements.start_run();
         }
-        peer.holds.hear(now, promised, &word);
+        peer.announcements.hear(promised.len(), &word);
+        self.holds.hear(now, from, promised, word.promised_through);
         let before = word.sent.saturating_sub(copies.len() as u64);
         if before > incoming.received {
             incoming.lost = before;
@@ -292,9 +305,46 @@ impl Peers {
                 peer.absence.end();
             }
             peer.absence.check(TICK);
-            peer.incoming.dormant.sweep(now, accounts);
-            peer.holds.sweep(now, accounts);
         }
+        self.holds.review(now, |(account, nonce), holds| {
+            let state = accounts.and_then(|it| it.get(account));
+            state.is_none_or(|it| it.nonce < *nonce)
+                && (holds.iter()).any(|it| self.all[&it.peer].announcements.upholds(now, it))
+        });
+        if self.next_sweep <= Some(now) {
+            self.next_sweep = Some(now + PEER_SILENCE);
+            let total = self.dormant_jobs().max(1);
+            for dormant in self.all.values_mut().map(|it| &mut it.incoming.dormant) {
+                dormant.sweep(
+                    now,
+                    accounts,
+                    (DORMANT_SWEPT * dormant.len()).div_ceil(total),
+                );
+            }
+        }
+    }
+
+    pub fn block_came(&mut self, height: u64, rows: &[AccountRow]) {
+        (self.height, self.next_sweep) = (height, None);
+        self.holds.settle(rows);
+    }
+
+    /// The newest block of any gateway that this one hears.
+    pub fn highest(&self) -> Option<u64> {
+        (self.all.values().filter_map(|it| it.word.as_ref()?.height)).max()
+    }
+
+    /// Some other gateway is heard, and so is every one that may be running. A fault that they all
+    /// report is then the network's, and no caller would do better elsewhere.
+    pub fn are_all_heard(&self) -> bool {
+        let is_heard = |it: &Peer| it.word.as_ref().is_some_and(|it| it.height.is_some());
+        self.all.values().any(is_heard)
+            && self.all.values().all(|it| is_heard(it) || self.is_gone(it))
+    }
+
+    /// Neither this gateway nor the replicas have heard of it for a while.
+    fn is_gone(&self, peer: &Peer) -> bool {
+        (peer.heard_at.max(peer.called_at)).map(|at| at + ORPHANED_HOLD) < self.roster_at
     }
 
     fn best_rank(&self) -> Option<((bool, bool), bool)> {
@@ -393,7 +443,7 @@ impl Peers {
     /// Tells every peer soon, since any may have a rival. Returns the hold's number.
     pub fn announce(&mut self, now: Instant, hold: &Promised) -> u64 {
         for peer in self.all.values_mut() {
-            peer.holds.unsent.push_back(hold.clone());
+            peer.announcements.unsent.push_back(hold.clone());
             peer.next_bulletin = peer.next_bulletin.min(now + ANNOUNCE_WITHIN);
         }
         self.announced += 1;
@@ -434,12 +484,14 @@ impl Peers {
         is_due
     }
 
-    /// Whether another intent holds this nonce at a peer, at least so firmly. A peer that neither this
-    /// gateway nor the replicas have heard of for a while holds nothing until it is back.
+    /// Whether another intent holds this nonce at a peer, at least so firmly. A peer that is gone holds
+    /// nothing until it is back.
     pub fn have_rival(&self, now: Instant, slot: &Slot, intent: u64, least: Grip) -> bool {
-        let is_gone =
-            |it: &Peer| it.heard_at.max(it.called_at).map(|at| at + ORPHANED_HOLD) < self.roster_at;
-        (self.all.values()).any(|it| it.holds.has_rival(now, slot, intent, least) && !is_gone(it))
+        let mut rivals = (self.holds.at(slot)).filter(|it| it.intent != intent && it.grip >= least);
+        rivals.any(|hold| {
+            let peer = &self.all[&hold.peer];
+            peer.announcements.upholds(now, hold) && !self.is_gone(peer)
+        })
     }
 
     pub fn poll(&mut self, now: Instant) -> Option<(u32, Bulletin)> {
@@ -466,11 +518,12 @@ impl Peers {
             received: peer.incoming.received,
             lost: peer.incoming.lost,
             is_full,
+            height: Some(self.height),
             ..Bulletin::default()
         };
-        peer.holds
+        peer.announcements
             .fill(&mut bulletin, self.announced, self.renewed.0);
-        if !peer.holds.unsent.is_empty() {
+        if !peer.announcements.unsent.is_empty() {
             peer.next_bulletin = now;
         }
         Some((to, bulletin))

@@ -6,6 +6,7 @@ mod chaos;
 mod health;
 mod listening;
 mod network;
+mod outages;
 mod overload;
 mod payments;
 mod payrolls;
