@@ -69,10 +69,14 @@ pub const BACKLOG_TICKS: usize = 6;
 pub const SUBMIT_BACKLOG: Duration = part(SLOWEST_ANSWER, 1, 2);
 /// The ways to the provers and the log may take this long, if that does not grow, and show no queue.
 pub const LONG_WAY: Duration = part(BACKLOG, 5, 1);
-/// A session that has had more to read for this long brings no burst, but a flood.
-pub const SESSION_BACKLOG: Duration = part(BACKLOG, 3, 1);
-/// While calls wait this long for the machine, all are refused.
-pub const FAR_BEHIND: Duration = part(BACKLOG, 6, 1);
+/// A lane that empties within this long has met a burst, and sheds nothing.
+pub const LANE_BURST: Duration = ACCEPT_AFTER;
+/// After that, a call waits this long. It outlasts a block, with which the window makes room.
+pub const LANE_WAIT: Duration = part(HICCUP, 2, 1);
+/// Each lane's calls. One connection may have all that it can send at once.
+pub const LANE_BYTES: usize = 256 << 20;
+/// What a core is given to do at a time, counted in small reads: about 6 ms.
+pub const WORK_PER_CORE: usize = 1024;
 /// So many jobs are no queue, however slowly they leave.
 pub const SMALLEST_BACKLOG: usize = 64;
 /// So many jobs may always be on their way to the log: a thousand a second.
@@ -81,8 +85,12 @@ pub const SMALLEST_WINDOW: usize = 256;
 /// of a payment, so with short pauses the retries would become the load.
 pub const SHED_PAUSE: Duration = part(RETRY_PAUSE, 1, 2);
 pub const LONGEST_SHED_PAUSE: Duration = part(RETRY_PAUSE, 5, 1);
-/// A client that holds more than this is no phone.
-pub const HEAVY_CLIENT_BYTES: usize = 64 << 10;
+/// Only a payment that is `OVERLOADED` asks for its outcome meanwhile. Any other caller must be back in
+/// time to learn within 5 s that a copy has committed elsewhere.
+pub const LONGEST_UNASKED_PAUSE: Duration = part(RETRY_PAUSE, 3, 2);
+/// A transaction that was shed is known for at least this long, which outlasts a payment's usual deadline.
+pub const SHED_MEMORY: Duration = part(LONGEST_SHED_PAUSE, 3, 1);
+pub const SHED_REMEMBERED: usize = 1 << 20;
 
 // Standing by for other gateways.
 
@@ -152,7 +160,7 @@ pub const QUEUED_READ_BYTES: usize = 512 << 20;
 pub const OUTAGE_READ_BYTES: usize = 24 << 20;
 /// Of those beyond that, so many are told in a tick to come again: about 10 ms of work.
 pub const OVERFLOW_REFUSED: usize = 16 << 10;
-/// Work with the replicas at once, in each lane, and one client's part of it.
+/// Work with the replicas at once, of each kind, and one client's part of it.
 pub const READ_WINDOW: usize = 16 << 20;
 pub const CLIENT_READ_WINDOW: usize = READ_WINDOW / 8;
 /// The window while an outage's reads are worked off. A payment waits behind a window of answers each

@@ -21,7 +21,8 @@ pub(crate) struct Placed {
     /// Of the notes that it consumes, if there are any.
     pub newest_era: Option<u32>,
     pub is_claim: bool,
-    pub is_small_claim: bool,
+    /// It pays nobody, and is no bulk claim.
+    pub can_wait: bool,
     intent: Intent,
 }
 
@@ -35,7 +36,7 @@ impl From<Intent> for Placed {
             supply: intent.supply(),
             newest_era: intent.nullifiers().map(|it| it.era).max(),
             is_claim: intent.is_claim(),
-            is_small_claim: intent.is_claim() && !intent.is_bulk_claim(),
+            can_wait: intent.outputs().len() == 0 && !intent.is_bulk_claim(),
             intent,
         }
     }

@@ -29,7 +29,7 @@ slotmap::new_key_type! { pub struct ReadId; }
 
 /// Each has its own connections, so that no small answer waits behind megabytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Lane {
+pub enum ReadKind {
     /// What became of a payment. That is a receipt too, so no backlog of other reads holds it up.
     Outcome,
     Small,
@@ -40,7 +40,7 @@ pub enum Lane {
 pub struct Read {
     pub id: ReadId,
     pub replica: usize,
-    pub lane: Lane,
+    pub kind: ReadKind,
     pub request: Request,
 }
 
@@ -56,7 +56,7 @@ struct Entry<P> {
     with: Option<usize>,
 }
 
-/// One client's reads in one lane.
+/// One client's reads of one kind.
 #[derive(Default)]
 struct Reader {
     backlog: VecDeque<ReadId>,
@@ -90,8 +90,8 @@ enum Pace {
 #[derive(SmartDefault)]
 pub(crate) struct Reads<P> {
     entries: SlotMap<ReadId, Entry<P>>,
-    readers: HashMap<(Client, Lane), Reader>,
-    lanes: [Queue; 3],
+    readers: HashMap<(Client, ReadKind), Reader>,
+    queues: [Queue; 3],
     /// Oldest first, with some that have ended.
     by_age: VecDeque<ReadId>,
     /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
@@ -116,7 +116,7 @@ impl<P> Reads<P> {
     /// Whether an outage has left so many waiting that this read had better come again.
     pub fn would_pile_up(&self, client: Client, call: &Call) -> bool {
         self.are_held()
-            && lane(call) != Lane::Outcome
+            && kind_of(call) != ReadKind::Outcome
             && !(self.bytes).has_room_within(OUTAGE_READ_BYTES, &client.holder(), size(call))
     }
 
@@ -131,7 +131,7 @@ impl<P> Reads<P> {
         if !self.bytes.try_take(client.holder(), size(&request.call)) {
             return Some(purpose);
         }
-        let key = (client, lane(&request.call));
+        let key = (client, kind_of(&request.call));
         let id = self.entries.insert(Entry {
             request,
             purpose,
@@ -147,7 +147,7 @@ impl<P> Reads<P> {
         None
     }
 
-    fn admit(&mut self, key: (Client, Lane)) {
+    fn admit(&mut self, key: (Client, ReadKind)) {
         let Some(reader) = self.readers.get_mut(&key) else {
             return;
         };
@@ -157,7 +157,7 @@ impl<P> Reads<P> {
             if let Some(entry) = self.entries.get_mut(id) {
                 let cost = cost(&entry.request.call, reader.reply_bytes);
                 (entry.cost, reader.admitted) = (Some(cost), reader.admitted + cost);
-                (self.lanes[key.1 as usize].turns).push(&mut reader.last_turn, cost, id);
+                (self.queues[key.1 as usize].turns).push(&mut reader.last_turn, cost, id);
             }
         }
         if reader.admitted == 0 {
@@ -193,13 +193,13 @@ impl<P> Reads<P> {
             Pace::Held(_) => 0,
             Pace::Narrow(_) => BACKLOG_READ_WINDOW,
         };
-        for (lane, window) in [
-            (Lane::Outcome, READ_WINDOW),
-            (Lane::Small, window),
-            (Lane::Paged, window),
+        for (kind, window) in [
+            (ReadKind::Outcome, READ_WINDOW),
+            (ReadKind::Small, window),
+            (ReadKind::Paged, window),
         ] {
-            while self.lanes[lane as usize].in_flight < window
-                && let Some(id) = self.lanes[lane as usize].turns.pop()
+            while self.queues[kind as usize].in_flight < window
+                && let Some(id) = self.queues[kind as usize].turns.pop()
             {
                 let Some(entry) = self.entries.get_mut(id) else {
                     continue;
@@ -208,7 +208,7 @@ impl<P> Reads<P> {
                     self.remove(id);
                     continue;
                 }
-                let queue = &mut self.lanes[lane as usize];
+                let queue = &mut self.queues[kind as usize];
                 if queue.turn_ends <= Some(now) {
                     (queue.turn, queue.turn_ends) =
                         (queue.turn.wrapping_add(1), Some(now + READS_TOGETHER));
@@ -222,7 +222,7 @@ impl<P> Reads<P> {
                 return Some(Read {
                     id,
                     replica,
-                    lane,
+                    kind,
                     request: entry.request.clone(),
                 });
             }
@@ -233,8 +233,8 @@ impl<P> Reads<P> {
     /// Returns the read's purpose, unless it is to be tried on another replica.
     pub fn answered(&mut self, id: ReadId, reply: &ReplyBody, replicas: &Replicas) -> Option<P> {
         let entry = self.entries.get_mut(id)?;
-        let key = (entry.client, lane(&entry.request.call));
-        let queue = &mut self.lanes[key.1 as usize];
+        let key = (entry.client, kind_of(&entry.request.call));
+        let queue = &mut self.queues[key.1 as usize];
         entry.tried |= 1 << entry.with.take()?;
         queue.in_flight -= entry.cost.unwrap_or(0);
         if let ReplyBody::Refusal(refusal) = reply
@@ -260,7 +260,7 @@ impl<P> Reads<P> {
         for id in std::mem::take(&mut self.waiting) {
             if let Some(entry) = self.entries.get_mut(id) {
                 entry.tried = 0;
-                let queue = &mut self.lanes[lane(&entry.request.call) as usize];
+                let queue = &mut self.queues[kind_of(&entry.request.call) as usize];
                 queue.turns.push(&mut LastTurn::default(), 0, id);
             }
         }
@@ -301,7 +301,7 @@ impl<P> Reads<P> {
 
     /// In an outage nothing takes its turn, so nothing else would clear the queues.
     fn forget_ended(&mut self) {
-        for queue in &mut self.lanes {
+        for queue in &mut self.queues {
             if queue.turns.len() > 2 * self.entries.len() {
                 queue.turns.retain(|id| self.entries.contains_key(id));
             }
@@ -310,7 +310,7 @@ impl<P> Reads<P> {
 
     fn remove(&mut self, id: ReadId) -> Option<P> {
         let entry = self.entries.remove(id)?;
-        let key = (entry.client, lane(&entry.request.call));
+        let key = (entry.client, kind_of(&entry.request.call));
         (self.bytes).give_back(entry.client.holder(), size(&entry.request.call));
         if let (Some(cost), Some(reader)) = (entry.cost, self.readers.get_mut(&key)) {
             reader.admitted -= cost;
@@ -338,15 +338,15 @@ fn choose(replicas: &Replicas, tried: u64, turn: usize) -> Option<usize> {
     in_turn.chain(others).find(|it| tried >> it & 1 == 0)
 }
 
-fn lane(call: &Call) -> Lane {
+fn kind_of(call: &Call) -> ReadKind {
     match call {
-        Call::Outcome { .. } => Lane::Outcome,
+        Call::Outcome { .. } => ReadKind::Outcome,
         Call::Block { .. }
         | Call::Notes { .. }
         | Call::NotePositions { .. }
-        | Call::Transactions { .. } => Lane::Paged,
-        _ if items(call) > 1 => Lane::Paged,
-        _ => Lane::Small,
+        | Call::Transactions { .. } => ReadKind::Paged,
+        _ if items(call) > 1 => ReadKind::Paged,
+        _ => ReadKind::Small,
     }
 }
 
@@ -359,7 +359,7 @@ fn items(call: &Call) -> usize {
 }
 
 /// The memory of a waiting read.
-fn size(call: &Call) -> usize {
+pub(crate) fn size(call: &Call) -> usize {
     let intent = match call {
         Call::Outcome { intent, .. } => intent.len(),
         _ => 0,

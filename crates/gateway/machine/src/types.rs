@@ -7,9 +7,11 @@ use tally_pool_link::Command;
 use tally_protocol::{Credential, Intent, Keyring, NetworkId, SealingKey, SigningKey, VERSION};
 
 use crate::{
-    Overload, Read, Receipts, Trouble, Unfit, Verification,
+    Lane, LaneFigures, Read, Receipts, Trouble, Unfit, Verification,
     jobs::{Unverified, unverified},
+    limits::JOB_OVERHEAD_BYTES,
     placed::Placed,
+    reads,
 };
 
 pub struct Config {
@@ -98,7 +100,19 @@ impl Decoded {
         })
     }
 
-    pub fn is_transaction(&self) -> bool {
+    pub(crate) fn memory(&self) -> usize {
+        let sent = match &self.request.call {
+            Call::Prove {
+                sealed_witness: bytes,
+                ..
+            }
+            | Call::Submit { proof: bytes, .. } => bytes.len(),
+            call => return reads::size(call),
+        };
+        JOB_OVERHEAD_BYTES + sent + self.intent.as_ref().map_or(0, |it| it.bytes().len())
+    }
+
+    pub(crate) fn is_transaction(&self) -> bool {
         matches!(self.request.call, Call::Prove { .. } | Call::Submit { .. })
     }
 }
@@ -155,7 +169,9 @@ pub struct Figures {
     pub jobs: usize,
     pub job_bytes: usize,
     /// Some new jobs are refused, since more come than leave.
-    pub overload: Option<Overload>,
+    pub is_shedding: bool,
+    /// In the order of [`Lane::ALL`].
+    pub lanes: [LaneFigures; Lane::COUNT],
     /// How much longer than usual a payment would take at any gateway.
     pub shared_delay: Duration,
     /// Other gateways' jobs, kept in case they fail.

@@ -1,15 +1,15 @@
 //! The one task that owns the machine. It takes whatever has come, then does what the machine asks.
 
-use std::{sync::Arc, time::Instant};
+use std::{pin::pin, sync::Arc, time::Instant};
 
 use anyhow::Result;
-use parking_lot::Mutex;
+use futures::future::{Fuse, FusedFuture, FutureExt};
 use tally_api::{AccountRow, Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
     Block, Config, Figures, Gateway, Output, Probed, Read, ReadId, Receipts, StreamId, Verdicts,
-    limits::TICK,
+    limits::{TICK, WORK_PER_CORE},
 };
 use tally_node::{NodeFolder, Tls, threads};
 use tally_pool_link::{Command, Event};
@@ -22,7 +22,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    door::{Calls, Gate, Wallet},
+    door::{Calls, Wallet},
     metrics::{Metrics, show_figures},
     peers::Peers,
     streams::Streams,
@@ -31,8 +31,6 @@ use crate::{
 /// Work of up to about half a millisecond is done in place, which saves waking two threads.
 const PROOFS_IN_PLACE: usize = 32;
 const RECEIPTS_IN_PLACE: usize = 1024;
-/// After so many calls, blocks, grants and proofs have their turn.
-const CALLS_AT_ONCE: usize = 1024;
 
 /// Everything but a wallet's call. Each kind is bounded by what the machine asked for, or by a permit.
 pub(crate) enum Input {
@@ -53,6 +51,10 @@ pub(crate) type Inbox = mpsc::UnboundedSender<Input>;
 
 pub(crate) struct Driver {
     machine: Gateway<Wallet>,
+    /// What the machine may begin between two rounds of the other threads.
+    work_per_round: usize,
+    /// They go out together at the end of a flush, which locks and wakes each session once.
+    replies: Vec<(Responder, ReplyBody)>,
     inbox: Inbox,
     inputs: mpsc::UnboundedReceiver<Input>,
     verifier: Arc<Verifier>,
@@ -62,7 +64,7 @@ pub(crate) struct Driver {
     peers: Peers,
     tls: Tls,
     probes: Vec<Link>,
-    /// By lane, then by replica.
+    /// By kind, then by replica.
     reads: [Vec<Link>; 3],
     metrics: Arc<Metrics>,
     figures: watch::Sender<Figures>,
@@ -87,7 +89,9 @@ impl Driver {
                 .collect(),
             cores: std::thread::available_parallelism()?.get(),
         };
-        let machine = Gateway::new(Instant::now(), config);
+        let work_per_round = WORK_PER_CORE * config.cores;
+        let mut machine = Gateway::new(Instant::now(), config);
+        machine.allow_work(work_per_round);
         let (figures, watched) = watch::channel(machine.figures(Instant::now()));
         let (inbox, inputs) = mpsc::unbounded_channel();
         let links = || folder.tls.replica_links(&folder.replica_places());
@@ -108,6 +112,8 @@ impl Driver {
         })));
         let driver = Self {
             machine,
+            work_per_round,
+            replies: Vec::new(),
             verifier: Arc::new(Verifier::new(folder.genesis().clone())),
             pool,
             streams,
@@ -130,15 +136,16 @@ impl Driver {
     pub async fn run(
         mut self,
         mut calls: mpsc::UnboundedReceiver<Calls>,
-        gate: Arc<Mutex<Gate>>,
         shutdown: CancellationToken,
     ) {
         let mut timer = Box::pin(sleep_until(Instant::now().into()));
         let mut next_report = Instant::now();
+        let mut round = pin!(Fuse::terminated());
         loop {
             let (mut first_input, mut first_calls) = (None, None);
             tokio::select! {
                 biased;
+                () = &mut round => self.machine.allow_work(self.work_per_round),
                 Some(first) = self.inputs.recv() => first_input = Some(first),
                 Some(first) = calls.recv() => first_calls = Some(first),
                 () = &mut timer => {}
@@ -149,13 +156,11 @@ impl Driver {
                     self.take(input);
                 }
             }
-            let (now, mut taken, mut jobs, mut waited) = (Instant::now(), 0, 0, None);
-            while taken < CALLS_AT_ONCE
-                && let Some(batch) = first_calls.take().or_else(|| calls.try_recv().ok())
-            {
-                (taken, jobs) = (taken + batch.calls.len(), jobs + batch.jobs);
-                waited = (!calls.is_empty()).then(|| now - batch.came);
-                self.machine.handle_calls(now, batch.came, batch.calls);
+            let now = Instant::now();
+            for _ in 0..=calls.len() {
+                if let Some(batch) = first_calls.take().or_else(|| calls.try_recv().ok()) {
+                    self.machine.handle_calls(now, batch.calls);
+                }
             }
             self.machine.handle_timeout(now);
             if now >= next_report {
@@ -163,7 +168,10 @@ impl Driver {
                 self.report(now, shutdown.is_cancelled());
             }
             self.flush();
-            gate.lock().update(&mut self.machine, jobs, waited);
+            // Work that has begun goes first. So where cores are short, the queue forms in the lanes.
+            if round.is_terminated() && self.machine.work_left() <= self.work_per_round / 2 {
+                round.set(threads::round().fuse());
+            }
             let due = self.machine.poll_timeout().into();
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
@@ -224,6 +232,7 @@ impl Driver {
         while let Some(output) = self.machine.poll_output(now) {
             self.carry_out(now, output);
         }
+        Responder::reply_all(self.replies.drain(..));
     }
 
     fn carry_out(&mut self, now: Instant, output: Output<Wallet>) {
@@ -232,7 +241,7 @@ impl Driver {
                 if let ReplyBody::Refusal(refusal) = &reply {
                     self.metrics.count(refusal);
                 }
-                wallet.0.reply(reply);
+                self.replies.push((wallet.0, reply));
             }
             Output::Receipts(receipts) if receipts.waits.len() <= RECEIPTS_IN_PLACE => {
                 hand_out(receipts, &self.metrics);
@@ -253,12 +262,12 @@ impl Driver {
             Output::Read(Read {
                 id,
                 replica,
-                lane,
+                kind,
                 request,
             }) => {
                 let inbox = self.inbox.clone();
                 let done = move |reply| _ = inbox.send(Input::Read(id, reply));
-                self.reads[lane as usize][replica].relay(request.into(), done);
+                self.reads[kind as usize][replica].relay(request.into(), done);
             }
             Output::Probe { replica } => {
                 let (inbox, link) = (self.inbox.clone(), self.probes[replica].clone());

@@ -41,12 +41,11 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let listener = folder.bind()?;
     let metrics = Arc::new(Metrics::default());
     let (driver, figures) = Driver::new(&folder, metrics.clone())?;
-    let gate = Arc::default();
-    let (door, calls) = Door::new(&folder, figures.clone(), Arc::clone(&gate), metrics);
+    let (door, calls) = Door::new(&folder, figures.clone(), metrics);
     let (health, drained) = (HealthReporter::new(), CancellationToken::new());
     let standby = peers::service(driver.inbox());
     let mut tasks = JoinSet::new();
-    tasks.spawn_on(driver.run(calls, gate, shutdown.clone()), &threads::home());
+    tasks.spawn_on(driver.run(calls, shutdown.clone()), &threads::home());
     tasks.spawn(report_health(figures.clone(), health.clone()));
     let (own, shown) = (folder.clone(), folder.clone());
     tasks.spawn(drain(own, figures.clone(), shutdown, drained.clone()));
@@ -145,7 +144,7 @@ fn node_status(figures: &Figures, is_retired: bool) -> NodeStatus {
             "dormant_jobs": figures.dormant_jobs,
             "lacks_standby": figures.lacks_standby,
             "holds_last_copies": figures.holds_last_copies,
-            "shedding": figures.overload.is_some(),
+            "shedding": figures.is_shedding,
             "listeners": figures.listeners,
             "reads": figures.reads,
             "accounts_loaded": figures.accounts_loaded,

@@ -1,6 +1,8 @@
+use std::sync::atomic::Ordering::Relaxed;
+
 use parking_lot::Mutex;
 use tally_api::{Cause, Refusal};
-use tally_gateway_machine::{Figures, Waits};
+use tally_gateway_machine::{Figures, Lane, Waits};
 use tally_node::metrics::{self, Counter, Histogram, Stage, show, show_total};
 
 pub(crate) struct Metrics {
@@ -66,6 +68,26 @@ impl Metrics {
 }
 
 pub(crate) fn show_figures(it: &Figures) {
+    for (lane, figures) in Lane::ALL.iter().zip(it.lanes) {
+        let lane = format!("{lane:?}").to_lowercase();
+        for (name, help, total) in [
+            (
+                "gateway_calls_served",
+                "Calls whose turn came",
+                figures.served,
+            ),
+            (
+                "gateway_calls_shed",
+                "Calls refused because more come than leave",
+                figures.shed,
+            ),
+        ] {
+            let counter = metrics::counter_with(name, help, &[("lane", &lane)]);
+            counter.inner().store(total, Relaxed);
+        }
+    }
+    let waiting: usize = it.lanes.iter().map(|it| it.waiting).sum();
+    show("gateway_calls_waiting", "Calls in the lanes", waiting);
     show_total(
         "transactions_taken_up",
         "Jobs taken up from a gateway that failed",
@@ -94,7 +116,7 @@ pub(crate) fn show_figures(it: &Figures) {
     show(
         "gateway_shedding",
         "1 while new jobs are refused because more come than leave",
-        it.overload.is_some(),
+        it.is_shedding,
     );
     show(
         "gateway_dormant_jobs",

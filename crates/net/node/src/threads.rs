@@ -23,6 +23,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle},
+    task::yield_now,
     time::sleep,
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -116,8 +117,16 @@ pub fn end_nap() {
     THREADS.get().inspect(|it| it.home.thread.unpark());
 }
 
+/// For a task of the home thread: returns once the tasks that are ready, on any thread, have had a turn.
+pub async fn round() {
+    if is_crowded() {
+        _ = others().spawn(yield_now()).await;
+    }
+    yield_now().await;
+}
+
 /// The home thread does not keep up alone.
-pub fn is_crowded() -> bool {
+fn is_crowded() -> bool {
     (THREADS.get()).is_some_and(|threads| threads.is_crowded.load(Relaxed))
 }
 

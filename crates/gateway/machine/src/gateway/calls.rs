@@ -1,46 +1,34 @@
-//! Wallets' calls: which are refused at the door, and which part of the gateway takes the rest.
+//! A call whose turn has come: whether it is sent away, and which part of the gateway takes it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
 use tally_protocol::VERSION;
 
-use super::Gateway;
-use crate::{Caller, Client, Decoded, limits::BLOCKS_AHEAD, listeners::Listener, outbox::Asker};
+use super::{Gateway, intake::Arrival};
+use crate::{
+    Caller, Decoded, Lane,
+    limits::{BLOCKS_AHEAD, SMALLEST_BACKLOG},
+    listeners::Listener,
+    outbox::Asker,
+};
 
 impl<C: Caller> Gateway<C> {
-    /// Cheaper than one at a time: their accounts are fetched from memory side by side.
-    /// They have waited for the machine since `came`.
-    pub fn handle_calls(&mut self, now: Instant, came: Instant, calls: Vec<(Client, Decoded, C)>) {
-        let transactions = calls.iter().filter(|(_, it, _)| it.is_transaction());
-        (self.jobs.admission).calls_came(now - came, calls.len(), transactions.count());
-        if let Some(chain) = &self.chain {
-            let slots = (calls.iter()).filter_map(|(_, call, _)| Some(call.intent.as_ref()?.slot));
-            for (account, _) in slots.clone() {
-                std::hint::black_box(chain.accounts.get(&account));
-            }
-            self.jobs.expect(slots);
+    pub(super) fn serve(&mut self, arrival: Arrival<C>) {
+        if let Some(refusal) = self.refusal_for(&arrival.call) {
+            return self.out.refuse(arrival.caller, arrival.client, refusal);
         }
-        for (client, call, caller) in calls {
-            self.handle_call(now, client, call, caller);
+        if self.asks_in_vain(&arrival.call) {
+            return self.shed(Lane::Outcomes, arrival);
         }
-    }
-
-    /// A session that brings jobs has had more to read for this long.
-    pub fn handle_backlog(&mut self, behind: Duration) {
-        self.jobs.admission.session_is_behind(behind);
-    }
-
-    pub fn handle_call(&mut self, now: Instant, client: Client, call: Decoded, caller: C) {
-        self.out.now = now;
-        match call.request.call {
-            Call::Prove { .. } => self.fitness.payment_came(now, true),
-            Call::Submit { .. } => self.fitness.payment_came(now, false),
-            _ => {}
-        }
-        if let Some(refusal) = self.refusal_at_door(&call) {
-            return self.out.refuse(caller, client, refusal);
-        }
+        let (
+            now,
+            Arrival {
+                client,
+                call,
+                caller,
+            },
+        ) = (self.out.now, arrival);
         let Decoded {
             request,
             intent,
@@ -106,7 +94,20 @@ impl<C: Caller> Gateway<C> {
         }
     }
 
-    fn refusal_at_door(&self, call: &Decoded) -> Option<Refusal> {
+    /// Every payment that is shed asks for its outcome, and nearly none has one. The replicas are kept
+    /// for those that may.
+    fn asks_in_vain(&self, call: &Decoded) -> bool {
+        matches!(call.request.call, Call::Outcome { wait_ms: 0, .. })
+            && self.intake.sheds_jobs()
+            && self.out.reads.len() > SMALLEST_BACKLOG
+            && (self.chain.as_ref().zip(call.intent.as_ref())).is_some_and(|(chain, intent)| {
+                self.jobs.holding(intent).is_none()
+                    && chain.is_undecided(intent)
+                    && chain.can_answer(self.out.now, call.request.min_height)
+            })
+    }
+
+    fn refusal_for(&self, call: &Decoded) -> Option<Refusal> {
         let (is_transaction, block) = match &call.request.call {
             Call::Prove { anchor_height, .. } => (true, *anchor_height),
             Call::Submit { reference, .. } => (true, Some(reference.height)),

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod calls;
+mod intake;
 
 use std::time::{Duration, Instant};
 
@@ -10,13 +11,14 @@ use tally_pool_link::Event;
 use tally_proof::Batcher;
 use tally_protocol::{Intent, Keyring, PublicKey, SealingKey};
 
+use self::intake::Intake;
 use crate::{
-    Caller, Client, Config, Figures, Output, Overload, ReadId, StreamId, Unfit, Verdicts,
+    Caller, Client, Config, Figures, Output, ReadId, StreamId, Unfit, Verdicts,
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Blocks, Jobs},
-    limits::{LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, TICK},
+    limits::{BACKLOG, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, TICK},
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
@@ -43,6 +45,7 @@ pub struct Gateway<C> {
     replicas: Replicas,
     feed: Feed,
     offers: Offers,
+    intake: Intake<C>,
     jobs: Jobs<C>,
     listeners: Listeners<C>,
     fitness: Fitness,
@@ -77,6 +80,7 @@ impl<C: Caller> Gateway<C> {
             replicas: Replicas::new(now, keyring.keys().index_limit(), near_replicas),
             feed: Feed::new(now, index),
             offers: Offers::new(now),
+            intake: Intake::new(),
             jobs,
             next_take_up: None,
             listeners: Listeners::default(),
@@ -151,7 +155,9 @@ impl<C: Caller> Gateway<C> {
             let others = grant
                 .others_delay_ms
                 .map(|ms| Duration::from_millis(ms.into()));
-            let others = others.filter(|_| !self.jobs.admission.is_at_full_stretch());
+            // One that is slow for the load that it carries would only swamp another.
+            let others =
+                others.filter(|_| !(self.is_full(now) && self.jobs.admission.keeps_its_rate()));
             (self.fitness).hear_of_others(now, others, self.replicas.own_delay());
         }
     }
@@ -234,6 +240,7 @@ impl<C: Caller> Gateway<C> {
             (self.listeners).refuse_some(&mut self.out, &refusal, LISTENERS_MOVED);
         }
         self.steer();
+        self.intake.tick(now);
         self.out.tick();
         let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
@@ -288,6 +295,7 @@ impl<C: Caller> Gateway<C> {
         if let Some(output) = self.out.outputs.pop_front() {
             return Some(output);
         }
+        self.run_lanes();
         if let (Some(chain), room @ 1..) = (&self.chain, self.offers.room())
             && let room = [room, self.offers.spare_room(now)]
             && let Some(batch) = (self.jobs).next_batch(chain, &mut self.out, room, &self.batcher)
@@ -296,9 +304,7 @@ impl<C: Caller> Gateway<C> {
         }
         let spacing = self.offers.batch_spacing(now);
         // No other gateway should send its wallets to one that has no room.
-        let has_room = self.fitness.unfit().is_none()
-            && !self.jobs.admission.is_shedding()
-            && !self.jobs.admission.is_at_full_stretch();
+        let has_room = self.fitness.unfit().is_none() && !self.is_full(now);
         let delay = has_room.then(|| self.replicas.own_delay());
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));
@@ -330,9 +336,10 @@ impl<C: Caller> Gateway<C> {
         self.jobs.holding(&intent).is_some() || self.jobs.peers.keep(&intent)
     }
 
-    /// Present while new jobs may be refused, since more come than leave.
-    pub fn overload(&self) -> Option<Overload> {
-        self.jobs.overload()
+    fn is_full(&self, now: Instant) -> bool {
+        self.jobs.admission.has_window()
+            || self.intake.sheds_jobs()
+            || self.intake.payments_wait(now) > BACKLOG / 2
     }
 
     pub fn figures(&self, now: Instant) -> Figures {
@@ -352,6 +359,8 @@ impl<C: Caller> Gateway<C> {
             delay: self.replicas.own_delay(),
             pool_slots: self.fitness.pool_slots(),
             shared_delay: self.shared_delay(now),
+            is_shedding: self.intake.sheds_jobs(),
+            lanes: self.intake.figures(),
             ..self.jobs.figures(now)
         }
     }
@@ -362,10 +371,8 @@ impl<C: Caller> Gateway<C> {
             Blocks::Coming | Blocks::MaybeCutOff => it.extra_wait(&self.keyring),
         });
         let pools = Some(self.fitness.pool_wait()).filter(|it| *it != Duration::MAX);
-        [ledgers, pools, self.overload().map(|it| it.backlog)]
-            .into_iter()
-            .flatten()
-            .sum()
+        let queues = self.jobs.admission.backlog() + self.intake.payments_wait(now);
+        [ledgers, pools, Some(queues)].into_iter().flatten().sum()
     }
 
     fn advance(&mut self) {

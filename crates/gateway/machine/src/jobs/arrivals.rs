@@ -13,17 +13,31 @@ use super::{
     look_up, no_pool, refuse,
 };
 use crate::{
-    Caller,
+    Caller, Lane,
     chain::Chain,
     limits::{
         ACCEPT_AFTER, CALLERS_OF_JOB, JUNK_COST, LONGEST_JOB, QUEUED_REVIEW_PERIOD, REVIEW_PERIOD,
-        RIVALS, RIVALS_OF_CLIENT, SMALLEST_BACKLOG,
+        RIVALS, RIVALS_OF_CLIENT,
     },
     outbox::{Asker, Outbox},
     placed::Placed,
 };
 
 impl<C: Caller> Jobs<C> {
+    /// The lane of a `Prove` or a `Submit` of `intent`.
+    pub fn lane_of(&self, chain: &Chain, intent: &Placed) -> Lane {
+        let (account, nonce) = intent.slot;
+        let has_job = |nonce| !self.table.rivals(&(account, nonce)).is_empty();
+        if is_decided(chain, intent) || self.holding(intent).is_some() {
+            Lane::Outcomes
+        } else if intent.can_wait && !has_job(nonce) && !has_job(nonce.wrapping_add(1)) {
+            Lane::Claims
+        } else {
+            // So goes a cancel, and a claim that a job waits for.
+            Lane::Payments
+        }
+    }
+
     /// `call` is a `Prove` or a `Submit` of `intent`.
     pub fn take(
         &mut self,
@@ -62,7 +76,6 @@ impl<C: Caller> Jobs<C> {
             ms => LONGEST_JOB.min(Duration::from_millis(ms.into())),
         };
         let mut job = Job::new(intent, source, client, [now, now + patience]);
-        self.admission.job_came(job.witness().is_none());
         let waiter = Waiter {
             asker,
             is_sender: true,
@@ -79,12 +92,10 @@ impl<C: Caller> Jobs<C> {
             return self.accept(chain, out, id);
         }
         // A late copy is owed its receipt or its "never", whatever is short.
-        if job.intent.deadline <= chain.tip().clock_ms
-            || (chain.accounts.get(&slot.0)).is_some_and(|state| slot.1 <= state.nonce)
-        {
+        if is_decided(chain, &job.intent) {
             return look_up(chain, out, waiter.asker, &job.intent);
         }
-        if let Some(refusal) = self.refusal_at_door(now, &job) {
+        if let Some(refusal) = self.refusal_for(now, &job) {
             return refuse(chain, out, waiter.asker, refusal);
         }
         if let Some(pass) = pass {
@@ -98,6 +109,7 @@ impl<C: Caller> Jobs<C> {
         }
         job.stage = Stage::waiting(unverified, None);
         job.waiters.push(waiter);
+        self.admission.job_came(job.witness().is_none());
         self.insert(now, job);
     }
 
@@ -110,26 +122,16 @@ impl<C: Caller> Jobs<C> {
         id
     }
 
-    fn refusal_at_door(&mut self, now: Instant, job: &Job<C>) -> Option<Refusal> {
+    fn refusal_for(&self, now: Instant, job: &Job<C>) -> Option<Refusal> {
         let no_pool = (job.witness()).and_then(|it| no_pool(self.pool_reach, it.own_proof_ms));
         if let Some(refusal) = no_pool.or_else(|| self.junk.refusal(now, job.client)) {
             return Some(refusal);
         }
-        let (cause, why) = if !self.table.has_room_for(job) && job.witness().is_some() {
-            (
-                Cause::Overloaded,
-                "this connection or account has its share of jobs under way",
-            )
-        } else if !self.table.has_room_for(job) {
-            (Cause::Overloaded, "the ledger is taking all that it can")
-        } else {
-            let (overload, patience) = (self.overload()?, job.patience_ends - now);
-            let is_heavy = self.table.is_heavy(job);
-            let is_let_in = overload.admits(0, &job.intent, patience, is_heavy)
-                || (patience >= ACCEPT_AFTER && self.admission.spares(&job.intent, is_heavy));
-            return (!is_let_in).then(|| overload.refusal(job.intent.id().0[0]));
+        let why = match job.witness() {
+            Some(_) => "this connection or account has its share of jobs under way",
+            None => "the ledger is taking all that it can",
         };
-        Some(Refusal::new(cause, why))
+        (!self.table.has_room_for(job)).then(|| Refusal::new(Cause::Overloaded, why))
     }
 
     /// A newcomer always gets a place, since it may be the owner's cancel. It takes one of its own
@@ -168,15 +170,6 @@ impl<C: Caller> Jobs<C> {
         wait: Duration,
     ) {
         let Some(id) = self.holding(intent) else {
-            // Every payment that is shed asks, and nearly all in vain. The replicas are kept for the rest.
-            if let Some(overload) = self.overload()
-                && wait.is_zero()
-                && out.reads.len() > SMALLEST_BACKLOG
-                && chain.is_undecided(intent)
-                && chain.can_answer(out.now, asker.min_height)
-            {
-                return refuse(chain, out, asker, overload.refusal(intent.id().0[0]));
-            }
             return look_up(chain, out, asker, intent);
         };
         let waiter = Waiter {
@@ -223,4 +216,11 @@ impl<C: Caller> Jobs<C> {
         let why = "too many callers wait for this transaction";
         out.refuse(caller, client, Refusal::new(Cause::Overloaded, why));
     }
+}
+
+/// Its deadline or its nonce has passed.
+fn is_decided(chain: &Chain, intent: &Placed) -> bool {
+    let (account, nonce) = &intent.slot;
+    intent.deadline <= chain.tip().clock_ms
+        || (chain.accounts.get(account)).is_some_and(|state| *nonce <= state.nonce)
 }

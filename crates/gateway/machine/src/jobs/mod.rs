@@ -41,10 +41,7 @@ pub(crate) use self::{
     verifying::{Unverified, unverified},
 };
 
-pub use self::{
-    admission::Overload,
-    verifying::{Verdicts, Verification},
-};
+pub use self::verifying::{Verdicts, Verification};
 use self::{
     job::{Account, Lineage, Order},
     junk::Junk,
@@ -147,7 +144,6 @@ impl<C: Caller> Jobs<C> {
         Figures {
             jobs: self.table.len(),
             job_bytes: self.table.bytes(),
-            overload: self.overload(),
             dormant_jobs: self.peers.dormant_jobs(),
             lacks_standby: self.peers.any_is_cut_off(now)
                 || (!self.peers.is_alone() && !self.peers.any_takes_copies()),
@@ -157,8 +153,9 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    pub fn overload(&self) -> Option<Overload> {
-        self.admission.overload(self.proving + self.backlog())
+    /// Whether the stages behind the table can take another job.
+    pub fn has_room(&self) -> bool {
+        self.admission.has_room(self.proving + self.backlog())
     }
 
     /// Jobs that have a proof, and wait only for a core or for credit.
@@ -319,7 +316,12 @@ fn no_pool(reach: PoolReach, own_proof_ms: u32) -> Option<Refusal> {
 }
 
 /// A device that is told to prove needs a block to prove against, unless it has seen a later one.
-fn refuse<C: Caller>(chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, mut refusal: Refusal) {
+pub(crate) fn refuse<C: Caller>(
+    chain: &Chain,
+    out: &mut Outbox<C>,
+    asker: Asker<C>,
+    mut refusal: Refusal,
+) {
     match (refusal.cause(), asker.min_height <= chain.height()) {
         (Cause::PoolFull | Cause::StaleReference, true) => refusal.tip = chain.signed.clone(),
         (Cause::PoolFull, false) => refusal.tip = out.relayed.at_least(asker.min_height),

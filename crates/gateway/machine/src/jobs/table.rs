@@ -14,7 +14,7 @@ use super::job::{Allowance, Job, Order};
 use crate::{
     Client,
     accounts::AccountKey,
-    limits::{HEAVY_CLIENT_BYTES, JOB_BYTES, ROWS_ON_ONE_CORE, SUBMIT_BYTES, WAITING_BYTES},
+    limits::{JOB_BYTES, ROWS_ON_ONE_CORE, SUBMIT_BYTES, WAITING_BYTES},
     placed::{Placed, Slot},
     shares::Shares,
 };
@@ -156,11 +156,6 @@ impl<C> Table<C> {
     pub fn has_room_for(&self, job: &Job<C>) -> bool {
         self.allowances[job.allowance() as usize].has_room(&job.client.holder(), job.bytes)
             && (job.witness().is_none() || self.owners.has_room(&job.slot().0, job.bytes))
-    }
-
-    /// Whether the job's client has many such under way.
-    pub fn is_heavy(&self, job: &Job<C>) -> bool {
-        self.allowances[job.allowance() as usize].held_by(&job.client) > HEAVY_CLIENT_BYTES
     }
 
     /// Moves the job's bytes to another allowance, whether or not that has room.

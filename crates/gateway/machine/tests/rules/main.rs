@@ -4,6 +4,7 @@ mod bounds;
 mod chains;
 mod chaos;
 mod health;
+mod lanes;
 mod listening;
 mod network;
 mod outages;

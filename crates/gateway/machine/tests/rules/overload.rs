@@ -1,8 +1,6 @@
 use std::time::Duration;
 
-use tally_api::Cause;
-use tally_gateway_machine::{Client, Decoded};
-use tally_protocol::VERSION;
+use tally_gateway_machine::Client;
 
 use crate::world::{GOOD_WITNESS, MS, Phone, World};
 
@@ -23,7 +21,7 @@ fn refused(phones: &[Phone]) -> usize {
         .filter(|it| !it.waits())
         .filter_map(|it| it.reply().err());
     refusals
-        .inspect(|it| assert_eq!(it.cause(), Cause::Overloaded))
+        .inspect(|it| assert_eq!(it.message, "the network is full"))
         .count()
 }
 
@@ -54,7 +52,7 @@ fn at_twice_the_credit_the_ledger_stays_full_no_proof_is_wasted_and_a_phone_gets
     assert_eq!(refused(&offer(&mut world, 1, 1000).0), 0);
     world.run(500);
     assert_eq!(
-        (world.figures().jobs, world.figures().overload.is_some()),
+        (world.figures().jobs, world.figures().is_shedding),
         (0, false)
     );
     assert_eq!(world.pool.proofs, world.ledger.logged);
@@ -114,13 +112,14 @@ fn a_phone_gets_in_while_the_pools_queue_alone_fills_the_window() {
     offer(&mut world, 5, 3000);
     world.pool.wait = Duration::ZERO;
     world.run(2000);
-    assert_eq!(refused(&offer(&mut world, 1, 5).0), 5);
+    assert!(refused(&offer(&mut world, 5, 1300).0) > 0);
 
     world.client = Client::Connection(2);
     let intent = world.first(1);
     let phone = world.prove(&intent);
-    world.run(50);
-    assert!(phone.waits());
+    world.client = Client::Connection(1);
+    offer(&mut world, 5, 105);
+    assert!(phone.waits() && world.gateway.keeps(&intent));
 }
 
 #[test]
@@ -167,6 +166,17 @@ fn after_a_stall_within_an_overload_the_rate_is_soon_back() {
     offer(&mut world, 8, 2500);
     let logged = offer(&mut world, 8, 1000).1;
     assert!(logged >= 3600, "{logged} of 4,000");
+}
+
+#[test]
+fn an_outage_ends_the_shedding_that_went_before_it() {
+    let mut world = World::new();
+    world.credit_per_block = 24_000;
+    world.change_leader(1);
+    assert!(refused(&offer(&mut world, 6, 3000).0) > 0);
+    (world.makes_blocks, world.stores_nothing) = (false, true);
+    offer(&mut world, 1, 2500);
+    assert_eq!(refused(&offer(&mut world, 1, 3000).0), 0);
 }
 
 #[test]
@@ -247,20 +257,6 @@ fn a_job_that_is_held_up_until_near_its_end_is_not_promised() {
         .map(|(account, ms)| world.prove_with(&world.first(account), GOOD_WITNESS, ms));
     world.run(1500);
     assert!(hasty.waits() && patient.is_accepted());
-}
-
-#[test]
-fn a_session_that_stays_behind_loses_its_window_and_no_other_does() {
-    let mut world = World::new();
-    offer(&mut world, 2, 1000);
-    world.gateway.handle_backlog(1000 * MS);
-    offer(&mut world, 2, 100);
-    let request = World::prove_call(&world.first(1), GOOD_WITNESS, 0).at_least(0);
-    let call = Decoded::new(&world.ledger.tip().network, request, VERSION.into()).unwrap();
-    let overload = world.gateway.overload().unwrap();
-    assert!(overload.passes(0, Duration::ZERO, &call) && !overload.passes(0, 1000 * MS, &call));
-    offer(&mut world, 2, 5000);
-    assert_eq!(world.gateway.overload(), None);
 }
 
 #[test]

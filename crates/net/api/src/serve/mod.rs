@@ -28,13 +28,12 @@ pub const VERSION: u32 = 2;
 /// Its methods run on the connection's task, so they must not block: slow work takes the responder
 /// elsewhere.
 pub trait Handler: Send + Sync + 'static {
+    /// After so many of a session's calls in a row, its own replies and every other task get a turn.
+    /// A large call counts as several.
+    const CALLS_PER_TURN: u32 = 256;
+
     /// Calls that arrived together, in order.
     fn handle(self: &Arc<Self>, calls: Vec<Incoming>);
-
-    /// The same from a session, which has had more calls waiting to be read ever `_since` then.
-    fn handle_backlog(self: &Arc<Self>, calls: Vec<Incoming>, _since: std::time::Instant) {
-        self.handle(calls);
-    }
 
     /// These callers cancelled or hung up after their calls were handed over. A call still counts
     /// against its connection until its responder is used or dropped.

@@ -7,7 +7,6 @@ use std::{
     pin::{Pin, pin},
     sync::Arc,
     task::{Poll, ready},
-    time::Instant,
 };
 
 use bytes::Bytes;
@@ -28,9 +27,7 @@ use crate::{
     frames::{Frame, Item, Items, Reader, decode_call},
 };
 
-/// After this many in a row, the session's own replies and every other task get a turn. So a flood
-/// waits behind the work that was let in. Each `BYTES_A_CALL` count as one more.
-const BATCH_CALLS: u32 = 256;
+/// So many bytes count as one more call of a session's turn.
 const BYTES_A_CALL: usize = 512;
 /// A TLS record.
 const READ_BYTES: usize = 16 << 10;
@@ -47,19 +44,13 @@ pub(super) struct Session<H: Handler> {
     has_sent_directory: bool,
 }
 
-/// Since a session last had to wait for its client.
+/// Since a session last had to wait, for its client or for its turn.
+#[derive(Default)]
 struct Run {
-    began: Instant,
-    /// Since its last turn.
     calls: u32,
 }
 
 impl Run {
-    fn new() -> Self {
-        let began = Instant::now();
-        Self { began, calls: 0 }
-    }
-
     /// Begins anew if `next` is not ready at once.
     async fn after<F: Future>(&mut self, next: F) -> F::Output {
         let mut next = pin!(next);
@@ -67,7 +58,7 @@ impl Run {
             return output;
         }
         let output = next.await;
-        *self = Self::new();
+        self.calls = 0;
         output
     }
 }
@@ -80,7 +71,7 @@ impl<H: Handler> Session<H> {
             calls: Vec::new(),
             gone: Vec::new(),
             taken: 0,
-            run: Run::new(),
+            run: Run::default(),
             has_sent_directory: false,
         }
     }
@@ -158,7 +149,7 @@ impl<H: Handler> Session<H> {
 
     async fn count_one(&mut self) {
         (self.taken, self.run.calls) = (self.taken + 1, self.run.calls + 1);
-        if self.run.calls >= BATCH_CALLS {
+        if self.run.calls >= H::CALLS_PER_TURN {
             self.run.calls = 0;
             self.hand_over().await;
             tokio::task::yield_now().await;
@@ -174,7 +165,7 @@ impl<H: Handler> Session<H> {
 
     fn pass_on(&mut self) {
         if !self.calls.is_empty() {
-            (self.handler).handle_backlog(mem::take(&mut self.calls), self.run.began);
+            self.handler.handle(mem::take(&mut self.calls));
         }
         if !self.gone.is_empty() {
             self.handler.gone(mem::take(&mut self.gone));

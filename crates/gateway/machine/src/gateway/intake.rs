@@ -1,0 +1,243 @@
+//! Which lane a call takes, when it leaves, and what it is told if it is shed.
+
+use std::time::{Duration, Instant};
+
+use tally_api::{Call, Cause, Refusal};
+use tally_timing::{READING_LIFE, backoff};
+
+use super::Gateway;
+use crate::{
+    Caller, Client, Decoded, Lane, LaneFigures,
+    accounts::{AccountKey, key_of},
+    jobs,
+    lanes::{Lanes, Recent},
+    limits::{LONGEST_SHED_PAUSE, LONGEST_UNASKED_PAUSE, SHED_PAUSE},
+    offers::millis,
+    outbox::Asker,
+};
+
+pub(super) struct Arrival<C> {
+    pub client: Client,
+    pub call: Decoded,
+    pub caller: C,
+}
+
+/// From a lane's first refusal to its latest, with no long gap.
+#[derive(Clone, Copy)]
+struct Shedding {
+    began: Instant,
+    last: Instant,
+}
+
+pub(super) struct Intake<C> {
+    lanes: Lanes<Arrival<C>>,
+    /// In the units of [`Lane::work`].
+    work_left: usize,
+    /// By lane.
+    shedding: [Option<Shedding>; Lane::COUNT],
+    totals: [LaneFigures; Lane::COUNT],
+    /// The payments that were shed lately, and their accounts.
+    shed: Recent,
+}
+
+impl<C> Intake<C> {
+    pub fn new() -> Self {
+        Self {
+            lanes: Lanes::default(),
+            work_left: usize::MAX,
+            shedding: [None; Lane::COUNT],
+            totals: Default::default(),
+            shed: Recent::default(),
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.shed.tick(now);
+        for shedding in &mut self.shedding {
+            shedding.take_if(|it| now >= it.last + READING_LIFE);
+        }
+    }
+
+    pub fn sheds_jobs(&self) -> bool {
+        (Lane::ALL.into_iter()).any(|it| it.makes_jobs() && self.shedding[it as usize].is_some())
+    }
+
+    pub fn payments_wait(&self, now: Instant) -> Duration {
+        self.lanes.wait(now, Lane::Payments)
+    }
+
+    pub fn figures(&self) -> [LaneFigures; Lane::COUNT] {
+        Lane::ALL.map(|lane| LaneFigures {
+            waiting: self.lanes.len(lane),
+            ..self.totals[lane as usize]
+        })
+    }
+
+    /// Counts a refusal, and says how long its caller is to stay away. That grows as the overload
+    /// lasts, and differs from one to the next, so that those shed together do not return together.
+    fn count_refusal(&mut self, now: Instant, lane: Lane, longest: Duration) -> Duration {
+        let began = self.shedding[lane as usize].map_or(now, |it| it.began);
+        self.shedding[lane as usize] = Some(Shedding { began, last: now });
+        let shed = &mut self.totals[lane as usize].shed;
+        *shed += 1;
+        // Multiples of the golden ratio fill a range evenly.
+        let draw = (*shed as u32).wrapping_mul(0x9e37_79b9);
+        let longest = (SHED_PAUSE + (now - began)).min(longest);
+        backoff(longest, longest, 1, draw)
+    }
+}
+
+impl<C: Caller> Gateway<C> {
+    /// Cheaper than one at a time: their accounts are fetched from memory side by side.
+    pub fn handle_calls(&mut self, now: Instant, calls: Vec<(Client, Decoded, C)>) {
+        if let Some(chain) = &self.chain {
+            let slots = (calls.iter()).filter_map(|(_, call, _)| Some(call.intent.as_ref()?.slot));
+            for (account, _) in slots.clone() {
+                std::hint::black_box(chain.accounts.get(&account));
+            }
+            self.jobs.expect(slots);
+        }
+        for (client, call, caller) in calls {
+            self.handle_call(now, client, call, caller);
+        }
+    }
+
+    pub fn handle_call(&mut self, now: Instant, client: Client, call: Decoded, caller: C) {
+        self.out.now = now;
+        match call.request.call {
+            Call::Prove { .. } => self.fitness.payment_came(now, true),
+            Call::Submit { .. } => self.fitness.payment_came(now, false),
+            _ => {}
+        }
+        let (lane, arrival) = (
+            self.lane_of(&call),
+            Arrival {
+                client,
+                call,
+                caller,
+            },
+        );
+        let is_clear = self.intake.lanes.is_empty() && self.intake.work_left > 0;
+        match is_clear && (!lane.makes_jobs() || self.has_room_for_job()) {
+            true => self.take_turn(lane, arrival),
+            false => self.queue(lane, arrival),
+        }
+    }
+
+    /// From now on calls leave their lanes only until they add up to `work`, counted in small reads.
+    /// An owner that is short of cores allows more once it has caught up with what it has begun.
+    pub fn allow_work(&mut self, work: usize) {
+        self.intake.work_left = work;
+    }
+
+    pub fn work_left(&self) -> usize {
+        self.intake.work_left
+    }
+
+    /// Serves the calls whose turn has come, and sheds those that are overdue.
+    pub(super) fn run_lanes(&mut self) {
+        while self.intake.work_left > 0
+            && !self.intake.lanes.is_empty()
+            && let Some((lane, arrival)) = self.intake.lanes.pop(self.has_room_for_job())
+        {
+            self.take_turn(lane, arrival);
+        }
+        while let Some((lane, arrival)) = self.intake.lanes.pop_overdue(self.out.now) {
+            // A copy of it, its block or a payment on top of it may have come meanwhile.
+            match self.lane_of(&arrival.call) {
+                sooner if sooner < lane => self.queue(sooner, arrival),
+                _ => self.shed(lane, arrival),
+            }
+        }
+    }
+
+    /// A gateway that is unfit makes no job, and its callers should hear that at once.
+    fn has_room_for_job(&self) -> bool {
+        self.jobs.has_room() || self.fitness.unfit().is_some()
+    }
+
+    fn take_turn(&mut self, lane: Lane, arrival: Arrival<C>) {
+        self.intake.work_left = self.intake.work_left.saturating_sub(lane.work());
+        self.intake.totals[lane as usize].served += 1;
+        self.serve(arrival);
+    }
+
+    fn lane_of(&self, call: &Decoded) -> Lane {
+        match (&call.request.call, &call.intent, &self.chain) {
+            (Call::Prove { .. } | Call::Submit { .. }, Some(intent), Some(chain)) => {
+                match self.jobs.lane_of(chain, intent) {
+                    Lane::Payments if self.intake.shed.contains(intent.short_id()) => Lane::Retries,
+                    lane => lane,
+                }
+            }
+            (_, Some(_), _) => Lane::Outcomes,
+            // That is how a wallet makes sure that a payment has failed.
+            (Call::Account(account), ..) if self.intake.shed.contains(short(&key_of(account))) => {
+                Lane::Outcomes
+            }
+            _ => Lane::Reads,
+        }
+    }
+
+    fn queue(&mut self, lane: Lane, arrival: Arrival<C>) {
+        let (now, client, bytes) = (self.out.now, arrival.client, arrival.call.memory());
+        if let Some(arrival) = self.intake.lanes.push(now, lane, client, bytes, arrival) {
+            self.shed(lane, arrival);
+        }
+    }
+
+    pub(super) fn shed(&mut self, lane: Lane, arrival: Arrival<C>) {
+        let Arrival {
+            client,
+            call,
+            caller,
+        } = arrival;
+        if let (Lane::Payments | Lane::Retries, Some(intent)) = (lane, &call.intent) {
+            self.intake.shed.insert(intent.short_id());
+            self.intake.shed.insert(short(&intent.slot.0));
+        }
+        let cause = match (&call.request.call, client, lane) {
+            // A wallet answers `POOL_FULL` to these by showing the pool its witness.
+            (Call::Submit { .. } | Call::Outcome { .. }, ..) => Cause::Overloaded,
+            // `OVERLOADED` would have it open a session, which costs three times what the call did.
+            (_, Client::Datagram(_), _) => Cause::PoolFull,
+            // Its wallet's next payment then replaces it, and does not wait for it.
+            (Call::Prove { .. }, _, Lane::Claims) => Cause::PoolFull,
+            _ => Cause::Overloaded,
+        };
+        let longest = match (lane, cause) {
+            (Lane::Outcomes, _) => SHED_PAUSE,
+            (Lane::Reads, _) | (Lane::Payments | Lane::Retries, Cause::PoolFull) => {
+                LONGEST_UNASKED_PAUSE
+            }
+            _ => LONGEST_SHED_PAUSE,
+        };
+        let pause = self.intake.count_refusal(self.out.now, lane, longest);
+        let mut refusal = Refusal::new(cause, "the network is full").with_retry_after(pause);
+        match self
+            .chain
+            .as_ref()
+            .filter(|_| call.is_transaction() && cause == Cause::PoolFull)
+        {
+            Some(chain) => {
+                refusal.expected_wait_ms = millis(pause);
+                let min_height = call.request.min_height;
+                jobs::refuse(
+                    chain,
+                    &mut self.out,
+                    Asker {
+                        caller,
+                        client,
+                        min_height,
+                    },
+                    refusal,
+                );
+            }
+            None => self.out.refuse(caller, client, refusal),
+        }
+    }
+}
+
+fn short(account: &AccountKey) -> u64 {
+    u64::from_le_bytes(*account.first_chunk().expect("8 is below 16"))
+}

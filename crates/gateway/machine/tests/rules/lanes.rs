@@ -1,0 +1,173 @@
+//! A gateway that is short of cores, and so may begin only so much work in each step.
+
+use std::{ops::RangeFrom, time::Duration};
+
+use tally_api::{Call, Cause};
+use tally_gateway_machine::Client;
+use tally_protocol::{Intent, Output, Tag};
+
+use crate::world::{Phone, World};
+
+const STEP_MS: u64 = 10;
+/// The work of this many transactions, or of eight times as many reads.
+const JOBS_A_STEP: usize = 10;
+
+struct Narrow {
+    world: World,
+    accounts: RangeFrom<u32>,
+}
+
+fn paying(world: &World, intent: &Intent) -> Intent {
+    world.changed(intent, |it| {
+        it.outputs = vec![Output {
+            commitment: it.new_commitment,
+            tag: Tag([0; 8]),
+            sealed: Vec::new(),
+        }];
+    })
+}
+
+fn refused(phones: &[Phone]) -> usize {
+    phones
+        .iter()
+        .filter(|it| !it.waits() && it.reply().is_err())
+        .count()
+}
+
+impl Narrow {
+    fn new() -> Self {
+        let mut world = World::new();
+        world.gateway.allow_work(0);
+        Self {
+            world,
+            accounts: 1..,
+        }
+    }
+
+    /// It pays nobody, and so takes the claims' lane.
+    fn claim(&mut self) -> Intent {
+        self.world.first(self.accounts.next().unwrap())
+    }
+
+    fn payment(&mut self) -> Intent {
+        let intent = self.claim();
+        paying(&self.world, &intent)
+    }
+
+    fn send(&mut self, count: usize, intent: fn(&mut Self) -> Intent) -> Vec<Phone> {
+        let intents = Vec::from_iter((0..count).map(|_| intent(self)));
+        intents.iter().map(|it| self.world.prove(it)).collect()
+    }
+
+    fn read(&mut self, count: usize) -> Vec<Phone> {
+        let account = self.claim().account();
+        (0..count)
+            .map(|_| self.world.call(Call::Account(account)))
+            .collect()
+    }
+
+    fn step(&mut self) {
+        self.world.gateway.allow_work(8 * JOBS_A_STEP);
+        self.world.run(STEP_MS);
+        self.world.gateway.allow_work(0);
+    }
+}
+
+#[test]
+fn a_flood_of_reads_and_resends_on_their_own_connection_delays_no_payment() {
+    let mut it = Narrow::new();
+    let (paid, mut reads) = (it.payment(), Vec::new());
+    it.world.commit_elsewhere(&paid);
+    it.world.run(200);
+    for _ in 0..300 {
+        reads.extend(it.read(100));
+        (0..100).for_each(|_| _ = it.world.prove(&paid));
+        let payments = [(); 6].map(|()| it.payment());
+        payments
+            .iter()
+            .for_each(|intent| _ = it.world.prove(intent));
+        it.step();
+        assert!(payments.iter().all(|intent| it.world.gateway.keeps(intent)));
+    }
+    let answered = reads.iter().filter(|it| !it.waits() && it.reply().is_ok());
+    assert!(answered.count() >= 300 * 15 && refused(&reads) > reads.len() / 2);
+}
+
+#[test]
+fn claims_keep_an_eighth_of_the_jobs_and_one_that_a_payment_waits_for_is_not_shed() {
+    let mut it = Narrow::new();
+    let (below, mut claims, mut payer) = (it.claim(), Vec::new(), None);
+    let payment = paying(&it.world, &it.world.child(&below));
+    for step in 0..300 {
+        it.send(7, Narrow::payment);
+        claims.extend(it.send(40, Narrow::claim));
+        if step == 200 {
+            it.world.prove(&below);
+            payer = Some(it.world.prove(&payment));
+        }
+        it.step();
+    }
+    it.world.receipt(&payer.unwrap(), &payment);
+    assert!(refused(&claims) > claims.len() / 2);
+
+    let served = |it: &Narrow| it.world.figures().lanes.map(|lane| lane.served);
+    let [_, payments, _, claims, _] = served(&it);
+    for _ in 0..100 {
+        it.send(20, Narrow::payment);
+        it.send(20, Narrow::claim);
+        it.step();
+    }
+    assert_eq!(served(&it)[1..4], [payments + 875, 0, claims + 125]);
+}
+
+#[test]
+fn callers_who_ignore_every_hint_delay_no_new_payment_a_second_after_the_load_has_fallen() {
+    let (mut it, mut open) = (Narrow::new(), Vec::<(Phone, Intent)>::new());
+    for step in 0..550 {
+        let taps = Vec::from_iter((0..if step < 400 { 20 } else { 4 }).map(|_| it.payment()));
+        open.retain(|(phone, _)| phone.waits() || phone.reply().is_err());
+        for (phone, intent) in open.iter_mut().filter(|it| !it.0.waits()) {
+            *phone = it.world.prove(intent);
+        }
+        open.extend(taps.iter().map(|tap| (it.world.prove(tap), tap.clone())));
+        it.step();
+        assert!(step < 500 || taps.iter().all(|tap| it.world.gateway.keeps(tap)));
+    }
+    assert!(it.world.figures().is_shedding);
+    assert_eq!(it.world.pool.jobs_sent, 550 * JOBS_A_STEP);
+}
+
+#[test]
+fn a_shed_datagram_is_not_sent_to_a_session_and_a_proved_one_not_to_the_pool() {
+    let mut it = Narrow::new();
+    it.world.client = Client::Datagram(7);
+    let mut phones = Vec::new();
+    for _ in 0..150 {
+        phones.extend([it.send(1, Narrow::payment), it.read(1)].concat());
+        it.world.run(100);
+    }
+    let own = it.payment();
+    let submitter = it.world.submit(&own);
+    it.world.run(500);
+    for refusal in phones.iter().map(|it| it.reply().unwrap_err()) {
+        assert_eq!(
+            (refusal.cause(), refusal.is_queued),
+            (Cause::PoolFull, false)
+        );
+        assert!(refusal.retry_after() <= Duration::from_secs(3));
+    }
+    assert_eq!(submitter.cause(), Cause::Overloaded);
+}
+
+#[test]
+fn a_wallet_whose_payment_was_shed_reads_its_account_ahead_of_a_flood() {
+    let mut it = Narrow::new();
+    let payment = it.payment();
+    let payer = it.world.prove(&payment);
+    it.world.run(1100);
+    assert_eq!(payer.cause(), Cause::Overloaded);
+    it.read(1000);
+    let reader = it.world.call(Call::Account(payment.account()));
+    it.step();
+    assert!(reader.reply().is_ok());
+}
