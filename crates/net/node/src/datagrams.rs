@@ -1,27 +1,30 @@
-//! The UDP socket beside a gateway's TCP port.
+//! A door's UDP socket, on the same port number as its TCP one.
 
 use std::{
     convert::Infallible,
-    future::poll_fn,
+    future::{poll_fn, ready},
     io::{self, IoSliceMut},
     net::{IpAddr, SocketAddr},
 };
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use tally_api::{
-    datagram::{MAX_PACKET_BYTES, MAX_REQUEST_PACKETS, unix_time},
+    datagram::{MAX_PACKET_BYTES, unix_time},
     serve::{DatagramServer, Handler},
 };
-use tokio::{io::Interest, net::UdpSocket, sync::mpsc};
+use tokio::{io::Interest, net::UdpSocket, sync::mpsc, task::yield_now};
 
-use crate::{listener::socket_for, metrics};
+use crate::{doors::Sharing, listener::socket_for, metrics};
 
 /// About a tenth of a second of requests at the most that one core can open. The kernel lowers it
 /// to `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
-/// The kernel may join one sender's packets, and a client has four requests under way at most.
-const JOINED_BYTES: usize = 4 * MAX_REQUEST_PACKETS as usize * MAX_PACKET_BYTES;
+/// The kernel may join up to 64 of one sender's packets, and cuts off what does not fit.
+const JOINED_BYTES: usize = 64 * MAX_PACKET_BYTES;
+/// Far more packets than a turn opens, so that a flood waits where its age is known.
+const BATCHES_IN_A_TURN: usize = 8;
 
 /// The sender, and the address that it sent to. On a host with several, the answer must come from
 /// that one.
@@ -33,14 +36,14 @@ pub(crate) struct DatagramSocket {
 }
 
 impl DatagramSocket {
-    pub fn bind(address: SocketAddr) -> Result<Self> {
-        Self::with_buffer(address, RECEIVE_BUFFER_BYTES)
+    pub fn bind(address: SocketAddr, sharing: Sharing) -> Result<Self> {
+        Self::with_buffer(address, sharing, RECEIVE_BUFFER_BYTES)
     }
 
-    fn with_buffer(address: SocketAddr, bytes: usize) -> Result<Self> {
+    fn with_buffer(address: SocketAddr, sharing: Sharing, bytes: usize) -> Result<Self> {
         let bind = || {
             let (socket, address) = socket_for(address, socket2::Type::DGRAM)?;
-            socket.bind(&address.into())?;
+            sharing.bind(&socket, address)?;
             let socket = std::net::UdpSocket::from(socket);
             let state = UdpSocketState::new((&socket).into())?;
             state.set_recv_buffer_size((&socket).into(), bytes)?;
@@ -70,8 +73,9 @@ impl DatagramSocket {
         let sent = metrics::counter("datagrams_sent", "UDP packets sent");
         let mut space = vec![0; BATCH_SIZE * JOINED_BYTES];
         let mut about = [RecvMeta::default(); BATCH_SIZE];
+        let mut has_unopened = false;
         loop {
-            tokio::select! {
+            let mut count = tokio::select! {
                 biased;
                 packets = poll_fn(|context| server.poll_packets(context)) => {
                     for (path, packet) in packets {
@@ -80,20 +84,32 @@ impl DatagramSocket {
                             self.send(path, &packet).await;
                         }
                     }
+                    continue;
                 }
                 Some(packet) = from_hellos.recv() => {
                     server.handle_packet(unix_time(), None, &packet);
-                    server.hand_over();
+                    0
                 }
-                count = self.receive(&mut space, &mut about) => {
-                    for (bytes, about) in space.chunks(JOINED_BYTES).zip(&about).take(count) {
-                        for packet in bytes[..about.len].chunks(about.stride.max(1)) {
-                            received.inc();
-                            server.handle_packet(unix_time(), Some((about.addr, about.dst_ip)), packet);
-                        }
+                count = self.receive(&mut space, &mut about) => count,
+                () = ready(()), if has_unopened => 0,
+            };
+            for batch in 1.. {
+                let now = unix_time();
+                for (bytes, about) in space.chunks(JOINED_BYTES).zip(&about).take(count) {
+                    for packet in bytes[..about.len].chunks(about.stride.max(1)) {
+                        received.inc();
+                        server.handle_packet(now, Some((about.addr, about.dst_ip)), packet);
                     }
-                    server.hand_over();
                 }
+                if count < BATCH_SIZE || batch == BATCHES_IN_A_TURN {
+                    break;
+                }
+                count = (self.receive(&mut space, &mut about).now_or_never()).unwrap_or(0);
+            }
+            has_unopened = server.open_waiting(unix_time());
+            server.hand_over();
+            if has_unopened {
+                yield_now().await;
             }
         }
     }
@@ -131,9 +147,25 @@ async fn a_buffer_that_the_kernel_caps_is_logged_with_the_setting_to_change() {
         let log = tempfile::NamedTempFile::new().unwrap();
         let logger = tracing_subscriber::fmt().with_writer(log.reopen().unwrap());
         let _logging = tracing::subscriber::set_default(logger.finish());
-        DatagramSocket::with_buffer(([127, 0, 0, 1], 0).into(), bytes).unwrap();
+        DatagramSocket::with_buffer(([127, 0, 0, 1], 0).into(), Sharing::First, bytes).unwrap();
         std::fs::read_to_string(log).unwrap()
     };
     assert_eq!(logged(cap), "");
     assert!(logged(cap + 1).contains(&format!("set net.core.rmem_max to {}", cap + 1)));
+}
+
+#[tokio::test]
+async fn packets_that_the_kernel_joins_all_arrive() {
+    let door = DatagramSocket::bind(([127, 0, 0, 1], 0).into(), Sharing::First).unwrap();
+    let joined = Transmit {
+        destination: door.socket.local_addr().unwrap(),
+        ecn: None,
+        contents: &[1; 40 * MAX_PACKET_BYTES],
+        segment_size: Some(MAX_PACKET_BYTES),
+        src_ip: None,
+    };
+    door.state.try_send((&door.socket).into(), &joined).unwrap();
+    let (mut space, mut about) = (vec![0; JOINED_BYTES], [RecvMeta::default()]);
+    door.receive(&mut space, &mut about).await;
+    assert_eq!(about[0].len, joined.contents.len());
 }

@@ -7,6 +7,7 @@ mod channel;
 mod config;
 mod datagrams;
 pub mod disks;
+mod doors;
 mod first_start;
 mod folder;
 pub mod funded;

@@ -74,10 +74,17 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// Listens on `address`, even if a process that just died left connections there.
 pub fn bind(address: SocketAddr) -> Result<TcpListener> {
+    bind_with(address, |socket, address| socket.bind(&address.into()))
+}
+
+pub(crate) fn bind_with(
+    address: SocketAddr,
+    bind: impl FnOnce(&socket2::Socket, SocketAddr) -> io::Result<()>,
+) -> Result<TcpListener> {
     let listen = || {
         let (socket, address) = socket_for(address, Type::STREAM)?;
         socket.set_reuse_address(true)?;
-        socket.bind(&address.into())?;
+        bind(&socket, address)?;
         socket.listen(ACCEPT_BACKLOG)?;
         TcpListener::from_std(socket.into())
     };
@@ -124,13 +131,34 @@ pub(crate) enum Admit {
     Roles(Arc<[Role]>),
 }
 
-/// Yields admitted connections until the receiver is dropped. The current runtime accepts them.
+/// One of a port's sockets.
+pub(crate) struct Listening {
+    pub listener: TcpListener,
+    /// It watches `listener`.
+    pub accepts_on: Handle,
+    pub sessions_on: Handle,
+    /// Takes the packets that hellos carry.
+    pub head_starts: Option<mpsc::Sender<Vec<u8>>>,
+}
+
+impl Listening {
+    /// An internal port's only socket, which the current runtime watches.
+    pub fn alone(listener: TcpListener) -> Self {
+        Self {
+            listener,
+            accepts_on: Handle::current(),
+            sessions_on: threads::home(),
+            head_starts: None,
+        }
+    }
+}
+
+/// Yields admitted connections until the receiver is dropped. The sockets share the port's limits.
 pub(crate) fn accept(
-    listener: TcpListener,
+    sockets: Vec<Listening>,
     tls: &Tls,
     admit: Admit,
     protocols: &[&[u8]],
-    head_starts: Option<mpsc::Sender<Vec<u8>>>,
 ) -> Result<mpsc::Receiver<Connection>> {
     let mutual = matches!(admit, Admit::Roles(_));
     let (ready, connections) = mpsc::channel(READY_QUEUE);
@@ -144,12 +172,12 @@ pub(crate) fn accept(
         false => threads::others(),
     };
     if !mutual {
-        accept_only_with_data(&listener);
+        (sockets.iter()).for_each(|it| accept_only_with_data(&it.listener));
     }
     let config = tls.server_config(mutual, protocols)?;
     let mut for_no_one = config.clone();
     for_no_one.cert_resolver = Arc::new(ResolvesServerCertUsingSni::new());
-    let door = Door {
+    let entrance = Arc::new(Entrance {
         config: config.into(),
         for_no_one: for_no_one.into(),
         for_peers: Arc::new(tls.server_config(true, protocols)?),
@@ -160,7 +188,6 @@ pub(crate) fn accept(
         ),
         workers,
         admit,
-        head_starts,
         tls: tls.clone(),
         ready,
         open: metrics::gauge("connections", "Open incoming TLS connections"),
@@ -168,8 +195,14 @@ pub(crate) fn accept(
             "connections_refused",
             "Connections closed for a failed handshake, a wrong role, a revoked key or a full port",
         ),
-    };
-    tokio::spawn(accept_loop(listener, Arc::new(door)));
+    });
+    for it in sockets {
+        let onward = Onward {
+            sessions_on: it.sessions_on,
+            head_starts: it.head_starts,
+        };
+        (it.accepts_on).spawn(accept_loop(it.listener, onward, entrance.clone()));
+    }
     Ok(connections)
 }
 
@@ -190,7 +223,7 @@ fn accept_only_with_data(listener: &TcpListener) {
 #[cfg(not(target_os = "linux"))]
 fn accept_only_with_data(_: &TcpListener) {}
 
-struct Door {
+struct Entrance {
     config: Arc<ServerConfig>,
     /// Asks for a certificate. A node names this very one in its hello, and a wallet only the role.
     for_peers: Arc<ServerConfig>,
@@ -204,19 +237,24 @@ struct Door {
     /// They make the handshakes, and watch the sockets of all but sessions.
     workers: Handle,
     admit: Admit,
-    /// Takes the packets that hellos carry.
-    head_starts: Option<mpsc::Sender<Vec<u8>>>,
     tls: Tls,
     ready: mpsc::Sender<Connection>,
     open: metrics::Gauge,
     refused: metrics::Counter,
 }
 
-async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
+/// Where one socket's connections go, as its [`Listening`] says.
+#[derive(Clone)]
+struct Onward {
+    sessions_on: Handle,
+    head_starts: Option<mpsc::Sender<Vec<u8>>>,
+}
+
+async fn accept_loop(listener: TcpListener, onward: Onward, entrance: Arc<Entrance>) {
     loop {
         let accepted = tokio::select! {
             accepted = listener.accept() => accepted,
-            () = door.ready.closed() => return,
+            () = entrance.ready.closed() => return,
         };
         let (socket, address) = match accepted {
             Ok(accepted) => accepted,
@@ -226,17 +264,17 @@ async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
                 continue;
             }
         };
-        if door.places.free() < door.places.capacity / ROOM_PART / 2 {
-            door.room_wanted.notify_one();
+        if entrance.places.free() < entrance.places.capacity / ROOM_PART / 2 {
+            entrance.room_wanted.notify_one();
         }
-        let Some(place) = door.places.take(address.ip()) else {
-            door.refused.inc();
+        let Some(place) = entrance.places.take(address.ip()) else {
+            entrance.refused.inc();
             continue;
         };
-        let door = door.clone();
+        let (entrance, onward) = (entrance.clone(), onward.clone());
         tokio::spawn(async move {
             if let Ok(1) = while_placed(&place, socket.peek(&mut [0])).await {
-                (door.workers).spawn(door.clone().let_in(socket, address, place));
+                (entrance.workers).spawn(entrance.clone().let_in(socket, address, place, onward));
             }
         });
     }
@@ -257,9 +295,15 @@ fn displaced() -> io::Error {
     io::Error::other("the port is full, and this address has the most connections")
 }
 
-impl Door {
-    async fn let_in(self: Arc<Self>, socket: TcpStream, address: SocketAddr, place: Place) {
-        match self.handshake(socket, address, place).await {
+impl Entrance {
+    async fn let_in(
+        self: Arc<Self>,
+        socket: TcpStream,
+        address: SocketAddr,
+        place: Place,
+        onward: Onward,
+    ) {
+        match self.handshake(socket, address, place, onward).await {
             // Sending fails only while the server is stopping.
             Ok(connection) => _ = self.ready.send(connection).await,
             Err(error) => {
@@ -273,10 +317,14 @@ impl Door {
     /// is ready, so that calls on open connections do not queue behind them all.
     ///
     /// Also returns whether the connection is a spare.
-    async fn secure(&self, socket: TcpStream) -> io::Result<(TlsStream<Socket>, bool)> {
+    async fn secure(
+        &self,
+        socket: TcpStream,
+        onward: &Onward,
+    ) -> io::Result<(TlsStream<Socket>, bool)> {
         let socket = Socket::new(Box::new(socket));
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
-        if let Some((taker, names)) = self.head_starts.as_ref().zip(hello.client_hello().alpn()) {
+        if let Some((taker, names)) = onward.head_starts.as_ref().zip(hello.client_hello().alpn()) {
             for packet in datagram::from_hello(names) {
                 _ = taker.try_send(packet);
             }
@@ -305,12 +353,13 @@ impl Door {
         socket: TcpStream,
         address: SocketAddr,
         mut place: Place,
+        onward: Onward,
     ) -> io::Result<Connection> {
         // From here on this runtime watches it, and not the one that accepted it.
         let socket = TcpStream::from_std(socket.into_std()?)?;
         socket.set_nodelay(true)?;
         let start = Instant::now();
-        let (mut stream, is_spare) = while_placed(&place, self.secure(socket)).await?;
+        let (mut stream, is_spare) = while_placed(&place, self.secure(socket, &onward)).await?;
         let certificate = stream
             .get_ref()
             .1
@@ -340,8 +389,7 @@ impl Door {
             HTTP2 => (HTTP2_FILLER, IDLE_SILENCE),
             _ => (&[][..], IDLE_SILENCE),
         };
-        let home = threads::home();
-        let _timers_at_home = is_session.then(|| home.enter());
+        let _timers_there = is_session.then(|| onward.sessions_on.enter());
         if is_session {
             stream.get_mut().0.move_to_current_runtime()?;
         } else {
@@ -358,7 +406,7 @@ impl Door {
         self.open.inc();
         Ok(Connection {
             stream: Box::new(stream),
-            is_session,
+            session_on: is_session.then(|| onward.sessions_on.clone()),
             room_wanted: is_spare.then(|| self.room_wanted.clone()),
             caller: Caller {
                 address,
@@ -376,8 +424,8 @@ impl Door {
 /// An admitted connection. One task must do all its reading and writing.
 pub struct Connection {
     stream: Box<Wire>,
-    /// It speaks the session protocol, and not HTTP.
-    pub(crate) is_session: bool,
+    /// The runtime that watches it, if it speaks the session protocol and not HTTP.
+    pub(crate) session_on: Option<Handle>,
     /// Only for a spare, which must end when it is notified.
     pub(crate) room_wanted: Option<Arc<Notify>>,
     caller: Caller,

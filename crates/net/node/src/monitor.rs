@@ -35,11 +35,10 @@ pub async fn serve(listener: TcpListener, tls: &Tls) -> Result<()> {
 pub async fn serve_mutual_tls(listener: TcpListener, tls: &Tls) -> Result<()> {
     let address = listener.local_addr()?;
     let connections = listener::accept(
-        listener,
+        vec![listener::Listening::alone(listener)],
         tls,
         Admit::Roles(READERS.into()),
         &[b"http/1.1"],
-        None,
     )?;
     Ok(axum::serve(
         TlsListener {

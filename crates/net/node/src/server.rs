@@ -3,7 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use futures::future::OptionFuture;
+use futures::future::{FutureExt, OptionFuture};
 use tally_api::{
     datagram::{MAX_LEAD, unix_time},
     frames::SESSION_PROTOCOL,
@@ -17,7 +17,7 @@ use tokio::{
     sync::{Notify, mpsc},
 };
 use tokio_stream::{StreamExt, wrappers::ReceiverStream};
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tokio_util::sync::CancellationToken;
 use tonic::{
     Request,
     body::Body,
@@ -28,9 +28,8 @@ use tonic::{
 };
 
 use crate::{
-    Caller, Chain, Connection, NodeFolder, Peer, Role, Tls,
-    datagrams::DatagramSocket,
-    listener::{self, Admit},
+    Caller, Chain, Connection, NodeFolder, Peer, Role, Tls, doors,
+    listener::{self, Admit, Listening},
     threads,
 };
 
@@ -45,8 +44,6 @@ const DIVERTED_QUEUE: usize = 4096;
 
 /// Just often enough that the networks on the way remember the connection.
 const PUBLIC_PING_AFTER: Duration = IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(3);
-/// A head start that finds no room is dropped. Its call follows on the session.
-const HEAD_START_QUEUE: usize = 1024;
 /// A client queues calls past this, so it leaves room for those past the limit to be refused.
 const PUBLIC_MAX_STREAMS: u32 = serve::MAX_CALLS_OF_STRANGER as u32 + 1024;
 /// The most unread data that one stranger's connection can make HTTP/2 hold.
@@ -147,7 +144,8 @@ impl InternalServer {
             .http2_keepalive_interval(Some(INTERNAL_PING_AFTER))
             .http2_keepalive_timeout(Some(PING_TIMEOUT));
         let admit = Admit::Roles(self.roles.into());
-        let connections = listener::accept(listener, &self.tls, admit, PROTOCOLS, None)?;
+        let socket = Listening::alone(listener);
+        let connections = listener::accept(vec![socket], &self.tls, admit, PROTOCOLS)?;
         run(server, self.routes, self.takers, connections, shutdown).await
     }
 }
@@ -180,20 +178,9 @@ pub async fn serve_public<H: Handler>(
         handler.clone(),
         Some(datagram_secret.public()),
     )];
-    let (head_starts, from_hellos) = mpsc::channel(HEAD_START_QUEUE);
-    let arrivals = threads::start_for_arrivals()?;
-    let (_datagrams, connections) = {
-        let _on_that_thread = arrivals.enter();
-        let datagrams = DatagramSocket::bind(listener.local_addr()?)?.serve(
-            DatagramServer::new(handler.clone(), datagram_secret, unix_time()),
-            from_hellos,
-        );
-        let listener = TcpListener::from_std(listener.into_std()?)?;
-        (
-            AbortOnDropHandle::new(tokio::spawn(datagrams)),
-            listener::accept(listener, tls, Admit::Anyone, PROTOCOLS, Some(head_starts))?,
-        )
-    };
+    let datagrams = DatagramServer::new(handler.clone(), datagram_secret, unix_time());
+    let (sockets, _datagrams) = doors::open(listener, &threads::doors()?, &datagrams)?;
+    let connections = listener::accept(sockets, tls, Admit::Anyone, PROTOCOLS)?;
     let server = Server::builder()
         .initial_stream_window_size(PUBLIC_WINDOW)
         .initial_connection_window_size(PUBLIC_WINDOW)
@@ -214,16 +201,21 @@ fn grpc_service<H: Handler>(handler: Arc<H>) -> serve::Service<H> {
 
 fn take_sessions<H: Handler>(handler: Arc<H>, datagram_key: Option<SealingKey>) -> Taker {
     Box::new(move |connection, stopped| {
-        if !connection.is_session {
+        let Some(runtime) = connection.session_on.clone() else {
             return Some(connection);
-        }
+        };
         let limits = connection.caller().limits.clone();
         let room_wanted = connection.room_wanted.clone();
         let session = serve::serve_session(handler.clone(), limits, datagram_key, connection);
         let (session, stopped) = (Box::pin(session), stopped.clone());
-        threads::home().spawn(async move {
+        // Only a public port has a datagram key. Its sessions stay at their doors.
+        let session = match datagram_key {
+            Some(_) => session.map(drop).left_future(),
+            None => threads::movable(session).right_future(),
+        };
+        runtime.spawn(async move {
             tokio::select! {
-                () = threads::movable(session) => {}
+                () = session => {}
                 () = stopped.cancelled() => {}
                 Some(()) = OptionFuture::from(room_wanted.as_deref().map(Notify::notified)) => {}
             }
@@ -247,7 +239,7 @@ async fn run(
     let _stop = stopped.clone().drop_guard();
     let for_grpc = ReceiverStream::new(connections)
         .filter_map(move |it| takers.iter().try_fold(it, |it, take| take(it, &stopped)))
-        .filter(|connection| !connection.is_session);
+        .filter(|connection| connection.session_on.is_none());
     let serving = server
         .add_routes(routes)
         .serve_with_incoming_shutdown(for_grpc.map(Ok::<_, Infallible>), shutdown.cancelled());

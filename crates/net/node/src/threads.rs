@@ -20,6 +20,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle},
@@ -34,6 +35,7 @@ static THREADS: OnceLock<Threads> = OnceLock::new();
 
 struct Threads {
     home: TurnTaker,
+    doors: Mutex<Vec<TurnTaker>>,
     others: Handle,
     turn: Duration,
     is_crowded: AtomicBool,
@@ -46,6 +48,7 @@ struct Threads {
 pub fn start(turn: Duration) -> io::Result<()> {
     let threads = Threads {
         home: TurnTaker::start("home", turn)?,
+        doors: Mutex::default(),
         others: Handle::current(),
         turn,
         is_crowded: false.into(),
@@ -56,20 +59,27 @@ pub fn start(turn: Duration) -> io::Result<()> {
     Ok(())
 }
 
-/// Starts a thread for a public port's datagrams and new connections. It takes turns as the home
-/// thread does, but waits for none of its work. A process with no home thread gets the current runtime.
-pub fn start_for_arrivals() -> io::Result<Handle> {
+/// The runtimes of the doors: threads for a public port's datagrams and sessions. They take turns as
+/// the home thread does, but wait for none of its work. The first call starts one for every two cores.
+/// A process with no home thread gets the current runtime.
+pub fn doors() -> io::Result<Vec<Handle>> {
     let Some(threads) = THREADS.get() else {
-        return Ok(Handle::current());
+        return Ok(vec![Handle::current()]);
     };
-    let TurnTaker { runtime, load, .. } = TurnTaker::start("arrivals", threads.turn)?;
-    runtime.spawn(async move {
-        loop {
-            sleep(SAMPLE).await;
-            load.lock().sample(Instant::now(), Duration::ZERO);
-        }
-    });
-    Ok(runtime)
+    let (mut doors, cores) = (threads.doors.lock(), thread::available_parallelism()?);
+    let count = std::env::var("DOORS").map_or((cores.get() / 2).max(1), |it| it.parse().unwrap());
+    while doors.len() < count {
+        let door = TurnTaker::start("door", threads.turn)?;
+        let load = door.load.clone();
+        door.runtime.spawn(async move {
+            loop {
+                sleep(SAMPLE).await;
+                load.lock().sample(Instant::now(), Duration::ZERO);
+            }
+        });
+        doors.push(door);
+    }
+    Ok(doors.iter().map(|it| it.runtime.clone()).collect())
 }
 
 /// A thread that naps between its turns, and lasts as long as the process.
@@ -119,9 +129,13 @@ pub fn end_nap() {
 
 /// For a task of the home thread: returns once the tasks that are ready, on any thread, have had a turn.
 pub async fn round() {
-    if is_crowded() {
-        _ = others().spawn(yield_now()).await;
+    let mut busy = Vec::from_iter(is_crowded().then(others));
+    if let Some(threads) = THREADS.get() {
+        let doors = threads.doors.lock();
+        let at_work = doors.iter().filter(|it| it.load.lock().is_in_turn());
+        busy.extend(at_work.map(|it| it.runtime.clone()));
     }
+    join_all(busy.iter().map(|it| it.spawn(yield_now()))).await;
     yield_now().await;
 }
 

@@ -2,7 +2,7 @@
 //! bring back.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, VecDeque},
     hash::{BuildHasher, Hash},
     mem,
     sync::Arc,
@@ -11,12 +11,12 @@ use std::{
 };
 
 use tally_protocol::hpke::SealingSecret;
-use tally_timing::SLOWEST_ROUND_TRIP;
+use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
 use tokio::sync::mpsc;
 
 use super::{
     CallerId, ConnectionId, Handler, Incoming, Responder, Route, Slot, directory,
-    replays::{Freshness, Replays},
+    replays::{Freshness, SharedReplays},
 };
 use crate::{
     Call, ReplyBody, Request,
@@ -41,21 +41,40 @@ const MOST_NOTES: u32 = 64;
 /// A phone takes a while to tell a lost receipt from a slow proof, so a payment's reply is sent this
 /// many times, as far as that fits.
 const PAYMENT_REPLY_COPIES: usize = 2;
+/// Opening a request costs as much as reading thirty packets. So many take about a millisecond, and
+/// then replies and probes have their turn.
+const OPENED_IN_A_TURN: usize = 16;
+/// A request that has waited this long is dropped unopened, which is all that a full door can afford.
+const UNOPENED_WAIT: Duration = HICCUP.saturating_mul(3);
+/// Several times what a door can open in that time.
+const MAX_UNOPENED: usize = 1 << 14;
 
-/// `A` is where a packet came from, and so where its answer goes.
+/// One door's datagrams. `A` is where a packet came from, and so where its answer goes.
 pub struct DatagramServer<H, A> {
     handler: Arc<H>,
-    secret: SealingSecret,
+    secret: Arc<SealingSecret>,
+    replays: Arc<SharedReplays>,
     /// The newer generation, then the older.
     arriving: [HashMap<(A, u64), Parts>; 2],
+    /// Oldest first.
+    unopened: VecDeque<Sealed<A>>,
+    opened_in_this_turn: usize,
     /// `None` for a payment that gets no reply.
     under_way: HashMap<CallerId, Option<Exchange<A>>>,
+    /// The requests that are unopened or under way.
     known: HashSet<(A, u64)>,
-    replays: Replays,
     calls: Vec<Incoming>,
     reply_sender: mpsc::UnboundedSender<(CallerId, ReplyBody)>,
     replies: mpsc::UnboundedReceiver<(CallerId, ReplyBody)>,
     outgoing: Vec<(A, Vec<u8>)>,
+}
+
+struct Sealed<A> {
+    from: A,
+    call: u64,
+    copy: u16,
+    bytes: Vec<u8>,
+    came: Duration,
 }
 
 struct Exchange<A> {
@@ -71,14 +90,30 @@ struct Exchange<A> {
 impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
     /// `now` is since the Unix epoch, here and below.
     pub fn new(handler: Arc<H>, secret: SealingSecret, now: Duration) -> Self {
+        Self::sharing(handler, secret.into(), SharedReplays::new(now).into())
+    }
+
+    /// For another socket of the same gateway.
+    #[must_use]
+    pub fn another_door(&self) -> Self {
+        Self::sharing(
+            self.handler.clone(),
+            self.secret.clone(),
+            self.replays.clone(),
+        )
+    }
+
+    fn sharing(handler: Arc<H>, secret: Arc<SealingSecret>, replays: Arc<SharedReplays>) -> Self {
         let (reply_sender, replies) = mpsc::unbounded_channel();
         Self {
             handler,
             secret,
+            replays,
             arriving: Default::default(),
+            unopened: VecDeque::new(),
+            opened_in_this_turn: 0,
             under_way: HashMap::new(),
             known: HashSet::new(),
-            replays: Replays::new(now),
             calls: Vec::new(),
             reply_sender,
             replies,
@@ -93,10 +128,16 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         let kind = if self.known.contains(&(from, packet.call)) {
             (packet.index == 0).then_some(Kind::Received)
         } else {
-            let request = self.join(from, &packet);
-            request.map(|request| {
-                self.begin(now, from, &packet, &request)
-                    .unwrap_or(Kind::UseSession)
+            let (call, copy) = (packet.call, packet.copy);
+            let whole = self.join(from, &packet);
+            whole.map(|bytes| {
+                self.take(Sealed {
+                    from,
+                    call,
+                    copy,
+                    bytes,
+                    came: now,
+                })
             })
         };
         if let Some(kind) = kind {
@@ -107,8 +148,27 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         }
     }
 
-    /// Hands the calls so far to the handler.
+    /// Opens as many waiting requests as this turn allows. Returns whether some still wait.
+    pub fn open_waiting(&mut self, now: Duration) -> bool {
+        while let Some(oldest) = self.unopened.front() {
+            let is_dropped =
+                now >= oldest.came + UNOPENED_WAIT || self.unopened.len() > MAX_UNOPENED;
+            if !is_dropped && self.opened_in_this_turn >= OPENED_IN_A_TURN {
+                return true;
+            }
+            let request = self.unopened.pop_front().expect("it was just read");
+            self.known.remove(&(request.from, request.call));
+            if !is_dropped && self.begin(now, &request).is_none() {
+                let signal = Packet::signal(Kind::UseSession, request.call, request.copy, 1, &[]);
+                self.outgoing.push((request.from, signal));
+            }
+        }
+        false
+    }
+
+    /// Ends the turn, and hands its calls to the handler.
     pub fn hand_over(&mut self) {
+        self.opened_in_this_turn = 0;
         if !self.calls.is_empty() {
             self.handler.handle(mem::take(&mut self.calls));
         }
@@ -139,11 +199,23 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         whole
     }
 
-    fn begin(&mut self, now: Duration, from: A, packet: &Packet, sealed: &[u8]) -> Option<Kind> {
+    /// One that must wait is acknowledged unopened, or its phone would repeat it and open a session.
+    fn take(&mut self, request: Sealed<A>) -> Kind {
+        if self.unopened.is_empty() && self.opened_in_this_turn < OPENED_IN_A_TURN {
+            return (self.begin(request.came, &request)).unwrap_or(Kind::UseSession);
+        }
+        self.known.insert((request.from, request.call));
+        self.unopened.push_back(request);
+        Kind::Received
+    }
+
+    fn begin(&mut self, now: Duration, sealed: &Sealed<A>) -> Option<Kind> {
+        let from = sealed.from;
         if self.under_way.len() >= MAX_UNDER_WAY {
             return None;
         }
-        let (call, wants_directory, key) = datagram::open_request(&self.secret, sealed)?;
+        self.opened_in_this_turn += 1;
+        let (call, wants_directory, key) = datagram::open_request(&self.secret, &sealed.bytes)?;
         let (id, request) = decode_call(call).ok()?;
         if (request.as_ref()).is_ok_and(|it| !datagram::may_carry(&it.clone().into())) {
             return None;
@@ -154,11 +226,11 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         let exchange = match self.replays.admit(now, sealed_at, key.fingerprint()) {
             Freshness::New => Some(Exchange {
                 from,
-                call: packet.call,
+                call: sealed.call,
                 id,
                 key,
                 wants_directory,
-                request_bytes: datagram::size_in_packets(sealed.len()).0,
+                request_bytes: datagram::size_in_packets(sealed.bytes.len()).0,
                 is_payment,
             }),
             // Its proof is made while the phone opens a session, and nothing sent here depends on it.
@@ -172,7 +244,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         });
         let responder = Responder::new(route, Slot::new(0, 0));
         let answer = exchange.as_ref().map(|_| Kind::Received);
-        self.known.extend(answer.map(|_| (from, packet.call)));
+        self.known.extend(answer.map(|_| (from, sealed.call)));
         self.under_way.insert(responder.caller(), exchange);
         match request {
             Ok(mut request) => {

@@ -3,10 +3,14 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use parking_lot::Mutex;
+
 use crate::datagram::{MAX_AGE, MAX_LEAD};
 
-/// More than one core can open within `MAX_AGE`.
-const MAX_REMEMBERED: usize = 1 << 19;
+/// Enough that doors seldom wait for each other.
+const PARTS: usize = 32;
+/// In each part. Together, more than 32 cores can open within `MAX_AGE`.
+const MAX_REMEMBERED: usize = 1 << 17;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Freshness {
@@ -16,7 +20,22 @@ pub(super) enum Freshness {
     Unknown,
 }
 
-pub(super) struct Replays {
+/// The one record of all a gateway's doors, since a copy from another address comes to another door.
+pub(super) struct SharedReplays([Mutex<Replays>; PARTS]);
+
+impl SharedReplays {
+    /// All times are since the Unix epoch.
+    pub fn new(now: Duration) -> Self {
+        Self(std::array::from_fn(|_| Replays::new(now).into()))
+    }
+
+    pub fn admit(&self, now: Duration, sealed_at: Duration, fingerprint: u64) -> Freshness {
+        let part = &self.0[fingerprint as usize % PARTS];
+        part.lock().admit(now, sealed_at, fingerprint)
+    }
+}
+
+struct Replays {
     /// When each was sealed, and its fingerprint.
     seen: BTreeSet<(Duration, u64)>,
     /// A request that was sealed up to this time may have been answered and forgotten.
@@ -24,8 +43,7 @@ pub(super) struct Replays {
 }
 
 impl Replays {
-    /// All times are since the Unix epoch.
-    pub fn new(now: Duration) -> Self {
+    fn new(now: Duration) -> Self {
         Self {
             seen: BTreeSet::new(),
             // The latest that an earlier process can have taken.
@@ -33,7 +51,7 @@ impl Replays {
         }
     }
 
-    pub fn admit(&mut self, now: Duration, sealed_at: Duration, fingerprint: u64) -> Freshness {
+    fn admit(&mut self, now: Duration, sealed_at: Duration, fingerprint: u64) -> Freshness {
         let oldest = now.saturating_sub(MAX_AGE);
         while let Some(&(first, _)) = self.seen.first()
             && (first < oldest || self.seen.len() >= MAX_REMEMBERED)

@@ -48,6 +48,10 @@ impl Load {
         self.turn_began = now;
     }
 
+    pub fn is_in_turn(&self) -> bool {
+        self.turn_began > self.turn_ended
+    }
+
     /// Returns how long to nap before looking for more work.
     pub fn end_turn(&mut self, now: Instant) -> Duration {
         self.turn_ended = now;
