@@ -7,6 +7,8 @@ use std::time::{Duration, SystemTime};
 pub const PROOF: Duration = Duration::from_millis(200);
 /// The round trip between two servers, which may be in different zones.
 pub const ZONE_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// The round trip between the farthest two regions. No more of a delay is put down to distance.
+pub const REGION_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The longest that a well machine stands still, for its scheduler or its disk.
 pub const HICCUP: Duration = Duration::from_millis(100);
 /// The round trip that 99 phones in 100 beat, and the guess before any is measured.
@@ -41,6 +43,26 @@ pub fn unix_time() -> Duration {
 
 pub fn unix_ms() -> u64 {
     unix_time().as_millis() as u64
+}
+
+/// How far away a peer is, as its shortest round trip. A peer is judged by what it takes beyond that,
+/// so one in another region is not slow.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Distance(Option<Duration>);
+
+impl Distance {
+    pub fn observe(&mut self, round_trip: Duration) {
+        self.0 = Some(round_trip.min(self.0.unwrap_or(REGION_ROUND_TRIP)));
+    }
+
+    /// Zero until one has been observed.
+    pub fn round_trip(self) -> Duration {
+        self.0.unwrap_or_default()
+    }
+
+    pub fn excess(self, round_trip: Duration) -> Duration {
+        round_trip.saturating_sub(self.round_trip())
+    }
 }
 
 /// A smoothed round trip and its variation, as RFC 6298 keeps them.

@@ -143,7 +143,8 @@ impl Feed {
         let is_needed = chain.is_some_and(|chain| !chain.accounts.is_whole());
         if is_needed && self.accounts.is_none() && now >= self.load_at {
             let stream = out.new_stream();
-            let replica = usable[stream as usize % usable.len()];
+            let nearest = replicas.nearest();
+            let replica = nearest[stream as usize % nearest.len()];
             (out.outputs).push_back(Output::LoadAccounts { stream, replica });
             self.accounts = Some(Open { stream, replica });
         }

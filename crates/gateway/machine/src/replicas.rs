@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tally_api::{Answer, ReplyBody};
 use tally_health::Health;
-use tally_timing::HICCUP;
+use tally_timing::{Distance, HICCUP, ZONE_ROUND_TRIP};
 
 use crate::limits::{LONGEST_SAMPLE, LOSS_MEMORY, PROBE_PERIOD, REPLICA_MARGIN, REPLICA_POLICY};
 
@@ -46,6 +46,8 @@ struct Replica {
     /// When the last answer's probe left.
     asked: Instant,
     delay: Duration,
+    /// It stays zero in the gateway's own zone.
+    distance: Distance,
     /// Blocks that it lacked at its last answer, summed while it keeps lacking some.
     lag: u64,
     health: Health<Instant>,
@@ -67,6 +69,10 @@ impl Replica {
         self.delay.max(unanswered.unwrap_or_default())
     }
 
+    fn slowness(&self, now: Instant) -> Duration {
+        self.distance.excess(self.delay_at(now))
+    }
+
     /// By the last probe alone, or by the open one once that has taken longer.
     fn latest_round_trip(&self, now: Instant) -> Duration {
         let unanswered = self.expected.map(|_| now.duration_since(self.sent));
@@ -85,7 +91,7 @@ pub(crate) struct Replicas {
     /// Those to use, best first. Empty only if none serves.
     usable: Vec<usize>,
     in_zone: Vec<usize>,
-    /// The usable ones of this gateway's zone, or all if it has none. In order of index.
+    /// The usable ones of this gateway's zone, or else the closest. In order of index.
     nearest: Vec<usize>,
     /// What spikes add to the mean round trip, while the links to all replicas have them.
     spikes: Duration,
@@ -113,6 +119,7 @@ impl Replicas {
             last: Probed::Unreachable,
             asked: now,
             delay: Duration::ZERO,
+            distance: Distance::default(),
             lag: 0,
             health: Health::default(),
             last_sample: LONGEST_SAMPLE,
@@ -176,16 +183,26 @@ impl Replicas {
         self.all.iter().filter_map(Replica::height).max()
     }
 
-    /// What this gateway and its link add to a payment: a round trip to the nearest replica, and
+    /// What this gateway and its link add to a payment: its least delay to a replica, and
     /// its own lateness and its link's losses each time that the payment passes through it.
     pub fn own_delay(&self) -> Duration {
         let losses = self.spikes * u32::from(self.is_lossy);
         self.least_delay() + PASSES * (self.lateness + losses)
     }
 
+    /// Beyond that replica's distance. Losing the near one leaves a gateway no worse than its wallets'
+    /// way to another region would.
     pub fn least_delay(&self) -> Duration {
-        let delays = self.all.iter().map(|replica| replica.delay);
+        let delays = self.all.iter().map(|it| it.distance.excess(it.delay));
         delays.min().unwrap_or_default()
+    }
+
+    /// About what distance alone adds to storing a batch that goes to `replica`: the way there, and
+    /// from there to a majority, which is taken to be as far as the farthest is from here.
+    pub fn distance_to_log(&self, replica: usize) -> Duration {
+        let reachable = self.all.iter().filter(|it| it.last != Probed::Unreachable);
+        let farthest = reachable.map(|it| it.distance.round_trip()).max();
+        self.all[replica].distance.round_trip() + farthest.unwrap_or_default()
     }
 
     /// A round trip, as this gateway lives it.
@@ -239,6 +256,9 @@ impl Replicas {
             (Probed::Unreachable, _) => sample,
             _ => (replica.delay * 3 + sample) / 4,
         };
+        if probed != Probed::Unreachable && !self.in_zone.contains(&index) {
+            replica.distance.observe(sample);
+        }
         let rise = sample.saturating_sub(std::mem::replace(&mut replica.last_sample, sample));
         let is_spike = rise >= HICCUP && probed != Probed::Unreachable;
         replica.last_spike = replica.last_spike.max(is_spike.then_some(now));
@@ -261,10 +281,10 @@ impl Replicas {
         let any_current = self.all.iter().any(Replica::is_current);
         let counts = |it: &Replica| it.is_current() || (!any_current && it.height().is_some());
         let delays = self.all.iter().filter(|it| counts(it));
-        let best = delays.map(|it| it.delay_at(now)).min().unwrap_or_default();
+        let best = delays.map(|it| it.slowness(now)).min().unwrap_or_default();
         self.usable.clear();
         for (index, replica) in self.all.iter_mut().enumerate() {
-            if counts(replica) && replica.delay_at(now) <= REPLICA_MARGIN.limit(best) {
+            if counts(replica) && replica.slowness(now) <= REPLICA_MARGIN.limit(best) {
                 self.usable.push(index);
             } else {
                 replica.health.fail(now, &REPLICA_POLICY);
@@ -279,6 +299,9 @@ impl Replicas {
             self.nearest.retain(|it| self.in_zone.contains(it));
         }
         self.usable.sort_by_key(|index| self.all[*index].delay);
+        let distance = |index: &usize| self.all[*index].distance.round_trip();
+        let closest = self.nearest.iter().map(distance).min().unwrap_or_default();
+        (self.nearest).retain(|it| distance(it) <= closest + ZONE_ROUND_TRIP);
         let mut reachable = self.all.iter().filter(|it| it.last != Probed::Unreachable);
         self.is_lossy = reachable.all(|it| it.last_spike.is_some_and(|at| now < at + LOSS_MEMORY));
     }

@@ -2,14 +2,15 @@
 //!
 //! Every dispatcher is pinged in the same round, behind the jobs on its link, so a ping shows both
 //! delay and a lack of throughput. It is late only beside another dispatcher's ping of that round:
-//! when all are slow, or the gateway itself stood still, nobody is left.
+//! when all are slow, or the gateway itself stood still, nobody is left. The usual distance to another
+//! zone does not count.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tally_health::{Health, Margin, Policy, Silence};
 use tally_protocol::LIFETIME_BLOCKS;
-use tally_timing::{HICCUP, READING_LIFE, RETRY_PAUSE, ZONE_ROUND_TRIP};
+use tally_timing::{Distance, HICCUP, READING_LIFE, RETRY_PAUSE, ZONE_ROUND_TRIP};
 
 use crate::Time;
 use crate::strain::Strain;
@@ -80,6 +81,7 @@ struct Round {
     number: u64,
     sent: Time,
     bytes_before: u64,
+    /// Beyond the dispatcher's distance.
     took: Option<Duration>,
 }
 
@@ -88,6 +90,7 @@ pub(crate) struct Dispatcher {
     pub status: Option<Status>,
     /// It is in the gateway's zone.
     pub is_near: bool,
+    distance: Distance,
     is_connected: bool,
     phase: Phase,
     health: Health<Time>,
@@ -165,7 +168,7 @@ impl Dispatcher {
     fn delay(&self) -> Duration {
         let unanswered = self.rounds.iter().rev().take_while(|it| it.took.is_none());
         let waited = TICK * (unanswered.count() as u32).saturating_sub(1);
-        waited.max(self.last_took)
+        self.distance.excess(waited).max(self.last_took)
     }
 
     fn take_into_use(&mut self, now: Time) {
@@ -276,6 +279,7 @@ impl Dispatchers {
         let new = || Dispatcher {
             status: None,
             is_near,
+            distance: Distance::default(),
             is_connected: true,
             phase: Phase::InUse { since: now },
             health: Health::default(),
@@ -311,7 +315,14 @@ impl Dispatchers {
             // A job crosses the link to a prover as well.
             let onward = Duration::from_micros(status.prover_delay_us);
             it.last_took = match it.rounds.iter_mut().rev().find(|it| it.number == number) {
-                Some(round) => *round.took.insert(now - round.sent + onward),
+                Some(round) => {
+                    if !it.is_near {
+                        it.distance.observe(now - round.sent);
+                    }
+                    *round
+                        .took
+                        .insert(it.distance.excess(now - round.sent) + onward)
+                }
                 None => {
                     let age = self.round.saturating_sub(number).try_into();
                     TICK * age.unwrap_or(u32::MAX) + onward
@@ -400,7 +411,7 @@ impl Dispatchers {
         let others =
             peers.filter_map(|it| Some(it.took_under_load(round.number)?.max(it.often_takes())));
         let others = others.chain(standard.map(|(best, _)| best));
-        let took = round.took.unwrap_or(now - round.sent);
+        let took = round.took.unwrap_or(own.distance.excess(now - round.sent));
         let is_late =
             lags || MARGIN.is_exceeded(took.saturating_sub(self.grace(now, index)), others);
         (is_late || round.took.is_some()).then_some((round.number, is_late))
@@ -464,6 +475,26 @@ mod tests {
             }
             both.judge(now, true).contains(&(0, Fault::Slow))
         })
+    }
+
+    #[test]
+    fn one_in_another_region_is_left_only_once_it_takes_longer_than_is_usual_for_it() {
+        let mut both = Dispatchers::default();
+        (0..2).for_each(|index| both.handle_connected(Time::ZERO, index, index == 0));
+        let left_at = (0..200).find(|tick| {
+            let now = TICK * *tick;
+            let status = Status {
+                round: Some(both.start_round(now)),
+                height: Some(0),
+                slots: 100,
+                ..Status::default()
+            };
+            let far = Duration::from_millis(if *tick < 100 { 60 } else { 120 });
+            both.handle_status(now, 0, status);
+            both.handle_status(now + far, 1, status);
+            both.judge(now + TICK, true).contains(&(1, Fault::Slow))
+        });
+        assert!(left_at.is_some_and(|tick| (100..110).contains(&tick)));
     }
 
     #[test]

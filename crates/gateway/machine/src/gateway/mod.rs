@@ -151,7 +151,9 @@ impl<C: Caller> Gateway<C> {
 
     pub fn handle_grant(&mut self, now: Instant, stream: StreamId, grant: &pb::Grant) {
         if self.offers.granted(now, stream, grant, &self.replicas) {
-            (self.jobs.admission).stored_all_but(now, self.offers.unstored());
+            let distance = (self.offers.target())
+                .map_or(Duration::ZERO, |it| self.replicas.distance_to_log(it));
+            (self.jobs.admission).stored_all_but(now, self.offers.unstored(), distance);
             let others = grant
                 .others_delay_ms
                 .map(|ms| Duration::from_millis(ms.into()));

@@ -61,7 +61,7 @@ pub(crate) struct Admission {
     proved_share: f64,
     /// How much longer a round trip to the provers takes than one to a replica.
     pub pool_delay: Duration,
-    /// How long the newest stored batch took to be stored.
+    /// How long the newest stored batch took to be stored, beyond the replicas' distances.
     log_delay: Duration,
     /// The part of those two that has been shown to be no queue.
     distance: Duration,
@@ -135,12 +135,12 @@ impl Admission {
         self.open.least_jobs = self.open.least_jobs.min(waiting);
     }
 
-    /// All but the newest `batches` have been stored.
-    pub fn stored_all_but(&mut self, now: Instant, batches: usize) {
+    /// All but the newest `batches` have been stored, over a way of that `distance`.
+    pub fn stored_all_but(&mut self, now: Instant, batches: usize, distance: Duration) {
         for (made, jobs) in self.unstored.drain(..self.unstored.len() - batches) {
             self.unstored_jobs -= jobs;
             self.open.stored += jobs;
-            self.log_delay = now - made;
+            self.log_delay = (now - made).saturating_sub(distance);
         }
     }
 

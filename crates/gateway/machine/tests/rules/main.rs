@@ -13,6 +13,7 @@ mod payments;
 mod payrolls;
 mod quotes;
 mod reads;
+mod regions;
 mod rivals;
 mod setbacks;
 mod standby;

@@ -5,7 +5,7 @@ use tally_gateway_machine::Client;
 use crate::world::{GOOD_WITNESS, MS, Phone, World};
 
 /// From one back end, for `ms`. Returns the calls, and how many transactions reached the log.
-fn offer(world: &mut World, per_ms: u32, ms: u64) -> (Vec<Phone>, usize) {
+pub fn offer(world: &mut World, per_ms: u32, ms: u64) -> (Vec<Phone>, usize) {
     let (mut phones, logged) = (Vec::new(), world.ledger.logged);
     for _ in 0..ms / 5 {
         let first = world.clock_ms() as u32 * 100;
@@ -15,7 +15,7 @@ fn offer(world: &mut World, per_ms: u32, ms: u64) -> (Vec<Phone>, usize) {
     (phones, world.ledger.logged - logged)
 }
 
-fn refused(phones: &[Phone]) -> usize {
+pub fn refused(phones: &[Phone]) -> usize {
     let refusals = phones
         .iter()
         .filter(|it| !it.waits())

@@ -124,6 +124,8 @@ pub struct World {
     pub credit_per_block: u64,
     /// How long each byte of a batch occupies the way into the log.
     pub log_time: Duration,
+    /// The leader's round trip to a majority.
+    pub quorum_time: Duration,
     log_free: Instant,
     pub others_delay_ms: Option<u32>,
     /// Each block has a transaction of another gateway's.
@@ -170,6 +172,7 @@ impl World {
             stores_nothing: false,
             credit_per_block: 2 << 20,
             log_time: Duration::ZERO,
+            quorum_time: Duration::ZERO,
             log_free: now,
             others_delay_ms: Some(1),
             others_are_busy: false,

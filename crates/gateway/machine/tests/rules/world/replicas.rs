@@ -183,7 +183,7 @@ impl World {
             offers.received += entry.len() as u64;
             let stream = offers.stream;
             self.log_free = self.log_free.max(self.now) + self.log_time * entry.len() as u32;
-            match self.log_free - self.now {
+            match self.log_free - self.now + self.quorum_time {
                 Duration::ZERO => self.store(stream, entry),
                 wait => self.after(wait, move |it| {
                     it.store(stream, entry);
