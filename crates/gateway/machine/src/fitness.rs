@@ -13,8 +13,8 @@ use tally_timing::STALL;
 
 use crate::{
     limits::{
-        BLOCKS_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_BLOCK, LONGEST_PROBATION,
-        PEER_FAR_AHEAD, PROVERS_COME_WITHIN, SILENCE, TICK,
+        BLOCKS_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_BLOCK, LONGEST_COMMIT,
+        LONGEST_PROBATION, PEER_FAR_AHEAD, PROVERS_COME_WITHIN, SENDING_AWAY_STEP, SILENCE, TICK,
     },
     peers::Standing,
 };
@@ -85,6 +85,7 @@ pub(crate) struct Signs {
     pub peers_height: Option<u64>,
     pub delay: Duration,
     pub stuck_since: Option<Instant>,
+    pub log_answers: bool,
     pub fruitless_since: Option<Instant>,
 }
 
@@ -92,6 +93,7 @@ pub(crate) struct Signs {
 pub(crate) struct Fitness {
     #[default(Some(Unfit::Starting))]
     unfit: Option<Unfit>,
+    unfit_since: Option<Instant>,
     draining_since: Option<Instant>,
     health: Health<Instant>,
     /// The best other gateway's delay, and when it was heard.
@@ -113,6 +115,14 @@ pub(crate) struct Fitness {
 impl Fitness {
     pub fn unfit(&self) -> Option<Unfit> {
         self.unfit
+    }
+
+    /// Why to send away a caller with this random `draw`. Those with the lowest go first.
+    pub fn sends_away(&self, now: Instant, draw: u8) -> Option<Unfit> {
+        let steps = (now - self.unfit_since.unwrap_or(now)).div_duration_f32(SENDING_AWAY_STEP);
+        let last_to_go = u8::MAX >> 3u32.saturating_sub(steps as u32);
+        self.unfit
+            .filter(|it| *it != Unfit::Slow || draw <= last_to_go)
     }
 
     /// As other gateways are told it.
@@ -231,8 +241,15 @@ impl Fitness {
             let peer_is_ahead = signs.peers_height > Some(height + PEER_FAR_AHEAD);
             now > overdue && (reaches_nobody || pool_is_ahead || peer_is_ahead)
         });
-        let is_passed_over =
-            (self.passed_over).is_some_and(|[first, last]| last >= first + SILENCE);
+        // A log that works off a backlog stores each gateway's part in turn.
+        let patience = if signs.log_answers {
+            LONGEST_COMMIT
+        } else {
+            SILENCE
+        };
+        let is_passed_over = self.passed_over.is_some_and(|[first, last]| {
+            last >= first + patience || self.unfit == Some(Unfit::NotStoring)
+        });
         let reasons = [
             (self.draining_since.is_some(), Unfit::Draining),
             (signs.tip.is_none(), Unfit::Starting),
@@ -248,6 +265,9 @@ impl Fitness {
             self.failing_since = None;
         }
         let before = std::mem::replace(&mut self.unfit, unfit);
+        if unfit != before {
+            self.unfit_since = unfit.map(|_| now);
+        }
         unfit.filter(|_| unfit != before)
     }
 

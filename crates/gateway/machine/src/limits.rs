@@ -234,6 +234,9 @@ pub const GATEWAY_POLICY: Policy = Policy {
     first_rest: PROBATION,
     longest_rest: LONGEST_PROBATION,
 };
+/// A slow gateway sends away an eighth of the accounts at first, and twice as many after each of these.
+/// That is time for the others to say that they are full, which ends it.
+pub const SENDING_AWAY_STEP: Duration = part(TICK, 3, 1);
 /// Listeners that a slow gateway sends away in one tick. Each costs another gateway a handshake, and
 /// all at once they would make that one slow too. The rest still hear of their notes meanwhile.
 pub const LISTENERS_MOVED: usize = 32;

@@ -77,6 +77,11 @@ impl Offers {
         self.stuck_since
     }
 
+    /// The log answers, even if it is slow to store.
+    pub fn is_answered(&self, now: Instant) -> bool {
+        (self.stream.as_ref()).is_some_and(|it| it.credit_bytes > 0 && now < it.heard + ROUTE_STALL)
+    }
+
     pub fn next_opening(&self) -> Option<Instant> {
         self.stream.is_none().then_some(self.open_at)
     }

@@ -113,8 +113,9 @@ impl<C: Caller> Gateway<C> {
             Call::Submit { reference, .. } => (true, Some(reference.height)),
             _ => (false, None),
         };
-        if let Some(unfit) =
-            (self.fitness.unfit()).filter(|it| is_transaction || it.affects_reads())
+        let draw = call.intent.as_ref().map_or(u8::MAX, |it| it.slot.0[0]);
+        if let Some(unfit) = (self.fitness.sends_away(self.out.now, draw))
+            .filter(|it| is_transaction || it.affects_reads())
         {
             return Some(unfit.refusal());
         }

@@ -151,9 +151,9 @@ impl<C: Caller> Gateway<C> {
         }
     }
 
-    /// A gateway that is unfit makes no job, and its callers should hear that at once.
+    /// A gateway that sends everyone away makes no job, and its callers should hear that at once.
     fn has_room_for_job(&self) -> bool {
-        self.jobs.has_room() || self.fitness.unfit().is_some()
+        self.jobs.has_room() || self.fitness.sends_away(self.out.now, u8::MAX).is_some()
     }
 
     fn take_turn(&mut self, lane: Lane, arrival: Arrival<C>) {

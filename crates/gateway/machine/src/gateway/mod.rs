@@ -275,8 +275,8 @@ impl<C: Caller> Gateway<C> {
     }
 
     fn end_waiting_reads(&mut self, now: Instant) {
-        let unfit =
-            (self.fitness.unfit()).filter(|it| it.affects_reads() && *it != Unfit::Draining);
+        let unfit = (self.fitness.sends_away(now, u8::MAX))
+            .filter(|it| it.affects_reads() && *it != Unfit::Draining);
         let may_be_cut_off = self.replicas.usable().is_empty() && !self.jobs.peers.are_all_heard();
         let too_old = |cause| Refusal::new(cause, "no replica has answered in time");
         let (age, refusal) = match unfit {
@@ -404,6 +404,7 @@ impl<C: Caller> Gateway<C> {
             peers_height: peers.highest(),
             delay: self.replicas.own_delay(),
             stuck_since: self.offers.stuck_since(),
+            log_answers: self.offers.is_answered(self.out.now),
             fruitless_since: self.jobs.fruitless_since,
         }
     }
@@ -413,7 +414,8 @@ impl<C: Caller> Gateway<C> {
         let Some(unfit) = self.fitness.judge(self.out.now, &self.signs()) else {
             return;
         };
-        if unfit != Unfit::Draining {
+        // These two still finish their jobs, which another gateway would only prove again.
+        if !matches!(unfit, Unfit::Draining | Unfit::Slow) {
             self.jobs.send_away(&mut self.out, &unfit.refusal(), false);
         }
         if unfit.affects_reads() && unfit != Unfit::Slow {

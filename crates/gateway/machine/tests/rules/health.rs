@@ -131,6 +131,52 @@ fn a_gateway_on_a_slow_link_sends_its_wallets_away_until_it_is_well() {
 }
 
 #[test]
+fn a_slow_gateway_finishes_its_jobs_and_sends_away_a_growing_share_while_others_have_room() {
+    let (mut world, mut accounts) = (World::new(), 1..);
+    let mut sent_away = |world: &mut World| {
+        let phones = Vec::from_iter(
+            accounts
+                .by_ref()
+                .take(400)
+                .map(|it| world.prove(&world.first(it))),
+        );
+        world.run(300);
+        phones
+            .iter()
+            .filter(|it| !it.waits() && it.reply().is_err())
+            .count()
+    };
+    delay_all(&mut world, 200);
+    world.run(600);
+    let mut last = None;
+    while world.figures().unfit.is_none() {
+        let intent = world.first(1_000_000 + world.clock_ms() as u32);
+        last = Some((world.prove(&intent), intent));
+        world.run(10);
+    }
+    let shares = [(); 4].map(|()| sent_away(&mut world));
+    assert!(
+        shares[0] < 80 && shares.is_sorted() && shares[3] == 400,
+        "{shares:?}"
+    );
+    let (phone, intent) = last.unwrap();
+    world.receipt(&phone, &intent);
+    world.others_delay_ms = None;
+    world.run(500);
+    assert_eq!(sent_away(&mut world), 0);
+}
+
+#[test]
+fn a_log_that_answers_and_is_slow_to_store_is_no_reason_to_send_wallets_away() {
+    let mut world = World::new();
+    (world.quorum_time, world.others_are_busy) = (Duration::from_millis(1800), true);
+    let intent = world.first(1);
+    let phone = world.submit(&intent);
+    assert_eq!(changes_of_mind(&mut world, 2500, |_| {}), 0);
+    world.receipt(&phone, &intent);
+}
+
+#[test]
 fn a_slow_gateway_sends_its_listeners_away_a_few_at_a_time() {
     let mut world = World::new();
     let mailbox = Call::Notes {
