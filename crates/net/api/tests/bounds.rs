@@ -271,6 +271,34 @@ fn kinds(packets: &[Vec<u8>]) -> Vec<Kind> {
 }
 
 #[test]
+fn a_burst_is_acknowledged_unopened_and_what_a_full_door_cannot_open_in_time_is_dropped() {
+    let (mut it, now) = (Datagrams::new(), datagram::unix_time());
+    for call in 0..100 {
+        let sealed = DatagramCall {
+            sealed_at: now,
+            ..tip().into()
+        };
+        let sealed = datagram::seal_request(&it.key, sealed, 1).unwrap().0;
+        (datagram::split(Kind::Request, call, 0, &sealed))
+            .for_each(|packet| it.server.handle_packet(now, 0, &packet));
+    }
+    assert_eq!(kinds(&it.take()), [Kind::Received; 100]);
+    for (after_ms, some_still_wait) in [(0, true), (100, true), (400, false)] {
+        let later = now + Duration::from_millis(after_ms);
+        assert_eq!(it.server.open_waiting(later), some_still_wait);
+        it.server.hand_over();
+    }
+    it.holder.answer_all(0);
+    let packets = it.take();
+    assert_eq!(kinds(&packets), [Kind::Reply; 32]);
+    assert!(
+        packets
+            .iter()
+            .all(|it| Packet::decode(it).unwrap().call < 32)
+    );
+}
+
+#[test]
 fn an_address_is_never_sent_over_three_times_what_it_sent() {
     let mut it = Datagrams::new();
     for call in [tip(), CallBody::Prove(Default::default())] {

@@ -67,8 +67,7 @@ pub fn doors() -> io::Result<Vec<Handle>> {
         return Ok(vec![Handle::current()]);
     };
     let (mut doors, cores) = (threads.doors.lock(), thread::available_parallelism()?);
-    let count = std::env::var("DOORS").map_or((cores.get() / 2).max(1), |it| it.parse().unwrap());
-    while doors.len() < count {
+    while doors.len() < (cores.get() / 2).max(1) {
         let door = TurnTaker::start("door", threads.turn)?;
         let load = door.load.clone();
         door.runtime.spawn(async move {
