@@ -225,6 +225,8 @@ impl Fitness {
             self.health.fail(now, &GATEWAY_POLICY);
         }
         self.forget_if_stored(signs.stuck_since);
+        // Nobody stores anything between the last block before an outage and the first after it.
+        (self.passed_over).take_if(|_| signs.tip.is_some_and(|(_, overdue)| now > overdue));
         let is_cut_off = signs.tip.is_some_and(|(height, overdue)| {
             let is_alone =
                 (self.pool.height.is_none() && !signs.hears_all_peers) || signs.lost_its_peers;

@@ -39,6 +39,21 @@ fn whoever_waits_for_an_outcome_stays_through_an_outage_of_any_length() {
 }
 
 #[test]
+fn the_blocks_on_both_sides_of_an_outage_do_not_show_that_only_others_can_store() {
+    let mut world = World::new();
+    (world.others_are_busy, world.stores_nothing) = (true, true);
+    let intent = world.first(1);
+    let payer = world.submit(&intent);
+    for (makes_blocks, ms) in [(true, 200), (false, 10_000), (true, 300)] {
+        world.makes_blocks = makes_blocks;
+        world.run(ms);
+    }
+    world.change_leader(1);
+    world.run(500);
+    world.receipt(&payer, &intent);
+}
+
+#[test]
 fn late_in_an_outage_a_payment_is_told_within_a_second_that_it_is_queued() {
     let mut network = calm_network();
     (network.worlds.iter_mut()).for_each(|it| keep_replicas_up(it, 0));
