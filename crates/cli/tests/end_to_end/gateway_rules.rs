@@ -303,6 +303,10 @@ async fn a_gateway_on_a_slow_link_sends_wallets_away_only_while_there_is_another
         network.gateway(0),
         chain(&network, &mut network.account(), 1).await.remove(0),
     );
+    eventually("readers, who are the last, are sent away", async || {
+        gateway.call(Call::TIP.at_least(0)).await.err()
+    })
+    .await;
     let refusal = gateway
         .call(network.prove(&payment).at_least(0))
         .await

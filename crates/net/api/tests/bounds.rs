@@ -279,8 +279,13 @@ fn a_burst_is_acknowledged_unopened_and_what_a_full_door_cannot_open_in_time_is_
             ..tip().into()
         };
         let sealed = datagram::seal_request(&it.key, sealed, 1).unwrap().0;
-        (datagram::split(Kind::Request, call, 0, &sealed))
-            .for_each(|packet| it.server.handle_packet(now, 0, &packet));
+        (datagram::split(
+            Kind::Request,
+            call,
+            (call as u16 % 2) * datagram::OBEYS_WAIT,
+            &sealed,
+        ))
+        .for_each(|packet| it.server.handle_packet(now, 0, &packet));
     }
     assert_eq!(kinds(&it.take()), [Kind::Received; 100]);
     for (after_ms, some_still_wait) in [(0, true), (100, true), (400, false)] {
@@ -289,7 +294,9 @@ fn a_burst_is_acknowledged_unopened_and_what_a_full_door_cannot_open_in_time_is_
         it.server.hand_over();
     }
     it.holder.answer_all(0);
-    let packets = it.take();
+    let mut waits = it.take();
+    let packets = waits.split_off(34);
+    assert_eq!(kinds(&waits), [Kind::Wait; 34]);
     assert_eq!(kinds(&packets), [Kind::Reply; 32]);
     assert!(
         packets

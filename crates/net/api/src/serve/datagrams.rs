@@ -21,8 +21,8 @@ use super::{
 use crate::{
     Call, ReplyBody, Request,
     datagram::{
-        self, AMPLIFICATION, Kind, MAX_REQUEST_PACKETS, PACKET_BYTES, PROBE_PART, Packet, Parts,
-        ReplyKey,
+        self, AMPLIFICATION, Kind, MAX_REQUEST_PACKETS, MAX_WAIT, PACKET_BYTES, PROBE_PART, Packet,
+        Parts, ReplyKey,
     },
     frames::decode_call,
     pb,
@@ -75,6 +75,19 @@ struct Sealed<A> {
     copy: u16,
     bytes: Vec<u8>,
     came: Duration,
+}
+
+impl<A> Sealed<A> {
+    fn as_packet(&self) -> Packet<'_> {
+        Packet {
+            kind: Kind::Request,
+            call: self.call,
+            copy: self.copy,
+            index: 0,
+            count: 1,
+            part: &self.bytes,
+        }
+    }
 }
 
 struct Exchange<A> {
@@ -158,7 +171,10 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             }
             let request = self.unopened.pop_front().expect("it was just read");
             self.known.remove(&(request.from, request.call));
-            if !is_dropped && self.begin(now, &request).is_none() {
+            if is_dropped {
+                let wait = request.as_packet().wait(self.handler.condition(), MAX_WAIT);
+                self.outgoing.extend(wait.map(|it| (request.from, it)));
+            } else if self.begin(now, &request).is_none() {
                 let signal = Packet::signal(Kind::UseSession, request.call, request.copy, 1, &[]);
                 self.outgoing.push((request.from, signal));
             }
