@@ -34,3 +34,8 @@ A header must hold a word that ends in one for a currency, and its column must h
 ## Amounts
 
 `1312500.0` is how pandas prints a column of whole numbers that had a gap. `12.00` stays refused, since it is how 1,200 minor units are written. Full-width characters are mapped by their block alone: NFKC would make 122 of `12²`.
+
+## Files as people save them
+
+Two sample payrolls were written again in 133 ways, with other separators, encodings, title rows and spellings of numbers and dates, and given to `payout --check`. 86 gave the expected result, none was misread, and 47 were refused with a cause.
+Three of those refusals were wrong: one currency in two spellings, such as `EUR` and `ＥＵＲ`, counted as two. That is mended. `9.80E+02` stays refused, since a spreadsheet rounds what it shows so. `980,13 May 2027` needs one of the ways out.

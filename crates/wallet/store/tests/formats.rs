@@ -446,6 +446,7 @@ fn a_payroll_in_two_currencies_is_refused() {
         ("unit", "EUR", "JPY", true),
         ("in", "€", "$", true),
         ("currency", "EUR", "eur", false),
+        ("currency", "ＥＵＲ", "Eur.", false),
         ("currency", "EUR", "", true),
         ("currency", "", "USD", true),
         ("currency", "", "", false),

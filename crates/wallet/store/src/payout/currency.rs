@@ -1,5 +1,7 @@
 //! Finds a payroll that is in more than one currency. The ledger has one, and converts nothing.
 
+use unicode_normalization::UnicodeNormalization;
+
 use super::cells::Cells;
 
 /// How a word ends that names the currency, in the languages that spreadsheets most often come in.
@@ -46,7 +48,7 @@ pub(super) fn find_second_currency(header: &Cells, rows: &[Cells]) -> Option<(us
         // Where only the foreign rows are marked, an empty cell is a currency too.
         let mut cells = cells.filter(|(_, cell)| is_of_currencies || is_currency(cell));
         let (first_row, first) = cells.next()?;
-        let (row, other) = cells.find(|(_, cell)| !cell.eq_ignore_ascii_case(first))?;
+        let (row, other) = cells.find(|(_, cell)| *cell != first && spelling(cell).ne(spelling(first)))?;
         let [first, other] = [first, other].map(|cell| match cell {
             "" => "a currency that it does not name".to_owned(),
             named => format!("{named:?}"),
@@ -57,6 +59,13 @@ pub(super) fn find_second_currency(header: &Cells, rows: &[Cells]) -> Option<(us
         );
         Some((row, why))
     })
+}
+
+/// What `EUR`, `eur.` and `ＥＵＲ` have in common.
+fn spelling(cell: &str) -> impl Iterator<Item = char> {
+    cell.nfkc()
+        .filter(|it| *it != '.')
+        .flat_map(char::to_lowercase)
 }
 
 fn names_currency(header: &str) -> bool {
