@@ -52,18 +52,32 @@ async fn ask_page(address: &str, request: &str, host: &str) -> String {
 }
 
 #[tokio::test]
-async fn the_page_finds_an_old_payment_by_whatever_its_receipt_prints() {
+async fn the_page_finds_an_old_claim_and_an_old_payment_by_whatever_its_receipt_prints() {
     let network = Network::start_with(|_, spec| spec.block_interval_ms = 50).await;
     let (mut payer, payee) = (network.account(), network.account());
     let paid = network.pay(&mut payer, &payee, 5).await;
     network.pay(&mut payer, &payee, 6).await;
+    let claim = payee.sign(network.consuming(&payee, &[&paid]).await);
+    let claimed_at = network.commit(&claim).await.height();
     let (_page, address) = serve_page(&network).await;
     let (payment, id, height) = (
         paid.note.commitment(),
         paid.intent.id(),
         paid.receipt.height(),
     );
-    network.wait_for_height(height + 520).await;
+    network.wait_for_height(claimed_at + 520).await;
+    let find =
+        async |id| ask_page(&address, &format!("GET /api/look-up?q={id}"), "localhost").await;
+    let answer = find(claim.intent.id().to_string()).await;
+    assert!(
+        answer.contains(&format!(r#"["committed in block","{claimed_at}"]"#)),
+        "{answer}"
+    );
+    assert!(
+        find("7".repeat(64))
+            .await
+            .contains("not found by a search of blocks 0 to")
+    );
     for query in [
         format!("{payment}"),
         format!("{id}"),

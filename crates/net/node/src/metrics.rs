@@ -16,9 +16,11 @@ use prometheus_client::{
 };
 
 /// Upper bounds in seconds, finest around the one second that a payment may take.
-const SECONDS_BUCKETS: [f64; 22] = [
-    0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.6, 0.8, 1.0, 1.5,
-    2.0, 5.0, 15.0, 60.0, 300.0,
+/// From 0.3 s to two minutes each is at most a third above the last, which bounds a quantile's error.
+const SECONDS_BUCKETS: [f64; 40] = [
+    0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.6, 0.8, 1.0,
+    1.25, 1.5, 2.0, 2.5, 3.0, 4.0, 5.0, 6.0, 8.0, 10.0, 12.5, 15.0, 20.0, 25.0, 30.0, 40.0, 50.0,
+    60.0, 80.0, 100.0, 125.0, 150.0, 200.0, 300.0,
 ];
 
 struct Metrics {

@@ -194,7 +194,7 @@ mod tests {
         let waits = tally_node::metrics::histogram("receipt_seconds", "");
         let before = tally_node::metrics::render();
         (0..98).for_each(|_| waits.observe(0.45));
-        (0..2).for_each(|_| waits.observe(1.2));
+        (0..2).for_each(|_| waits.observe(16.0));
         Stage::Proof.observe(Duration::from_millis(200));
         let gateway = Peer::gateway(0);
         let sample = last_sample(&[
@@ -202,7 +202,7 @@ mod tests {
             &[(gateway, &tally_node::metrics::render())],
         ]);
         assert_eq!(sample.p50_ms.map(f64::round), Some(451.0));
-        assert_eq!(sample.p99_ms.map(f64::round), Some(1250.0));
+        assert_eq!(sample.p99_ms.map(f64::round), Some(17_500.0));
         assert_eq!(sample.stage_ms, [None, None, Some(200.0), None, None]);
     }
 }

@@ -3,20 +3,18 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
-use tally_api::{Call, NotesPage};
+use futures::future::try_join_all;
 use tally_client::CheckedReader;
 use tally_protocol::{Hash, Intent};
 
 use crate::views;
 
 const TRANSACTIONS_SHOWN: usize = 100;
-/// The ledger keeps no index of ids. A bare one is sought in this many of the newest blocks, and
-/// then in the older ones that hold notes, until one of the two limits below is reached.
-const RECENT_BLOCKS: u64 = 480;
+/// The ledger keeps no index of ids. A bare one is sought from the newest block back, until one of
+/// these two limits is reached.
 const SEARCHED_TRANSACTIONS: usize = 200_000;
 const SEARCH_TIME: Duration = Duration::from_secs(15);
-const HEADERS_AT_ONCE: usize = 32;
+const HEADERS_AT_ONCE: u64 = 8;
 
 type Rows = Vec<(String, String)>;
 
@@ -67,36 +65,38 @@ async fn in_block(reader: &CheckedReader, id: Hash, height: u64) -> Result<(Opti
     Ok((rows.map(|rows| [place(), rows].concat()), count))
 }
 
+async fn account_root(reader: &CheckedReader, height: u64) -> Result<(u64, Hash)> {
+    Ok((height, reader.header(height).await?.account_root))
+}
+
 async fn anywhere(reader: &CheckedReader, id: Hash) -> Result<Rows> {
     let account = views::account(reader, &id.to_string()).await?;
     if account.exists {
         return views::rows(&account);
     }
     let (tip, began) = (account.proved_at_height, Instant::now());
-    let heights = stream::iter((tip.saturating_sub(RECENT_BLOCKS)..=tip).rev());
-    let mut recent = (heights.map(|it| reader.header(it))).buffered(HEADERS_AT_ONCE);
-    let (mut searched, mut oldest, mut older_notes) = (0, tip, 0);
-    while searched < SEARCHED_TRANSACTIONS && began.elapsed() < SEARCH_TIME {
-        let header = match recent.try_next().await? {
-            Some(header) => header,
-            None if older_notes == 0 => {
-                oldest = 0;
-                break;
-            }
-            None => {
-                let page: NotesPage = reader.ask(Call::NotePaths(vec![older_notes - 1])).await?;
-                let note = page.notes.first().context("the gateway sent no note")?;
-                reader.header(note.path.height).await?
-            }
-        };
-        (oldest, older_notes) = (header.height, header.first_position);
-        if header.transaction_count > 0 {
-            match in_block(reader, id, header.height).await? {
+    // The accounts' root after some blocks, oldest first. Every transaction changes it, so there is none
+    // between two that are equal. All blocks after the last of them have been searched.
+    let root_at = |height| account_root(reader, height);
+    let (mut roots, mut searched) = (try_join_all([0, tip].map(root_at)).await?, 0);
+    while let [.., (low, before), (high, after)] = roots[..]
+        && searched < SEARCHED_TRANSACTIONS
+        && began.elapsed() < SEARCH_TIME
+    {
+        roots.pop();
+        if before != after && high > low + 1 {
+            let step = (high - low).div_ceil(HEADERS_AT_ONCE) as usize;
+            let between = Vec::from_iter((low..high).step_by(step).skip(1).map(root_at));
+            roots.extend(try_join_all(between).await?);
+            roots.push((high, after));
+        } else if before != after {
+            match in_block(reader, id, high).await? {
                 (Some(rows), _) => return Ok(rows),
                 (None, count) => searched += count,
             }
         }
     }
+    let oldest = roots.last().filter(|it| it.0 > 0).map_or(0, |it| it.0 + 1);
     let advice = format!(
         "not found by a search of blocks {oldest} to {tip}. To be sure, give the id, a space and \
          its block's height, or paste all that `tally receipt verify` prints"
