@@ -4,6 +4,7 @@ use std::{
     fmt::Display,
     io::IsTerminal,
     path::{Path, PathBuf},
+    sync::OnceLock,
     time::{Duration, Instant},
 };
 
@@ -12,12 +13,9 @@ use serde::Serialize;
 use serde_json::Value;
 use tally_node::{CertifiedKey, files};
 use tally_timing::RETRY_PAUSE;
-use tally_wallet::{Book, DeviceProver, Error, Event, Key, Loss, OpenWallet, Options};
+use tally_wallet::{Book, DeviceProver, Error, Event, Key, Loss, OpenWallet, Options, Passphrase};
 use tokio::{
-    sync::{
-        OnceCell,
-        broadcast::{Receiver, error::RecvError},
-    },
+    sync::broadcast::{Receiver, error::RecvError},
     time::{sleep, timeout},
 };
 use zeroize::Zeroizing;
@@ -63,7 +61,7 @@ pub struct WalletArgs {
     timeout: u64,
     /// A command may open the wallet several times, and a pipe can be read only once.
     #[arg(skip)]
-    given_passphrase: OnceCell<Option<Zeroizing<String>>>,
+    given_passphrase: OnceLock<Passphrase>,
 }
 
 impl WalletArgs {
@@ -77,9 +75,7 @@ impl WalletArgs {
 
     /// Opens the wallet for `work`, and leaves its file whole and free afterwards.
     pub async fn with<T>(&self, work: impl AsyncFnOnce(&OpenWallet) -> Result<T>) -> Result<T> {
-        let read = || async { self.passphrase() };
-        let passphrase = self.given_passphrase.get_or_try_init(read).await?;
-        let (options, given_at) = (self.options(passphrase.clone())?, Instant::now());
+        let (options, given_at) = (self.options(self.passphrase()?)?, Instant::now());
         let open = self.open(options).await?;
         open.backdate(given_at.elapsed()).await?;
         let result = work(&open).await;
@@ -99,12 +95,19 @@ impl WalletArgs {
         Ok(result?)
     }
 
-    /// Only a server of an earlier release keeps the file from being read.
     pub fn book(&self) -> Result<Book> {
-        if Server::of(&self.path).is_none() {
-            return Ok(Book::open(&self.path)?);
+        match self.unlock(self.given_passphrase.get()) {
+            Err(error) if needs_passphrase(&error) => self.unlock(Some(self.given_passphrase()?)),
+            book => book,
         }
-        match Book::open_within(&self.path, Duration::ZERO) {
+    }
+
+    /// Only a server of an earlier release keeps the file from being read.
+    fn unlock(&self, passphrase: Option<&Passphrase>) -> Result<Book> {
+        if Server::of(&self.path).is_none() {
+            return Ok(Book::unlock(&self.path, passphrase)?);
+        }
+        match Book::unlock_within(&self.path, passphrase, Duration::ZERO) {
             Err(in_use @ Error::InUse(_)) => Err(in_use).context(
                 "an earlier release's `tally wallet serve` has the wallet, so restart it with this program",
             ),
@@ -160,7 +163,7 @@ impl WalletArgs {
         Ok(open)
     }
 
-    pub fn options(&self, passphrase: Option<Zeroizing<String>>) -> Result<Options> {
+    pub fn options(&self, passphrase: Option<Passphrase>) -> Result<Options> {
         let key = self.device_key.as_deref().map(CertifiedKey::read);
         let always = self.on_device;
         Ok(Options {
@@ -173,14 +176,31 @@ impl WalletArgs {
     }
 
     /// The passphrase of the existing wallet, if it has one.
-    pub fn passphrase(&self) -> Result<Option<Zeroizing<String>>> {
-        match &self.passphrase_file {
-            _ if !self.book()?.has_passphrase()? => Ok(None),
-            Some(file) => read_passphrase(file).map(Some),
-            None if std::io::stdin().is_terminal() => ask("Passphrase: ").map(Some),
-            None => Err(Error::NeedsPassphrase).context("give --passphrase-file"),
-        }
+    pub fn passphrase(&self) -> Result<Option<Passphrase>> {
+        let has_one = match self.unlock(None) {
+            Err(error) if needs_passphrase(&error) => true,
+            book => book?.has_passphrase()?,
+        };
+        has_one
+            .then(|| self.given_passphrase().cloned())
+            .transpose()
     }
+
+    fn given_passphrase(&self) -> Result<&Passphrase> {
+        if let Some(given) = self.given_passphrase.get() {
+            return Ok(given);
+        }
+        let given = match &self.passphrase_file {
+            Some(file) => read_passphrase(file)?,
+            None if std::io::stdin().is_terminal() => ask("Passphrase: ")?.as_str().into(),
+            None => return Err(Error::NeedsPassphrase).context("give --passphrase-file"),
+        };
+        Ok(self.given_passphrase.get_or_init(|| given))
+    }
+}
+
+fn needs_passphrase(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::NeedsPassphrase))
 }
 
 async fn close(open: OpenWallet) {
@@ -191,14 +211,14 @@ async fn close(open: OpenWallet) {
 }
 
 /// From `file`, or else typed twice.
-pub fn new_passphrase(file: Option<&Path>) -> Result<Zeroizing<String>> {
+pub fn new_passphrase(file: Option<&Path>) -> Result<Passphrase> {
     if let Some(file) = file {
         return read_passphrase(file);
     }
     let passphrase = ask("New passphrase: ")?;
     ensure!(!passphrase.is_empty(), "the passphrase is empty");
     ensure!(passphrase == ask("Again: ")?, "the two passphrases differ");
-    Ok(passphrase)
+    Ok(passphrase.as_str().into())
 }
 
 pub fn ask(prompt: &str) -> Result<Zeroizing<String>> {
@@ -208,11 +228,11 @@ pub fn ask(prompt: &str) -> Result<Zeroizing<String>> {
     ))
 }
 
-fn read_passphrase(file: &Path) -> Result<Zeroizing<String>> {
+fn read_passphrase(file: &Path) -> Result<Passphrase> {
     let text = Zeroizing::new(files::read_text(file)?);
     let passphrase = text.trim_end_matches(['\r', '\n']);
     ensure!(!passphrase.is_empty(), "{} is empty", file.display());
-    Ok(Zeroizing::new(passphrase.to_owned()))
+    Ok(passphrase.into())
 }
 
 /// Says once that the network has lost blocks, and names what went with them.

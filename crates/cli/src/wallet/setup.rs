@@ -11,7 +11,7 @@ use serde_json::json;
 use tally_api::Call;
 use tally_client::Client;
 use tally_node::{ClientFile, Secret, files};
-use tally_wallet::{Keys, OpenWallet, Seed, Store, Unpublished, new_phrase};
+use tally_wallet::{Book, Keys, OpenWallet, Passphrase, Seed, Store, Unpublished, new_phrase};
 use zeroize::Zeroizing;
 
 use super::{
@@ -36,7 +36,7 @@ ctor::declarative::ctor! {
 pub struct NewArgs {
     #[command(flatten)]
     network: NetworkArg,
-    /// Ask for a passphrase to protect the keys. --passphrase-file does so without asking.
+    /// Ask for a passphrase to encrypt the file. --passphrase-file does so without asking.
     #[arg(long)]
     protect: bool,
     #[command(flatten)]
@@ -57,13 +57,13 @@ pub struct PassphraseArgs {
     /// A file that holds the new passphrase. Without it, a terminal is asked.
     #[arg(long, value_name = "FILE")]
     new_passphrase_file: Option<PathBuf>,
-    /// Keep the keys with no passphrase.
+    /// Keep the file with no passphrase.
     #[arg(long, conflicts_with = "new_passphrase_file")]
     remove: bool,
 }
 
 impl NewArgs {
-    fn passphrase(&self, wallet: &WalletArgs) -> Result<Option<Zeroizing<String>>> {
+    fn passphrase(&self, wallet: &WalletArgs) -> Result<Option<Passphrase>> {
         let file = wallet.passphrase_file.as_deref();
         (self.protect || file.is_some())
             .then(|| new_passphrase(file))
@@ -108,7 +108,7 @@ pub async fn new(wallet: &WalletArgs, args: NewArgs) -> Result<()> {
     };
     let passphrase = args.passphrase(wallet)?;
     let keys = Keys::new(&seed, &network.keyring.network());
-    let file = Unpublished::create(&wallet.path, &network, &keys, as_str(&passphrase))?;
+    let file = Unpublished::create(&wallet.path, &network, &keys, passphrase.as_ref())?;
     let address = keys.address();
     let mut text = format!("Made {}\nAddress: {address}", wallet.path.display());
     if let Some(phrase) = as_str(&phrase) {
@@ -136,10 +136,10 @@ pub async fn restore(wallet: &WalletArgs, args: RestoreArgs) -> Result<()> {
     let options = wallet.options(args.passphrase(wallet)?)?;
     let open = OpenWallet::restore(&wallet.path, &network, &seed, options).await?;
     let balance = open.balance().await;
+    let unused = |book: &Book| book.is_unused()?.then(|| book.address()).transpose();
+    let unused = open.read(unused).await;
     open.close().await;
-    let book = wallet.book()?;
-    if book.is_unused()? {
-        let address = book.address()?;
+    if let Some(address) = unused? {
         eprintln!("This account has never been used. If yours has, check the phrase.\n{address}");
     }
     print_balance(wallet, balance?)
@@ -165,9 +165,9 @@ pub async fn rotate(wallet: &WalletArgs, source: SeedSource) -> Result<()> {
 
 pub fn passphrase(wallet: &WalletArgs, args: PassphraseArgs) -> Result<()> {
     wallet.check_not_served()?;
-    let mut store = Store::open(&wallet.path, as_str(&wallet.passphrase()?))?;
+    let mut store = Store::unlock(&wallet.path, wallet.passphrase()?.as_ref())?;
     let new = (!args.remove).then(|| new_passphrase(args.new_passphrase_file.as_deref()));
-    store.set_passphrase(as_str(&new.transpose()?))?;
+    store.set_passphrase(new.transpose()?.as_ref())?;
     let text = if args.remove {
         "The passphrase is removed."
     } else {
@@ -179,7 +179,7 @@ pub fn passphrase(wallet: &WalletArgs, args: PassphraseArgs) -> Result<()> {
 pub fn network(wallet: &WalletArgs, file: &Path) -> Result<()> {
     let network = ClientFile::read(file)?;
     wallet.check_not_served()?;
-    Store::open(&wallet.path, as_str(&wallet.passphrase()?))?.set_network(&network)?;
+    Store::unlock(&wallet.path, wallet.passphrase()?.as_ref())?.set_network(&network)?;
     let text = format!("Gateways: {}", network.gateways.join(", "));
     wallet.print(&json!({"gateways": network.gateways}), text)
 }

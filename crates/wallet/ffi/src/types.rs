@@ -12,7 +12,7 @@ use crate::{
 
 #[derive(uniffi::Record)]
 pub struct Options {
-    /// Protects the keys in a new file, and opens a protected one.
+    /// Encrypts a new file, and opens an encrypted one.
     #[uniffi(default = None)]
     passphrase: Option<String>,
     /// The text of a device key file, which lets this device prove when the pool would be slower.

@@ -198,7 +198,7 @@ fn a_torn_free_page_is_no_damage() {
     bytes[free..][..PAGE / 2].fill(7);
     fs::write(&path, bytes).unwrap();
     let mut store = Store::open(&path, None).unwrap();
-    store.set_passphrase(Some("sesame")).unwrap();
+    store.set_passphrase(Some(&"sesame".into())).unwrap();
     drop(store);
     assert_eq!(answers(&path, Some("sesame")).unwrap(), expected);
 }

@@ -55,6 +55,16 @@ fn a_wallet_of_version_7_opens_whole_with_and_without_a_passphrase() {
         assert_eq!(saved.orders[0].order.key.as_str(), "gas");
         let requested = book.requested("order-17").unwrap().unwrap();
         assert_eq!(requested.settled_by, Some(requested.payments[0].note));
+
+        let shows_memo = fs::read(&path)
+            .unwrap()
+            .windows(12)
+            .any(|it| it == b"Rent for May");
+        let is_locked = matches!(Book::open(&path), Err(Error::NeedsPassphrase));
+        assert_eq!(
+            [shows_memo, is_locked],
+            [passphrase.is_none(), passphrase.is_some()]
+        );
     }
 }
 
@@ -76,13 +86,13 @@ fn a_wallet_of_version_4_opens_whole_and_gets_its_statement() {
     let requested = book.requested("order-17").unwrap().unwrap();
     assert_eq!(requested.payments[0].amount, 250);
 
-    let statement = || book.statement(None, 0..=u64::MAX, usize::MAX);
+    let statement = |book: &Book| book.statement(None, 0..=u64::MAX, usize::MAX);
     assert!(
-        matches!(statement(), Err(Error::NotRead)),
+        matches!(statement(&book), Err(Error::NotRead)),
         "only the keys show each balance"
     );
-    Store::open(&path, Some("sesame")).unwrap();
-    let balances = Vec::from_iter(statement().unwrap().iter().map(|it| it.balance));
+    let store = Store::open(&path, Some("sesame")).unwrap();
+    let balances = Vec::from_iter(statement(store.book()).unwrap().iter().map(|it| it.balance));
     assert_eq!(balances, [1000, 1250, 1150, 1120, 1150, 1130, 1135, 1134]);
 }
 
@@ -113,7 +123,8 @@ fn a_wallet_of_version_3_opens_whole() {
     to.tag.0[0] ^= 1;
     assert_eq!(paid.check_recipient(&to), Err(ProofError::NotDelivered));
 
-    let saved = Store::open(&path, Some("sesame")).unwrap().load().unwrap();
+    let store = Store::open(&path, Some("sesame")).unwrap();
+    let (book, saved) = (store.book(), store.load().unwrap());
     assert_eq!(saved.keys.address(), book.address().unwrap());
     assert_eq!((saved.orders.len(), saved.notes.len()), (1, 2));
     let statement = book.statement(None, 0..=u64::MAX, usize::MAX).unwrap();
@@ -167,7 +178,8 @@ fn a_file_that_lacks_a_payment_denies_none_before_it_is_unlocked() {
     assert!(matches!(book.history(), Err(Error::NotRead)));
     assert_eq!(book.balance().unwrap().balance, 4100);
 
-    Store::open(&path, Some("sesame")).unwrap();
+    let store = Store::open(&path, Some("sesame")).unwrap();
+    let book = store.book();
     book.payment_proof(&key).unwrap();
     assert_eq!(book.history().unwrap().last().unwrap().amount, 5000);
 }

@@ -112,7 +112,7 @@ fn a_passphrase_leaves_no_trace_of_the_plain_keys() {
     let wallet = wallet(None);
     assert!(wallet.shows_its_secret());
     let mut store = Store::open(&wallet.path, None).unwrap();
-    store.set_passphrase(Some("café")).unwrap();
+    store.set_passphrase(Some(&"café".into())).unwrap();
     store.apply(&[Change::Keys(wallet.keys.clone())]).unwrap();
     assert!(!wallet.shows_its_secret());
     drop(store);

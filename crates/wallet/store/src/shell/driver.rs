@@ -87,7 +87,7 @@ impl Driver {
         handles: Handles,
         inputs: Receiver<Input>,
     ) -> Result<Self, Error> {
-        let mut store = Store::open(path, options.passphrase())?;
+        let mut store = Store::unlock(path, options.passphrase())?;
         if !store.resume_clock(SystemClocks::now()) {
             run_out_of_time(&mut store)?;
         }

@@ -57,7 +57,7 @@ pub(crate) use self::{
     orders::Prepared,
     unnamed::CutOff,
 };
-use crate::{Balance, Book, Error, Event, Incoming, Keys, Seed, Store, store::Unpublished};
+use crate::{Balance, Book, Error, Event, Incoming, Keys, Passphrase, Seed, store::Unpublished};
 pub(crate) use crate::{CheckedHistory, folded, request_of};
 
 /// A subscriber that falls further behind misses events. No outcome depends on them.
@@ -82,10 +82,10 @@ impl OpenWallet {
         path: &Path,
         network: &ClientFile,
         seed: &Seed,
-        passphrase: Option<&str>,
+        passphrase: Option<&Passphrase>,
     ) -> Result<Address, Error> {
         let keys = Keys::new(seed, &network.keyring.network());
-        Store::create(path, network, &keys, passphrase)?;
+        Unpublished::create(path, network, &keys, passphrase)?.publish()?;
         Ok(keys.address())
     }
 
@@ -99,8 +99,9 @@ impl OpenWallet {
         // Only a finished file knows which generation of keys the account is at.
         let keys = Keys::new(seed, &network.keyring.network());
         let mut file = Unpublished::create(path, network, &keys, options.passphrase())?;
+        let lent = file.lend_keys()?;
         let meanwhile = Options {
-            passphrase: Some(file.lend_keys()?),
+            passphrase: Some(lent.clone()),
             ..options.clone()
         };
         let wallet = Self::open(&file.path(), meanwhile).await?;
@@ -108,7 +109,7 @@ impl OpenWallet {
         wallet.close().await;
         synced?;
         // One time in 16, the first half of a phrase is a phrase too, of an empty account.
-        if seed.is_from_short_phrase() && Book::open(&file.path())?.is_unused()? {
+        if seed.is_from_short_phrase() && Book::unlock(&file.path(), Some(&lent))?.is_unused()? {
             let why = "the phrase has fewer than 24 words and its account has never been used: some words are probably missing";
             return Err(Error::Setup(why.to_owned()));
         }
@@ -117,7 +118,7 @@ impl OpenWallet {
     }
 
     pub async fn open(path: &Path, options: Options) -> Result<Self, Error> {
-        let book = Book::open(path)?;
+        let book = Book::unlock(path, options.passphrase())?;
         let (network, learned) = (book.network()?, book.learned()?);
         let first_seen_ms = book.progress()?.seen_clock_ms;
         drop(book);

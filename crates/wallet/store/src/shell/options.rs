@@ -6,13 +6,12 @@ use smart_default::SmartDefault;
 use tally_config::CertifiedKey;
 use tally_proof::{PROOF_TIME, Prover, calibrate};
 use tally_protocol::{AccountId, Genesis, Grant};
-use zeroize::Zeroizing;
 
-use crate::{Error, Proving};
+use crate::{Error, Passphrase, Proving};
 
 #[derive(Clone, SmartDefault)]
 pub struct Options {
-    pub passphrase: Option<Zeroizing<String>>,
+    pub passphrase: Option<Passphrase>,
     pub device: Option<DeviceProver>,
     /// No new attempt at an order starts this long after it was first given.
     #[default(Duration::from_secs(120))]
@@ -35,8 +34,8 @@ pub struct DeviceProver {
 }
 
 impl Options {
-    pub fn passphrase(&self) -> Option<&str> {
-        self.passphrase.as_deref().map(String::as_str)
+    pub fn passphrase(&self) -> Option<&Passphrase> {
+        self.passphrase.as_ref()
     }
 }
 

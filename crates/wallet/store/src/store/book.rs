@@ -1,10 +1,11 @@
-//! Reads a wallet's file. It needs no passphrase and no key, and works while another process pays.
+//! Reads a wallet's file. It works while another process pays.
 
+mod codec;
 pub(super) mod pages;
 
-use std::{cell::Cell, ffi::CStr, fs::File, ops::Range, path::Path, time::Duration};
+use std::{cell::Cell, fs::File, ops::Range, path::Path, sync::Arc, time::Duration};
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Transaction, types::FromSql};
 use tally_client::Learned;
@@ -15,13 +16,16 @@ use tally_config::{
 use tally_kernel::{Address, Note};
 use tally_protocol::Hash;
 
+use self::pages::Layer;
 use super::{
-    APPLICATION_ID, Commit, Fate, StoredOrder, VERSION, counts,
+    APPLICATION_ID, Commit, Fate, StoredOrder, VERSION,
+    cipher::{Cipher, Passphrase},
+    counts,
     forks::AtWork,
     lock::{LONGEST_WAIT, Lock},
     migrate::{OLDEST_VERSION, migrate},
     outbox,
-    rows::{Mark, Memory, StoredTransaction, column, unpack},
+    rows::{Mark, Memory, StoredTransaction, column, pack, unpack},
     vault::Vault,
     write::SAFE_WRITES,
 };
@@ -36,25 +40,46 @@ const RECENT_ORDERS: u32 = 4096;
 pub struct Book {
     pub(super) connection: Connection,
     pub(super) has_checked_history: Cell<bool>,
+    /// After the connection, which it must outlive. `None` is the system's own.
+    pub(super) layer: Option<Arc<Layer>>,
     /// Last, so that it outlives the connection.
     at_work: AtWork,
 }
 
+/// SQLite's name for the file at `path`, with the parameters in `query`.
+pub(super) fn uri(path: &Path, query: &str) -> String {
+    let name = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+    format!("file:{name}?{query}")
+}
+
 impl Book {
+    /// A file with no passphrase.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        Self::open_within(path, LONGEST_WAIT)
+        Self::unlock(path, None)
+    }
+
+    /// A file that has no passphrase ignores the one that is given.
+    pub fn unlock(path: &Path, passphrase: Option<&Passphrase>) -> Result<Self, Error> {
+        Self::unlock_within(path, passphrase, LONGEST_WAIT)
     }
 
     /// A file of an earlier release is first brought up to date. That gives [`Error::InUse`] if another
     /// process keeps it for longer than `patience`.
-    pub fn open_within(path: &Path, patience: Duration) -> Result<Self, Error> {
+    pub fn unlock_within(
+        path: &Path,
+        passphrase: Option<&Passphrase>,
+        patience: Duration,
+    ) -> Result<Self, Error> {
         if !path.is_file() {
             return Err(Error::Missing(path.to_owned()));
         }
-        Self::drop_foreign_journal(path)?;
-        // Only the version says whether the pages have checksums.
-        let plain = Self::connect(path, None)?;
-        let db = &plain.connection;
+        let _at_work = AtWork::begin();
+        let layer = Self::layer_of(path, passphrase)?;
+        // Only the version says whether pages that are not encrypted have checksums.
+        let known = layer.cipher().is_some().then(|| layer.clone());
+        Self::drop_foreign_journal(path, known.clone())?;
+        let found = Self::connect(path, known)?;
+        let db = &found.connection;
         let pragma = |name| db.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
         match pragma("application_id") {
             Ok(APPLICATION_ID) => {}
@@ -63,33 +88,89 @@ impl Book {
             }
             _ => return Err(Error::NotAWallet(path.to_owned())),
         }
-        match plain.version()? {
+        match found.version()? {
             VERSION => {}
-            OLDEST_VERSION..VERSION => migrate(&plain, path, patience)?,
+            OLDEST_VERSION..VERSION if layer.cipher().is_some() => return Err(Error::Damaged),
+            OLDEST_VERSION..VERSION => migrate(&found, path, patience)?,
             other => return Err(Error::UnknownVersion(other)),
         }
-        let book = Self::connect(path, Some(pages::checking()))?;
+        let book = Self::connect(path, Some(layer))?;
         outbox::recover_if_free(&book, path)?;
         Ok(book)
     }
 
+    /// A file that is known to be up to date.
+    pub(super) fn reopen(path: &Path, passphrase: Option<&Passphrase>) -> Result<Self, Error> {
+        let _at_work = AtWork::begin();
+        Self::connect(path, Some(Self::layer_of(path, passphrase)?))
+    }
+
+    fn layer_of(path: &Path, passphrase: Option<&Passphrase>) -> Result<Arc<Layer>, Error> {
+        let header = pages::header(&Self::as_it_stands(path, None)?.connection)?;
+        let cipher = codec::key_id(&header).map(|id| Cipher::named(id, passphrase));
+        Ok(Layer::new(cipher.transpose()?.flatten()))
+    }
+
     /// Through one of the layers of [`pages`], or else the system's own.
-    pub(super) fn connect(path: &Path, layer: Option<&CStr>) -> Result<Self, Error> {
-        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let at_work = AtWork::begin();
-        let connection = match layer {
-            Some(layer) => Connection::open_with_flags_and_vfs(path, flags, layer),
-            None => Connection::open_with_flags(path, flags),
-        }?;
-        connection.busy_timeout(LONGEST_WAIT)?;
-        if layer.is_some() {
-            counts::prepare(&connection)?;
+    pub(super) fn connect(path: &Path, layer: Option<Arc<Layer>>) -> Result<Self, Error> {
+        let book = Self::connect_with(path, "", OpenFlags::SQLITE_OPEN_READ_WRITE, layer)?;
+        book.connection.busy_timeout(LONGEST_WAIT)?;
+        if book.layer.is_some() {
+            counts::prepare(&book.connection)?;
         }
+        if book.cipher().is_some() {
+            book.connection
+                .execute_batch("PRAGMA temp_store = MEMORY")?;
+        }
+        Ok(book)
+    }
+
+    /// Reads the file without its journal, and takes no lock.
+    fn as_it_stands(path: &Path, layer: Option<Arc<Layer>>) -> Result<Self, Error> {
+        Self::connect_with(path, "immutable=1", OpenFlags::SQLITE_OPEN_READ_ONLY, layer)
+    }
+
+    fn connect_with(
+        path: &Path,
+        query: &str,
+        flags: OpenFlags,
+        layer: Option<Arc<Layer>>,
+    ) -> Result<Self, Error> {
+        let flags = flags | OpenFlags::SQLITE_OPEN_URI | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let (at_work, uri) = (AtWork::begin(), uri(&std::path::absolute(path)?, query));
+        let connection = match &layer {
+            Some(layer) => Connection::open_with_flags_and_vfs(uri, flags, layer.name()),
+            None => Connection::open_with_flags(uri, flags),
+        }?;
         Ok(Self {
             connection,
             has_checked_history: Cell::default(),
+            layer,
             at_work,
         })
+    }
+
+    fn cipher(&self) -> Option<&Cipher> {
+        self.layer.as_ref()?.cipher()
+    }
+
+    /// For what is kept beside the file, which its passphrase must cover too.
+    pub(super) fn pack_outside(&self, value: &impl BorshSerialize) -> Vec<u8> {
+        match self.cipher() {
+            Some(cipher) => cipher.encrypt(&[], &pack(value)),
+            None => pack(value),
+        }
+    }
+
+    pub(super) fn unpack_outside<T: BorshDeserialize>(&self, body: &[u8]) -> Result<T, Error> {
+        match self.cipher() {
+            Some(cipher) => unpack(
+                cipher
+                    .decrypt(&[], &mut body.to_vec())
+                    .ok_or(Error::Damaged)?,
+            ),
+            None => unpack(body),
+        }
     }
 
     /// Lets the process [fork](super::forks) during a `wait` that does not use the file.
@@ -110,17 +191,9 @@ impl Book {
         }
     }
 
-    /// Rewrites the file with no free pages. A power cut can leave one of those torn, which is no damage.
-    pub(super) fn drop_free_pages(path: &Path) -> Result<(), Error> {
-        // Through a new connection, since a page in the cache would not be checked.
-        Self::connect(path, Some(pages::checking()))?.check_indexes()?;
-        let unchecked = Self::connect(path, Some(pages::summing()))?.connection;
-        Ok(unchecked.execute_batch(&format!("{SAFE_WRITES} VACUUM"))?)
-    }
-
     /// A crash in a write leaves a journal, which SQLite plays back into whatever file has the
     /// name. If that is a backup, it would become a mix of two ages.
-    fn drop_foreign_journal(path: &Path) -> Result<(), Error> {
+    fn drop_foreign_journal(path: &Path, layer: Option<Arc<Layer>>) -> Result<(), Error> {
         let path = path.canonicalize()?;
         let journal = beside(&path, "-journal");
         if !journal.metadata().is_ok_and(|it| it.len() > 0) {
@@ -130,19 +203,8 @@ impl Book {
             Err(Error::InUse(_)) => return Ok(()),
             lock => lock?,
         };
-        // An immutable file is read as it stands, without its journal.
-        let name = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
-        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
-        let at_work = AtWork::begin();
-        let connection = Connection::open_with_flags(format!("file:{name}?immutable=1"), flags)?;
-        if (Self {
-            connection,
-            has_checked_history: Cell::default(),
-            at_work,
-        }
-        .split_mark())
-        .is_ok_and(|(_, writes)| writes < lock.writes())
-        {
+        let mark = Self::as_it_stands(&path, layer)?.split_mark();
+        if mark.is_ok_and(|(_, writes)| writes < lock.writes()) {
             let journal = File::options().write(true).truncate(true).open(journal)?;
             journal.sync_all()?;
         }
@@ -205,7 +267,7 @@ impl Book {
     }
 
     pub fn has_passphrase(&self) -> Result<bool, Error> {
-        Ok(matches!(self.setting("keys")?, Vault::Sealed { .. }))
+        Ok(self.cipher().is_some() || matches!(self.setting("keys")?, Vault::Sealed { .. }))
     }
 
     /// The order under `key`, from this device or from any whose records it has read.

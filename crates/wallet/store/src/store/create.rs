@@ -15,17 +15,16 @@ use tally_config::{
     files::{beside, folder_of},
 };
 use tempfile::TempPath;
-use zeroize::Zeroizing;
 
 use super::{
-    APPLICATION_ID, Book, SCHEMA, VERSION,
-    book::pages,
+    APPLICATION_ID, Book, Passphrase, SCHEMA, VERSION,
+    book::pages::Layer,
     counts,
     lock::Lock,
     migrate::{ADDED_IN_4, ADDED_IN_5, ADDED_IN_6, ADDED_IN_7, ADDED_IN_8},
     rows::{Mark, Memory},
-    vault::{Cipher, Vault},
-    write::{SAFE_WRITES, put, put_keys, put_network},
+    vault::Vault,
+    write::{SAFE_WRITES, put, put_network},
 };
 use crate::{Error, Keys};
 
@@ -36,9 +35,9 @@ pub struct Unpublished {
     folder: Folder,
     name: PathBuf,
     keys: Keys,
-    cipher: Option<Cipher>,
+    passphrase: Option<Passphrase>,
     /// See [`lend_keys`](Self::lend_keys).
-    own_passphrase: Option<Zeroizing<String>>,
+    own_passphrase: Option<Passphrase>,
 }
 
 /// Beside the wallet and named after it, so that the next try clears what a killed one has left.
@@ -86,7 +85,7 @@ impl Unpublished {
         name: &Path,
         network: &ClientFile,
         keys: &Keys,
-        passphrase: Option<&str>,
+        passphrase: Option<&Passphrase>,
     ) -> Result<Self, Error> {
         if name.symlink_metadata().is_ok() {
             return Err(Error::Exists(name.to_owned()));
@@ -95,15 +94,15 @@ impl Unpublished {
             folder: Folder::take(name)?,
             name: name.to_owned(),
             keys: keys.clone(),
-            cipher: passphrase.map(Cipher::new),
+            passphrase: passphrase.cloned(),
             own_passphrase: None,
         };
         let mut only_owner = File::options();
         let only_owner = only_owner.write(true).create_new(true).mode(0o600);
         only_owner.open(file.path())?;
-        let mut connection = file.book()?.connection;
-        pages::reserve_room(&connection)?;
-        let changes = connection.transaction()?;
+        let book = file.book()?;
+        Layer::new(None).reserve_room(&book.connection)?;
+        let changes = book.connection.unchecked_transaction()?;
         changes.pragma_update(None, "application_id", APPLICATION_ID)?;
         changes.pragma_update(None, "user_version", VERSION)?;
         changes.execute_batch(SCHEMA)?;
@@ -126,27 +125,27 @@ impl Unpublished {
     }
 
     fn book(&self) -> Result<Book, Error> {
-        let book = Book::connect(&self.path(), Some(pages::checking()))?;
+        let book = Book::reopen(&self.path(), self.own_passphrase.as_ref())?;
         book.connection.execute_batch(SAFE_WRITES)?;
         Ok(book)
     }
 
     /// Lets the file be opened before it has its name, under a passphrase that ends with this
     /// process. The keys that it holds afterwards are the ones that are published.
-    pub(crate) fn lend_keys(&mut self) -> Result<Zeroizing<String>, Error> {
-        let passphrase = Zeroizing::new(hex::encode(rand::random::<[u8; 32]>()));
-        let cipher = Cipher::new(&passphrase);
-        put_keys(&self.book()?.connection, &self.keys, Some(&cipher))?;
+    pub(crate) fn lend_keys(&mut self) -> Result<Passphrase, Error> {
+        let passphrase = hex::encode(rand::random::<[u8; 32]>()).into();
+        self.book()?
+            .rewrite(&self.path(), &self.keys, Some(&passphrase))?;
         Ok(self.own_passphrase.insert(passphrase).clone())
     }
 
     fn put_keys_for_good(&self) -> Result<(), Error> {
         let book = self.book()?;
-        let keys = match &self.own_passphrase {
-            Some(own) => book.setting::<Vault>("keys")?.open(Some(own))?.0,
+        let keys = match book.optional_setting::<Vault>("keys")? {
+            Some(lent) => lent.open(None)?,
             None => self.keys.clone(),
         };
-        put_keys(&book.connection, &keys, self.cipher.as_ref())
+        book.rewrite(&self.path(), &keys, self.passphrase.as_ref())
     }
 
     /// Gives the file its name, unless that is taken. Android allows no hard link to do it with.

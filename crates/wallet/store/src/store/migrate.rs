@@ -14,7 +14,7 @@ use tally_protocol::{Genesis, Hash, IntentId};
 pub(super) use self::eight::ADDED_IN_8;
 use super::{
     Book, Commit, Fate, VERSION,
-    book::pages,
+    book::pages::Layer,
     counts,
     lock::Lock,
     lost,
@@ -82,7 +82,7 @@ pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(
         return Ok(());
     }
     if version >= 6 {
-        let book = Book::connect(path, Some(pages::checking()))?;
+        let book = Book::connect(path, Some(Layer::new(None)))?;
         book.connection.execute_batch(SAFE_WRITES)?;
         let changes = book.connection.unchecked_transaction()?;
         migrate_from_6(&book, version)?;
@@ -141,9 +141,9 @@ fn count_a_write(plain: &Book, lock: &Lock) -> Result<(), Error> {
 /// that have no room for them. That also drops the free pages, in which version 3 could leave keys
 /// that a passphrase was meant to hide. Nobody else can write until the result is dropped.
 fn with_checksums(plain: &Book, path: &Path) -> Result<Book, Error> {
-    pages::reserve_room(&plain.connection)?;
+    Layer::summing().reserve_room(&plain.connection)?;
     plain.connection.execute_batch("VACUUM")?;
-    let book = Book::connect(path, Some(pages::summing()))?;
+    let book = Book::connect(path, Some(Layer::summing()))?;
     book.connection.execute_batch(SAFE_WRITES)?;
     (book.connection).execute_batch("PRAGMA locking_mode = EXCLUSIVE; VACUUM")?;
     Ok(book)

@@ -2,6 +2,7 @@
 
 mod balance;
 mod book;
+mod cipher;
 mod counts;
 mod create;
 mod dropped;
@@ -14,6 +15,7 @@ mod mend;
 mod migrate;
 mod outbox;
 mod payouts;
+mod rewrite;
 mod rows;
 mod statement;
 mod told;
@@ -30,6 +32,7 @@ use tally_protocol::Genesis;
 pub use self::{
     balance::Balance,
     book::Book,
+    cipher::Passphrase,
     create::Unpublished,
     history::{Entry, HistoryPage, Kind, Reclaimable, Status},
     incoming::{Incoming, Requested},
@@ -39,7 +42,7 @@ pub use self::{
 use self::{
     lock::{LONGEST_WAIT, Lock},
     rows::{Mark, Memory, unpack},
-    vault::{Cipher, Vault},
+    vault::Vault,
     write::{
         SAFE_WRITES, close_note, forget_order, put, put_keys, put_list, put_network, put_note,
         put_open_order, put_settled,
@@ -74,7 +77,6 @@ pub struct Store {
     book: Book,
     genesis: Genesis,
     keys: Keys,
-    cipher: Option<Cipher>,
     mark: Mark,
     /// Saved with the next changes.
     pub(crate) memory: Memory,
@@ -99,16 +101,26 @@ impl Store {
         keys: &Keys,
         passphrase: Option<&str>,
     ) -> Result<(), Error> {
-        Unpublished::create(path, network, keys, passphrase)?.publish()
+        Unpublished::create(path, network, keys, passphrase.map(Into::into).as_ref())?.publish()
     }
 
     /// Waits a while for any other process that has the wallet open.
     pub fn open(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
-        let book = Book::open(path)?;
-        let lock = book.idle(|| Lock::take(path, LONGEST_WAIT))?;
+        Self::unlock(path, passphrase.map(Into::into).as_ref())
+    }
+
+    /// [`open`](Self::open), with a passphrase that may have derived its key already.
+    pub fn unlock(path: &Path, passphrase: Option<&Passphrase>) -> Result<Self, Error> {
+        Book::unlock(path, passphrase)?;
+        let lock = Lock::take(path, LONGEST_WAIT)?;
+        // Whoever had the lock may have put another file in its place.
+        let book = Book::reopen(path, passphrase)?;
+        rewrite::remove_copy(lock.wallet())?;
         book.connection.execute_batch(SAFE_WRITES)?;
         outbox::recover(&book, &lock)?;
-        let (keys, cipher) = book.setting::<Vault>("keys")?.open(passphrase)?;
+        let vault: Vault = book.setting("keys")?;
+        let has_plain_history = matches!(vault, Vault::Sealed { .. });
+        let keys = vault.open(passphrase)?;
         book.mend(&keys)?;
         let mark: Mark = book.setting("mark")?;
         if mark.committed_keys != book.count_committed_keys()? {
@@ -117,12 +129,12 @@ impl Store {
         book.check_counts()?;
         lock.set_writes(mark.writes)?;
         let mut memory: Memory = book.setting("memory")?;
-        let (saved_cut_off, told) = (memory.cut_off.clone(), told::read(&lock)?);
+        let (saved_cut_off, told) = (memory.cut_off.clone(), told::read(&book, &lock)?);
         let is_told = |it: &&mut CutOff| Some(&it.key) == told.as_ref();
         for cut_off in memory.cut_off.iter_mut().filter(is_told) {
             cut_off.repeat_until_ms = 0;
         }
-        Ok(Self {
+        let mut store = Self {
             genesis: book.network()?.keyring.genesis().clone(),
             saved_cut_off,
             told,
@@ -133,10 +145,13 @@ impl Store {
             memory,
             book,
             keys,
-            cipher,
             mark,
             lock,
-        })
+        };
+        if has_plain_history {
+            store.set_passphrase(passphrase)?;
+        }
+        Ok(store)
     }
 
     pub fn book(&self) -> &Book {
@@ -146,16 +161,6 @@ impl Store {
     /// Whether another process is waiting to open the wallet.
     pub fn is_wanted(&self) -> bool {
         self.lock.is_wanted()
-    }
-
-    /// `None` removes the passphrase.
-    pub fn set_passphrase(&mut self, passphrase: Option<&str>) -> Result<(), Error> {
-        let (connection, cipher) = (&self.book.connection, passphrase.map(Cipher::new));
-        // First, so that the one write that hides the keys also wipes their last plain copy.
-        Book::drop_free_pages(self.lock.wallet())?;
-        put_keys(connection, &self.keys, cipher.as_ref())?;
-        self.cipher = cipher;
-        Ok(())
     }
 
     /// Takes another list of gateways for the same network.
@@ -215,7 +220,7 @@ impl Store {
         for change in changes {
             match change {
                 Change::Keys(new) => {
-                    put_keys(&db, new, self.cipher.as_ref())?;
+                    put_keys(&db, new)?;
                     keys = new;
                 }
                 Change::Progress(progress) => mark.progress.clone_from(progress),

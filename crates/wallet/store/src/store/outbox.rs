@@ -20,7 +20,7 @@ use tally_kernel::Address;
 use super::{
     Book, Store, StoredOrder,
     lock::Lock,
-    rows::{Fate, Mark, Memory, pack, unpack},
+    rows::{Fate, Mark, Memory},
     write::{SAFE_WRITES, put, put_open_order},
 };
 use crate::{Change, Error, Progress};
@@ -68,7 +68,7 @@ impl Store {
             progress,
             orders,
         };
-        let body = pack(&(outbox, &self.memory));
+        let body = self.book.pack_outside(&(outbox, &self.memory));
         if body.len() > MOST_BYTES {
             return Ok(false);
         }
@@ -97,7 +97,7 @@ pub(super) fn recover_if_free(book: &Book, path: &Path) -> Result<(), Error> {
 
 pub(super) fn recover(book: &Book, lock: &Lock) -> Result<(), Error> {
     // One that is torn was never synced, so nothing has left.
-    if let Ok((outbox, memory)) = unpack::<(Outbox, Memory)>(&read(lock.file())?)
+    if let Ok((outbox, memory)) = book.unpack_outside::<(Outbox, Memory)>(&read(lock.file())?)
         && outbox.written_for == book.setting("mark")?
         && outbox.address == book.address()?
     {

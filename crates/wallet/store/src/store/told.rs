@@ -4,21 +4,17 @@
 
 use std::{io, os::unix::fs::FileExt};
 
-use super::{
-    Store,
-    lock::Lock,
-    rows::{pack, unpack},
-};
+use super::{Book, Store, lock::Lock};
 use crate::Key;
 
 /// A sector of its own, between the count and the outbox.
 const START: u64 = 512;
-/// A length, and what `pack` makes of the longest key.
+/// A length, and what `Book::pack_outside` makes of the longest key.
 const BYTES: usize = 128;
 
 impl Store {
     pub(crate) fn set_told(&mut self, key: Option<Key>) -> io::Result<()> {
-        let (body, mut bytes) = (pack(&key), [0; BYTES]);
+        let (body, mut bytes) = (self.book.pack_outside(&key), [0; BYTES]);
         bytes[0] = body.len() as u8;
         bytes[1..=body.len()].copy_from_slice(&body);
         self.told = key;
@@ -28,9 +24,9 @@ impl Store {
 }
 
 /// One that is torn was never synced, so its receipt was not shown.
-pub(super) fn read(lock: &Lock) -> io::Result<Option<Key>> {
+pub(super) fn read(book: &Book, lock: &Lock) -> io::Result<Option<Key>> {
     let mut bytes = [0; BYTES];
     super::outbox::fill(lock.file(), &mut bytes, START)?;
     let body = bytes.get(1..=bytes[0].into());
-    Ok(body.and_then(|it| unpack(it).ok()).flatten())
+    Ok(body.and_then(|it| book.unpack_outside(it).ok()).flatten())
 }

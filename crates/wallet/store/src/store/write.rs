@@ -8,7 +8,7 @@ use super::{
     Commit, Fate,
     rows::{StoredTransaction, Transacted, pack},
     statement::put_summary,
-    vault::{Cipher, Vault},
+    vault::Vault,
     voids::put_void,
 };
 use crate::{Action, Error, HeldNote, Key, Keys, List, PaymentRequest, Settled, shell::request_of};
@@ -40,8 +40,8 @@ pub(super) fn put_network(db: &Connection, network: &ClientFile) -> Result<(), E
     put(db, "network", &json)
 }
 
-pub(super) fn put_keys(db: &Connection, keys: &Keys, cipher: Option<&Cipher>) -> Result<(), Error> {
-    put(db, "keys", &Vault::new(keys, cipher))
+pub(super) fn put_keys(db: &Connection, keys: &Keys) -> Result<(), Error> {
+    put(db, "keys", &Vault::Plain(keys.clone()))
 }
 
 /// An order that has not committed. It keeps its place if it has one.
