@@ -59,14 +59,14 @@ impl Args {
             refundable: id.is_some(),
             id,
             expires: self.expires_in.map(|seconds| now.saturating_add(seconds)),
+            stamp: None,
         })
     }
 }
 
 pub fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let book = wallet.book()?;
-    let request = args.request(book.address()?)?;
-    book.remember_request(&request)?;
+    let request = book.remember_request(&args.request(book.address()?)?)?;
     let uri = request.to_string();
     let code = QrCode::new(&uri).context("the request is too long for a QR code")?;
     let text = if let Some(file) = &args.svg {

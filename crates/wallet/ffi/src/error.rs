@@ -42,6 +42,8 @@ impl From<Error> for WalletError {
             Error::Refused(_)
             | Error::Request(_)
             | Error::IdReused(_)
+            | Error::PaidLate(_)
+            | Error::CannotClaim(_)
             | Error::NoSuchPayment(_)
             | Error::Proof(_)
             | Error::Setup(_)

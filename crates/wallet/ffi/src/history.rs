@@ -55,11 +55,12 @@ record! {
         note: String = text,
         /// The id of the one-time request that it pays.
         request: Option<String>,
-        /// What that request asked for, if it was made with this wallet file.
+        /// What that request asked for, if its terms came with the payment or this wallet file made it.
         requested_amount: Option<u64>,
-        /// It is less than that, so it does not settle the request. Absent if another file made the
-        /// request, so that this one cannot tell.
+        /// It is less than that, so it does not settle the request. Absent if the terms are not known.
         underpaid: Option<bool>,
+        /// Its block is dated past the expiry, so it does not settle the request. Absent as above.
+        late: Option<bool>,
         /// The payment that had settled that request already.
         duplicate_of: Option<String> = optional_text,
     }

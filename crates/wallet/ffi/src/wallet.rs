@@ -138,10 +138,9 @@ impl Wallet {
             refundable: id.is_some(),
             id,
             expires,
+            stamp: None,
         };
-        let uri = request.to_string();
-        wait(self.0.get()?.remember_request(request))?;
-        Ok(uri)
+        Ok(wait(self.0.get()?.remember_request(request))?.to_string())
     }
 
     /// Catches up with the account's other devices and its mailbox.

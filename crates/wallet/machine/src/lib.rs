@@ -19,7 +19,7 @@ pub use order::{
 };
 pub use payment_proof::{Delivery, PaymentProof, ProofError, ProvedPayment};
 pub use record::{Recorded, TYPICAL_RECORD_BYTES, Writer};
-pub use request::{PaymentRequest, RequestError};
+pub use request::{PaymentRequest, RequestError, RequestTerms, Stamp, StampedTerms};
 pub use subject::{
     Subject, folded, may_be_cut, payout_of, refund_prefix, request_of, split_row_key,
 };

@@ -91,7 +91,7 @@ pub(crate) fn read_short_text(reader: &mut impl io::Read) -> io::Result<String> 
     String::from_utf8(bytes).map_err(io::Error::other)
 }
 
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Debug)]
+#[derive(Clone, Eq, BorshSerialize, BorshDeserialize, derive_more::Debug)]
 // Leaves out the amount and the memo, so that no log can hold them.
 #[debug("Payment(to {})", to.account)]
 pub struct Payment {
@@ -103,6 +103,21 @@ pub struct Payment {
     /// Lets the payer take back an unclaimed note, this many `Genesis::reclaim_block`s after the
     /// payment commits, or later.
     pub reclaim_after: Option<u64>,
+}
+
+impl PartialEq for Payment {
+    fn eq(&self, other: &Self) -> bool {
+        let Self {
+            to,
+            amount,
+            memo,
+            return_address,
+            reclaim_after,
+        } = self;
+        (*to, *amount) == (other.to, other.amount)
+            && (*return_address, *reclaim_after) == (other.return_address, other.reclaim_after)
+            && crate::PaymentRequest::is_same_memo(memo, &other.memo)
+    }
 }
 
 impl Payment {

@@ -3,15 +3,18 @@
 //! Mail, chat and QR tools change a link on its way. One whose id came out differently would be
 //! paid a second time, so a link is read as it was made or refused.
 
+mod stamp;
+
 use std::{fmt, str::FromStr};
 
 use tally_kernel::{Address, AddressError, MAX_MEMO_BYTES};
 use tally_protocol::Namespace;
 
+pub use self::stamp::{RequestTerms, Stamp, StampedTerms};
 use crate::{Key, Payment};
 
 const SCHEME: &str = "tally";
-/// In a note's memo, this stands before the id of the request that the note pays.
+/// In a note's memo, this stands before the id of the request that the note pays, and before its terms.
 const ID_MARK: char = '\u{1f}';
 const MAX_ID_BYTES: usize = MAX_MEMO_BYTES - ID_MARK.len_utf8();
 const KEY_PREFIX: &str = "request-";
@@ -32,6 +35,8 @@ pub struct PaymentRequest {
     pub expires: Option<u64>,
     /// Asks for the payer's address, so that the payment can be refunded.
     pub refundable: bool,
+    /// Of its id and [`terms`](Self::terms).
+    pub stamp: Option<Stamp>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -74,6 +79,14 @@ impl PaymentRequest {
             id: None,
             expires: None,
             refundable: false,
+            stamp: None,
+        }
+    }
+
+    pub fn terms(&self) -> RequestTerms {
+        RequestTerms {
+            amount: self.amount,
+            expires: self.expires,
         }
     }
 
@@ -116,7 +129,8 @@ impl PaymentRequest {
     }
 
     /// The payment that answers it. Its memo always carries the id. Where another program's link
-    /// leaves no room for that, the memo's end gives way: its maker knows it.
+    /// leaves no room for that, the memo's end gives way: its maker knows it. The stamped terms go
+    /// with it if they fit.
     pub fn payment(&self, amount: Option<u64>) -> Result<Payment, RequestError> {
         let given = amount.or(self.amount).ok_or(RequestError::NoAmount)?;
         if let Some(asked) = self.amount.filter(|asked| *asked != given) {
@@ -124,7 +138,12 @@ impl PaymentRequest {
         }
         self.check_fields()?;
         let memo = &self.memo[..self.memo.floor_char_boundary(self.room_for_memo())];
-        let with_id = self.id.as_ref().map(|id| format!("{memo}{ID_MARK}{id}"));
+        let with_id = self.id.as_ref().map(|id| {
+            let terms = self.stamp.map(|it| StampedTerms(self.terms(), it));
+            let stamped = terms.map(|terms| format!("{memo}{ID_MARK}{terms}{ID_MARK}{id}"));
+            let stamped = stamped.filter(|it| it.len() <= MAX_MEMO_BYTES);
+            stamped.unwrap_or_else(|| format!("{memo}{ID_MARK}{id}"))
+        });
         Ok(Payment {
             memo: with_id.unwrap_or_else(|| self.memo.clone()),
             return_address: self.refundable,
@@ -134,10 +153,31 @@ impl PaymentRequest {
 
     /// A note's memo as people read it, and the id of the request that the note pays.
     pub fn split_memo(memo: &str) -> (&str, Option<&str>) {
-        let parts = memo.rsplit_once(ID_MARK);
-        parts.map_or((memo, None), |(memo, id)| {
-            (memo, Some(id).filter(|id| !id.is_empty()))
-        })
+        let (memo, _, id) = Self::read_memo(memo);
+        (memo, id)
+    }
+
+    /// The same, and between them the terms that the payer says it was given.
+    pub fn read_memo(memo: &str) -> (&str, Option<StampedTerms>, Option<&str>) {
+        let Some((rest, id)) = memo.rsplit_once(ID_MARK) else {
+            return (memo, None, None);
+        };
+        let stamped = rest.rsplit_once(ID_MARK);
+        let stamped = stamped.and_then(|(text, terms)| Some((text, terms.parse().ok()?)));
+        let (text, terms) = stamped.unzip();
+        (
+            text.unwrap_or(rest),
+            terms,
+            Some(id).filter(|id| !id.is_empty()),
+        )
+    }
+
+    /// Two links of one request may differ in their expiry, and paying either is the same order.
+    pub(crate) fn is_same_memo(one: &str, other: &str) -> bool {
+        one == other || {
+            let parts = Self::split_memo(one);
+            parts.1.is_some() && parts == Self::split_memo(other)
+        }
     }
 
     /// A stranger's memo, made safe to send on. It may hold several ids, and one that was left in
@@ -186,6 +226,7 @@ struct Fields {
     check: Option<String>,
     expires: Option<String>,
     refundable: Option<String>,
+    stamp: Option<String>,
     /// The name of the last one, whose value takes in whatever was put after the link.
     last: String,
     /// A value holds U+FFFD, as bytes that are no UTF-8 are read. Its maker's text may have too.
@@ -219,6 +260,7 @@ impl Fields {
                 "req-expires" => &mut fields.expires,
                 "refundable" => &mut fields.refundable,
                 "check" => &mut fields.check,
+                "stamp" => &mut fields.stamp,
                 _ if name.starts_with("req-") => {
                     return Err(RequestError::Unsupported(name.into()));
                 }
@@ -290,6 +332,7 @@ impl FromStr for PaymentRequest {
             id: fields.id,
             expires: expires.transpose()?,
             refundable: fields.refundable.is_some_and(|it| it == "1"),
+            stamp: fields.stamp.and_then(|it| it.parse().ok()),
         };
         request.check_fields()?;
         match (fields.check, doubt) {
@@ -309,6 +352,7 @@ impl fmt::Display for PaymentRequest {
         query.extend_pairs((*self != Self::new(self.to)).then(|| ("check", self.check())));
         query.extend_pairs(self.expires.map(|it| ("req-expires", it.to_string())));
         query.extend_pairs(self.refundable.then_some(("refundable", "1")));
+        query.extend_pairs(self.stamp.map(|it| ("stamp", it.to_string())));
         query.extend_pairs(self.amount.map(|amount| ("amount", amount.to_string())));
         query.extend_pairs((!self.memo.is_empty()).then_some(("memo", &self.memo)));
         query.extend_pairs(self.id.as_ref().map(|id| ("id", id)));

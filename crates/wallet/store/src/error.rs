@@ -13,6 +13,10 @@ pub enum Error {
     Request(#[from] RequestError),
     #[error("request {0:?} was made for another amount, and its link may be paid: give a new id")]
     IdReused(String),
+    #[error(
+        "request {0:?} has a late payment, which a later expiry would let settle it: give a new id"
+    )]
+    PaidLate(String),
     #[error("the order under key {0:?} will never commit: {1}")]
     Failed(Key, Failure),
     #[error(
@@ -68,6 +72,9 @@ pub enum Error {
     /// By a control of the operator's. The notes stay, and can be claimed once it is lifted.
     #[error("nothing was claimed: {0}")]
     Stopped(String),
+    /// The same control keeps the account from taking its money.
+    #[error("the account cannot take payments: {0}")]
+    CannotClaim(String),
     #[error("the network does not answer: {0}")]
     Unreachable(String),
     #[error(
@@ -119,7 +126,7 @@ impl Error {
             Self::Failed(_, Failure::Cancelled) => "cancelled",
             Self::Failed(_, Failure::Voided) => "voided",
             Self::Failed(..) => "impossible",
-            Self::IdReused(_) => "id_reused",
+            Self::IdReused(_) | Self::PaidLate(_) => "id_reused",
             Self::Unknown(..) => "unknown",
             Self::TakenBack(_) | Self::PayerTookItBack => "reclaimed",
             Self::Repeat(..) | Self::ClaimedBefore => "repeat",
@@ -130,7 +137,7 @@ impl Error {
             Self::NotInChain(_) | Self::NoSuchOrder(_) | Self::NoSuchPayment(_) => "not_found",
             Self::UnknownCursor { .. } | Self::UnknownPage => "unknown_cursor",
             Self::Rereading | Self::NotRead | Self::Unreachable(_) | Self::Closed => "unavailable",
-            Self::Stopped(_) => "stopped",
+            Self::Stopped(_) | Self::CannotClaim(_) => "stopped",
             Self::LockedOut => "locked_out",
             Self::NeedsPassphrase | Self::WrongPassphrase => "passphrase",
             Self::InUse(_) => "in_use",

@@ -15,7 +15,8 @@ pub use shell::{
 };
 pub use store::{
     Balance, Book, Commit, Entry, Fate, HistoryPage, Incoming, Kind, Movement, MovementKind,
-    Passphrase, Reclaimable, Requested, Status, Store, StoredOrder, Unpublished, forks,
+    Passphrase, Reclaimable, RequestStatus, Requested, Status, Store, StoredOrder, Unpublished,
+    forks,
 };
 pub use tally_client::Connection;
 pub use tally_wallet_machine::*;

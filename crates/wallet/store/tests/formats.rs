@@ -216,6 +216,7 @@ fn a_request_survives_its_uri_and_a_doubtful_one_is_refused() {
         id: Some("order 17".into()),
         expires: Some(1_800_000_000),
         refundable: true,
+        stamp: "00000000c0ffee42".parse().ok(),
     };
     assert_eq!(request.to_string().parse(), Ok(request.clone()));
     let to_another = PaymentRequest {

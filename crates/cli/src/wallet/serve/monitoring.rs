@@ -16,12 +16,14 @@ use tokio::time::{Instant, timeout};
 use super::{Shared, answers::JsonResult};
 use crate::wallet::errors::ErrorReport;
 
-/// The file can be used, and the ledger has just answered. It needs no token, so it shows no money.
+/// The file can be used, the ledger has just answered, and it does not refuse the account.
+/// It needs no token, so it shows no money.
 pub async fn health(State(api): Shared) -> JsonResult {
     api.wallet
         .address()
         .await
         .map_err(|why| ErrorReport::new(why.code(), "the wallet has stopped"))?;
+    api.wallet.check_can_claim().await?;
     match timeout(SLOWEST_ROUND_TRIP, api.wallet.ledger().tip()).await {
         Ok(Ok(tip)) => Ok(Json(json!({"status": "ok", "height": tip.height}))),
         _ => Err(ErrorReport::new(
@@ -35,6 +37,15 @@ pub async fn metrics(State(api): Shared) -> Response {
     let balance = api.wallet.balance().await;
     let help = "Whether the wallet can read its file and its account";
     show("wallet_usable", help, balance.is_ok());
+    let is_refused = matches!(
+        api.wallet.check_can_claim().await,
+        Err(Error::CannotClaim(_))
+    );
+    show(
+        "wallet_stopped",
+        "Whether a control of the operator's refuses the account",
+        is_refused,
+    );
     if let Ok(it) = balance {
         show("wallet_balance", "In the account", it.balance);
         show(

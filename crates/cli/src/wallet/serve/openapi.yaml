@@ -171,7 +171,7 @@ paths:
   /health:
     get:
       operationId: getHealth
-      summary: Whether the wallet's file can be used and the ledger answers
+      summary: Whether the wallet's file can be used, and the ledger answers and does not refuse the account
       security: []
       responses:
         "200":
@@ -233,11 +233,11 @@ components:
       required: [id, status, uri, amount, expires, settled_by, payments]
       properties:
         id: {type: string}
-        status: {type: string, enum: [open, paid, expired, made_elsewhere], description: "It stays open while its payment waits to be claimed, and expires by the date of a block. Of a request that another device made, the terms are not known"}
+        status: {type: string, enum: [open, paid, expired, conflict, made_elsewhere], description: "It stays open while its payment waits to be claimed, and expires by the date of a block. With conflict, another device gave the id another amount, and that link was paid. With made_elsewhere, another device made it and no payment carries its terms"}
         uri: {type: [string, "null"]}
         amount: {type: [integer, "null"], format: int64}
         expires: {type: [integer, "null"], format: int64, description: Seconds since 1970}
-        settled_by: {type: [string, "null"], description: The first claimed payment that covers it}
+        settled_by: {type: [string, "null"], description: The first claimed payment that met the terms of its link}
         payments: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Incoming"}}
     Payment:
       type: object
@@ -336,7 +336,7 @@ components:
         lost_payments: {type: integer, format: int64, description: In blocks that the network has lost}
     Incoming:
       type: object
-      required: [cursor, amount, memo, return_address, height, time_ms, position, note, request, requested_amount, underpaid, duplicate_of]
+      required: [cursor, amount, memo, return_address, height, time_ms, position, note, request, requested_amount, underpaid, late, duplicate_of]
       properties:
         cursor: {$ref: "#/components/schemas/Whole"}
         amount: {$ref: "#/components/schemas/Amount"}
@@ -347,8 +347,9 @@ components:
         position: {$ref: "#/components/schemas/Whole"}
         note: {$ref: "#/components/schemas/Id"}
         request: {type: [string, "null"], description: The id of the one-time request that it names}
-        requested_amount: {type: [integer, "null"], format: int64, description: What that request asked for if this wallet file made it}
-        underpaid: {type: [boolean, "null"], description: "It is less than that, so it does not settle the request. Null if another wallet file made the request"}
+        requested_amount: {type: [integer, "null"], format: int64, description: What that request asked for if the payment carries its terms or this wallet file made it}
+        underpaid: {type: [boolean, "null"], description: "It is less than that, so it does not settle the request. Null if the terms are not known"}
+        late: {type: [boolean, "null"], description: "Its block is dated past the expiry, so it does not settle the request. Null if the terms are not known"}
         duplicate_of: {type: [string, "null"], description: The payment that had settled that request already}
     IncomingPage:
       type: object

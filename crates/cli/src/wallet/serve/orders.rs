@@ -148,6 +148,6 @@ pub async fn reclaim(
 
 pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> JsonResult {
     let request = terms.request(api.wallet.address().await?)?;
-    api.wallet.remember_request(request.clone()).await?;
+    let request = api.wallet.remember_request(request).await?;
     Ok(Json(request_json(&request)))
 }

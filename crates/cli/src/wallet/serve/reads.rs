@@ -92,23 +92,15 @@ pub async fn request(
     State(api): Shared,
     Parameters(WhichRequest { id }): Parameters<WhichRequest>,
 ) -> JsonResult {
-    let (found, has_lapsed) = api.wallet.look_up_request(&id).await?.ok_or_else(|| {
+    let (found, status) = api.wallet.look_up_request(&id).await?.ok_or_else(|| {
         ErrorReport::new("not_found", "this wallet knows no request with that id")
     })?;
-    let request = found.request.as_ref();
-    let expires = request.and_then(|it| it.expires);
-    let status = match found.settled_by {
-        Some(_) => "paid",
-        None if request.is_none() => "made_elsewhere",
-        None if has_lapsed => "expired",
-        None => "open",
-    };
     Ok(Json(json!({
         "id": id,
         "status": status,
-        "uri": request.map(ToString::to_string),
-        "amount": request.and_then(|it| it.amount),
-        "expires": expires,
+        "uri": found.request.map(|it| it.to_string()),
+        "amount": found.terms.and_then(|it| it.amount),
+        "expires": found.terms.and_then(|it| it.expires),
         "settled_by": found.settled_by,
         "payments": found.payments,
     })))

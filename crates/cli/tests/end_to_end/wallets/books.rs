@@ -244,27 +244,6 @@ async fn a_request_that_was_paid_in_time_does_not_expire_while_its_claim_waits()
     assert_eq!(status("paid").await, "open");
 }
 
-/// A known issue. The link has no expiry, so this payer acts as 71001ba does when its date is behind.
-#[tokio::test]
-#[should_panic(expected = "the expired request is paid")]
-async fn a_request_that_reads_expired_is_not_paid_by_a_payer_that_misses_the_expiry() {
-    let (town, issuer) = Town::start().await;
-    let shop = town.person("shop").await;
-    let terms = ["request", "250", "--id", "late", "--expires-in", "0"];
-    shop.json(&terms).await;
-    let till = Server::start(&shop).await;
-    let status = async || till.ok("GET /v1/requests?id=late", json!({})).await["status"].clone();
-    let has_expired = async || (status().await == "expired").then_some(());
-    eventually("it expires", has_expired).await;
-    let link = format!("tally:{}?id=late&amount=250", shop.address);
-    if issuer.run(&["pay", &link]).await.0.status.success() {
-        let is_claimed =
-            async || (till.ok("GET /v1/balance", json!({})).await["balance"] == 250).then_some(());
-        eventually("the till claims it", is_claimed).await;
-    }
-    assert!(status().await != "paid", "the expired request is paid");
-}
-
 #[tokio::test]
 async fn no_receipt_is_given_for_a_payment_that_another_device_took_back() {
     let (town, issuer) = Town::start().await;

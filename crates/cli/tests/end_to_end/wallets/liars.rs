@@ -242,11 +242,17 @@ async fn deceived_till(town: &Town, shop: &Person, pay: impl Future) -> (Server,
 async fn a_request_whose_payment_a_gateway_hid_does_not_expire() {
     let (town, issuer) = Town::start().await;
     let shop = town.person("shop").await;
-    let terms = ["request", "250", "--id", "lamp", "--expires-in", "0"];
-    shop.json(&terms).await;
-    // With no expiry, so that a slow machine pays it too.
+    // The request comes second, so that a slow machine pays in time too.
     let link = format!("tally:{}?id=lamp&amount=250", shop.address);
-    let (till, _fronts) = deceived_till(&town, &shop, issuer.json(&["pay", &link])).await;
+    let mut expires = 0;
+    let pay = async {
+        issuer.json(&["pay", &link]).await;
+        let terms = ["request", "250", "--id", "lamp", "--expires-in", "2"];
+        expires = shop.json(&terms).await["expires"].as_u64().unwrap();
+    };
+    let (till, _fronts) = deceived_till(&town, &shop, pay).await;
+    let is_past = async || (town.network.tip().await.time_ms / 1000 > expires).then_some(());
+    eventually("a block is past the expiry", is_past).await;
     let is_paid = async || {
         let found = till.ok("GET /v1/requests?id=lamp", json!({})).await;
         assert_ne!(found["status"], "expired");

@@ -24,6 +24,7 @@ mod refunds;
 mod serving;
 mod slow_links;
 mod thefts;
+mod tills;
 mod twice;
 mod typed;
 mod waits;

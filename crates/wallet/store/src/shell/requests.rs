@@ -8,7 +8,10 @@ use std::collections::HashMap;
 use tally_kernel::MAX_MEMO_BYTES;
 
 use super::{OpenWallet, Terms, driver::Driver};
-use crate::{Action, Error, Fate, Key, PaymentRequest, Requested, Subject, may_be_cut, request_of};
+use crate::{
+    Action, Error, Fate, Key, PaymentRequest, RequestStatus, Requested, Subject, may_be_cut,
+    request_of,
+};
 
 /// Whether `paid` holds an id, and as much of `whole` as that leaves room for.
 fn is_cut_from(whole: &str, paid: &str) -> bool {
@@ -31,29 +34,39 @@ fn may_have_paid(key: &Key, earlier: &Action, action: &Action) -> bool {
 }
 
 impl OpenWallet {
-    /// Keeps a one-time request, to hold its payments against. Call it before showing any request.
-    pub async fn remember_request(&self, request: PaymentRequest) -> Result<(), Error> {
-        let saved = request.clone();
-        self.with(move |driver| {
-            driver.store.add_request(&request)?;
-            let now = driver.now();
-            driver.expecting.note_request(now, request);
-            Ok(())
-        })
-        .await?;
+    /// Keeps a one-time request, to hold its payments against. Show only the request that this returns.
+    pub async fn remember_request(&self, request: PaymentRequest) -> Result<PaymentRequest, Error> {
+        let saved = self
+            .with(move |driver| {
+                driver.check_can_claim()?;
+                let request = driver.store.add_request(&request)?;
+                let now = driver.now();
+                driver.expecting.note_request(now, request.clone());
+                Ok(request)
+            })
+            .await?;
         // Callers who come together share one write.
         self.with(move |driver| {
             if !driver.store.new_requests.is_empty() {
                 driver.store.apply(&[])?;
             }
-            driver.store.book().check_request(&saved)
+            driver.store.book().check_request(&saved).map(|()| saved)
         })
         .await
     }
 
-    /// Catches up, and gives what has been paid under `id`, and whether the request has expired
-    /// unpaid. That goes by a block's date, since no payment for it gets into a later block.
-    pub async fn look_up_request(&self, id: &str) -> Result<Option<(Requested, bool)>, Error> {
+    /// Fails while the ledger refuses the account's transactions, as it does a frozen one's. Nothing
+    /// else tells a wallet of the operator's controls.
+    pub async fn check_can_claim(&self) -> Result<(), Error> {
+        self.with(|driver| driver.check_can_claim()).await
+    }
+
+    /// Catches up, and gives what has been paid under `id`. Its expiry goes by the date of a block,
+    /// since a payment in any later one is late.
+    pub async fn look_up_request(
+        &self,
+        id: &str,
+    ) -> Result<Option<(Requested, RequestStatus)>, Error> {
         loop {
             // A sync reads the mailbox at least up to the block that was newest before it.
             let (_, read_to_ms) = self.newest_block().await?;
@@ -66,7 +79,7 @@ impl OpenWallet {
             // One gateway may have hidden its payment.
             if found
                 .as_ref()
-                .is_some_and(|it| it.has_lapsed_by(read_to_ms))
+                .is_some_and(|it| it.status_at(read_to_ms) == RequestStatus::Expired)
             {
                 self.finish_cross_check().await?;
                 found = look_up().await?;
@@ -74,15 +87,26 @@ impl OpenWallet {
             let Some(found) = found else {
                 return Ok(None);
             };
-            let has_lapsed = found.has_lapsed_by(read_to_ms);
-            if has_lapsed || !found.has_lapsed_by(self.newest_block().await?.1) {
-                return Ok(Some((found, has_lapsed)));
+            let status = found.status_at(read_to_ms);
+            if status == found.status_at(self.newest_block().await?.1) {
+                return Ok(Some((found, status)));
             }
         }
     }
 }
 
 impl Driver {
+    /// The wallet goes on trying what was refused, and so learns when the control is lifted. With nothing
+    /// left to try, it would never learn that.
+    fn check_can_claim(&self) -> Result<(), Error> {
+        let is_trying =
+            self.wallet.due_notes().next().is_some() || self.wallet.unfinished().next().is_some();
+        match &self.waiters.control {
+            Some(refusal) if is_trying => Err(Error::CannotClaim(refusal.to_string())),
+            _ => Ok(()),
+        }
+    }
+
     /// Refuses new orders if another key has paid the request of one, or is paying it.
     pub(super) fn check_requests<'a>(
         &self,

@@ -41,6 +41,8 @@ pub(super) struct Waiters {
     /// From when to when every call has gone wrong, and how the last one did.
     trouble: Option<(Range<Time>, Refusal)>,
     pub stall: Stall,
+    /// The operator's control that has refused the account since its last transaction.
+    pub control: Option<Refusal>,
     /// Why the wallet has stopped for good.
     pub stopped: Option<Error>,
     /// These are dropped then.
@@ -107,6 +109,7 @@ impl Waiters {
     ) {
         self.progress();
         self.stall.end();
+        self.control = None;
         for done in &settled.orders {
             if self.orders.contains_key(&done.key) {
                 self.end(&done.key, outcome(done));
@@ -134,6 +137,9 @@ impl Waiters {
     }
 
     pub fn setback(&mut self, now: Time, refusal: Refusal) {
+        if matches!(refusal.cause(), Cause::Frozen | Cause::NoPermit) {
+            self.control = Some(refusal.clone());
+        }
         let since = self.trouble.take().map(|(span, _)| span.start);
         self.trouble = Some((since.unwrap_or(now)..now, refusal));
     }

@@ -15,6 +15,7 @@ mod mend;
 mod migrate;
 mod outbox;
 mod payouts;
+mod requests;
 mod rewrite;
 mod rows;
 mod statement;
@@ -35,7 +36,8 @@ pub use self::{
     cipher::Passphrase,
     create::Unpublished,
     history::{Entry, HistoryPage, Kind, Reclaimable, Status},
-    incoming::{Incoming, Requested},
+    incoming::Incoming,
+    requests::{RequestStatus, Requested},
     rows::{Commit, Fate, StoredOrder},
     statement::{Movement, MovementKind},
 };

@@ -1,0 +1,143 @@
+//! What a shop's servers say of its requests, of their own health, and of a cursor.
+
+use serde_json::{Value, json};
+
+use super::{Person, Town, serving::Server};
+use crate::harness::eventually;
+
+impl Server {
+    async fn link(&self, terms: Value) -> String {
+        let made = self.ok("POST /v1/requests", terms).await;
+        made["uri"].as_str().unwrap().to_owned()
+    }
+
+    /// The request, once it has so many claimed payments.
+    async fn request_with(&self, id: &str, payments: usize) -> Value {
+        let look = async || {
+            let (_, found) = self
+                .ask(&format!("GET /v1/requests?id={id}"), json!({}))
+                .await;
+            (found["payments"].as_array()?.len() == payments).then_some(found)
+        };
+        eventually("its payments are claimed", look).await
+    }
+}
+
+impl Person {
+    async fn pay_link(&self, link: &str) {
+        self.json(&["pay", link]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_payment_past_the_expiry_is_late_and_never_settles_the_request() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let till = Server::start(&shop).await;
+    till.link(json!({"amount": 250, "id": "tea", "expires_in": 0}))
+        .await;
+    let has_expired =
+        async || (till.request_with("tea", 0).await["status"] == "expired").then_some(());
+    eventually("it expires", has_expired).await;
+
+    issuer
+        .pay_link(&format!("tally:{}?id=tea&amount=250", shop.address))
+        .await;
+    let found = till.request_with("tea", 1).await;
+    assert_eq!(
+        [&found["status"], &found["settled_by"]],
+        [&json!("expired"), &Value::Null]
+    );
+    assert_eq!(found["payments"][0]["late"], true);
+    let renewed = json!({"amount": 250, "id": "tea", "expires_in": 900});
+    assert_eq!(
+        till.ask("POST /v1/requests", renewed).await.1["code"],
+        "id_reused"
+    );
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn every_server_of_a_shop_judges_a_payment_by_the_link_that_it_paid() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 1).await;
+    let other = Server::start(&town.restore("other", &shop).await).await;
+    let unaware = Server::start(&town.restore("unaware", &shop).await).await;
+    let till = Server::start(&shop).await;
+    let link = till
+        .link(json!({"amount": 250, "id": "tea", "expires_in": 900}))
+        .await;
+    let renewed = till
+        .link(json!({"amount": 250, "id": "tea", "expires_in": 1800}))
+        .await;
+    other.link(json!({"amount": 500, "id": "tea"})).await;
+    issuer.json(&["pay", &link, "--key", "tea"]).await;
+    assert_eq!(
+        issuer.json(&["pay", &renewed, "--key", "tea"]).await["repeat"],
+        true
+    );
+
+    let payments = till.request_with("tea", 1).await["payments"].take();
+    let verdict = ["requested_amount", "underpaid", "late", "memo"].map(|it| &payments[0][it]);
+    assert_eq!(json!(verdict), json!([250, false, false, ""]));
+    for (server, status) in [(&till, "paid"), (&unaware, "paid"), (&other, "conflict")] {
+        let found = server.request_with("tea", 1).await;
+        assert_eq!(
+            [&found["status"], &found["payments"]],
+            [&json!(status), &payments]
+        );
+    }
+    let reused = unaware
+        .ask("POST /v1/requests", json!({"amount": 9, "id": "tea"}))
+        .await;
+    assert_eq!(reused.1["code"], "id_reused");
+
+    // A stamp fits only the terms that it was made for.
+    let link = till.link(json!({"amount": 900, "id": "sofa"})).await;
+    let fields = &link[link.find("stamp=").unwrap()..].replace("amount=900", "amount=9");
+    issuer
+        .pay_link(&format!("tally:{}?{fields}", shop.address))
+        .await;
+    assert_eq!(
+        till.request_with("sofa", 1).await["payments"][0]["underpaid"],
+        true
+    );
+    assert_eq!(
+        unaware.request_with("sofa", 1).await["status"],
+        "made_elsewhere"
+    );
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_frozen_shop_is_unhealthy_and_makes_no_request_until_it_is_unfrozen() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let till = Server::start(&shop).await;
+    let control = async |order| {
+        town.network
+            .tally(&["control", order, &shop.address])
+            .await
+            .success()
+    };
+    let health_becomes = async |status| {
+        let look =
+            async || Some(till.ask("GET /health", json!({})).await).filter(|it| it.0 == status);
+        eventually("its health changes", look).await.1
+    };
+    control("freeze").await;
+    issuer.pay(&shop, 250, &[]).await;
+    let health = health_becomes(503).await;
+    assert!(
+        health["error"].as_str().unwrap().contains("frozen"),
+        "{health}"
+    );
+    let (status, refusal) = till.ask("POST /v1/requests", json!({"amount": 5})).await;
+    assert_eq!((status, &refusal["code"]), (503, &json!("stopped")));
+
+    control("unfreeze").await;
+    health_becomes(200).await;
+    assert_eq!(till.ok("GET /v1/balance", json!({})).await["balance"], 260);
+    till.link(json!({"amount": 5})).await;
+    town.network.finish().await;
+}

@@ -1,0 +1,291 @@
+//! The one-time requests that the account has made, and the payments under their ids.
+
+use rusqlite::{Transaction, TransactionBehavior};
+use serde::Serialize;
+use tally_protocol::Hash;
+
+use super::{
+    Book, Incoming, Store,
+    rows::{column, pack},
+    vault::Vault,
+    write::{SAFE_WRITES, run},
+};
+use crate::{Error, Generation, HeldNote, Keys, PaymentRequest, RequestTerms, StampedTerms};
+
+/// Anyone can pay a request, any number of times.
+const MOST_PAYMENTS_LISTED: usize = 1000;
+
+/// A one-time request, and what has been paid under its id.
+#[derive(Debug, Clone)]
+pub struct Requested {
+    /// Absent if another wallet file made it.
+    pub request: Option<PaymentRequest>,
+    /// Those of `request`, or else those that a payment carries.
+    pub terms: Option<RequestTerms>,
+    /// The first claimed payment that met the terms of its link.
+    pub settled_by: Option<Hash>,
+    /// The first 1,000 claimed payments.
+    pub payments: Vec<Incoming>,
+    /// An unclaimed note meets its terms.
+    awaits_claim: bool,
+    /// `settled_by` paid a link whose amount is not that of `terms`.
+    is_for_another_amount: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestStatus {
+    Open,
+    Paid,
+    Expired,
+    /// Another device gave the id another amount, and that link was paid.
+    Conflict,
+    /// Its terms are not known.
+    MadeElsewhere,
+}
+
+impl Requested {
+    /// `time_ms` is the date of a block up to which the mailbox has been read.
+    pub fn status_at(&self, time_ms: u64) -> RequestStatus {
+        match (self.terms, self.settled_by) {
+            (None, _) => RequestStatus::MadeElsewhere,
+            (_, Some(_)) if self.is_for_another_amount => RequestStatus::Conflict,
+            (_, Some(_)) => RequestStatus::Paid,
+            (Some(terms), None) if terms.has_expired_by(time_ms) && !self.awaits_claim => {
+                RequestStatus::Expired
+            }
+            _ => RequestStatus::Open,
+        }
+    }
+}
+
+/// The claimed payments under one id, and what it takes to judge them.
+pub(super) struct RequestPayments {
+    request: Option<PaymentRequest>,
+    keys: Option<(Keys, Generation)>,
+    /// With their cursors, and in that order.
+    payments: Vec<(u64, HeldNote)>,
+    /// Where the first stands that met its terms.
+    settling: Option<usize>,
+    /// Where those stand that paid more than all before them.
+    highs: Vec<usize>,
+}
+
+impl RequestPayments {
+    /// The terms of the link that a note pays. A later link for the same amount extends an earlier one.
+    fn terms_of(&self, held: &HeldNote) -> Option<RequestTerms> {
+        match (
+            self.stamped_terms(held),
+            self.request.as_ref().map(PaymentRequest::terms),
+        ) {
+            (Some(stamped), Some(own))
+                if own.amount == stamped.amount && own.outlasts(&stamped) =>
+            {
+                Some(own)
+            }
+            (stamped, own) => stamped.or(own),
+        }
+    }
+
+    fn stamped_terms(&self, held: &HeldNote) -> Option<RequestTerms> {
+        let (_, stamped, id) = PaymentRequest::read_memo(&held.note.memo);
+        let (StampedTerms(terms, stamp), (keys, generation)) = (stamped?, self.keys.as_ref()?);
+        (terms.stamp(id?, keys, *generation) == stamp).then_some(terms)
+    }
+
+    fn meets_terms(&self, held: &HeldNote) -> bool {
+        let are_met =
+            |it: RequestTerms| !it.is_short(held.note.amount) && !it.has_expired_by(held.time_ms);
+        self.terms_of(held).is_some_and(are_met)
+    }
+
+    fn first_of_at_least(&self, amount: u64) -> Option<usize> {
+        let is_less = |at: &usize| self.payments[*at].1.note.amount < amount;
+        self.highs.get(self.highs.partition_point(is_less)).copied()
+    }
+
+    pub fn judge(&self, cursor: u64, held: &HeldNote) -> Incoming {
+        let (terms, amount) = (self.terms_of(held), held.note.amount);
+        let first = match terms {
+            Some(_) => self.settling,
+            None => self.first_of_at_least(amount),
+        };
+        let earlier = first
+            .map(|at| &self.payments[at])
+            .filter(|(at, _)| *at < cursor);
+        Incoming {
+            requested_amount: terms.and_then(|it| it.amount),
+            underpaid: terms.map(|it| it.is_short(amount)),
+            late: terms.map(|it| it.has_expired_by(held.time_ms)),
+            duplicate_of: earlier.map(|(_, held)| held.commitment),
+            ..Incoming::new(cursor, held)
+        }
+    }
+}
+
+impl Book {
+    /// `None` if the wallet has neither made a request with that id nor claimed a payment under it.
+    pub fn requested(&self, id: &str) -> Result<Option<Requested>, Error> {
+        let _snapshot = self.whole_snapshot()?;
+        let found = self.request_payments(id)?;
+        let sql = "SELECT body FROM requests JOIN open_notes USING (position)
+            JOIN notes USING (position) WHERE id = ?";
+        let unclaimed = self.bodies::<HeldNote>(sql, [id])?;
+        let settling = found.settling.map(|at| &found.payments[at].1);
+        let mut notes = settling
+            .into_iter()
+            .chain(found.payments.iter().map(|(_, held)| held));
+        let paid_terms = notes.find_map(|it| found.terms_of(it));
+        let terms = found
+            .request
+            .as_ref()
+            .map(PaymentRequest::terms)
+            .or(paid_terms);
+        let payments = found.payments.iter().take(MOST_PAYMENTS_LISTED);
+        let requested = Requested {
+            terms,
+            settled_by: settling.map(|held| held.commitment),
+            payments: payments
+                .map(|(cursor, held)| found.judge(*cursor, held))
+                .collect(),
+            awaits_claim: unclaimed.iter().any(|it| found.meets_terms(it)),
+            is_for_another_amount: paid_terms.map(|it| it.amount) != terms.map(|it| it.amount),
+            request: found.request,
+        };
+        Ok(Some(requested).filter(|it| it.request.is_some() || !it.payments.is_empty()))
+    }
+
+    /// Keeps a one-time request, to hold its payments against, and gives it its stamp. It works while
+    /// another process pays.
+    pub fn remember_request(&self, request: &PaymentRequest) -> Result<PaymentRequest, Error> {
+        let request = self.stamped(request)?;
+        if request.id.is_none() {
+            return self.check_request(&request).map(|()| request);
+        }
+        self.connection.execute_batch(SAFE_WRITES)?;
+        let write = Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
+        self.check_request(&request)?;
+        self.put_request(&request)?;
+        write.commit()?;
+        Ok(request)
+    }
+
+    fn stamped(&self, request: &PaymentRequest) -> Result<PaymentRequest, Error> {
+        let stamp = (request.id.as_ref().zip(self.stamping_keys()?))
+            .map(|(id, (keys, generation))| request.terms().stamp(id, &keys, generation));
+        Ok(PaymentRequest {
+            stamp,
+            ..request.clone()
+        })
+    }
+
+    fn stamping_keys(&self) -> Result<Option<(Keys, Generation)>, Error> {
+        Ok(match self.setting("keys")? {
+            Vault::Plain(keys) => Some((keys, self.progress()?.generation)),
+            Vault::Sealed { .. } => None,
+        })
+    }
+
+    /// Refuses a request that would change the meaning of a payment under its id: one with another
+    /// amount, since the first link may have been paid unseen, and one for which a late payment is in time.
+    pub(crate) fn check_request(&self, request: &PaymentRequest) -> Result<(), Error> {
+        request.check_whole()?;
+        let Some(id) = &request.id else {
+            return Ok(());
+        };
+        let (found, new) = (self.request_payments(id)?, request.terms());
+        check_against(request, &found.request)?;
+        for (_, held) in &found.payments {
+            match found.terms_of(held) {
+                Some(old) if old.amount != new.amount => return Err(Error::IdReused(id.clone())),
+                Some(old)
+                    if old.has_expired_by(held.time_ms) && !new.has_expired_by(held.time_ms) =>
+                {
+                    return Err(Error::PaidLate(id.clone()));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Of two links under one id, it keeps the first one's amount, and the later expiry.
+    pub(super) fn put_request(&self, request: &PaymentRequest) -> Result<(), Error> {
+        let Some(id) = &request.id else {
+            return Ok(());
+        };
+        let stays = |it: PaymentRequest| {
+            it.amount != request.amount || it.terms().outlasts(&request.terms())
+        };
+        if self.made_request(id)?.is_some_and(stays) {
+            return Ok(());
+        }
+        let values = rusqlite::params![id, pack(&request.to_string())];
+        run(
+            &self.connection,
+            "REPLACE INTO made_requests VALUES (?, ?)",
+            values,
+        )
+    }
+
+    fn made_request(&self, id: &str) -> Result<Option<PaymentRequest>, Error> {
+        let uri: Option<String> = self.body("SELECT body FROM made_requests WHERE id = ?", [id])?;
+        uri.map(|it| it.parse().or(Err(Error::Damaged))).transpose()
+    }
+
+    pub(super) fn request_payments(&self, id: &str) -> Result<RequestPayments, Error> {
+        let mut found = RequestPayments {
+            request: self.made_request(id)?,
+            keys: self.stamping_keys()?,
+            payments: Vec::new(),
+            settling: None,
+            highs: Vec::new(),
+        };
+        let mut query = self.connection.prepare_cached(
+            "SELECT cursor, body FROM requests JOIN consumed USING (position)
+                JOIN notes USING (position) WHERE id = ? ORDER BY cursor",
+        )?;
+        let (mut rows, mut most) = (query.query([id])?, 0);
+        while let Some(row) = rows.next()? {
+            let held: HeldNote = column(row, 1)?;
+            if held.note.amount > most {
+                most = held.note.amount;
+                found.highs.push(found.payments.len());
+            }
+            found.payments.push((row.get(0)?, held));
+        }
+        found.settling = found
+            .payments
+            .iter()
+            .position(|(_, held)| found.meets_terms(held));
+        Ok(found)
+    }
+}
+
+impl Store {
+    /// Gives the request its stamp. It is saved with the next changes, unless another process takes its id first.
+    pub(crate) fn add_request(
+        &mut self,
+        request: &PaymentRequest,
+    ) -> Result<PaymentRequest, Error> {
+        let _snapshot = self.book.snapshot()?;
+        let request = self.book.stamped(request)?;
+        self.book.check_request(&request)?;
+        check_against(&request, &self.new_requests)?;
+        if request.id.is_some() {
+            self.new_requests.push(request.clone());
+        }
+        Ok(request)
+    }
+}
+
+fn check_against<'a>(
+    request: &PaymentRequest,
+    earlier: impl IntoIterator<Item = &'a PaymentRequest>,
+) -> Result<(), Error> {
+    let differs = |it: &PaymentRequest| it.id == request.id && it.amount != request.amount;
+    match &request.id {
+        Some(id) if earlier.into_iter().any(differs) => Err(Error::IdReused(id.clone())),
+        _ => Ok(()),
+    }
+}
