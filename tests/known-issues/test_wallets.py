@@ -102,18 +102,6 @@ async def test_a_tills_key_is_not_taken_for_a_payrolls_row(net: Network) -> None
     expect(paid.returncode == 0, paid.stdout + paid.stderr)
 
 
-@known("shop-10")
-async def test_another_accounts_cursor_is_refused(net: Network) -> None:
-    net.init().start().ready()
-    bank, shops = issuer(net), [Device(net, name).new() for name in ("one", "other")]
-    for shop in shops:
-        bank("pay", shop.address, 5)
-    cursor = shops[0]("watch", "--once")["cursor"]
-    shops[1]("claim")
-    went_on = shops[1].attempt("watch", "--once", "--cursor", cursor)
-    expect(went_on.returncode != 0, f"it takes {cursor}, and prints {went_on.stdout!r}")
-
-
 @known("clerk-5")
 def test_watch_finishes_a_very_slow_claim_beside_steady_commands(net: Network) -> None:
     """The link carries 8 kB a second. With no other command, it prints after about 70 s."""

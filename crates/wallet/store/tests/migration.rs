@@ -55,6 +55,15 @@ fn a_wallet_of_version_7_opens_whole_with_and_without_a_passphrase() {
         assert_eq!(saved.orders[0].order.key.as_str(), "gas");
         let requested = book.requested("order-17").unwrap().unwrap();
         assert_eq!(requested.settled_by, Some(requested.payments[0].note));
+        let claimed = book
+            .incoming(0, 9)
+            .unwrap()
+            .into_iter()
+            .map(|it| (it.cursor, it.late));
+        assert_eq!(
+            Vec::from_iter(claimed),
+            [(1024, Some(false)), (2048, Some(false)), (3072, Some(true))]
+        );
 
         let shows_memo = fs::read(&path)
             .unwrap()

@@ -141,3 +141,24 @@ async fn a_frozen_shop_is_unhealthy_and_makes_no_request_until_it_is_unfrozen() 
     till.link(json!({"amount": 5})).await;
     town.network.finish().await;
 }
+
+#[tokio::test]
+async fn a_cursor_holds_on_every_device_of_its_account_and_on_no_other() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 5).await;
+    let other = town.funded(&issuer, "other", 5).await;
+    let cursor = shop.json(&["watch", "--once"]).await["cursor"].to_string();
+    let (_, refusal) = other
+        .refusal(&["watch", "--once", "--cursor", &cursor])
+        .await;
+    assert_eq!(refusal["code"], "unknown_cursor");
+
+    issuer.pay(&shop, 7, &[]).await;
+    let restored = town.restore("restored", &shop).await;
+    // Release 0.4.0 gives 1024 for an account's first payment.
+    for (device, cursor) in [(&shop, &*cursor), (&restored, &cursor), (&restored, "1024")] {
+        let next = device.json(&["watch", "--once", "--cursor", cursor]).await;
+        assert_eq!(next["amount"], 7);
+    }
+    town.network.finish().await;
+}

@@ -101,7 +101,8 @@ impl OpenWallet {
     ) -> Result<Vec<Incoming>, Error> {
         self.with_claimed_notes(move |book, agreed| {
             let page = book.incoming(cursor, limit)?;
-            let end = page.last().map_or(0, |it| it.cursor);
+            let cursor = book.place_of(cursor)?;
+            let end = book.place_of(page.last().map_or(0, |it| it.cursor))?;
             let mut unseen = book.unseen_between(cursor, end)?;
             unseen.retain(|at| *at >= agreed);
             let has_room = page.len() < limit;

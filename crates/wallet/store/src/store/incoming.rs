@@ -62,13 +62,13 @@ impl Book {
     pub fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
         let _snapshot = self.whole_snapshot()?;
         let account = self.address()?.account;
-        self.check_cursor(cursor)?;
+        let (after, cursors) = (self.place_of(cursor)?, self.cursors()?);
         let read_up_to = self.read_up_to()?;
         let mut query = self.connection.prepare_cached(
             "SELECT cursor, position, body FROM consumed LEFT JOIN notes USING (position)
                 WHERE cursor > ? ORDER BY cursor",
         )?;
-        let mut rows = query.query([i64::try_from(cursor).unwrap_or(i64::MAX)])?;
+        let mut rows = query.query([after])?;
         let (mut found, mut answers) = (Vec::new(), HashMap::new());
         while found.len() < limit
             && let Some(row) = rows.next()?
@@ -80,7 +80,7 @@ impl Book {
                     if let Some(id) = id.filter(|id| !answers.contains_key(*id)) {
                         answers.insert(id.to_owned(), self.request_payments(id)?);
                     }
-                    let cursor = row.get(0)?;
+                    let cursor = cursors.of(row.get(0)?);
                     found.push(match id {
                         Some(id) => answers[id].judge(cursor, &held),
                         None => Incoming::new(cursor, &held),
@@ -94,7 +94,7 @@ impl Book {
         Ok(found)
     }
 
-    /// The positions that were claimed between these cursors, and of which the file has no note.
+    /// The positions that were claimed between these places, and of which the file has no note.
     pub(crate) fn unseen_between(&self, after: u64, end: u64) -> Result<Vec<u64>, Error> {
         let sql = "SELECT position FROM consumed LEFT JOIN notes USING (position)
             WHERE cursor > ? AND cursor < ? AND body IS NULL ORDER BY position";

@@ -31,6 +31,7 @@ pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
         }
     }
     doubt_voids(db)?;
+    super::cursors::forget_claims(book)?;
     let sql = "REPLACE INTO lost_orders SELECT key, body FROM orders WHERE committed";
     run(db, sql, [])?;
     forget_committed(db)?;
@@ -137,15 +138,6 @@ impl Book {
         match self.progress()?.rereading {
             true => Err(Error::Rereading),
             false => Ok(()),
-        }
-    }
-
-    /// A cursor that the account does not have would silently skip payments, or hide lost ones.
-    pub(super) fn check_cursor(&self, cursor: u64) -> Result<(), Error> {
-        let sql = "SELECT coalesce(max(cursor), 0) FROM consumed WHERE cursor <= ?";
-        match self.value(sql, [i64::try_from(cursor).unwrap_or(i64::MAX)])? {
-            before if before == cursor => Ok(()),
-            before => Err(Error::UnknownCursor { cursor, before }),
         }
     }
 }

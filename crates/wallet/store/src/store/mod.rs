@@ -5,6 +5,7 @@ mod book;
 mod cipher;
 mod counts;
 mod create;
+mod cursors;
 mod dropped;
 pub mod forks;
 mod history;
@@ -250,6 +251,7 @@ impl Store {
                     mark.committed_keys += put_settled(&db, &self.genesis, settled)?;
                     voids::date_cancels(&db, &cancels)?;
                     dropped::forget_answered(&self.book, settled)?;
+                    cursors::note_claim(&self.book, settled)?;
                     lost::consumed_again(&self.book, &settled.consumed)?;
                 }
                 Change::StartOver => {

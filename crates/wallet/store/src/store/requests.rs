@@ -245,14 +245,14 @@ impl Book {
             "SELECT cursor, body FROM requests JOIN consumed USING (position)
                 JOIN notes USING (position) WHERE id = ? ORDER BY cursor",
         )?;
-        let (mut rows, mut most) = (query.query([id])?, 0);
+        let (cursors, mut rows, mut most) = (self.cursors()?, query.query([id])?, 0);
         while let Some(row) = rows.next()? {
             let held: HeldNote = column(row, 1)?;
             if held.note.amount > most {
                 most = held.note.amount;
                 found.highs.push(found.payments.len());
             }
-            found.payments.push((row.get(0)?, held));
+            found.payments.push((cursors.of(row.get(0)?), held));
         }
         found.settling = found
             .payments

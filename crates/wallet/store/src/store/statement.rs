@@ -11,10 +11,11 @@ use tally_protocol::{EMPTY_COMMITMENT, Genesis, Hash, IntentId};
 
 use super::{
     Book, Fate, StoredOrder,
+    cursors::first_place,
     history::split,
     rows::{Transacted, column, pack},
     unpack,
-    write::{first_cursor, run},
+    write::run,
 };
 use crate::{Action, Error, HeldNote};
 
@@ -96,7 +97,7 @@ pub(super) fn put_summary(
 ) -> Result<(), Error> {
     let (intent, block) = (transacted.intent, transacted.block);
     let is_funded = intent.nonce() == 1 && intent.old_commitment() != EMPTY_COMMITMENT;
-    let first = first_cursor(intent.nonce(), block);
+    let first = first_place(intent.nonce(), block);
     let summary = StatementRow {
         transaction: intent.id(),
         nonce: intent.nonce(),

@@ -2,10 +2,11 @@
 
 use rusqlite::{Connection, params};
 use tally_config::ClientFile;
-use tally_protocol::{AccountId, Genesis, Header, MAX_NOTES};
+use tally_protocol::{AccountId, Genesis};
 
 use super::{
     Commit, Fate,
+    cursors::first_place,
     rows::{StoredTransaction, Transacted, pack},
     statement::put_summary,
     vault::Vault,
@@ -106,12 +107,6 @@ pub(super) fn put_committed(
     Ok(())
 }
 
-/// The cursor of the first note that a transaction consumes. A restore that lost blocks moves all
-/// later ones up, so that no cursor ever names two payments. They stay below 2^53, for JavaScript.
-pub(super) fn first_cursor(nonce: u64, block: &Header) -> u64 {
-    ((block.restored_ms / 1000) << 21) + nonce * MAX_NOTES as u64
-}
-
 /// Returns the number of keys that it adds to the committed ones.
 pub(super) fn put_settled(
     db: &Connection,
@@ -126,7 +121,7 @@ pub(super) fn put_settled(
     let sql = "REPLACE INTO transactions VALUES (?, ?)";
     run(db, sql, params![nonce, pack(&transaction)])?;
     let keys = put_transacted(db, genesis, &Transacted::of(settled))?;
-    let first = first_cursor(nonce, settled.receipt.header());
+    let first = first_place(nonce, settled.receipt.header());
     for (&position, cursor) in settled.consumed.iter().zip(first..) {
         run(
             db,
