@@ -5,12 +5,10 @@ import os
 import time
 from pathlib import Path
 
-import pytest
 from bech32m.codecs import CHARSET, convertbits
 
 from harness.api import Caller, accounts, payment
 from harness.network import Network
-from harness.program import TALLY
 from harness.relay import copy, relay
 from harness.verdict import expect, known
 from harness.wallets import Device, client_file, issuer
@@ -119,23 +117,3 @@ def test_watch_finishes_a_very_slow_claim_beside_steady_commands(net: Network) -
         time.sleep(1)
         till.attempt("network", client)
     expect('"amount"' in till.log.read_text(), "it has printed nothing in two minutes")
-
-
-@known("grocer-4")
-@pytest.mark.skipif("TALLY_71001BA" not in os.environ, reason="TALLY_71001BA names no program")
-def test_a_balance_needs_no_prover_after_a_cancel_of_71001ba(net: Network) -> None:
-    net.init().start().ready()
-    bank, phone = issuer(net), Device(net, "phone")
-    phone.program = (os.environ["TALLY_71001BA"],)
-    bank("pay", phone.new().address, 100)
-    phone("claim")
-    net.kill("prover-0")
-    phone.attempt("pay", bank.address, 5, "--key=order:17", "--timeout=1")
-    phone.attempt("cancel", "order:17", "--timeout=1")
-    net.kill(*net.all("gateway"))
-    net.start().ready()
-    phone("cancel", "order:17")
-    net.kill("prover-0")
-    phone.program = (TALLY,)
-    read = phone.attempt("balance", "--timeout=5")
-    expect("cancelled row" not in read.stderr, read.stderr)

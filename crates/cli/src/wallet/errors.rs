@@ -98,7 +98,9 @@ fn of_wallet(error: &Error) -> (OrderStatus, &'static str, Option<&str>) {
         Error::TakenBack(key) => (OrderStatus::Reclaimed, key),
         Error::TooLate(key, _) => (OrderStatus::Committed, key),
         Error::Repeat(key, _) => (OrderStatus::Repeat, key),
-        Error::Refused(OrderError::KeyReused(key)) => (OrderStatus::Error, key),
+        Error::Refused(OrderError::KeyReused(key)) | Error::Uncertain(key, _) => {
+            (OrderStatus::Error, key)
+        }
         _ => return (OrderStatus::Error, error.code(), None),
     };
     (outcome, error.code(), Some(key.as_str()))
@@ -122,6 +124,7 @@ fn of_payout(error: &PayoutError) -> (OrderStatus, &'static str, Option<&str>) {
         | PayoutError::Stopped { .. }
         | PayoutError::Interrupted { .. } => (OrderStatus::Unknown, "unknown", None),
         PayoutError::Cancelled(_) => (OrderStatus::Failed, "cancelled", None),
+        PayoutError::Uncertain { .. } => (OrderStatus::Error, "uncertain", None),
         PayoutError::Wallet(error) => (OrderStatus::Error, error.code(), None),
         _ => (OrderStatus::Error, "invalid", None),
     }

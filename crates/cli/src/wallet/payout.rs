@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use tally_wallet::{
     OpenWallet,
-    payout::{Name, Payout, parse_amount, read_sheet},
+    payout::{Name, Payout, RowNumbers, parse_amount, read_sheet},
 };
 
 use super::open::WalletArgs;
@@ -21,6 +21,9 @@ pub struct Args {
     /// Pay rows that were cancelled, or that another payout has paid in the last three days.
     #[arg(long, requires = "key")]
     again: bool,
+    /// Pay these rows even if they are cancelled or uncertain, such as 2,5-9. They are numbered as in a spreadsheet.
+    #[arg(long, value_name = "ROWS", requires = "key", conflicts_with = "again")]
+    include: Option<RowNumbers>,
     /// Pay nothing unless all the file's payments come to this sum, in minor units.
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, allow_negative_numbers = true)]
     total: Option<u64>,
@@ -40,10 +43,11 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let rows = rows.with_context(|| format!("nothing was paid from {file}"))?;
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} paid, {eta} left")?;
-    let name = match args.key {
-        None => Name::Automatic,
-        Some(name) if args.again => Name::Again(name),
-        Some(name) => Name::Given(name),
+    let name = match (args.key, args.include) {
+        (None, _) => Name::Automatic,
+        (Some(name), _) if args.again => Name::Again(name),
+        (Some(name), Some(rows)) => Name::Including(name, rows),
+        (Some(name), None) => Name::Given(name),
     };
     let pay = async |open: &OpenWallet| {
         let payout = Payout::check(open, rows, name).await?;
@@ -63,8 +67,14 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
             "Nothing moved now: this is a repeat, and all were paid before.".to_owned()
         }
         (before, now) if args.check => {
-            let left = payments - before - now - summary.cancelled;
-            format!("Checked. {left} are still to pay.")
+            let uncertain = summary.uncertain.len();
+            let left = payments - before - now - summary.cancelled - uncertain;
+            match uncertain {
+                0 => format!("Checked. {left} are still to pay."),
+                _ => {
+                    format!("Checked. {left} are still to pay, and {uncertain} more are uncertain.")
+                }
+            }
         }
         (0, now) => format!("Paid {now}."),
         (before, now) => format!("Paid {now} now, and {before} before."),

@@ -30,6 +30,9 @@ pub enum WalletError {
     /// The wallet's file cannot be used. A payment that was under way has an unknown outcome.
     #[error("{0}")]
     Storage(String),
+    /// Nothing was paid, since an earlier order may stand for this one. Only the user can tell.
+    #[error("{0}")]
+    Uncertain(String),
 }
 
 pub fn invalid(why: impl ToString) -> WalletError {
@@ -59,6 +62,7 @@ impl From<Error> for WalletError {
             Error::Failed(..) | Error::TakenBack(_) | Error::PayerTookItBack => Self::Failed,
             Error::Partly { .. } => Self::Partial,
             Error::Unknown(..) => Self::Unknown,
+            Error::Uncertain(..) => Self::Uncertain,
             Error::Unreachable(_) | Error::NotRead => Self::Unreachable,
             Error::NotInChain(_)
             | Error::UnknownCursor { .. }

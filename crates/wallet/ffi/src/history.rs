@@ -63,6 +63,8 @@ record! {
         late: Option<bool>,
         /// The payment that had settled that request already.
         duplicate_of: Option<String> = optional_text,
+        /// Only the device that claimed it can read its memo, its request and its return address.
+        unreadable: bool,
     }
 }
 

@@ -185,8 +185,8 @@ impl Wallet {
     }
 
     /// Pays a `tally:` URI on its terms, under `key` or else its own. `amount` is for a request that
-    /// has none. With `again`, one that has failed or was cancelled is tried again. If this file has
-    /// an order under the request's own key, that one answers, until `again` makes a try under `key`.
+    /// has none. With `again`, one that has failed or was cancelled is tried again. An order
+    /// under the request's own key answers for any `key`. If it has failed, that raises `Uncertain`.
     #[uniffi::method(default(amount = None, key = None, again = false))]
     fn pay_request(
         &self,
@@ -203,18 +203,12 @@ impl Wallet {
             ..Terms::default()
         };
         let open = self.0.get()?;
-        let fate = |key: &Key| {
-            let key = key.clone();
-            wait(open.read(move |book| book.fate(&key)))
-        };
         let given = key.map(|it| Key::new(&it)).transpose().map_err(invalid)?;
         let key = match (request.key(), given) {
-            // 71001ba paid under the request's own key whatever was given, and its order still answers.
-            (Some(own), Some(given)) => match fate(&own)? {
-                Some(it) if !it.has_failed() || (!again && fate(&given)?.is_none()) => own,
-                _ => given,
-            },
-            (Some(key), None) | (None, Some(key)) => key,
+            (Some(own), Some(given)) if own != given => {
+                return Ok(wait(open.order_under_either(terms, own, given, action))?.into());
+            }
+            (Some(key), _) | (None, Some(key)) => key,
             (None, None) => return Err(invalid("give a key: the request has no id")),
         };
         Ok(wait(open.order_on(terms, key, action))?.into())

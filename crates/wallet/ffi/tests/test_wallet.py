@@ -328,14 +328,18 @@ def test_a_request_is_paid_under_the_key_that_is_given(tmp_path: Path) -> None:
 
 
 def test_a_new_try_of_a_request_is_under_the_key_that_is_given(tmp_path: Path) -> None:
-    payer = funded(tmp_path / "payer", new_phrase())
+    phrase = new_phrase()
+    payer = funded(tmp_path / "payer", phrase)
+    unaware = Wallet.restore(str(tmp_path / "unaware"), NETWORK, phrase)
     shop = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase())
     first, second = shop.request(1500, id="a"), shop.request(100, id="b")
-    for key in None, "order-17":
-        with pytest.raises(WalletError.Failed):
-            payer.pay_request(first, key=key)
+    with pytest.raises(WalletError.Failed):
+        payer.pay_request(first)
     subprocess.run([os.environ["TALLY"], "wallet", "pay", payer.address(), "1000"], check=True)
     payer.claim()
+    for device in unaware, payer:
+        with pytest.raises(WalletError.Uncertain):
+            device.pay_request(first, key="order-17")
     assert not payer.pay_request(first, key="order-17", again=True).repeat
     assert payer.pay_request(first, key="order-17").repeat
     for link, key in (second, "order-17"), (first, "order-18"), (first, None):

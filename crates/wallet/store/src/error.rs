@@ -30,6 +30,9 @@ pub enum Error {
     /// The order has no key of the user's, and may or may not be meant as a second one.
     #[error("no second payment was made: the same order was carried out in block {}, under key {:?}", .1.height, .0)]
     Repeat(Key, Box<Commit>),
+    /// Only the user can tell whether the order under that key stands for this one.
+    #[error("nothing was paid now: {1}")]
+    Uncertain(Key, String),
     #[error("nothing was paid: the payments come to {needed}, and the wallet has {available}")]
     Short { needed: u128, available: u64 },
     /// It could not void the key, so this is a refusal and no final answer.
@@ -128,6 +131,7 @@ impl Error {
             Self::Failed(..) => "impossible",
             Self::IdReused(_) | Self::PaidLate(_) => "id_reused",
             Self::Unknown(..) => "unknown",
+            Self::Uncertain(..) => "uncertain",
             Self::TakenBack(_) | Self::PayerTookItBack => "reclaimed",
             Self::Repeat(..) | Self::ClaimedBefore => "repeat",
             Self::Partly { .. } => "partial",

@@ -1,18 +1,13 @@
 //! What releases 0.1.0, 0.2.0 and 0.4.0 wrote, in `release-N/`: a wallet under the
 //! passphrase "sesame", its `history --json`, and the receipt of its payment "rent".
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{fs, path::Path, time::Duration};
 
 use serde_json::Value;
-use tally_config::files::with_checksum;
-use tally_protocol::{HeaderChecker, encode};
+use tally_protocol::HeaderChecker;
 use tally_wallet::{
-    Action, Book, Change, Delivery, Error, Failure, Fate, Key, Limit, Order, Payment, PaymentProof,
-    ProofError, Store,
+    Action, Book, Change, Delivery, Error, Failure, Fate, Key, Order, PaymentProof, ProofError,
+    Store,
 };
 
 fn released(name: &str) -> Vec<u8> {
@@ -191,94 +186,6 @@ fn a_file_that_lacks_a_payment_denies_none_before_it_is_unlocked() {
     let book = store.book();
     book.payment_proof(&key).unwrap();
     assert_eq!(book.history().unwrap().last().unwrap().amount, 5000);
-}
-
-/// A file of 71001ba whose payout `may` is unfinished, with the first row in that state.
-fn with_a_row(dir: &Path, fate: Fate) -> PathBuf {
-    let (path, other) = (dir.join("wallet"), dir.join("other"));
-    for copy in [&path, &other] {
-        fs::write(copy, released("voids/wallet-5")).unwrap();
-    }
-    let to = Book::open(&other).unwrap().address().unwrap();
-    let key = Key::new("may:1").unwrap();
-    let row = encode(&(&key, Action::Pay(Payment::new(to, 1)), fate));
-    let file = rusqlite::Connection::open(&path).unwrap();
-    let sql = "INSERT INTO orders (key, committed, body) VALUES ('may:1', 0, ?)";
-    file.execute(sql, [with_checksum(row)]).unwrap();
-    let sql = "REPLACE INTO settings (name, body) VALUES ('payout', ?)";
-    let name = with_checksum(encode(&Some("may")));
-    file.execute(sql, [name]).unwrap();
-    path
-}
-
-#[test]
-fn the_mark_of_a_row_that_an_earlier_release_cancelled_is_owed() {
-    let pending = |limit| Fate::Pending {
-        give_up_ms: 0,
-        limit,
-    };
-    for (fate, is_finished, marks) in [
-        (Fate::Failed(Failure::Cancelled), false, 1),
-        (Fate::Failed(Failure::Cancelled), true, 1),
-        (Fate::Failed(Failure::GaveUp), false, 0),
-        (pending(Limit::Cancelled), false, 1),
-        (pending(Limit::Unmeasured), false, 0),
-    ] {
-        let dir = tempfile::tempdir().unwrap();
-        let path = with_a_row(dir.path(), fate);
-        let file = rusqlite::Connection::open(&path).unwrap();
-        if is_finished {
-            let sql = "DELETE FROM settings WHERE name = 'payout'";
-            assert_eq!(file.execute(sql, []), Ok(1));
-        }
-        Store::open(&path, None).unwrap();
-        let sql = "SELECT count(*) FROM voided WHERE key LIKE 'cancelled row %' AND owed > 0";
-        assert_eq!(file.query_one(sql, [], |row| row.get(0)), Ok(marks));
-    }
-}
-
-/// payer-1. 71001ba saved a row that it withdrew just as one that the user cancelled.
-#[test]
-#[should_panic(expected = "it is taken for a cancel")]
-fn a_row_that_an_earlier_release_withdrew_is_still_to_be_paid() {
-    let withdrawn = Fate::Pending {
-        give_up_ms: 0,
-        limit: Limit::Cancelled,
-    };
-    let (dir, key) = (tempfile::tempdir().unwrap(), Key::new("may:1").unwrap());
-    let path = with_a_row(dir.path(), withdrawn);
-    let saved = Store::open(&path, None).unwrap().load().unwrap();
-    let row = saved.orders.iter().find(|it| it.order.key == key).unwrap();
-    assert!(row.limit == Limit::Withdrawn, "it is taken for a cancel");
-}
-
-/// clerk-2. 71001ba deleted such a row, and kept only its payout's name.
-#[test]
-#[should_panic(expected = "a cancel cannot find it")]
-fn a_row_that_gave_up_under_an_earlier_release_is_still_in_the_file() {
-    let dir = tempfile::tempdir().unwrap();
-    let path = with_a_row(dir.path(), Fate::Failed(Failure::GaveUp));
-    let file = rusqlite::Connection::open(&path).unwrap();
-    let deleted = file.execute("DELETE FROM orders WHERE key = 'may:1'", []);
-    assert_eq!(deleted, Ok(1));
-    Store::open(&path, None).unwrap();
-    let sql = "SELECT 1 FROM dropped WHERE key = 'may:1'";
-    let is_kept = file.prepare(sql).unwrap().exists([]).unwrap();
-    assert!(is_kept, "a cancel cannot find it");
-}
-
-/// basket-5. The file is then just as if the payer had taken the note back.
-#[test]
-#[should_panic(expected = "the note is hidden")]
-fn a_revocable_note_that_an_earlier_release_half_saved_is_kept_or_refused() {
-    let dir = tempfile::tempdir().unwrap();
-    let path = dir.path().join("wallet");
-    fs::write(&path, released("release-2/wallet-4")).unwrap();
-    let file = rusqlite::Connection::open(&path).unwrap();
-    assert_eq!(file.execute("DELETE FROM open_notes", []), Ok(2));
-    if let Ok(sums) = Book::open(&path).and_then(|it| it.balance()) {
-        assert!(sums.revocable == 7, "the note is hidden");
-    }
 }
 
 /// `voids/wallet-6` is `wallet-5`, as 1c8e7297 left it.

@@ -302,6 +302,7 @@ components:
             The cause. A code never changes its meaning. With `failed`: overdraft, gave_up, cancelled, voided
             (it failed or was cancelled on another device), impossible (such as an unusable address). With the
             other outcomes: reclaimed, repeat, too_late, unknown. With `error`: invalid, key_reused, id_reused,
+            uncertain (an earlier order may stand for this one),
             overdraft (the account has never had money, and the key can still be used),
             expired, not_refundable, not_reclaimable, not_found, unknown_cursor, unauthorized, read_only,
             unavailable, overloaded, storage, locked_out, stopped (by a control of the operator).
@@ -336,7 +337,7 @@ components:
         lost_payments: {type: integer, format: int64, description: In blocks that the network has lost}
     Incoming:
       type: object
-      required: [cursor, amount, memo, return_address, height, time_ms, position, note, request, requested_amount, underpaid, late, duplicate_of]
+      required: [cursor, amount, memo, return_address, height, time_ms, position, note, request, requested_amount, underpaid, late, duplicate_of, unreadable]
       properties:
         cursor: {$ref: "#/components/schemas/Whole"}
         amount: {$ref: "#/components/schemas/Amount"}
@@ -351,6 +352,7 @@ components:
         underpaid: {type: [boolean, "null"], description: "It is less than that, so it does not settle the request. Null if the terms are not known"}
         late: {type: [boolean, "null"], description: "Its block is dated past the expiry, so it does not settle the request. Null if the terms are not known"}
         duplicate_of: {type: [string, "null"], description: The payment that had settled that request already}
+        unreadable: {type: boolean, description: "Only the device that claimed it can read its memo, its request and its return address"}
     IncomingPage:
       type: object
       required: [payments, cursor]

@@ -323,20 +323,25 @@ async fn the_statement_needs_no_block_from_a_wallets_only_gateway() {
     assert!(ran.0.status.success(), "there is no statement");
 }
 
-/// record-7. Only the payer and the device that claimed the note can read it.
+/// Only the payer and the device that claimed the note can read it.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the other device misses it")]
 async fn every_device_prints_a_wrongly_sealed_note_that_was_claimed_without_marks() {
     let (town, issuer) = Town::start().await;
     let shop = town.funded(&issuer, "shop", 10).await;
     let till = town.restore("till", &shop).await;
     town.claim_without_marks(&issuer, &shop).await;
-    let prints_it = async |device: &Person| {
+    let last_line = async |device: &Person| {
         let printed = device.run(&["watch", "--once"]).await.success();
-        printed.contains(r#""amount":50"#)
+        serde_json::from_str::<serde_json::Value>(printed.lines().last().unwrap()).unwrap()
     };
-    assert!(prints_it(&shop).await);
-    assert!(prints_it(&till).await, "the other device misses it");
+    let (own, other) = (last_line(&shop).await, last_line(&till).await);
+    assert_eq!(
+        [&own["amount"], &other["unreadable"]],
+        [&json!(50), &json!(true)]
+    );
+    for field in ["cursor", "amount", "note", "height", "time_ms"] {
+        assert_eq!(own[field], other[field], "{field}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

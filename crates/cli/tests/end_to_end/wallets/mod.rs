@@ -12,6 +12,7 @@ mod liars;
 mod lists;
 mod losses;
 mod merchants;
+mod migrated;
 mod names;
 mod notices;
 mod payments;

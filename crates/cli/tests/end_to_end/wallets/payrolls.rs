@@ -10,7 +10,7 @@ use super::{Person, Town};
 use crate::harness::{PATIENCE, eventually};
 
 impl Town {
-    fn payroll(&self, to: &Person, amounts: &[u64]) -> String {
+    pub(super) fn payroll(&self, to: &Person, amounts: &[u64]) -> String {
         let rows = amounts.iter().map(|it| format!("{},{it}\n", to.address));
         self.write(
             "may.csv",

@@ -370,6 +370,17 @@ impl Wallet {
             .push_back(Change::Note(held));
     }
 
+    /// Takes up a note again that it had given up, and that the ledger proves unspent.
+    pub fn reopen(&mut self, genesis: &Genesis, held: HeldNote) {
+        let (held, account) = (Arc::new(held), self.account());
+        let work = self.work.get_or_insert_default();
+        let is_due = work.mailbox.watching && held.note.recipient == account;
+        self.core
+            .notes
+            .insert(genesis, account, held.clone(), is_due);
+        work.saves.push_back(Change::Note(held));
+    }
+
     /// Takes the notes that a gateway left out from `page`, which lists again what the wallet has
     /// read, and says whether there was one. The caller says which positions the wallet has never
     /// held a note for, and which the account has `consumed`.

@@ -23,9 +23,13 @@ pub enum PayoutError {
     )]
     Rival { paid: usize, why: Objection },
     #[error(
-        "every other row is paid, and these were cancelled. To pay them after all, give the payout's name as the key and add --again:\n{0}"
+        "every other row is paid, and these were cancelled. To pay them after all, give the payout's name as the key and add --again, or name some with --include:\n{0}"
     )]
     Cancelled(Problems),
+    #[error(
+        "nothing shows whether these rows were cancelled, so they are left out. Every other row is paid, but for {cancelled} that were cancelled. Give the payout's name as the key, and name the rows to pay, as in --include 2,5-9:\n{rows}"
+    )]
+    Uncertain { rows: Problems, cancelled: usize },
     #[error(transparent)]
     Wallet(#[from] Error),
 }

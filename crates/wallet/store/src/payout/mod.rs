@@ -6,6 +6,7 @@ mod currency;
 mod earlier;
 mod error;
 mod marks;
+mod row_numbers;
 mod sheet;
 mod standing;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use tally_timing::unix_time;
 pub use self::{
     amount::{AmountError, parse_amount},
     error::{Objection, PayoutError},
+    row_numbers::RowNumbers,
     sheet::{Problems, Row, SheetError, read_sheet},
 };
 pub(crate) use self::{
@@ -51,6 +53,8 @@ pub struct Summary {
     pub paid_now: usize,
     /// Rows that `cancel` has stopped. They are left out.
     pub cancelled: usize,
+    /// The numbers of the rows that may have been cancelled. They are left out until they are named.
+    pub uncertain: Vec<usize>,
     /// Every row was paid before, so this run moved nothing.
     pub repeat: bool,
 }
@@ -63,6 +67,18 @@ pub enum Name {
     /// Its rows are meant to be paid even if they were cancelled before this run, or another payout
     /// has just paid the same.
     Again(String),
+    /// Like `Given`, and these rows are meant to be paid even if they are cancelled or uncertain.
+    Including(String, RowNumbers),
+}
+
+impl Name {
+    fn tries_again(&self, row: &Row) -> bool {
+        match self {
+            Self::Automatic | Self::Given(_) => false,
+            Self::Again(_) => true,
+            Self::Including(_, rows) => rows.contains(row.number),
+        }
+    }
 }
 
 /// A payroll that has passed every check.
@@ -72,6 +88,7 @@ pub struct Payout<'a> {
     rows: Arc<[(Key, Row)]>,
     unpaid: Arc<[(Key, Row)]>,
     cancelled: Problems,
+    uncertain: Problems,
     checked: CheckedHistory,
     prepared: Prepared,
     pub summary: Summary,
@@ -85,7 +102,7 @@ impl<'a> Payout<'a> {
     ) -> Result<Self, PayoutError> {
         let name = match &naming {
             Name::Automatic => default_name(&rows),
-            Name::Given(name) | Name::Again(name) => name.clone(),
+            Name::Given(name) | Name::Again(name) | Name::Including(name, _) => name.clone(),
         };
         let key = |(row, index): (Row, usize)| Ok((Key::new(&format!("{name}:{index}"))?, row));
         let rows = rows.into_iter().zip(1..).map(key);
@@ -93,12 +110,19 @@ impl<'a> Payout<'a> {
             .collect::<Result<_, OrderError>>()
             .map_err(Error::from)?;
 
-        let new_try = match naming {
-            Name::Again(_) => {
-                let keys = Vec::from_iter(rows.iter().map(|(key, _)| key));
-                wallet.begin_try(Terms::RETRY, keys).await?
-            }
-            _ => None,
+        if let Name::Including(_, named) = &naming
+            && let Some(number) =
+                named.find_stray(|it| rows.iter().any(|(_, row)| row.number == it))
+        {
+            return Err(Error::Setup(format!(
+                "nothing was paid: the file has no payment in row {number}"
+            ))
+            .into());
+        }
+        let again = rows.iter().filter(|(_, row)| naming.tries_again(row));
+        let new_try = match Vec::from_iter(again.map(|(key, _)| key)) {
+            keys if keys.is_empty() => None,
+            keys => wallet.begin_try(Terms::RETRY, keys).await?,
         };
         let mut payout = Self {
             summary: Summary {
@@ -112,6 +136,7 @@ impl<'a> Payout<'a> {
             rows,
             unpaid: Arc::default(),
             cancelled: Problems::default(),
+            uncertain: Problems::default(),
             checked: CheckedHistory::default(),
             prepared: Prepared::default(),
         };
@@ -149,17 +174,19 @@ impl<'a> Payout<'a> {
         let recent = Recent::before(wallet.genesis(), height, now_ms);
         let (rows, naming) = (self.rows.clone(), self.naming.clone());
         let standing = wallet.read(move |book| {
-            let mut it = Standing::of(book, &name, &rows, prepared)?;
+            let mut it = Standing::of(book, &name, &rows, &naming, prepared)?;
             it.objection = match naming {
                 _ if it.objection.is_some() => it.objection,
-                Name::Automatic if it.unpaid.is_empty() && it.cancelled.0.is_empty() => {
+                Name::Automatic if it.unpaid.is_empty() && it.left_out() == 0 => {
                     (!is_under_way).then_some(Objection::AllPaidBefore(name))
                 }
                 Name::Automatic => find_earlier_form(book, &name, &it.unpaid)?,
-                Name::Given(_) => match find_recent_copy(book, &name, &it.unpaid, recent)? {
-                    None if it.paid == 0 => find_other_spelling(book, &name)?,
-                    copy => copy,
-                },
+                Name::Given(_) | Name::Including(..) => {
+                    match find_recent_copy(book, &name, &it.unpaid, recent)? {
+                        None if it.paid == 0 => find_other_spelling(book, &name)?,
+                        copy => copy,
+                    }
+                }
                 Name::Again(_) => None,
             };
             Ok(it)
@@ -170,12 +197,14 @@ impl<'a> Payout<'a> {
         let summary = &mut self.summary;
         let paid = match standing.objection {
             Some(_) => standing.paid,
-            None => summary.payments - standing.unpaid.len() - standing.cancelled.0.len(),
+            None => summary.payments - standing.unpaid.len() - standing.left_out(),
         };
         // The network may have lost some that this run paid.
         summary.paid_now = summary.paid_now.min(paid);
         summary.paid_before = paid - summary.paid_now;
         summary.cancelled = standing.cancelled.0.len();
+        summary.uncertain = standing.uncertain.0.iter().map(|(row, _)| *row).collect();
+        self.uncertain = standing.uncertain;
         summary.repeat = standing.unpaid.is_empty() && summary.paid_now == 0;
         (self.unpaid, self.cancelled) = (standing.unpaid.into(), standing.cancelled);
         Ok(standing.objection.or(short))
@@ -223,12 +252,18 @@ impl<'a> Payout<'a> {
     }
 
     async fn finish(self) -> Result<Summary, PayoutError> {
-        if self.cancelled.0.is_empty() {
+        if self.cancelled.0.is_empty() && self.uncertain.0.is_empty() {
             return Ok(self.summary);
         }
         let are_void = self.wallet.check_rows_are_void(&self.summary.name).await;
         are_void.map_err(|why| interrupted(self.summary.paid_now, why))?;
-        Err(PayoutError::Cancelled(self.cancelled))
+        Err(match self.uncertain.0.is_empty() {
+            true => PayoutError::Cancelled(self.cancelled),
+            false => PayoutError::Uncertain {
+                rows: self.uncertain,
+                cancelled: self.summary.cancelled,
+            },
+        })
     }
 
     /// False if what the rows were checked against has changed, so that they must be checked again.

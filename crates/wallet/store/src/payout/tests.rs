@@ -76,10 +76,8 @@ fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients(
     );
 }
 
-/// A known issue: 71001ba voids no mark, so nothing says which payment the key stood for.
 #[test]
-#[should_panic(expected = "it is to be paid")]
-fn a_row_that_an_earlier_release_cancelled_elsewhere_is_found_wherever_it_moves() {
+fn a_cancel_that_names_no_payment_leaves_each_unpaid_row_uncertain_until_it_is_named() {
     let network = crate::store::tests::network();
     let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.keyring.network());
     let dir = tempfile::tempdir().unwrap();
@@ -93,6 +91,15 @@ fn a_row_that_an_earlier_release_cancelled_elsewhere_is_found_wherever_it_moves(
     });
     // The second row was the first when it was cancelled.
     store.put_cancel(&rows[0].0).unwrap();
-    let standing = Standing::of(store.book(), "may", &rows, Terms::RETRY.into());
-    assert!(standing.unwrap().unpaid.is_empty(), "it is to be paid");
+    let unpaid_and_uncertain = |naming| {
+        let it = Standing::of(store.book(), "may", &rows, &naming, Terms::RETRY.into()).unwrap();
+        let unpaid = Vec::from_iter(it.unpaid.iter().map(|(_, row)| row.number));
+        (unpaid, Vec::from_iter(it.uncertain.0.iter().map(|it| it.0)))
+    };
+    assert_eq!(
+        unpaid_and_uncertain(Name::Given("may".into())),
+        (vec![], vec![1, 2])
+    );
+    let second = Name::Including("may".into(), "2".parse().unwrap());
+    assert_eq!(unpaid_and_uncertain(second), (vec![2], vec![1]));
 }

@@ -164,7 +164,9 @@ impl Driver {
         }
         if self.wallet.pending(&key).is_none() {
             let fate = self.store.book().fate(&key)?;
-            if self.wallet.is_alone() || !fate.is_some_and(|it| it.has_failed()) {
+            // Its void has no mark, so the payout's unpaid rows become uncertain on every device.
+            let is_lost_row = fate.is_none() && self.store.book().may_have_lost_row(&key)?;
+            if self.wallet.is_alone() || !(is_lost_row || fate.is_some_and(|it| it.has_failed())) {
                 return Ok(None);
             }
             self.cancel_with_no_order(&key)?;
@@ -178,6 +180,7 @@ impl Driver {
         {
             self.cancel_with_no_order(&mark)?;
         }
+        self.store.end_doubt(&key)?;
         self.wallet.cancel(&key);
         let now = self.now();
         Ok(Some(self.wait_for(now, key)))

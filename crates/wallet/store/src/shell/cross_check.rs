@@ -99,18 +99,24 @@ impl OpenWallet {
         cursor: u64,
         limit: usize,
     ) -> Result<Vec<Incoming>, Error> {
-        self.with_claimed_notes(move |book, agreed| {
-            let page = book.incoming(cursor, limit)?;
-            let cursor = book.place_of(cursor)?;
-            let end = book.place_of(page.last().map_or(0, |it| it.cursor))?;
-            let mut unseen = book.unseen_between(cursor, end)?;
-            unseen.retain(|at| *at >= agreed);
-            let has_room = page.len() < limit;
-            let end = if has_room { i64::MAX as u64 } else { end };
-            unseen.extend(book.unseen_with_marks(cursor..end)?);
-            Ok((page, unseen))
-        })
-        .await
+        let read = self.with_claimed_notes(move |book, agreed| {
+            let (page, after) = (book.incoming(cursor, limit)?, book.place_of(cursor)?);
+            let end = match page.len() < limit {
+                true => i64::MAX as u64,
+                false => book.place_of(page.last().map_or(0, |it| it.cursor))?,
+            };
+            let (mut unseen, read_up_to) = (book.unseen_between(after, end)?, book.read_up_to()?);
+            unseen.retain(|at| (agreed..read_up_to).contains(at));
+            unseen.extend(book.unseen_with_marks(after..end)?);
+            Ok(((page, book.unreadable_between(after, end)?), unseen))
+        });
+        let (mut page, unreadable) = read.await?;
+        for note in unreadable.into_iter().take(limit) {
+            page.push(self.patiently(self.describe_unreadable(note)).await?);
+        }
+        page.sort_by_key(|it| it.cursor);
+        page.truncate(limit);
+        Ok(page)
     }
 
     /// [`Book::statement`]. It uses the network only for a note that a gateway may have hidden.

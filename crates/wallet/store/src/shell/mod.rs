@@ -23,6 +23,8 @@ mod requests;
 mod saving;
 mod tries;
 mod unnamed;
+mod unreadable;
+mod unverified;
 mod waiters;
 
 use std::{
@@ -247,6 +249,7 @@ impl OpenWallet {
         self.sync_with(None).await?;
         self.cross_check().await?;
         self.read_marked_notes().await?;
+        self.verify_closed_notes().await?;
         self.balance().await
     }
 

@@ -7,10 +7,10 @@ use std::collections::HashMap;
 
 use tally_kernel::MAX_MEMO_BYTES;
 
-use super::{OpenWallet, Terms, driver::Driver};
+use super::{OpenWallet, Terms, call, driver::Driver};
 use crate::{
-    Action, Error, Fate, Key, PaymentRequest, RequestStatus, Requested, Subject, may_be_cut,
-    request_of,
+    Action, Commit, Error, Fate, Key, PaymentRequest, RequestStatus, Requested, Subject,
+    may_be_cut, request_of,
 };
 
 /// Whether `paid` holds an id, and as much of `whole` as that leaves room for.
@@ -34,6 +34,33 @@ fn may_have_paid(key: &Key, earlier: &Action, action: &Action) -> bool {
 }
 
 impl OpenWallet {
+    /// Pays a request under the key that an app gives. The bindings of 0.3.0 used the request's `own` key
+    /// whatever was given, so an order under that one may be this call's earlier try, on any device.
+    pub async fn order_under_either(
+        &self,
+        terms: Terms,
+        own: Key,
+        given: Key,
+        action: Action,
+    ) -> Result<Commit, Error> {
+        call::as_one(async {
+            let new_try = self.begin_try(terms, [&own, &given]).await?;
+            let unreached = self.catch_up().await?;
+            let key = self.read(move |book| match (book.fate(&own)?, book.fate(&given)?) {
+                (Some(fate), _) if !fate.has_failed() => Ok(own),
+                (_, Some(_)) => Ok(given),
+                _ if terms.retry_failed => Ok(given),
+                (Some(_), None) => {
+                    let why = format!("this request has failed or was cancelled under its own key {own:?}, which may have been this order. To pay it, ask for a new try");
+                    Err(Error::Uncertain(own, why))
+                }
+                (None, None) => unreached.map_or(Ok(given.clone()), |why| Err(Error::Unknown(given, why))),
+            });
+            self.carry_out(terms, new_try, key.await?, action, |_, _| {}).await
+        })
+        .await
+    }
+
     /// Keeps a one-time request, to hold its payments against. Show only the request that this returns.
     pub async fn remember_request(&self, request: PaymentRequest) -> Result<PaymentRequest, Error> {
         let saved = self
@@ -163,8 +190,8 @@ impl Driver {
             };
             (is_alike && stands()).then(|| it.key.clone())
         })?;
-        earlier.map_or(Ok(()), |key| Err(Error::Setup(format!(
-            "nothing was paid now: the payment under key {key:?} has this request's payee, amount and memo, and names no request, so it may have paid this one. If it did not, add --again"
+        earlier.map_or(Ok(()), |key| Err(Error::Uncertain(key.clone(), format!(
+            "the payment under key {key:?} has this request's payee, amount and memo, and names no request, so it may have paid this one. If it did not, add --again"
         ))))
     }
 

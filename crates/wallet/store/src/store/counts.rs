@@ -13,7 +13,7 @@ use crate::Error;
 
 /// Each table with what `ROW` adds to its sum. Rows that change in place add a digest, and others
 /// are counted. The committed keys are counted in the file's mark.
-const SUMMED: [(&str, &str); 8] = [
+const SUMMED: [(&str, &str); 9] = [
     ("settings", "digest(ROW.name, ROW.body)"),
     (
         "orders",
@@ -26,6 +26,7 @@ const SUMMED: [(&str, &str); 8] = [
     ("made_requests", "1"),
     ("dropped", "digest(ROW.key, ROW.body)"),
     ("payouts", "1"),
+    ("uncertain", "1"),
     ("paid_requests", "1"),
     ("open_notes", "1"),
 ];

@@ -33,6 +33,8 @@ pub struct Incoming {
     /// The payment that had settled that request already. Where the amount asked for is not known,
     /// it is the first that paid at least as much as this one.
     pub duplicate_of: Option<Hash>,
+    /// Only the device that claimed it can read its memo, its request and its return address.
+    pub unreadable: bool,
 }
 
 impl Incoming {
@@ -53,6 +55,7 @@ impl Incoming {
             underpaid: Some(false),
             late: Some(false),
             duplicate_of: None,
+            unreadable: false,
         }
     }
 }
@@ -104,7 +107,7 @@ impl Book {
     }
 
     /// Every note of the mailbox before this position is in the file.
-    pub(super) fn read_up_to(&self) -> Result<u64, Error> {
+    pub(crate) fn read_up_to(&self) -> Result<u64, Error> {
         let progress = self.progress()?;
         Ok(progress.cursor.min(progress.old_cursor))
     }

@@ -120,9 +120,11 @@ fn migrate_from_6(book: &Book, version: u32) -> Result<(), Error> {
     let db = &book.connection;
     if version < 7 {
         db.execute_batch(ADDED_IN_7)?;
-        payouts::owe_earlier_marks(book)?;
     }
     eight::migrate_to_8(book)?;
+    if version < 6 {
+        payouts::doubt_earlier_cancels(book)?;
+    }
     counts::begin(db)?;
     Ok(db.pragma_update(None, "user_version", VERSION)?)
 }

@@ -21,6 +21,7 @@ mod rewrite;
 mod rows;
 mod statement;
 mod told;
+mod unverified;
 mod vault;
 mod voids;
 mod write;
@@ -31,6 +32,7 @@ use rusqlite::{Transaction, TransactionBehavior};
 use tally_config::ClientFile;
 use tally_protocol::Genesis;
 
+pub(crate) use self::statement::UnreadableNote;
 pub use self::{
     balance::Balance,
     book::Book,

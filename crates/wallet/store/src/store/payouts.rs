@@ -5,13 +5,9 @@ use rusqlite::{Connection, Transaction, TransactionBehavior};
 
 use super::{
     Book, Fate, Store, StoredOrder,
-    voids::owe_void,
     write::{put, run},
 };
-use crate::{
-    Error, Failure, Limit,
-    payout::{mark_of, payout_of},
-};
+use crate::{Error, Key, Limit, payout::payout_of};
 
 fn put_name(db: &Connection, name: &str) -> Result<(), Error> {
     run(db, "REPLACE INTO payouts VALUES (?)", [name])
@@ -28,22 +24,43 @@ pub(super) fn name_earlier_ones(book: &Book) -> Result<(), Error> {
     names.try_for_each(|name| put_name(&book.connection, name))
 }
 
-/// An earlier release did not void the marks of the rows that it cancelled or was cancelling, which
-/// another device needs if it is to finish, mend or extend their payout.
-pub(super) fn owe_earlier_marks(book: &Book) -> Result<(), Error> {
-    for StoredOrder { key, action, fate } in uncommitted(book)? {
-        let is_cancelled = match fate {
-            Fate::Pending { limit, .. } => limit == Limit::Cancelled,
-            ended => ended == Fate::Failed(Failure::Cancelled),
-        };
-        if is_cancelled && let Some(mark) = mark_of(&key, &action) {
-            owe_void(&book.connection, &mark)?;
+/// Up to version 5, a row that was withdrawn to be checked again was saved like one that was cancelled.
+pub(super) fn doubt_earlier_cancels(book: &Book) -> Result<(), Error> {
+    let unfinished = book.unfinished_payout()?;
+    for StoredOrder { key, fate, .. } in uncommitted(book)? {
+        let is_row = unfinished.is_some() && payout_of(&key) == unfinished.as_deref();
+        if is_row && matches!(fate, Fate::Pending { limit, .. } if limit == Limit::Cancelled) {
+            put_uncertain(&book.connection, key.as_str())?;
         }
     }
     Ok(())
 }
 
+/// Up to version 5, a row that gave up was deleted, and later migrations did not note that.
+pub(super) fn doubt_missing_rows(book: &Book) -> Result<(), Error> {
+    let name = book.unfinished_payout()?;
+    name.map_or(Ok(()), |it| {
+        put_uncertain(&book.connection, &format!("{it}:"))
+    })
+}
+
+fn put_uncertain(db: &Connection, key: &str) -> Result<(), Error> {
+    run(db, "REPLACE INTO uncertain VALUES (?)", [key])
+}
+
 impl Store {
+    /// The user has cancelled it.
+    pub(crate) fn end_doubt(&mut self, key: &Key) -> Result<(), Error> {
+        match self.book.is_uncertain(key.as_str())? {
+            true => run(
+                &self.book.connection,
+                "DELETE FROM uncertain WHERE key = ?",
+                [key.as_str()],
+            ),
+            false => Ok(()),
+        }
+    }
+
     pub(crate) fn set_unfinished_payout(&mut self, name: Option<&str>) -> Result<(), Error> {
         let db = Transaction::new_unchecked(&self.book.connection, TransactionBehavior::Immediate)?;
         name.map(|name| put_name(&db, name)).transpose()?;
@@ -53,6 +70,16 @@ impl Store {
 }
 
 impl Book {
+    /// Whether the row under `key` was stopped by something that may have been no cancel.
+    pub(crate) fn is_uncertain(&self, key: &str) -> Result<bool, Error> {
+        self.exists("SELECT 1 FROM uncertain WHERE key = ?", [key])
+    }
+
+    /// Whether `key` may be that of a row which the file has had and lost.
+    pub(crate) fn may_have_lost_row(&self, key: &Key) -> Result<bool, Error> {
+        payout_of(key).map_or(Ok(false), |name| self.is_uncertain(&format!("{name}:")))
+    }
+
     pub(crate) fn unfinished_payout(&self) -> Result<Option<String>, Error> {
         Ok(self.optional_setting("payout")?.flatten())
     }

@@ -75,6 +75,13 @@ impl Movement {
     }
 }
 
+/// A note that the account has claimed, and that the file lacks.
+pub(crate) struct UnreadableNote {
+    pub cursor: u64,
+    pub position: u64,
+    pub amount: u64,
+}
+
 /// One transaction, and where its notes and orders are in the file.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StatementRow {
@@ -162,6 +169,60 @@ impl Book {
             found.extend(movements.into_iter().skip(passed).take(limit - found.len()));
         }
         Ok((found, unseen))
+    }
+
+    /// Those between these places whose transaction claimed no other such note, so that it shows the amount.
+    pub(crate) fn unreadable_between(
+        &self,
+        after: u64,
+        end: u64,
+    ) -> Result<Vec<UnreadableNote>, Error> {
+        let sql = "SELECT cursor, position FROM consumed LEFT JOIN notes USING (position)
+            WHERE cursor > ? AND cursor < ? AND body IS NULL ORDER BY cursor";
+        let (mut query, mut found) = (self.connection.prepare_cached(sql)?, Vec::new());
+        for row in query.query_map([after, end], |row| <(u64, u64)>::try_from(row))? {
+            let (place, position) = row?;
+            // It may yet be found in the mailbox, or among the account's own payments.
+            if position >= self.read_up_to()? || !self.progress()?.unlocated.is_empty() {
+                break;
+            }
+            let (summary, mut unseen) = (self.summary_of_claim(place)?, Vec::new());
+            let before = self.summary(summary.nonce - 1)?.map_or(0, |it| it.balance);
+            let movements = match self.movements(&summary, before, &mut unseen) {
+                Err(Error::NotRead) => break,
+                movements => movements?,
+            };
+            let unread = movements
+                .iter()
+                .find(|it| it.kind == MovementKind::Received && it.note.is_none());
+            if let (Some(Movement { amount, .. }), [_]) = (unread, &unseen[..]) {
+                found.push(UnreadableNote {
+                    cursor: self.cursors()?.of(place),
+                    position,
+                    amount: *amount,
+                });
+            }
+        }
+        Ok(found)
+    }
+
+    fn summary(&self, nonce: u64) -> Result<Option<StatementRow>, Error> {
+        self.body("SELECT body FROM statement WHERE nonce = ?", [nonce])
+    }
+
+    /// Places rise with the nonce.
+    fn summary_of_claim(&self, place: u64) -> Result<StatementRow, Error> {
+        let mut nonces =
+            1..self.value::<u64>("SELECT coalesce(max(nonce), 0) + 1 FROM statement", [])?;
+        while !nonces.is_empty() {
+            let middle = nonces.start.midpoint(nonces.end);
+            match self.summary(middle)?.ok_or(Error::NotRead)? {
+                it if place < it.cursors.0 => nonces.end = middle,
+                it if place >= it.cursors.1 => nonces.start = middle + 1,
+                it => return Ok(it),
+            }
+        }
+        Err(Error::NotRead)
     }
 
     /// Its transaction's nonce, and how many of that one's movements it is past. A cursor from a

@@ -1,6 +1,9 @@
 //! The step from version 7 to version 8.
 
-use crate::{Book, Error};
+use crate::{
+    Book, Error,
+    store::{payouts, unverified},
+};
 
 /// New files get this too. A table that must not lose rows belongs in [`counts`](crate::store::counts).
 pub const ADDED_IN_8: &str = "
@@ -10,5 +13,7 @@ pub const ADDED_IN_8: &str = "
 
 /// It runs inside the migration's transaction, and has no keys.
 pub fn migrate_to_8(book: &Book) -> Result<(), Error> {
-    Ok(book.connection.execute_batch(ADDED_IN_8)?)
+    book.connection.execute_batch(ADDED_IN_8)?;
+    payouts::doubt_missing_rows(book)?;
+    unverified::list_notes(book)
 }
