@@ -19,12 +19,15 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [A merchant's books and API](wallet-books.md)
 - [When a wallet starts another transaction](wallet-chains.md)
 - [The wallet's file](wallet-file.md)
+- [Encrypting the whole wallet file](wallet-encryption.md)
 - [One sync before a payment leaves](wallet-first-sync.md)
 - [A wallet after a restore that lost blocks](wallet-lost-blocks.md)
 - [Paying once](wallet-payments.md)
 - [One precondition in place of six guards, and lists as one transaction](wallet-precondition.md)
 - [Payouts from spreadsheets](wallet-payouts.md)
 - [Reading a payroll without guessing](payroll-reading.md)
+- [A till's answers rest on facts](true-tills.md)
+- [What old wallet files do not say](uncertain-rows.md)
 - [Why large payouts and claims were far from their floor](wallet-pipeline.md)
 - [Records, restores and rotation](wallet-records.md)
 - [The wallet's rules for version 2](wallet-rules.md)

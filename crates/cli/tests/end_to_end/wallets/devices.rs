@@ -118,7 +118,7 @@ async fn a_command_that_opens_the_wallet_twice_reads_a_piped_passphrase_once() {
 }
 
 #[tokio::test]
-async fn a_passphrase_guards_the_keys_and_the_phrase_is_in_no_file() {
+async fn a_passphrase_guards_the_keys_and_the_history_and_the_phrase_is_in_no_file() {
     let (town, issuer) = Town::start().await;
     let (old, new) = (
         town.write("old", "open sesame\n"),
@@ -127,7 +127,11 @@ async fn a_passphrase_guards_the_keys_and_the_phrase_is_in_no_file() {
     let ann = town.person_with("ann", &["--passphrase-file", &old]).await;
     issuer.pay(&ann, 10, &[]).await;
     let pay = ["pay", &issuer.address, "1"];
-    ann.run(&pay).await.fails_with("protected by a passphrase");
+    for command in [&pay[..], &["history", "--offline"], &["address"]] {
+        ann.run(command)
+            .await
+            .fails_with("protected by a passphrase");
+    }
     ann.json(&[
         "passphrase",
         "--passphrase-file",

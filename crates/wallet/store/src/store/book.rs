@@ -27,7 +27,6 @@ use super::{
     outbox,
     rows::{Mark, Memory, StoredTransaction, column, pack, unpack},
     vault::Vault,
-    write::SAFE_WRITES,
 };
 use crate::{
     Action, Error, Failure, HeldNote, Key, OpenOrder, Order, PaymentProof, Progress, Time,

@@ -77,6 +77,7 @@ impl Store {
         self.book.rewrite(path, &self.keys, passphrase)?;
         self.lock.sync_name()?;
         self.book = Book::reopen(path, passphrase)?;
+        self.book.connection.execute_batch(SAFE_WRITES)?;
         Ok(self.set_told(self.told.clone())?)
     }
 }

@@ -26,7 +26,9 @@ fn a_passphrase_that_is_stopped_half_way_is_not_set_over_plain_keys() {
     let stop = "CREATE TABLE stop (id); PRAGMA writable_schema = ON;
         UPDATE sqlite_schema SET sql = 'CREATE TABLE stop (id COLLATE unknown)' WHERE name = 'stop'";
     store.book.connection.execute_batch(stop).unwrap();
-    let stopped = store.set_passphrase(Some("open sesame")).unwrap_err();
+    let stopped = store
+        .set_passphrase(Some(&"open sesame".into()))
+        .unwrap_err();
     assert!(format!("{stopped:?}").contains("collation"), "{stopped:?}");
     assert!(!store.book.has_passphrase().unwrap());
 

@@ -29,12 +29,6 @@ pub(super) fn put_void(db: &Connection, key: &Key, clock_ms: u64, own: bool) -> 
     run(db, sql, params![key.as_str(), clock_ms, own, LOST])
 }
 
-/// Has it made like a void that was lost.
-pub(super) fn owe_void(db: &Connection, key: &Key) -> Result<(), Error> {
-    let sql = "INSERT OR IGNORE INTO voided (key, owed) VALUES (?, ?)";
-    run(db, sql, params![key.as_str(), LOST])
-}
-
 /// The last void of each key may have been a cancel.
 pub(super) fn date_cancels(db: &Connection, keys: &[&Key]) -> Result<(), Error> {
     let sql = "UPDATE voided SET cancel_ms = clock_ms WHERE key = ?";
