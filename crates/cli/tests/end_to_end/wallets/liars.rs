@@ -414,7 +414,11 @@ async fn no_block_is_read_for_a_note_that_lacks_some_of_its_marks() {
         .await
         .unwrap();
     assert_eq!(open.sync().await.unwrap().balance, 60);
-    assert_eq!(open.incoming(first, 10).await.unwrap(), []);
+    let page = open.incoming(first, 10).await.unwrap();
+    assert_eq!(
+        Vec::from_iter(page.iter().map(|it| (it.amount, it.unreadable))),
+        [(50, true)]
+    );
     open.close().await;
     assert_eq!([liar, other].map(|it| it.blocks_read.load(Relaxed)), [0, 0]);
     town.network.finish().await;

@@ -15,7 +15,7 @@ use futures::future::{Either, join_all, select};
 use rand::seq::SliceRandom;
 use tally_api::{Call, NotesPage, PositionsPage};
 use tally_client::{Client, Link};
-use tally_timing::HICCUP;
+use tally_timing::{HICCUP, SLOWEST_ANSWER};
 use tokio::{task::JoinHandle, time::timeout};
 
 use super::{
@@ -99,7 +99,7 @@ impl OpenWallet {
         cursor: u64,
         limit: usize,
     ) -> Result<Vec<Incoming>, Error> {
-        let read = self.with_claimed_notes(move |book, agreed| {
+        let read = self.read_unhidden(move |book, agreed| {
             let (page, after) = (book.incoming(cursor, limit)?, book.place_of(cursor)?);
             let end = match page.len() < limit {
                 true => i64::MAX as u64,
@@ -132,17 +132,31 @@ impl OpenWallet {
             unseen.retain(|at| *at >= agreed);
             Ok((page, unseen))
         };
+        self.read_unhidden(read).await
+    }
+
+    /// Gives the page of `read` once no note that it names can be hidden.
+    async fn read_unhidden<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Book, u64) -> Result<(T, Vec<u64>), Error> + Clone + Send + 'static,
+    ) -> Result<T, Error> {
         let (page, unseen) = self.read_listed(read.clone()).await?;
         if unseen.is_empty() {
             return Ok(page);
         }
         // Either will do. A block can be too long for the link, and a second gateway can be silent.
         let fetched = pin!(self.with_claimed_notes(read.clone()));
-        let listed = pin!(async {
+        let mut listed = pin!(async {
             self.finish_cross_check().await.ok()?;
             let (page, unseen) = self.read_listed(read).await.ok()?;
             unseen.is_empty().then_some(page)
         });
+        // The listings are far shorter, so they go first.
+        match timeout(SLOWEST_ANSWER, &mut listed).await {
+            Ok(Some(page)) => return Ok(page),
+            Ok(None) => return fetched.await,
+            Err(_) => {}
+        }
         match select(fetched, listed).await {
             Either::Left((Ok(page), _)) | Either::Right((Some(page), _)) => Ok(page),
             Either::Left((Err(why), listed)) => listed.await.ok_or(why),

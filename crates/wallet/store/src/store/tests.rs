@@ -76,10 +76,10 @@ fn of_two_requests_that_overlap_under_one_id_only_one_is_kept() {
         Book::open(&path).unwrap(),
     );
     server.add_request(&request("served", 900)).unwrap();
-    command.remember_request(&request("served", 100)).unwrap();
+    let first = command.remember_request(&request("served", 100)).unwrap();
     server.apply(&[]).unwrap();
     let kept = command.requested("served").unwrap().unwrap().request;
-    assert_eq!(kept, Some(request("served", 100)));
+    assert_eq!(kept, Some(first));
 
     // The first commits when the second starts to wait for it.
     thread_local!(static FIRST: std::cell::Cell<Option<Book>> = const { std::cell::Cell::new(None) });
