@@ -142,6 +142,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The live page](live-page.md)
 - [The load generator](load-generator.md)
 - [Running clusters on one machine](local-clusters.md)
+- [CI in lanes](fast-ci.md)
 - [A rolling upgrade, by the manual](rolling-upgrade-run.md)
 - [Old against new on a quiet machine](against-447d41e.md)
 - [Reading the servers after the rewrite](server-review.md)
