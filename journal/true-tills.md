@@ -41,3 +41,8 @@ A bare number from another account's device of 0.4.0 is still taken, since it ca
 
 No public read shows a freeze, so the wallet remembers the ledger's refusal until its next transaction. A timer was weighed and left: a wallet that has something to claim keeps trying, and so learns of the unfreeze, and one that has nothing left to try drops the state.
 A shop that is frozen while nothing waits for it therefore looks healthy until its first payment arrives. That payment waits as a note. Knowing sooner needs the controls in a proved read.
+
+## Beside the released program
+
+On a network of 675d7b9a, its wallets took another account's cursor, and called one payment underpaid on one device and not on the other. This program did neither. The released wallet paid a stamped link.
+A file that the released program had filled keeps bare cursors for the payments that it had read, also where a newer device claimed them. It takes that device's cursors all the same.

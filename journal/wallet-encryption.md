@@ -24,3 +24,19 @@ Nonces are random, and a busy shop writes 2^32 pages in about a year, which is t
 - **Argon2 runs once.** A command opens the file up to five times, so the passphrase keeps the key that it has derived.
 
 An old file's schema is still migrated without the passphrase. It is encrypted when its keys are first unlocked.
+
+## What it costs
+
+CPU time of the whole command in ms, as the median and range of five runs that alternate between a plain file and its encrypted copy. It is one build of the tests' profile, on three cores of a busy Xeon, so wall times were not taken.
+
+| File | Command | No passphrase | Passphrase |
+|---|---|---|---|
+| 139 kB | `address` | 8 (7-8) | 144 (133-160) |
+| | `history --offline` | 8 (8-9) | 138 (134-143) |
+| | `pay` | 17 (15-20) | 146 (141-161) |
+| 27 MB, 50,000 payments | `address` | 7 (6-9) | 120 (118-130) |
+| | `history --offline` | 327 (256-342) | 437 (404-464) |
+| | `pay` | 18 (17-19) | 147 (134-150) |
+
+The difference is 110 to 136 ms whatever is read, so it is Argon2, which a payment needed before too. Decrypting the pages is lost in the noise.
+Setting the passphrase took 149 ms on the small file and 236 ms on the large, in one run each. The large one grew by 0.1%.
