@@ -94,7 +94,7 @@ impl ErrorReport {
 fn of_wallet(error: &Error) -> (OrderStatus, &'static str, Option<&str>) {
     let (outcome, key) = match error {
         Error::Failed(key, _) => (OrderStatus::Failed, key),
-        Error::Unknown(key, _) => (OrderStatus::Unknown, key),
+        Error::Unknown(key, _) | Error::TryExpired(key) => (OrderStatus::Unknown, key),
         Error::TakenBack(key) => (OrderStatus::Reclaimed, key),
         Error::TooLate(key, _) => (OrderStatus::Committed, key),
         Error::Repeat(key, _) => (OrderStatus::Repeat, key),

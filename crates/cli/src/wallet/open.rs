@@ -310,6 +310,9 @@ async fn report_delays(mut events: Receiver<Event>, may_prove: bool) {
                 needs.as_secs(),
                 window.as_secs()
             ),
+            Ok(Event::Expired { key }) => format!(
+                "this try under key {key:?} has expired unpaid, and it fails for good once the key is void"
+            ),
             Ok(Event::Outrun) => {
                 "another device of this account keeps paying first, so the pool makes the proof"
                     .to_owned()

@@ -61,7 +61,7 @@ impl From<Error> for WalletError {
             | Error::ClaimedBefore => Self::Invalid,
             Error::Failed(..) | Error::TakenBack(_) | Error::PayerTookItBack => Self::Failed,
             Error::Partly { .. } => Self::Partial,
-            Error::Unknown(..) => Self::Unknown,
+            Error::Unknown(..) | Error::TryExpired(_) => Self::Unknown,
             Error::Uncertain(..) => Self::Uncertain,
             Error::Unreachable(_) | Error::NotRead => Self::Unreachable,
             Error::NotInChain(_)

@@ -30,6 +30,14 @@ pub trait Listener: Send + Sync {
     fn changed(&self);
 }
 
+/// Called as a `Listener` is.
+#[uniffi::export(with_foreign)]
+pub trait ExpiryListener: Send + Sync {
+    /// This device's try under `key` has expired unpaid. That is not final: the payment fails once
+    /// its key is void, and another device can pay it until then.
+    fn expired(&self, key: String);
+}
+
 /// A wallet file, opened and connected. Opening it resumes any payment that it had not finished.
 #[derive(uniffi::Object)]
 pub struct Wallet(Unforked<OpenWallet>);
@@ -111,6 +119,20 @@ impl Wallet {
                 }
                 if events.is_empty() && std::mem::take(&mut has_changed) {
                     tell(|| listener.changed());
+                }
+            }
+        });
+        Ok(())
+    }
+
+    fn listen_for_expiry(&self, listener: Arc<dyn ExpiryListener>) -> Result<()> {
+        let mut events = self.0.get()?.events();
+        std::thread::spawn(move || {
+            loop {
+                match events.blocking_recv() {
+                    Err(RecvError::Closed) => return,
+                    Ok(Event::Expired { key }) => tell(|| listener.expired(key.to_string())),
+                    _ => {}
                 }
             }
         });

@@ -3,6 +3,7 @@
 import json
 import multiprocessing
 import os
+import queue
 import socket
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from pathlib import Path
 import pytest
 from tally_wallet import (
     Connection,
+    ExpiryListener,
     Kind,
     Listener,
     MovementKind,
@@ -137,6 +139,20 @@ def test_a_list_that_no_transaction_holds_is_paid_only_by_pay_each(tmp_path: Pat
     with pytest.raises(WalletError.Failed, match='"1025"'):
         payer.pay_each(payments[1023:])
     assert shop.sync().unclaimed == 1025
+
+
+def test_a_listener_hears_that_a_try_has_expired(tmp_path: Path) -> None:
+    heard: queue.Queue[str] = queue.Queue()
+
+    class Screen(ExpiryListener):
+        def expired(self, key: str) -> None:
+            heard.put(key)
+
+    payer = funded(tmp_path / "payer", new_phrase(), Options(give_up_seconds=0))
+    payer.listen_for_expiry(Screen())
+    with pytest.raises(WalletError.Failed):
+        payer.pay(Payment(key="tea", to=payer.address(), amount=1))
+    assert heard.get(timeout=60) == "tea"
 
 
 def test_calls_that_overlap_count_a_note_once(tmp_path: Path) -> None:

@@ -24,6 +24,10 @@ pub enum Error {
     )]
     Unknown(Key, String),
     #[error(
+        "this try under key {0:?} has expired unpaid. Another device can pay the key until it is void, so repeat the order for its final answer"
+    )]
+    TryExpired(Key),
+    #[error(
         "the payment under key {0:?} was made and then taken back, so its recipient does not have it. Pay under a new key"
     )]
     TakenBack(Key),
@@ -132,6 +136,7 @@ impl Error {
             Self::IdReused(_) | Self::PaidLate(_) => "id_reused",
             Self::Unknown(..) => "unknown",
             Self::Uncertain(..) => "uncertain",
+            Self::TryExpired(_) => "try_expired",
             Self::TakenBack(_) | Self::PayerTookItBack => "reclaimed",
             Self::Repeat(..) | Self::ClaimedBefore => "repeat",
             Self::Partly { .. } => "partial",

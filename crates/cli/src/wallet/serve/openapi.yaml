@@ -301,7 +301,7 @@ components:
           description: >
             The cause. A code never changes its meaning. With `failed`: overdraft, gave_up, cancelled, voided
             (it failed or was cancelled on another device), impossible (such as an unusable address). With the
-            other outcomes: reclaimed, repeat, too_late, unknown. With `error`: invalid, key_reused, id_reused,
+            other outcomes: reclaimed, repeat, too_late, try_expired, unknown. With `error`: invalid, key_reused, id_reused,
             uncertain (an earlier order may stand for this one),
             overdraft (the account has never had money, and the key can still be used),
             expired, not_refundable, not_reclaimable, not_found, unknown_cursor, unauthorized, read_only,

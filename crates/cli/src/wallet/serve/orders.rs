@@ -56,6 +56,7 @@ impl Api {
         let terms = Terms {
             retry_failed: pay.again,
             expires: request.expires,
+            ends_at_expiry: true,
             ..Terms::default()
         };
         let key = match pay.key {

@@ -1,11 +1,14 @@
 //! "Committed" and "will never commit" stay true, on every device and under every kind of key.
 
-use std::{env, process::Stdio};
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 use tally_node::Role;
 use tally_wallet::{Book, Fate, Limit, OpenWallet, Options, Payment, Status};
-use tokio::process::Command;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+};
 
 use super::{Person, Town, serving::Server};
 use crate::harness::{Ran, TALLY, eventually, text};
@@ -328,45 +331,6 @@ async fn however_full_the_disk_is_a_command_gives_one_true_answer() {
 }
 
 #[tokio::test]
-#[ignore = "it needs the program of release 447d41e, in TALLY_PREVIOUS"]
-async fn a_device_on_the_previous_release_goes_on_and_never_pays_a_voided_key() {
-    let (town, issuer) = Town::start().await;
-    let (phone, shop) = (
-        town.funded(&issuer, "phone", 1000).await,
-        town.person("shop").await,
-    );
-    let (program, old) = (
-        env::var("TALLY_PREVIOUS").unwrap(),
-        town.device("old", &phone),
-    );
-    let run = async |script: &str, args: &[&str]| {
-        Ran(old.under(&program, script, args).output().await.unwrap())
-    };
-    let restore = ["restore", "--network", text(town.network.dir())];
-    run(&format!("echo {} | \"$0\" \"$@\"", phone.phrase), &restore)
-        .await
-        .success();
-    let rent = ["pay", &shop.address, "5000", "--key", "rent"];
-    assert_eq!(phone.refusal(&rent).await.0, 4);
-    issuer.pay(&phone, 9000, &[]).await;
-
-    let plainly = "exec \"$0\" \"$@\"";
-    run(plainly, &rent).await.fails_with("already used");
-    run(plainly, &["pay", &shop.address, "7", "--key", "tea"])
-        .await
-        .success();
-    assert_eq!(shop.money().await, [0, 7, 0]);
-    // Once it is updated, it knows what became of the key.
-    assert_eq!(old.refusal(&rent).await.1["code"], "voided");
-    assert_eq!(old.money().await, phone.money().await);
-    let statement = async |it: &Person| it.run(&["history", "--csv"]).await.success();
-    assert_eq!(statement(&old).await, statement(&phone).await);
-    old.json(&again(&rent)).await;
-    assert_eq!(old.count_sent(Status::Committed), 2);
-    town.network.finish().await;
-}
-
-#[tokio::test]
 async fn a_failure_that_only_the_file_knew_is_voided_for_every_device() {
     let (town, issuer) = Town::start().await;
     let (phone, landlord) = (town.funded(&issuer, "phone", 10).await, &issuer.address);
@@ -391,5 +355,47 @@ async fn a_failure_that_only_the_file_knew_is_voided_for_every_device() {
     assert_eq!(tablet.refusal(&rent).await.1["code"], "voided");
     assert_eq!(tablet.json(&gas).await["repeat"], true);
     assert_eq!(tablet.money().await, [510, 0, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn with_no_prover_a_caller_hears_that_its_try_has_expired_and_later_that_it_failed() {
+    let (town, issuer) = Town::start().await;
+    let (shop, ann) = (
+        town.funded(&issuer, "shop", 10).await,
+        town.funded(&issuer, "ann", 10).await,
+    );
+    let server = Server::start_with(&shop, &["--give-up", "1"]).await;
+    town.stop_proving();
+    let tea = json!({"to": issuer.address, "amount": 5, "key": "tea"});
+    let (status, over_http) = server.ask("POST /v1/payments", tea.clone()).await;
+    let pay = [
+        "pay",
+        &issuer.address,
+        "5",
+        "--key",
+        "tea",
+        "--give-up",
+        "1",
+    ];
+    let mut waiting = ann.spawn(&pay);
+    let mut told = BufReader::new(waiting.stderr.take().unwrap()).lines();
+    while !told
+        .next_line()
+        .await
+        .unwrap()
+        .unwrap()
+        .contains("has expired unpaid")
+    {}
+    assert!(
+        status == 503 && over_http["status"] == "unknown" && over_http["code"] == "try_expired"
+    );
+
+    town.start_proving().await;
+    assert_eq!(
+        server.ask("POST /v1/payments", tea).await.1["code"],
+        "gave_up"
+    );
+    assert_eq!(waiting.wait().await.unwrap().code(), Some(4));
     town.network.finish().await;
 }

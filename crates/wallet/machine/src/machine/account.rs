@@ -22,6 +22,8 @@ pub(super) struct AccountReader {
     needed: CallId,
     /// When to read the account again, though nothing says that it has moved.
     read_at: Option<Time>,
+    /// The last height that [`read_once_at`](Self::read_once_at) was given.
+    read_height: Option<u64>,
     pub reclaim_when_located: BTreeSet<Hash>,
     walk: Option<Walk>,
     /// The lowest nonce at which a walk has failed since the wallet last caught up.
@@ -38,6 +40,13 @@ impl AccountReader {
     pub fn is_repeating(&self) -> bool {
         let is_past = |at| self.walk.as_ref().is_some_and(|it| it.nonce < at);
         self.stuck_at.is_some_and(|at| !is_past(at))
+    }
+
+    /// While the chain stands still, a second read would show nothing new.
+    pub fn read_once_at(&mut self, height: u64, now: Time) {
+        if self.read_height.replace(height) != Some(height) {
+            self.read_by(now);
+        }
     }
 
     pub fn read_by(&mut self, time: Time) {

@@ -108,10 +108,10 @@ impl Step<'_> {
                 self.queued(serial, question, expected_wait_ms, &tip, true);
             }
             Outcome::Pending { tip } => {
-                self.check_tip(question, *tip)?;
+                let tip = self.check_tip(question, *tip)?;
                 if !matches!(question.call, Call::Outcome { .. }) {
                     // A gateway that will not hold it may know another state of the account.
-                    self.work.account.read_by(self.now);
+                    self.work.account.read_once_at(tip.height, self.now);
                     let why = "the transaction is in no block yet";
                     return Err(Refusal::new(Cause::Unavailable, why));
                 }
@@ -290,6 +290,7 @@ impl Step<'_> {
 
     /// The queue is full, the pool leaves the job to a device that is quicker, or it makes no promise.
     fn pool_full(&mut self, serial: Serial, asked: Question, refusal: &Refusal) {
+        self.work.calls.answered();
         let tip = decode("header", &refusal.tip).ok();
         let tip = tip.and_then(|tip| self.check_tip(&asked, tip).ok());
         if let Some(tip) = tip.as_ref().filter(|_| refusal.is_queued) {

@@ -58,6 +58,8 @@ pub(super) struct Question {
     pub sent_at: Option<Time>,
     /// It has failed, and `ask_at` does not yet include its random pause.
     pub needs_pause: bool,
+    /// It has failed repeatedly, and nothing has been answered since.
+    pub waits_its_turn: bool,
 }
 
 impl Question {
@@ -98,34 +100,40 @@ impl Question {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct Calls(Vec<Question>);
+pub(super) struct Calls {
+    open: Vec<Question>,
+    /// Questions that keep failing take turns, so an outage costs the same however many are open.
+    /// This many have had theirs since the last answer.
+    turns: u32,
+    next_turn_at: Time,
+}
 
 impl Calls {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.open.is_empty()
     }
 
     pub fn on(&self, lane: Lane) -> Option<&Question> {
-        self.0.iter().find(|question| question.lane == lane)
+        self.open.iter().find(|question| question.lane == lane)
     }
 
     pub fn get(&self, id: CallId) -> Option<&Question> {
-        self.0.iter().find(|question| question.id == id)
+        self.open.iter().find(|question| question.id == id)
     }
 
     /// Replaces whatever the lane held.
     pub fn put(&mut self, question: Question) {
         self.cancel(question.lane);
-        self.0.push(question);
+        self.open.push(question);
     }
 
     pub fn cancel(&mut self, lane: Lane) {
-        self.0.retain(|question| question.lane != lane);
+        self.open.retain(|question| question.lane != lane);
     }
 
     pub fn take(&mut self, id: CallId) -> Option<Question> {
-        let index = self.0.iter().position(|question| question.id == id)?;
-        Some(self.0.remove(index))
+        let index = self.open.iter().position(|question| question.id == id)?;
+        Some(self.open.remove(index))
     }
 
     /// Asks again after the server's hint and a pause that grows with each failure.
@@ -133,40 +141,61 @@ impl Calls {
         question.ask_at = now + hint.min(LONGEST_HINT);
         question.failures = question.failures.saturating_add(1);
         (question.sent_at, question.needs_pause) = (None, true);
+        question.waits_its_turn = question.failures > 1;
         self.put(question);
     }
 
     /// Ends the pause after each read that failed. An attempt may be waiting for its turn.
     pub fn retry_now(&mut self) {
+        self.answered();
         let is_paused =
             |it: &&mut Question| it.sent_at.is_none() && !matches!(it.lane, Lane::Attempt(_));
-        for question in self.0.iter_mut().filter(is_paused) {
+        for question in self.open.iter_mut().filter(is_paused) {
             (question.ask_at, question.failures) = (Time::ZERO, question.failures.min(1));
         }
     }
 
+    /// The network works, so every question goes at its own time.
+    pub fn answered(&mut self) {
+        (self.turns, self.next_turn_at) = (0, Time::ZERO);
+        self.open
+            .iter_mut()
+            .for_each(|it| it.waits_its_turn = false);
+    }
+
+    fn due_at(&self, question: &Question) -> Time {
+        match question.waits_its_turn {
+            true => question.ask_at.max(self.next_turn_at),
+            false => question.ask_at,
+        }
+    }
+
     pub fn draw_pauses(&mut self, rng: &mut impl CryptoRng) {
-        for question in self.0.iter_mut().filter(|it| it.needs_pause) {
+        for question in self.open.iter_mut().filter(|it| it.needs_pause) {
             question.ask_at += pause(question.longest_pause(), question.failures, rng);
             question.needs_pause = false;
         }
     }
 
     /// The next question to send. It is due again when even the slowest link would have answered.
-    pub fn next_to_send(&mut self, now: Time) -> Option<&mut Question> {
-        let index = self.0.iter().position(|question| question.ask_at <= now)?;
+    pub fn next_to_send(&mut self, now: Time, rng: &mut impl CryptoRng) -> Option<&mut Question> {
+        let index = self.open.iter().position(|it| self.due_at(it) <= now)?;
+        if std::mem::take(&mut self.open[index].waits_its_turn) {
+            self.turns = self.turns.saturating_add(1);
+            self.next_turn_at = now + pause(RETRY_PAUSE, self.turns, rng);
+        }
         let is_attempt = |it: &&Question| matches!(it.lane, Lane::Attempt(_));
-        let ahead = self.0[..index].iter().filter(is_attempt);
-        let bytes: usize = ahead.chain([&self.0[index]]).map(Question::bytes).sum();
+        let ahead = self.open[..index].iter().filter(is_attempt);
+        let bytes: usize = ahead.chain([&self.open[index]]).map(Question::bytes).sum();
         let transfer = Duration::from_millis(1000 * bytes as u64 / SLOWEST_BYTES_PER_SECOND);
-        let question = &mut self.0[index];
+        let question = &mut self.open[index];
         question.ask_at =
             now + question.wait() + transfer + ROUND_TRIPS * SLOWEST_ROUND_TRIP + SLOWEST_ANSWER;
         Some(question)
     }
 
     pub fn next_due(&self) -> Option<Time> {
-        self.0.iter().map(|question| question.ask_at).min()
+        self.open.iter().map(|it| self.due_at(it)).min()
     }
 }
 

@@ -24,6 +24,7 @@ mod claims;
 mod clock;
 mod device;
 mod doubts;
+mod expiry;
 mod lists;
 mod losses;
 mod mailbox;

@@ -5,7 +5,10 @@ use std::{
     mem,
 };
 
-use super::{CallId, Exposure, Limit, List, OpenOrder, Precondition, chain::Serial, lists::Lists};
+use super::{
+    CallId, Exposure, Limit, List, OpenOrder, Precondition, chain::Serial, expiry::VoidTime,
+    lists::Lists,
+};
 use crate::{Action, Failure, Key, Order, Subject, Time};
 
 /// The places before this one are for the voids that go first.
@@ -50,6 +53,7 @@ pub(super) struct Pending {
     pub latest_ms: u64,
     pub stage: Stage,
     pub voiding: Voiding,
+    pub void_time: VoidTime,
     /// It was cancelled, and only a void that this wallet builds after this attempt will do. Any
     /// other may be older than a new try on another device.
     pub cancelled_after: Option<Serial>,
@@ -62,7 +66,7 @@ pub(super) struct Pending {
     pub sent_in: Serial,
 }
 
-type Listing = (Stage, Voiding, Time, Option<(List, u64)>);
+type Listing = (Stage, Option<VoidTime>, Time, Option<(List, u64)>);
 
 impl Pending {
     /// It has been sent, and is no row of a payout or a list, whose callers wait for the receipt.
@@ -79,6 +83,7 @@ impl Pending {
             latest_ms: u64::MAX,
             stage: Stage::Waiting,
             voiding,
+            void_time: VoidTime::AtOnce,
             cancelled_after: None,
             is_bare: false,
             since,
@@ -123,7 +128,8 @@ impl Pending {
     /// What decides the sets that it is in.
     fn listing(&self) -> Listing {
         let share = self.list.map(|list| (list, self.order.action.cost()));
-        (self.stage, self.voiding, self.order.give_up_at, share)
+        let owed = (self.voiding == Voiding::Owed).then_some(self.void_time);
+        (self.stage, owed, self.order.give_up_at, share)
     }
 }
 
@@ -142,7 +148,7 @@ pub(super) struct Orders {
     waiting: BTreeSet<u64>,
     doomed: BTreeSet<u64>,
     /// The doomed ones whose keys no attempt voids yet.
-    to_void: BTreeSet<u64>,
+    to_void: BTreeSet<(VoidTime, u64)>,
     /// Of those that are not doomed.
     give_up_times: BTreeSet<(Time, u64)>,
     arrivals: u64,
@@ -228,7 +234,12 @@ impl Orders {
     }
 
     pub fn to_void(&self) -> impl Iterator<Item = &Pending> {
-        self.to_void.iter().map(|place| &self.all[place])
+        self.to_void.iter().map(|(_, place)| &self.all[place])
+    }
+
+    pub fn to_void_at(&self, time: VoidTime) -> impl Iterator<Item = &Pending> {
+        let places = self.to_void.range((time, 0)..=(time, u64::MAX));
+        places.map(|(_, place)| &self.all[place])
     }
 
     pub fn next_give_up(&self) -> Option<&Order> {
@@ -314,14 +325,13 @@ impl Orders {
         total
     }
 
-    fn list(&mut self, place: u64, (stage, voiding, give_up_at, share): Listing) {
+    fn list(&mut self, place: u64, (stage, owed, give_up_at, share): Listing) {
         if let Some((list, cost)) = share {
             self.lists.add(list, place, cost);
         }
         if matches!(stage, Stage::Doomed(_)) {
             self.doomed.insert(place);
-            self.to_void
-                .extend((voiding == Voiding::Owed).then_some(place));
+            self.to_void.extend(owed.map(|time| (time, place)));
             return;
         }
         self.give_up_times.insert((give_up_at, place));
@@ -330,13 +340,15 @@ impl Orders {
         }
     }
 
-    fn unlist(&mut self, place: u64, (.., give_up_at, share): Listing) {
+    fn unlist(&mut self, place: u64, (_, owed, give_up_at, share): Listing) {
         if let Some((list, cost)) = share {
             self.lists.remove(list, place, cost);
         }
         self.give_up_times.remove(&(give_up_at, place));
         self.waiting.remove(&place);
         self.doomed.remove(&place);
-        self.to_void.remove(&place);
+        if let Some(time) = owed {
+            self.to_void.remove(&(time, place));
+        }
     }
 }

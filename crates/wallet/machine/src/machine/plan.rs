@@ -40,6 +40,7 @@ impl Step<'_> {
             return;
         }
         self.overtake_queued_claims();
+        self.overtake_waiting_voids();
         while let Some(state) = self.state_to_build_on()
             && let Some(plan) = self.next_plan(state)
         {
@@ -295,7 +296,9 @@ impl Step<'_> {
             true => latest_ms,
             false => self.race_deadline()?.min(latest_ms),
         };
-        if self.overtakes_a_sent_order(&[]) {
+        // Such an order is about to be built, and does the same job.
+        let next = self.work.orders.waiting().next();
+        if next.is_some_and(|it| self.can_afford(state, it)) || self.overtakes_a_sent_order(&[]) {
             return None;
         }
         let mut inputs = None;
@@ -304,6 +307,12 @@ impl Step<'_> {
             inputs = Some(self.with_paths(vec![note])?);
         }
         Some(Plan::new(Goal::Race, inputs, deadline_ms))
+    }
+
+    /// Whether one transaction on `state` can carry it out.
+    pub fn can_afford(&self, state: AccountState, pending: &Pending) -> bool {
+        let short = self.shortfall(state, pending);
+        self.largest_safe_notes(short, self.deadline_of(pending)).1 >= short
     }
 
     /// What the notes of its transaction must add up to. Only a note or a mint opens an account.

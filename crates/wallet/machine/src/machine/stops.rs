@@ -2,6 +2,7 @@
 
 use super::{
     Limit, Wallet,
+    expiry::VoidTime,
     orders::{Orders, Pending, Stage, Voiding},
 };
 use crate::{Failure, Key};
@@ -53,6 +54,7 @@ impl Wallet {
                 it.stage = Stage::Doomed(Failure::Cancelled);
             }
             (it.voiding, it.cancelled_after) = (voiding, Some(built));
+            it.void_time = VoidTime::AtOnce;
         });
         work.orders.stop(key, Limit::Cancelled);
         work.doom(&mut self.core, key, Failure::Cancelled);
@@ -96,7 +98,7 @@ impl Wallet {
         }
     }
 
-    fn change(&mut self, key: &Key, change: impl FnOnce(&mut Pending)) {
+    pub(super) fn change(&mut self, key: &Key, change: impl FnOnce(&mut Pending)) {
         if let Some(work) = &mut self.work {
             work.orders.update(key, change);
         }

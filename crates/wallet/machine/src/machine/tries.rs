@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use tally_timing::SLOWEST_ANSWER;
 
-use super::{Core, Settled, Wallet, clock::to_ms};
+use super::{Core, Settled, Wallet, clock::to_ms, expiry::VoidTime};
 use crate::{Key, Time};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,10 +39,13 @@ pub(super) struct Tries {
 }
 
 impl Wallet {
-    /// Follows the voids of `keys` until [`end_try`](Self::end_try).
+    /// Follows the voids of `keys` until [`end_try`](Self::end_try), and hurries those that it owes.
     pub fn begin_try(&mut self, keys: HashSet<Key>, start: TryStart) -> TryId {
         let owed = keys.iter().filter(|it| self.stopped_by(it).is_some());
         let owed: HashSet<_> = owed.cloned().collect();
+        for key in &owed {
+            self.change(key, |it| it.void_time = VoidTime::AtOnce);
+        }
         let tries = &mut self.core.watched.get_or_insert_default().tries;
         tries.begun += 1;
         let id = TryId(tries.begun);

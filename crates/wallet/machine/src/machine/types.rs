@@ -104,6 +104,11 @@ pub enum Event {
         note: Option<Hash>,
         transaction: Arc<Settled>,
     },
+    /// The order has passed its give-up time, and no attempt of this device can commit. That is not
+    /// final: `Failed` follows once its key is void, or `Committed` if another device pays it first.
+    Expired {
+        key: Key,
+    },
     /// The order will never commit, and the ledger has proved it. Its key is void there too, unless
     /// it is local to this device or the account has nothing to open with.
     Failed {

@@ -6,6 +6,7 @@ use super::{
     CallId, Change, Core, Event, Exposure, Limit,
     chain::Serial,
     clock::to_ms,
+    expiry::VoidTime,
     orders::{Pending, Stage, Voiding},
     work::{Step, Work},
 };
@@ -35,6 +36,9 @@ impl Work {
         }
         self.orders.update(key, |pending| {
             (pending.stage, pending.since) = (Stage::Doomed(failure), core.next_call);
+            if failure == Failure::GaveUp && !pending.is_bare {
+                pending.void_time = VoidTime::AfterExpiry;
+            }
         });
         self.account.read_by(Time::ZERO);
     }
@@ -63,6 +67,9 @@ impl Work {
 impl Step<'_> {
     pub fn doom(&mut self, key: &Key, failure: Failure) {
         self.work.doom(self.core, key, failure);
+        if failure == Failure::GaveUp {
+            self.work.spread.gave_up_at.get_or_insert(self.now);
+        }
     }
 
     /// Saves new orders, and the deadline of each as soon as a header vouches for it.
@@ -108,19 +115,27 @@ impl Step<'_> {
         let is_dead = |pending: &&Pending| {
             let Pending { exposure, .. } = pending;
             pending.since <= call
-                && !pending.voiding.is_due()
                 && (!self.is_at_large(*exposure, pending.sent_in)
                     || exposure.deadline_ms <= clock_ms)
         };
         let dead = self.work.orders.doomed().filter(is_dead);
-        for key in dead.map(|it| it.order.key.clone()).collect::<Vec<_>>() {
-            self.fail(&key);
+        let (mut failed, mut expired) = (Vec::new(), Vec::new());
+        for pending in dead {
+            if !pending.voiding.is_due() {
+                failed.push(pending.order.key.clone());
+            } else if pending.void_time == VoidTime::AfterExpiry {
+                expired.push(pending.order.key.clone());
+            }
         }
+        failed.iter().for_each(|key| self.fail(key));
+        self.expire(expired);
         if self.core.progress.exposure.deadline_ms <= clock_ms {
             self.core.progress.exposure = Exposure::default();
         }
         self.narrow_exposure();
-        let waits_for_time = |it: &&Pending| it.since <= call && !it.voiding.is_due();
+        let waits_for_time = |it: &&Pending| {
+            it.since <= call && (!it.voiding.is_due() || it.void_time == VoidTime::AfterExpiry)
+        };
         let doomed = self.work.orders.doomed().filter(waits_for_time);
         if let Some(deadline_ms) = doomed.map(|it| it.exposure.deadline_ms).min() {
             let at = self.time_to_look_for(deadline_ms, asked_at);
@@ -163,9 +178,9 @@ impl Step<'_> {
         self.doom(key, Failure::Voided);
     }
 
-    /// Whether a key is to be voided, and has not turned out to be paid.
+    /// Whether a key is to be voided now, and has not turned out to be paid.
     pub fn wants_to_void(&self) -> bool {
-        let first = self.work.orders.to_void().next();
+        let first = self.work.orders.to_void_at(VoidTime::AtOnce).next();
         first.is_some_and(|it| it.since <= self.work.account.checked)
     }
 
@@ -214,14 +229,20 @@ impl Step<'_> {
         let attempts = self.work.chain.attempts.iter();
         let prompt = attempts.take_while(|it| !(it.goal.is_claim() && it.is_queued()));
         let newest = prompt.last().map_or(0, |it| it.serial);
+        // A header that set the clock back may be the last before an outage.
+        let soon_ms = self.chain_now().saturating_add(to_ms(DEADLINE_SLACK));
+        let is_about_to_expire = |it: &Pending| {
+            it.stage == Stage::Doomed(Failure::GaveUp)
+                && it.exposure.deadline_ms <= soon_ms.saturating_add(self.core.tip_set_back_ms)
+        };
         let is_open = |it: &&Pending| {
             it.since <= self.work.account.checked
                 && it.sent_in > newest
+                && !is_about_to_expire(it)
                 && self.is_at_large(it.exposure, it.sent_in)
         };
         let open = self.work.orders.doomed().filter(is_open);
         let deadline_ms = open.map(|it| it.exposure.deadline_ms).max()?;
-        (deadline_ms > self.chain_now().saturating_add(to_ms(DEADLINE_SLACK)))
-            .then_some(deadline_ms)
+        (deadline_ms > soon_ms).then_some(deadline_ms)
     }
 }

@@ -13,6 +13,7 @@ use super::{
     calls::{Calls, Lane, Question, millis},
     chain::Chain,
     claims::{Contests, Turn},
+    expiry::Spread,
     losses::Checks,
     mailbox::Mailbox,
     orders::Orders,
@@ -35,6 +36,7 @@ pub(super) struct Work {
     pub paths: PathCache,
     pub contests: Contests,
     pub turn: Turn,
+    pub spread: Spread,
     pub chain: Chain,
     pub checks: Checks,
     pub round_trip: Option<RoundTrip>,
@@ -101,6 +103,7 @@ impl<'a> Step<'a> {
         }
         self.save_orders();
         self.give_up();
+        self.release_voids(rng);
         self.plan(rng);
         self.tend_device();
         self.check_blocks();
@@ -115,7 +118,7 @@ impl<'a> Step<'a> {
     fn send_calls(&mut self, rng: &mut impl CryptoRng) {
         let (core, work) = (&mut *self.core, &mut *self.work);
         work.calls.draw_pauses(rng);
-        while let Some(question) = work.calls.next_to_send(self.now) {
+        while let Some(question) = work.calls.next_to_send(self.now, rng) {
             // A proof counts only for what happened before its call was numbered. Under a new
             // number, the one that follows an outage serves the orders that were doomed in it.
             let after_failure = question.failures > 0 && question.sent_at.is_none();
@@ -150,6 +153,9 @@ impl<'a> Step<'a> {
             return reply.is_ok();
         };
         let handled = reply.and_then(|response| self.answer(&question, response.answer));
+        if handled.is_ok() {
+            self.work.calls.answered();
+        }
         let is_repeat = question.lane == Lane::Account && self.work.account.is_repeating();
         let is_progress = handled.is_ok() && !is_repeat;
         if let Err(refusal) = handled
@@ -222,6 +228,7 @@ impl<'a> Step<'a> {
             ask_at: self.now,
             sent_at: None,
             needs_pause: false,
+            waits_its_turn: false,
         }
     }
 

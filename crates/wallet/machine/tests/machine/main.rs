@@ -8,6 +8,7 @@ mod leaps;
 mod lists;
 mod losses;
 mod notes;
+mod outages;
 mod payments;
 mod pool;
 mod preconditions;

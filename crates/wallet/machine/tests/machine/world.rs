@@ -205,6 +205,13 @@ impl World {
         Self::of_version(VERSION)
     }
 
+    pub fn seeded(seed: u64) -> Self {
+        Self {
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            ..Self::new()
+        }
+    }
+
     pub fn of_version(version: u8) -> Self {
         let chain = Chain::new(version);
         Self {

@@ -4,7 +4,10 @@ use std::{collections::HashMap, mem, slice, time::Duration};
 
 use tokio::sync::{broadcast::error::RecvError, oneshot};
 
-use super::{OpenWallet, call, driver::Driver, request_of, saving::LONG_WRITE, tries::NewTry};
+use super::{
+    OpenWallet, call, driver::Driver, request_of, saving::LONG_WRITE, tries::NewTry,
+    waiters::Caller,
+};
 use crate::{
     Action, Commit, Error, Event, Failure, Fate, Key, Order, OrderError, Payment, Precondition,
     Seed, Time,
@@ -57,6 +60,9 @@ pub struct Terms {
     /// A person typed the key. Unless `again`, it gives [`Error::Repeat`] if a key that differs only
     /// in capitals or outer spaces has just carried out the same order.
     pub is_typed: bool,
+    /// Give [`Error::TryExpired`] if the order expires during the call and its void is not prompt.
+    /// The wallet must stay open, or be opened again, for the key to fail.
+    pub ends_at_expiry: bool,
 }
 
 /// Terms on the wallet's own clock, once it has read what they need.
@@ -93,6 +99,7 @@ impl Terms {
         expires: None,
         again: false,
         is_typed: false,
+        ends_at_expiry: false,
     };
 
     pub(super) fn time_left(&self) -> Duration {
@@ -272,6 +279,10 @@ impl OpenWallet {
     /// The device may then go offline. The same order, given again, tells how it ended.
     pub async fn submit(&self, terms: Terms, key: Key, action: Action) -> Result<Submitted, Error> {
         let accepted = self.acceptance(key.clone());
+        let terms = Terms {
+            ends_at_expiry: true,
+            ..terms
+        };
         tokio::select! {
             commit = self.order_on(terms, key, action) => Ok(Submitted::Committed(commit?.into())),
             expected = accepted => Ok(Submitted::Accepted { expected }),
@@ -365,7 +376,7 @@ impl Driver {
                     .wallet
                     .order_if(self.handles.headers.keyring(), order, precondition)
                 {
-                    Ok(()) => self.wait_for(now, key),
+                    Ok(()) => self.wait_on(now, key, terms),
                     Err(error) => Placed::ended(Err(error.into())),
                 },
             );
@@ -375,10 +386,22 @@ impl Driver {
 
     /// Answers when the unfinished order under `key` ends, or when that is overdue.
     pub(super) fn wait_for(&mut self, now: Time, key: Key) -> Placed {
+        self.wait_on(now, key, Terms::default())
+    }
+
+    fn wait_on(&mut self, now: Time, key: Key, terms: Terms) -> Placed {
         let give_up_at = self.wallet.pending(&key).map_or(now, |it| it.give_up_at);
-        let until = give_up_at.max(now).saturating_add(self.patience);
+        let void_at = self.wallet.voids_wait_until().unwrap_or(now);
+        let until = give_up_at
+            .max(now)
+            .max(void_at)
+            .saturating_add(self.patience);
         let (answer, answered) = oneshot::channel();
-        self.waiters.wait_for(now, key.clone(), until, answer);
+        let caller = Caller {
+            answer,
+            ends_at_expiry: terms.ends_at_expiry,
+        };
+        self.waiters.wait_for(now, key.clone(), until, caller);
         Placed(Standing::UnderWay(key, answered))
     }
 

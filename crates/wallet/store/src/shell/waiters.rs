@@ -3,10 +3,15 @@
 mod claims;
 mod stall;
 
-use std::{collections::HashMap, mem, ops::Range, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    mem,
+    ops::Range,
+    time::Duration,
+};
 
 use tally_api::{Cause, Refusal};
-use tally_timing::RETRY_PAUSE;
+use tally_timing::{RETRY_PAUSE, SLOWEST_ANSWER};
 use tokio::sync::oneshot;
 
 pub(super) use self::claims::Consumer;
@@ -16,6 +21,12 @@ use crate::{Commit, Done, Error, Key, Settled, Time};
 
 pub(super) type Answer<T> = oneshot::Sender<Result<T, Error>>;
 
+pub(super) struct Caller {
+    pub answer: Answer<Commit>,
+    /// See [`Terms`](super::Terms).
+    pub ends_at_expiry: bool,
+}
+
 /// Those who wait for one order.
 #[derive(Default)]
 struct Callers {
@@ -24,7 +35,7 @@ struct Callers {
     until: Time,
     /// `until` has been put off for the pool's queue.
     has_allowance: bool,
-    answers: Vec<Answer<Commit>>,
+    answers: Vec<Caller>,
 }
 
 #[derive(Default)]
@@ -32,6 +43,8 @@ pub(super) struct Waiters {
     orders: HashMap<Key, Callers>,
     /// No order's callers are to stop waiting before this.
     next_overdue: Time,
+    /// The orders that have expired, each with the time by which a prompt void would have ended it.
+    expiries: VecDeque<(Time, Key)>,
     syncs: Vec<Answer<()>>,
     /// They came while a sync was under way, which may have read too early for them.
     next_syncs: Vec<Answer<()>>,
@@ -68,17 +81,27 @@ impl OpenWallet {
 }
 
 impl Waiters {
-    pub fn wait_for(&mut self, now: Time, key: Key, until: Time, answer: Answer<Commit>) {
+    pub fn wait_for(&mut self, now: Time, key: Key, until: Time, caller: Caller) {
         let callers = self.orders.entry(key).or_default();
         (callers.began, callers.until) = (now, until.max(callers.until));
         callers.has_allowance = false;
-        callers.answers.push(answer);
+        callers.answers.push(caller);
         self.next_overdue = until.min(self.next_overdue);
+    }
+
+    /// The network answers again, and the order's callers wait for its void `until` then.
+    pub fn expired(&mut self, now: Time, key: &Key, until: Time) {
+        self.progress();
+        self.stall.end();
+        if let Some(callers) = self.orders.get_mut(key) {
+            callers.until = callers.until.max(until);
+            self.expiries.push_back((now + SLOWEST_ANSWER, key.clone()));
+        }
     }
 
     pub fn has_caller(&self, key: &Key) -> bool {
         let mut answers = self.orders.get(key).into_iter().flat_map(|it| &it.answers);
-        answers.any(|it| !it.is_closed())
+        answers.any(|it| !it.answer.is_closed())
     }
 
     /// A sync that began again for each caller would never end, and nothing would be built.
@@ -121,11 +144,11 @@ impl Waiters {
     pub fn end(&mut self, key: &Key, mut outcome: Result<Commit, Error>) {
         let mut answers = self.orders.remove(key).unwrap_or_default().answers;
         let Some(last) = answers.pop() else { return };
-        for answer in answers {
+        for Caller { answer, .. } in answers {
             _ = answer.send(outcome.clone());
             outcome = outcome.map(Commit::repeated);
         }
-        _ = last.send(outcome);
+        _ = last.answer.send(outcome);
     }
 
     pub fn quoted(&mut self, now: Time, wait: Duration) {
@@ -172,6 +195,7 @@ impl Waiters {
         silence: Option<Duration>,
         ledger_is_away: bool,
     ) {
+        self.end_expired(now);
         if self.is_empty() {
             (self.since, self.trouble) = (None, None);
             return;
@@ -204,6 +228,22 @@ impl Waiters {
             Some(key) => Error::Unknown(key, why.clone()),
             None => Error::Unreachable(why.clone()),
         });
+    }
+
+    fn end_expired(&mut self, now: Time) {
+        while let Some((at, key)) = self.expiries.pop_front_if(|(at, _)| *at <= now) {
+            // Later callers may be waiting for a new try.
+            let callers = self.orders.get_mut(&key);
+            let Some(callers) = callers.filter(|it| it.began + SLOWEST_ANSWER <= at) else {
+                continue;
+            };
+            for caller in callers.answers.extract_if(.., |it| it.ends_at_expiry) {
+                _ = caller.answer.send(Err(Error::TryExpired(key.clone())));
+            }
+            if callers.answers.is_empty() {
+                self.orders.remove(&key);
+            }
+        }
     }
 
     fn end_stalled(&mut self, now: Time, patience: Duration) {
@@ -244,7 +284,7 @@ impl Waiters {
         }
         for (key, Callers { answers, .. }) in self.orders.drain() {
             let error = error(Some(key));
-            for answer in answers {
+            for Caller { answer, .. } in answers {
                 _ = answer.send(Err(error.clone()));
             }
         }
@@ -262,7 +302,11 @@ fn a_void_that_waits_for_its_proof_gets_twice_the_quote_on_top() {
     let at = Duration::from_secs;
     let stops_at = |quote| {
         let (mut waiters, (answer, mut answered)) = (Waiters::default(), oneshot::channel());
-        waiters.wait_for(at(0), Key::from(1), at(14), answer);
+        let caller = Caller {
+            answer,
+            ends_at_expiry: false,
+        };
+        waiters.wait_for(at(0), Key::from(1), at(14), caller);
         (0..1000).find(|&now| {
             waiters.quoted(at(now), at(quote));
             waiters.end_overdue(at(now));

@@ -43,6 +43,11 @@ impl Driver {
                 };
                 self.waiters.end(&key, Err(error));
             }
+            Event::Expired { key } => {
+                let void_at = self.wallet.voids_wait_until().unwrap_or(now);
+                self.waiters
+                    .expired(now, &key, void_at.saturating_add(self.patience));
+            }
             Event::NoteConsumed { note, transaction } => {
                 let by = match transaction.own {
                     true => Consumer::ThisProcess,

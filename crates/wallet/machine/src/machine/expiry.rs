@@ -1,0 +1,115 @@
+//! An order's two answers after its give-up time, and when its void goes out.
+//!
+//! `Expired` takes one read of the account. `Failed` takes a void, which the pool must prove. After an
+//! outage every wallet owes one at the same moment, so each waits for a random time, unless a
+//! payment takes the void along.
+
+use std::time::Duration;
+
+use rand::{CryptoRng, RngExt};
+use tally_timing::SLOWEST_ANSWER;
+
+use super::{
+    Event, Wallet,
+    calls::Lane,
+    chain::{Attempt, Goal},
+    work::Step,
+};
+use crate::{Key, Time};
+
+/// It leaves a void 20 s to commit, if `Failed` is to follow within a minute.
+const LONGEST_SPREAD: Duration = Duration::from_secs(40);
+/// Voids are spread over so many times the wait that made them pile up.
+const SPREAD_FACTOR: u32 = 4;
+
+/// When a void gets a transaction of its own. A payment takes along any of them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum VoidTime {
+    AtOnce,
+    /// At the moment in [`Spread`].
+    Spread,
+    /// Its order has given up, and no block has shown yet that the attempts have expired.
+    AfterExpiry,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Spread {
+    /// When the first order gave up that is not yet known to have expired.
+    pub gave_up_at: Option<Time>,
+    /// A moment is to be drawn from this long a time.
+    window: Option<Duration>,
+    void_at: Option<Time>,
+}
+
+impl Wallet {
+    /// The time until which it puts off the voids of expired orders.
+    pub fn voids_wait_until(&self) -> Option<Time> {
+        self.work.as_ref()?.spread.void_at
+    }
+}
+
+impl Step<'_> {
+    /// No attempt that holds one of these orders can commit.
+    pub fn expire(&mut self, keys: Vec<Key>) {
+        if keys.is_empty() {
+            return;
+        }
+        let spread = &mut self.work.spread;
+        let waited = self
+            .now
+            .saturating_sub(spread.gave_up_at.unwrap_or(self.now));
+        let window = waited
+            .saturating_sub(SLOWEST_ANSWER)
+            .saturating_mul(SPREAD_FACTOR);
+        spread.window = Some(window.min(LONGEST_SPREAD));
+        for key in keys {
+            self.work
+                .orders
+                .update(&key, |it| it.void_time = VoidTime::Spread);
+            self.tell(Event::Expired { key });
+        }
+    }
+
+    pub fn release_voids(&mut self, rng: &mut impl CryptoRng) {
+        let (orders, spread) = (&self.work.orders, &mut self.work.spread);
+        if orders.to_void_at(VoidTime::AfterExpiry).next().is_none() {
+            spread.gave_up_at = None;
+        }
+        let window = spread.window.take().unwrap_or_default();
+        if orders.to_void_at(VoidTime::Spread).next().is_none() {
+            spread.void_at = None;
+            return;
+        }
+        let draw = || self.now + rng.random_range(Duration::ZERO..=window);
+        let void_at = *spread.void_at.get_or_insert_with(draw);
+        if self.has_reached(void_at) {
+            self.work.spread.void_at = None;
+            let due = self.work.orders.to_void_at(VoidTime::Spread);
+            for key in Vec::from_iter(due.map(|it| it.order.key.clone())) {
+                self.work
+                    .orders
+                    .update(&key, |it| it.void_time = VoidTime::AtOnce);
+            }
+        }
+    }
+
+    /// The pool serves voids last. One that has to wait is replaced by the payment behind it.
+    pub fn overtake_waiting_voids(&mut self) {
+        let (attempts, orders) = (&self.work.chain.attempts, &self.work.orders);
+        let waits = |it: &Attempt| {
+            let call = self.work.calls.on(Lane::Attempt(it.serial));
+            it.goal == Goal::Race && (it.is_queued() || call.is_some_and(|it| it.failures > 0))
+        };
+        let Some(place) = attempts.iter().position(waits) else {
+            return;
+        };
+        let (serial, before) = (attempts[place].serial, attempts[place].signed.witness.old);
+        let behind = attempts.range(place..).flat_map(|it| &it.keys).next();
+        let next = behind
+            .and_then(|key| orders.get(key))
+            .or(orders.waiting().next());
+        if next.is_some_and(|it| self.can_afford(before, it)) {
+            self.drop_attempts(serial);
+        }
+    }
+}

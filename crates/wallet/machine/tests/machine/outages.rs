@@ -1,0 +1,171 @@
+//! What a wallet asks during an outage, and what its user learns afterwards.
+
+use std::time::Duration;
+
+use tally_api::{Answer, Call, Cause, Refusal, Response};
+use tally_protocol::Outcome;
+use tally_wallet_machine::{Action, Event, Failure, Payment, TryStart};
+
+use crate::world::{BLOCK, Device, Fate, SECOND, World, is_attempt, key};
+
+/// What gateways say while no block comes.
+#[derive(Debug, Clone, Copy)]
+enum Outage {
+    Refusals,
+    /// They answer from the last block.
+    OldAnswers,
+}
+
+const OUTAGES: [Outage; 2] = [Outage::Refusals, Outage::OldAnswers];
+
+/// A phone taps once a second, under the keys "0", "1" and so on, in an outage that has just ended.
+fn through(world: &mut World, outage: Outage, taps: u32, give_up: Duration) -> Device {
+    const LENGTH: Duration = Duration::from_secs(60);
+    let mut phone = world.device(0);
+    world.close(1);
+    phone.sync();
+    world.finish(&mut [&mut phone]);
+    phone.sent.clear();
+    let tip = world.chain.signed_tip();
+    phone.network = Box::new(move |call| match (outage, call) {
+        (Outage::Refusals, _) => Fate::refuse(Refusal::new(Cause::Unavailable, "no ledger")),
+        (_, Call::Prove { .. }) => Fate::Reply(Box::new(Ok(Response {
+            height: tip.header.height,
+            answer: Answer::Outcome(Outcome::Pending {
+                tip: tip.clone().into(),
+            }),
+        }))),
+        _ => Fate::Deliver,
+    });
+    for tick in 0..LENGTH.div_duration_f64(BLOCK) as u32 {
+        if tick % 8 == 0 && tick / 8 < taps {
+            world.order_until(&mut phone, &(tick / 8).to_string(), tea(world), give_up);
+        }
+        world.exchange(&mut phone);
+        world.now += BLOCK;
+    }
+    world.chain.close(LENGTH, None);
+    phone.network = Box::new(|_| Fate::Deliver);
+    phone
+}
+
+fn tea(world: &World) -> Action {
+    Action::Pay(Payment::new(world.keys(1).address(), 5))
+}
+
+fn has_expired(phone: &Device) -> bool {
+    phone.count(|it| matches!(it, Event::Expired { .. })) > 0
+}
+
+fn time_until(world: &mut World, phone: &mut Device, done: impl Fn(&Device) -> bool) -> Duration {
+    let began = world.now;
+    while !done(phone) {
+        assert!(world.now < began + 100 * SECOND, "it never happens");
+        world.run(1, &mut [&mut *phone]);
+    }
+    world.now - began
+}
+
+fn expired(world: &mut World) -> Device {
+    let mut phone = through(world, Outage::Refusals, 1, 10 * SECOND);
+    time_until(world, &mut phone, has_expired);
+    assert!(phone.voids_wait_until() > Some(world.now + SECOND));
+    phone
+}
+
+#[test]
+fn an_expiry_is_told_at_once_with_no_proof_and_the_failures_are_spread_over_the_next_minute() {
+    for outage in OUTAGES {
+        let mut failures_in = [0; 6];
+        for seed in 0..100 {
+            let mut world = World::seeded(seed);
+            let mut phone = through(&mut world, outage, 1, 10 * SECOND);
+            let told = time_until(&mut world, &mut phone, has_expired);
+            assert!(told <= 3 * SECOND, "{outage:?} {told:?}");
+            let before = phone
+                .events
+                .iter()
+                .take_while(|it| !matches!(it, Event::Expired { .. }));
+            assert_eq!(
+                before
+                    .filter(|it| matches!(it, Event::Submitted { .. }))
+                    .count(),
+                1
+            );
+            let failed = told + time_until(&mut world, &mut phone, |it| it.outcome("0").is_some());
+            assert_eq!(phone.outcome("0"), Some(Err(Failure::GaveUp)));
+            assert!(phone.store.voided.contains(&key("0")));
+            failures_in[failed.as_secs() as usize / 10] += 1;
+        }
+        assert!(failures_in.iter().all(|it| *it <= 40), "{failures_in:?}");
+    }
+}
+
+#[test]
+fn another_device_can_pay_a_key_whose_try_has_expired() {
+    let mut world = World::new();
+    let mut phone = expired(&mut world);
+    let note = world.pay(&mut world.device(0), "0", world.keys(1).address(), 5);
+    world.finish(&mut [&mut phone]);
+    assert_eq!(phone.note("0"), note);
+}
+
+#[test]
+fn the_next_payment_takes_the_void_along_and_replaces_one_that_is_queued() {
+    for is_queued in [false, true] {
+        let mut world = World::new();
+        let mut phone = expired(&mut world);
+        if is_queued {
+            world.chain.pool_wait = Some(30 * SECOND);
+            time_until(&mut world, &mut phone, |it| it.attempts().len() == 2);
+            // The pool proves payments, and never gets to the void.
+            world.chain.held.clear();
+            world.chain.pool_wait = None;
+        }
+        world.order(&mut phone, "next", tea(&world));
+        assert_eq!(
+            time_until(&mut world, &mut phone, |it| it.outcome("next").is_some()),
+            BLOCK
+        );
+        assert_eq!(phone.outcome("0"), Some(Err(Failure::GaveUp)));
+        assert_eq!(world.chain.committed().count(), 1);
+    }
+}
+
+#[test]
+fn a_cancel_or_a_new_try_does_not_wait_for_a_void_that_was_put_off() {
+    for cancels in [false, true] {
+        let mut world = World::new();
+        let mut phone = expired(&mut world);
+        match cancels {
+            true => _ = phone.cancel(&key("0")),
+            false => _ = phone.begin_try([key("0")].into(), TryStart::default()),
+        }
+        assert_eq!(
+            time_until(&mut world, &mut phone, |it| it.outcome("0").is_some()),
+            BLOCK
+        );
+    }
+}
+
+#[test]
+fn an_outage_costs_few_calls_however_many_payments_wait() {
+    for outage in OUTAGES {
+        for (taps, give_up) in [(1, 10), (1, 120), (10, 10), (10, 120)] {
+            let mut world = World::new();
+            let mut phone = through(&mut world, outage, taps, give_up * SECOND);
+            let (calls, attempts) = (
+                phone.sent.len(),
+                phone
+                    .calls()
+                    .into_iter()
+                    .filter(|it| is_attempt(it))
+                    .count(),
+            );
+            println!("{outage:?}, {taps} taps of {give_up} s: {calls} calls, {attempts} to prove");
+            assert!(calls <= 50 + 4 * taps as usize, "{calls}");
+            let is_answered = |it: &Device| has_expired(it) || !it.is_busy();
+            assert!(time_until(&mut world, &mut phone, is_answered) <= 3 * SECOND);
+        }
+    }
+}
