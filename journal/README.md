@@ -23,6 +23,9 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [One sync before a payment leaves](wallet-first-sync.md)
 - [A wallet after a restore that lost blocks](wallet-lost-blocks.md)
 - [Paying once](wallet-payments.md)
+- [Expiry before failure, and voids that wait](wallet-expiry.md)
+- [Rotations with random labels](wallet-rotation-labels.md)
+- [A claimed note in its claim's record](wallet-record-extensions.md)
 - [One precondition in place of six guards, and lists as one transaction](wallet-precondition.md)
 - [Payouts from spreadsheets](wallet-payouts.md)
 - [Reading a payroll without guessing](payroll-reading.md)

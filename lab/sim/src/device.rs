@@ -359,6 +359,10 @@ impl World {
                 net.note(node, "orders failed");
                 self.oracle.reported_failed(holder, &key, failure)?;
             }
+            Event::Expired { key } => {
+                net.note(node, "tries expired");
+                self.oracle.reported_expired(holder, &key)?;
+            }
             Event::NoteFound(held) => it.last_found = it.last_found.max(held.height),
             Event::Accepted { .. } => net.note(node, "attempts accepted to wait"),
             Event::NoteLost(_) => net.note(node, "notes lost to the other party"),

@@ -56,6 +56,7 @@ struct Fate {
     /// The account, if it is a rotation.
     rotates: Option<usize>,
     failed_on: Vec<Holder>,
+    expired_on: Vec<Holder>,
     committed: Option<(IntentId, Holder)>,
 }
 
@@ -372,6 +373,14 @@ impl Oracle {
         Ok(())
     }
 
+    pub fn reported_expired(&mut self, on: Holder, key: &Key) -> Result<()> {
+        let fate = self.fate(key);
+        let is_paid = fate.committed.is_some_and(|(_, by)| by == on);
+        ensure!(!is_paid, "P8: order {key} committed, and then expired");
+        fate.expired_on.push(on);
+        Ok(())
+    }
+
     /// An order that has neither committed nor been reported failed.
     pub fn unresolved(&self) -> Option<&Key> {
         let is_open = |(_, it): &(_, &Fate)| it.failed_on.is_empty() && it.committed.is_none();
@@ -397,8 +406,8 @@ impl Oracle {
                 "P4: order {key} committed twice"
             );
             ensure!(
-                !fate.failed_on.contains(&by),
-                "P8: order {key} failed, and then committed"
+                !fate.failed_on.contains(&by) && !fate.expired_on.contains(&by),
+                "P8: order {key} failed or expired, and then committed"
             );
         }
         Ok(())

@@ -18,6 +18,7 @@ fn the_promises_hold_through_a_storm_and_everything_settles_after_it() {
     for reached in [
         "orders committed",
         "orders failed",
+        "tries expired",
         "commits on the last block and ms",
         "rejections: one block late",
         "rejections: one ms late",

@@ -5,16 +5,16 @@ mod later;
 use bip39::{Language, Mnemonic};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{CryptoRng, RngExt};
-use tally_kernel::{Address, SealingSecret};
+use tally_kernel::Address;
 use tally_protocol::{AccountId, Namespace, NetworkId, PublicKey, SealingKey, SigningKey, Tag};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use self::later::Later;
 
-/// It rises with each rotation of an account's key.
+/// Names one set of an account's keys among those that a device holds. Each rotation adds one.
 pub type Generation = u8;
 
-type Secret = [u8; 32];
+pub(crate) type Secret = [u8; 32];
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum PhraseError {
@@ -71,11 +71,7 @@ impl Seed {
 
     /// What genesis names for the issuer or a funded account. It is the same on every network.
     pub fn first_owner(&self) -> PublicKey {
-        owner_key(&self.generation(0)).public()
-    }
-
-    fn generation(&self, generation: Generation) -> Secret {
-        derive(&self.secret, "generation", &[generation])
+        owner_key(&numbered(&self.secret, 0)).public()
     }
 }
 
@@ -107,7 +103,7 @@ impl Keys {
             network: network.prefix(),
             account: AccountId::derive(network, &first_owner),
             first_owner,
-            first: seed.generation(0),
+            first: numbered(&seed.secret, 0),
             later: None,
         }
     }
@@ -126,7 +122,7 @@ impl Keys {
     }
 
     pub fn address_of(&self, generation: Generation) -> Address {
-        let secret = self.sealing_secret(generation);
+        let secret = sealing_secret(self.secret(generation));
         Address {
             network: self.network,
             account: self.account,
@@ -145,25 +141,25 @@ impl Keys {
         owner_key(self.secret(generation))
     }
 
-    pub(crate) fn sealing(&self, generation: Generation) -> SealingSecret {
-        SealingSecret::new(&self.sealing_secret(generation))
-    }
-
-    fn sealing_secret(&self, generation: Generation) -> Zeroizing<Secret> {
-        Zeroizing::new(derive(self.secret(generation), "sealing", &[]))
-    }
-
     /// Bound to the account, so that no two networks share one.
-    pub(crate) fn record_secret(&self, generation: Generation) -> Zeroizing<Secret> {
-        Zeroizing::new(derive(self.secret(generation), "record", &self.account.0))
+    pub(crate) fn record_secret(&self, generation: &Secret) -> Zeroizing<Secret> {
+        Zeroizing::new(derive(generation, "record", &self.account.0))
     }
 
-    fn secret(&self, generation: Generation) -> &Secret {
+    pub(crate) fn secret(&self, generation: Generation) -> &Secret {
         match generation.checked_sub(1) {
             None => &self.first,
             Some(index) => &self.later().generations[usize::from(index)],
         }
     }
+}
+
+fn numbered(seed: &Secret, number: u8) -> Secret {
+    derive(seed, "generation", &[number])
+}
+
+fn sealing_secret(generation: &Secret) -> Zeroizing<Secret> {
+    Zeroizing::new(derive(generation, "sealing", &[]))
 }
 
 fn owner_key(generation: &Secret) -> SigningKey {

@@ -1,6 +1,8 @@
 //! The record that each transaction seals to its owner: all that another device, or a restored
 //! one, needs to carry on. It leaves out whatever the intent shows or its nonce derives.
 
+mod extension;
+
 use std::io;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
@@ -9,9 +11,10 @@ use tally_kernel::{Address, Moment, Note, Reclaim, Salt};
 use tally_protocol::{FIRST_VERSION, Intent, Supply, Tag, VERSION, max_record_bytes};
 use zeroize::Zeroizing;
 
+pub(crate) use self::extension::{ClaimedNote, Extension};
 use crate::{
     Action, Done, Generation, Key, Keys, Payment,
-    keys::{derive, leading},
+    keys::{Secret, derive, leading},
     order::{read_short_text, write_short_text},
 };
 
@@ -38,6 +41,7 @@ pub(crate) struct Record {
     pub orders: Vec<(Key, Action)>,
     /// One for each reclaimable payment.
     pub moments: Vec<Moment>,
+    pub extension: Option<Extension>,
 }
 
 /// What a record can spend on voided keys. Its notes bring room of their own.
@@ -91,7 +95,11 @@ pub enum Writer {
 /// The check covers the account's nonce, so all 96 bits keep two transactions' nonces apart.
 pub(crate) fn record_nonce(keys: &Keys, account_nonce: u64, random: [u8; 8]) -> RecordNonce {
     let checked = [random, account_nonce.to_le_bytes()].concat();
-    let mut nonce: RecordNonce = leading(derive(&keys.record_secret(0), "nonce", &checked));
+    let mut nonce: RecordNonce = leading(derive(
+        &keys.record_secret(keys.secret(0)),
+        "nonce",
+        &checked,
+    ));
     nonce[..random.len()].copy_from_slice(&random);
     nonce
 }
@@ -100,30 +108,55 @@ pub(crate) fn record_nonce(keys: &Keys, account_nonce: u64, random: [u8; 8]) -> 
 pub(crate) struct Envelope {
     pub generation: Generation,
     nonce: RecordNonce,
-    secret: Zeroizing<[u8; 32]>,
+    secret: Zeroizing<Secret>,
 }
 
 impl Envelope {
     pub fn new(keys: &Keys, generation: Generation, nonce: RecordNonce) -> Self {
-        let secret = derive(&keys.record_secret(generation), "transaction", &nonce);
         Self {
             generation,
-            nonce,
-            secret: Zeroizing::new(secret),
+            ..Self::of_next(keys, keys.secret(generation), nonce)
         }
     }
 
-    /// Tries each generation that `keys` has, from `likely` on. `None` if none opens the record.
+    /// For a generation that `keys` do not hold yet.
+    pub fn of_next(keys: &Keys, generation: &Secret, nonce: RecordNonce) -> Self {
+        Self {
+            generation: keys.newest().saturating_add(1),
+            nonce,
+            secret: Zeroizing::new(derive(
+                &keys.record_secret(generation),
+                "transaction",
+                &nonce,
+            )),
+        }
+    }
+
+    /// Tries each generation that `keys` hold, from `likely` on. `None` if none opens the record.
     pub fn open(keys: &Keys, likely: Generation, intent: &Intent) -> Option<(Self, Record)> {
-        let (nonce, sealed) = intent.record().split_first_chunk()?;
+        let nonce = *intent.record().first_chunk()?;
         let mut generations = (likely..=keys.newest()).chain(0..likely);
         generations.find_map(|generation| {
-            let envelope = Self::new(keys, generation, *nonce);
-            let mut buffer = sealed.to_vec();
-            let (key, nonce) = envelope.cipher();
-            let plain = key.open_in_place(nonce, Aad::empty(), &mut buffer).ok()?;
-            Some((envelope, Record::read(plain, intent).ok()?))
+            let envelope = Self::new(keys, generation, nonce);
+            envelope.unseal(intent).map(|record| (envelope, record))
         })
+    }
+
+    /// Like [`open`](Self::open), but `keys` gain the record's generation if they can derive it.
+    pub fn follow(keys: &mut Keys, likely: Generation, intent: &Intent) -> Option<(Self, Record)> {
+        let nonce = *intent.record().first_chunk()?;
+        Self::open(keys, likely, intent).or_else(|| {
+            let found =
+                keys.follow(|keys, it| Self::of_next(keys, it, nonce).unseal(intent).is_some())?;
+            Self::open(keys, found, intent)
+        })
+    }
+
+    fn unseal(&self, intent: &Intent) -> Option<Record> {
+        let mut buffer = intent.record()[self.nonce.len()..].to_vec();
+        let (key, nonce) = self.cipher();
+        let plain = key.open_in_place(nonce, Aad::empty(), &mut buffer).ok()?;
+        Record::read(plain, intent).ok()
     }
 
     pub fn seal(&self, record: &Record) -> Vec<u8> {
@@ -227,6 +260,9 @@ impl Record {
                 }
             }
         }
+        for part in self.extension.iter().flat_map(Extension::parts) {
+            (ROTATION, part).serialize(out)?;
+        }
         Ok(())
     }
 
@@ -260,6 +296,7 @@ impl Record {
             };
             record.orders.push((key, action));
         }
+        record.extension = Extension::take(&mut record.orders);
         Ok(record)
     }
 
@@ -348,6 +385,7 @@ mod tests {
             bytes
         };
         let sample = write(Record {
+            extension: None,
             previous_height: None,
             moments: vec![Moment::Clock(7)],
             balance: 8,
@@ -363,12 +401,19 @@ mod tests {
     /// If this fails, existing phrases no longer restore their accounts.
     #[test]
     fn the_documented_vectors_hold() {
-        let seed = Seed::from_phrase(&format!("{}about", "abandon ".repeat(11))).unwrap();
-        let keys = Keys::new(&seed, &NetworkId([1; 32]));
+        let phrase = format!("{}about", "abandon ".repeat(11));
+        let seed = Seed::from_phrase(&phrase).unwrap();
+        let seed_bytes = *bip39::Mnemonic::parse(&phrase)
+            .unwrap()
+            .to_seed("")
+            .first_chunk()
+            .unwrap();
         let (mut keys, k) = (
-            keys.with_all_generations(&seed).unwrap(),
+            Keys::new(&seed, &NetworkId([1; 32])),
             Key::new("k").unwrap(),
         );
+        assert!(keys.lend(&seed));
+        assert_eq!(keys.follow(|_, _| true), Some(1));
         keys.learn(&k);
         let envelope = Envelope::new(&keys, 0, [2; 12]);
         let payment = Payment {
@@ -378,6 +423,7 @@ mod tests {
             ..Payment::new(keys.address_of(1), 250)
         };
         let record = Record {
+            extension: None,
             previous_height: None,
             moments: vec![Moment::Clock(70_000)],
             balance: 1000,
@@ -385,7 +431,13 @@ mod tests {
             orders: vec![(Key::new("k").unwrap(), Action::Pay(payment))],
         };
         let serial = envelope.notes(&keys, &record)[0].serial;
+        let label_7 = derive(&derive(&seed_bytes, "labels", &[1]), "generation", &[7, 0]);
+        let labelled = keys.follow(|_, it| *it == label_7).unwrap();
         let vectors = [
+            (
+                "sealing (1, 7)",
+                keys.address_of(labelled).sealing_key.to_string(),
+            ),
             ("owner 0", keys.first_owner().to_string()),
             ("owner 1", keys.owner(1).public().to_string()),
             ("owner after k", keys.owner_after(&k).unwrap().to_string()),

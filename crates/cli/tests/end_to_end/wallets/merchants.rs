@@ -154,7 +154,7 @@ async fn every_device_prints_a_wrongly_sealed_note_that_one_has_claimed() {
     let mut unreadable: tally_kernel::Address = shop.address.parse().unwrap();
     unreadable.sealing_key = tally_protocol::SealingKey::from_secret(&[1; 32]);
     let to = unreadable.to_string();
-    // The first opens the account, and the second's marks take several transactions.
+    // The first opens the account, and the second fills its claim's record.
     for (key, memo) in [("first", "tea".to_owned()), ("long", "x".repeat(100))] {
         let pay = ["pay", &to, "50", "--key", key, "--memo", &memo];
         issuer.json(&pay).await;
@@ -470,4 +470,30 @@ async fn watch_fetches_an_unseen_claim_through_the_one_gateway_that_is_up() {
     for amount in [700, 5] {
         assert_eq!(watch.next().await["amount"], amount);
     }
+}
+
+#[tokio::test]
+async fn a_note_that_an_earlier_release_spelt_out_in_voided_keys_is_read_by_another_device() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    town.claim_without_marks(&issuer, &shop).await;
+    let paid = tally_wallet::Book::open(&issuer.file)
+        .unwrap()
+        .fate(&"garbled".parse().unwrap());
+    let Ok(Some(tally_wallet::Fate::Committed(commit))) = paid else {
+        panic!("{paid:?}")
+    };
+    let note = commit.note.unwrap();
+    // It is the chain's second note. An overdraft voids its key.
+    let bytes = tally_protocol::encode(&note);
+    for (index, part) in bytes[32..].chunks(22).enumerate() {
+        let digits = String::from_iter(part.iter().map(|it| format!("{it:02x}")));
+        let mark = format!("note mark 1 {:.6}{index:02}{digits}", note.commitment());
+        shop.refusal(&["pay", &issuer.address, "999", "--key", &mark])
+            .await;
+    }
+    let till = town.restore("till", &shop).await;
+    let printed = till.run(&["watch", "--once"]).await.success();
+    assert!(printed.contains(&note.commitment().to_string()) && printed.contains(&issuer.address));
+    town.network.finish().await;
 }

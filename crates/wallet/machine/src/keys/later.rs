@@ -1,26 +1,61 @@
 //! The keys that rotations bring in.
 //!
-//! A rotation's owner key comes from the seed and the order's key, and not from its generation. So
-//! a device that once prepared a rotation has nothing with which to sign after another.
+//! A rotation's owner key comes from the seed and the order's key, and its other keys from the seed
+//! and a random label. So a device that once prepared a rotation holds nothing of the next one. There
+//! are few enough labels to try them all, which is how the phrase finds them again.
 
-use std::io::{self, Read, Write};
+use std::{
+    io::{self, Read, Write},
+    ops::Range,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_kernel::SealingSecret;
+use rand::{CryptoRng, RngExt};
+use tally_kernel::{SealingSecret, map_on_cores};
 use tally_protocol::{PublicKey, SigningKey};
-use zeroize::{Zeroize, ZeroizeOnDrop};
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use super::{Generation, Keys, Secret, Seed, derive, owner_key};
+use super::{Generation, Keys, Secret, Seed, derive, numbered, owner_key, sealing_secret};
 use crate::Key;
+
+/// A stolen label is drawn again one time in so many, and a search tries so many keys on a note.
+const LABELS: Range<u16> = 0..4096;
+/// How many numbered generations past the chain's a lost rotation may have reached.
+const LOST_NUMBERS: Generation = 8;
+/// About 2 ms of making keys.
+const KEYS_A_THREAD: usize = 128;
+
+/// Which chain a rotation was built on. Each has labels of its own.
+#[derive(Clone, Copy)]
+enum Epoch {
+    NeverRestored = 0,
+    Restored = 1,
+}
+
+impl Epoch {
+    fn root(self, seed: &Secret) -> Secret {
+        derive(seed, "labels", &[self as u8])
+    }
+}
+
+fn labelled(root: &Secret, label: u16) -> Secret {
+    derive(root, "generation", &label.to_le_bytes())
+}
 
 #[derive(Clone, PartialEq, Eq, ZeroizeOnDrop)]
 pub(super) struct Later {
-    /// From generation 1 on.
+    /// From generation 1 on, in the order in which the device met them.
     pub generations: Vec<Secret>,
     owners: Vec<Owner>,
-    /// The sealing key of a generation that the next rotation skips, since a lost one may have had it.
+    /// The sealing secret of the next numbered generation, which a lost rotation may have had.
     spare: Option<Secret>,
-    /// What every rotation's owner key comes from, while the seed is lent. It is never stored.
+    /// The generation that each unfinished rotation leads to.
+    prepared: Vec<Prepared>,
+    /// The sealing secrets of lost rotations' addresses that have been paid.
+    lost: Vec<Secret>,
+    /// The root of [`Epoch::NeverRestored`], once no new rotation will draw from it.
+    closed_root: Option<Secret>,
+    /// The seed, while it is lent. It is never stored.
     lent: Option<Secret>,
 }
 
@@ -28,6 +63,9 @@ static NONE: Later = Later {
     generations: Vec::new(),
     owners: Vec::new(),
     spare: None,
+    prepared: Vec::new(),
+    lost: Vec::new(),
+    closed_root: None,
     lent: None,
 };
 
@@ -41,28 +79,64 @@ struct Owner {
     secret: Secret,
 }
 
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Zeroize)]
+struct Prepared {
+    #[zeroize(skip)]
+    rotation: Key,
+    generation: Secret,
+}
+
 impl Later {
     fn boxed(self) -> Option<Box<Self>> {
         (self != NONE).then(|| Box::new(self))
     }
 
-    /// Only the generations are always there, so that an earlier release's keys read as they are.
+    /// Each release's part follows the last one's, and empty parts at the end are left out.
     pub fn write(later: &Option<Box<Self>>, out: &mut impl Write) -> io::Result<()> {
-        let later = later.as_deref().unwrap_or(&NONE);
-        later.generations.serialize(out)?;
-        match later.owners.is_empty() && later.spare.is_none() {
-            true => Ok(()),
-            false => (&later.owners, &later.spare).serialize(out),
+        let it = later.as_deref().unwrap_or(&NONE);
+        let has_third = !(it.prepared.is_empty() && it.lost.is_empty() && it.closed_root.is_none());
+        it.generations.serialize(out)?;
+        if has_third || !it.owners.is_empty() || it.spare.is_some() {
+            (&it.owners, &it.spare).serialize(out)?;
         }
+        if has_third {
+            (&it.prepared, &it.lost, &it.closed_root).serialize(out)?;
+        }
+        Ok(())
     }
 
     pub fn read(input: &mut impl Read) -> io::Result<Option<Box<Self>>> {
-        let (mut later, mut first) = (NONE.clone(), [0]);
-        later.generations = Vec::deserialize_reader(input)?;
-        if input.read(&mut first)? > 0 {
-            (later.owners, later.spare) = <_>::deserialize_reader(&mut first.chain(input))?;
-        }
-        Ok(later.boxed())
+        let mut it = NONE.clone();
+        it.generations = Vec::deserialize_reader(input)?;
+        (it.owners, it.spare) = read_part(input)?;
+        (it.prepared, it.lost, it.closed_root) = read_part(input)?;
+        Ok(it.boxed())
+    }
+
+    /// The generations that it could derive, and does not hold. The numbered ones are those of
+    /// rotations by 0.4.0 and earlier.
+    fn others(&self, last_number: Generation) -> impl Iterator<Item = Secret> {
+        let numbered = self
+            .lent
+            .iter()
+            .flat_map(move |seed| (1..=last_number).map(|n| numbered(seed, n)));
+        let roots = match &self.lent {
+            Some(seed) => [Epoch::NeverRestored, Epoch::Restored].map(|it| Some(it.root(seed))),
+            None => [self.closed_root, None],
+        };
+        let roots = roots.into_iter().flatten();
+        let labelled = roots.flat_map(|root| LABELS.map(move |label| labelled(&root, label)));
+        numbered
+            .chain(labelled)
+            .filter(|it| !self.generations.contains(it))
+    }
+}
+
+fn read_part<T: BorshDeserialize + Default>(input: &mut impl Read) -> io::Result<T> {
+    let mut first = [0];
+    match input.read(&mut first)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first.chain(input)),
     }
 }
 
@@ -71,42 +145,102 @@ impl Keys {
         self.later.as_deref().unwrap_or(&NONE)
     }
 
-    fn with_later(&self, generations: Vec<Secret>, lent: Option<Secret>) -> Self {
-        let (mut keys, owners) = (self.clone(), self.later().owners.clone());
-        let later = Later {
-            generations,
-            owners,
-            spare: self.later().spare,
-            lent,
-        };
-        keys.later = later.boxed();
-        keys
+    fn later_mut(&mut self) -> &mut Later {
+        self.later.get_or_insert_with(|| NONE.clone().into())
     }
 
-    /// These keys with those of all rotations to come, if `seed` is this account's.
-    pub(crate) fn with_all_generations(&self, seed: &Seed) -> Option<Self> {
-        (seed.generation(0) == self.first).then(|| {
-            let all = (1..=Generation::MAX).map(|n| seed.generation(n));
-            self.with_later(all.collect(), Some(derive(&seed.secret, "rotations", &[])))
-        })
-    }
-
-    /// What a device may keep.
-    pub(crate) fn through(&self, generation: Generation) -> Self {
-        self.with_later(self.later().generations[..generation.into()].into(), None)
-    }
-
-    pub(crate) fn newest(&self) -> Generation {
-        self.later().generations.len() as Generation
+    /// Whether `seed` is this account's. If so, these keys can make and follow rotations.
+    pub(crate) fn lend(&mut self, seed: &Seed) -> bool {
+        let is_own = numbered(&seed.secret, 0) == self.first;
+        if is_own {
+            self.later_mut().lent = Some(seed.secret);
+        }
+        is_own
     }
 
     pub(crate) fn are_lent(&self) -> bool {
         self.later().lent.is_some()
     }
 
-    /// Whether these keys are enough for the order under `rotation` to reach generation `to`.
-    pub(crate) fn can_rotate(&self, to: Generation, rotation: &Key) -> bool {
-        self.newest() >= to && (self.are_lent() || self.owner_after(rotation).is_some())
+    /// What a device may store.
+    pub(crate) fn without_seed(&self) -> Self {
+        let (mut keys, mut later) = (self.clone(), self.later().clone());
+        later.lent.zeroize();
+        keys.later = later.boxed();
+        keys
+    }
+
+    pub(crate) fn newest(&self) -> Generation {
+        self.later().generations.len() as Generation
+    }
+
+    /// The generation that the order under `rotation` leads to.
+    pub(crate) fn prepared(&self, rotation: &Key) -> Option<&Secret> {
+        let mut prepared = self.later().prepared.iter();
+        Some(&prepared.find(|it| it.rotation == *rotation)?.generation)
+    }
+
+    pub(crate) fn can_rotate(&self, rotation: &Key) -> bool {
+        self.newest() < Generation::MAX && (self.are_lent() || self.prepared(rotation).is_some())
+    }
+
+    /// Draws the keys of the order under `rotation`, unless it has them.
+    pub(crate) fn prepare(&mut self, rotation: &Key, was_restored: bool, rng: &mut impl CryptoRng) {
+        self.learn(rotation);
+        if self.prepared(rotation).is_none()
+            && let Some(later) = &mut self.later
+            && let Some(seed) = &later.lent
+        {
+            let epoch = if was_restored {
+                Epoch::Restored
+            } else {
+                Epoch::NeverRestored
+            };
+            let root = Zeroizing::new(epoch.root(seed));
+            let generation = loop {
+                let drawn = labelled(&root, rng.random_range(LABELS));
+                if !later.generations.contains(&drawn)
+                    && !later.lost.contains(&sealing_secret(&drawn))
+                {
+                    break drawn;
+                }
+            };
+            let rotation = rotation.clone();
+            later.prepared.push(Prepared {
+                rotation,
+                generation,
+            });
+        }
+    }
+
+    pub(crate) fn has_prepared(&self) -> bool {
+        !self.later().prepared.is_empty()
+    }
+
+    pub(crate) fn drop_prepared(&mut self) {
+        self.later.iter_mut().for_each(|it| it.prepared.zeroize());
+    }
+
+    /// Keeps for good the first generation that `opens` a committed record, and gives it.
+    pub(crate) fn follow(&mut self, opens: impl Fn(&Self, &Secret) -> bool) -> Option<Generation> {
+        let later = self.later();
+        let prepared = later.prepared.iter().map(|it| it.generation);
+        let found = prepared
+            .chain(later.others(Generation::MAX))
+            .find(|it| opens(self, it))?;
+        // The numbers that a rotation skipped may be the addresses of lost ones.
+        let numbered = later
+            .lent
+            .iter()
+            .flat_map(|seed| (1..=Generation::MAX).map(|n| numbered(seed, n)));
+        let mut new = Zeroizing::new(Vec::from_iter(numbered));
+        let skipped = new.iter().position(|it| *it == found).unwrap_or(0);
+        new.truncate(skipped);
+        new.retain(|it| !later.generations.contains(it));
+        new.push(found);
+        let generation = Generation::try_from(later.generations.len() + new.len()).ok()?;
+        self.later_mut().generations.extend(new.iter());
+        Some(generation)
     }
 
     /// The owner key that the order under `rotation` brings in, if it has been learned.
@@ -119,9 +253,10 @@ impl Keys {
     pub(crate) fn learn(&mut self, rotation: &Key) {
         if self.owner_after(rotation).is_none()
             && let Some(later) = &mut self.later
-            && let Some(root) = &later.lent
+            && let Some(seed) = &later.lent
         {
-            let secret = derive(root, "rotation", rotation.as_str().as_bytes());
+            let root = Zeroizing::new(derive(seed, "rotations", &[]));
+            let secret = derive(&root, "rotation", rotation.as_str().as_bytes());
             later.owners.push(Owner {
                 rotation: rotation.clone(),
                 public: owner_key(&secret).public(),
@@ -130,16 +265,55 @@ impl Keys {
         }
     }
 
-    /// Keeps for good what opens the notes to that generation's address, if the seed is lent.
-    pub(crate) fn keep_spare(&mut self, generation: Generation) {
-        let secret = self.are_lent().then(|| self.sealing_secret(generation));
-        if let Some((later, secret)) = self.later.as_mut().zip(secret) {
-            later.spare = Some(*secret);
-        }
+    /// On a chain that has been restored, keeps what opens the notes to lost rotations' addresses, as
+    /// far as no later rotation can have it. The seed must be lent.
+    pub(crate) fn keep_lost_addresses(&mut self, current: Generation) {
+        let later = self.later_mut();
+        let seed = later.lent.as_ref().expect("the seed is lent");
+        later.closed_root = Some(Epoch::NeverRestored.root(seed));
+        let next = current.checked_add(1);
+        later.spare = later
+            .spare
+            .or(next.map(|it| *sealing_secret(&numbered(seed, it))));
     }
 
-    pub(crate) fn spare(&self) -> Option<SealingSecret> {
-        self.later().spare.as_ref().map(SealingSecret::new)
+    /// What opens the notes to each address that the device knows, the likeliest first.
+    pub(crate) fn sealing_secrets(&self, current: Generation) -> Vec<SealingSecret> {
+        let later = self.later();
+        let earlier = (0..=self.newest()).rev().filter(|it| *it != current);
+        let held = [current]
+            .into_iter()
+            .chain(earlier)
+            .map(|it| self.secret(it));
+        let generations = held.chain(later.prepared.iter().map(|it| &it.generation));
+        let lost = later
+            .lost
+            .iter()
+            .chain(&later.spare)
+            .map(SealingSecret::new);
+        generations
+            .map(|it| SealingSecret::new(&sealing_secret(it)))
+            .chain(lost)
+            .collect()
+    }
+
+    /// Tries every address that these keys can derive, and keeps for good those that `opens` takes.
+    /// Says whether there was one.
+    pub(crate) fn find_lost_addresses(
+        &mut self,
+        opens: impl Fn(&SealingSecret) -> bool + Send + Sync + 'static,
+    ) -> bool {
+        let others = self
+            .later()
+            .others(self.newest().saturating_add(LOST_NUMBERS));
+        let secrets = Zeroizing::new(Vec::from_iter(others.map(|it| *sealing_secret(&it))));
+        let hits = map_on_cores(&secrets, KEYS_A_THREAD, move |it| {
+            opens(&SealingSecret::new(it))
+        });
+        for (secret, _) in secrets.iter().zip(&hits).filter(|(_, hit)| **hit) {
+            self.later_mut().lost.push(*secret);
+        }
+        hits.contains(&true)
     }
 
     /// Signs for a state of that generation and owner.

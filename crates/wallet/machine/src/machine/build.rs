@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use rand::{CryptoRng, RngExt};
+use rand::{
+    CryptoRng, RngExt,
+    distr::{Alphanumeric, SampleString},
+};
 use tally_api::{Cause, Refusal};
 use tally_kernel::{AccountState, Draft, InputNote, KernelError, Moment, SignedIntent};
 use tally_protocol::Supply;
@@ -18,8 +21,8 @@ use super::{
     work::Step,
 };
 use crate::{
-    Action, Key, Order,
-    record::{Envelope, Record, VOID_ROOM, listed_bytes, record_nonce},
+    Action, Key, Order, Payment,
+    record::{ClaimedNote, Envelope, Extension, Record, VOID_ROOM, listed_bytes, record_nonce},
 };
 
 /// A reclaim moment counts from the attempt's deadline, since it can commit that late. So that the
@@ -33,6 +36,9 @@ const QUOTES_OUTLIVED: u32 = 4;
 /// A window that is so many times the order's patience is hardly longer for all of that patience, so
 /// only its first attempt is hurried.
 const LONG_WINDOW: u64 = 20;
+
+/// The longest key that leaves room for the longest note in the same record.
+const ROOM_KEY_BYTES: usize = 11;
 
 pub(super) struct Plan {
     pub goal: Goal,
@@ -59,10 +65,10 @@ impl Plan {
 impl Step<'_> {
     pub fn build(&mut self, old: AccountState, mut plan: Plan, rng: &mut impl CryptoRng) {
         if let Some(order) = plan.orders.first().filter(|it| it.action == Action::Rotate) {
-            self.core.keys.learn(&order.key);
+            let was_restored = self.core.progress.restored_ms > 0;
+            self.core.keys.prepare(&order.key, was_restored, rng);
             plan.goal = Goal::Rotation;
-            let generation = self.core.next_generation().expect("it can rotate");
-            self.save(Change::Keys(self.core.keys.through(generation)));
+            self.save(Change::Keys(self.core.keys.without_seed()));
         }
         if matches!(plan.goal, Goal::Orders | Goal::Funds | Goal::Race)
             && self.work.orders.to_void().next().is_some()
@@ -136,12 +142,15 @@ impl Step<'_> {
     ) -> Result<SignedIntent, KernelError> {
         let (genesis, keys) = (self.genesis(), &self.core.keys);
         let generation = self.core.progress.generation;
-        let rotated = self
-            .core
-            .next_generation()
-            .filter(|_| plan.goal == Goal::Rotation);
         let nonce = record_nonce(keys, old.nonce + 1, rng.random());
-        let envelope = Envelope::new(keys, rotated.unwrap_or(generation), nonce);
+        let envelope = match plan.goal {
+            Goal::Rotation => Envelope::of_next(
+                keys,
+                keys.prepared(&plan.orders[0].key).expect("it was drawn"),
+                nonce,
+            ),
+            _ => Envelope::new(keys, generation, nonce),
+        };
         let mut draft = Draft::new(keys.account(), old, envelope.salt(), plan.deadline_ms);
         let mut record = Record::default();
         if let Some(Inputs { paths, positions }) = &plan.inputs {
@@ -171,6 +180,7 @@ impl Step<'_> {
         }
         let voids = plan.voids.iter().map(|key| (key.clone(), Action::Rotate));
         record.orders.extend(voids);
+        self.share_note(&mut record, rng);
         let addresses = record.payments().map(|payment| payment.to);
         draft.outputs = envelope
             .notes(keys, &record)
@@ -181,6 +191,27 @@ impl Step<'_> {
         record.balance = draft.new_state()?.balance;
         let signer = keys.signer(generation, &old.owner);
         draft.sign(genesis, &signer, envelope.seal(&record))
+    }
+
+    /// Tells the account's other devices of a note that came from a receipt. A record's room grows
+    /// only with its outputs, so for a long note the account pays itself 1.
+    fn share_note(&self, record: &mut Record, rng: &mut impl CryptoRng) {
+        let first = record
+            .consumed
+            .first()
+            .and_then(|at| self.core.notes.get(*at));
+        let Some(entry) = first.filter(|it| it.is_from_receipt && !self.core.is_alone) else {
+            return;
+        };
+        debug_assert!(record.consumed.len() == 1 && record.orders.is_empty());
+        let extension = Extension::ClaimedNote(ClaimedNote::of(&entry.held));
+        if !extension.fits_in_a_claim() {
+            let key = Alphanumeric.sample_string(rng, ROOM_KEY_BYTES);
+            let own = self.core.keys.address_of(self.core.progress.generation);
+            let key = Key::new(&key).expect("it is short and plain");
+            record.orders.push((key, Action::Pay(Payment::new(own, 1))));
+        }
+        record.extension = Some(extension);
     }
 
     fn reclaim_ms(&self, blocks: u64) -> u64 {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use rand::{CryptoRng, RngExt};
 use tally_api::{Call, MAX_ITEMS};
 use tally_timing::{
-    HICCUP, RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP, backoff,
+    HICCUP, PHONE_ROUND_TRIP, RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND,
+    SLOWEST_ROUND_TRIP, backoff,
 };
 
 use super::{CallId, chain::Serial};
@@ -20,6 +21,8 @@ const FIRST_PAUSE: Duration = HICCUP.checked_div(2).unwrap();
 const LONGEST_IDLE_PAUSE: Duration = RETRY_PAUSE.saturating_mul(30);
 /// A subscription's longest pause grows by `RETRY_PAUSE` with so many failures in a row.
 const FAILURES_A_STEP: u32 = 16;
+/// A question that has not failed by now is waiting at the server, perhaps for another of them.
+const HELD_AFTER: Duration = PHONE_ROUND_TRIP.saturating_mul(2);
 /// A server's hint is not taken beyond this.
 const LONGEST_HINT: Duration = RETRY_PAUSE.saturating_mul(60);
 
@@ -89,6 +92,13 @@ impl Question {
         }
     }
 
+    fn waiting_attempt(&self) -> Option<Serial> {
+        match self.lane {
+            Lane::Attempt(serial) if self.waits_its_turn => Some(serial),
+            _ => None,
+        }
+    }
+
     fn longest_pause(&self) -> Duration {
         match self.lane {
             Lane::Subscription => {
@@ -106,6 +116,8 @@ pub(super) struct Calls {
     /// This many have had theirs since the last answer.
     turns: u32,
     next_turn_at: Time,
+    /// The question whose turn it is, and when it counts as held by a server that works.
+    turn: Option<(Lane, Time)>,
 }
 
 impl Calls {
@@ -142,6 +154,7 @@ impl Calls {
         question.failures = question.failures.saturating_add(1);
         (question.sent_at, question.needs_pause) = (None, true);
         question.waits_its_turn = question.failures > 1;
+        self.turn.take_if(|(lane, _)| *lane == question.lane);
         self.put(question);
     }
 
@@ -155,19 +168,33 @@ impl Calls {
         }
     }
 
-    /// The network works, so every question goes at its own time.
+    /// The network works, so every question goes at its own time. If an attempt has got through on
+    /// its turn, its descendants follow at once, and in their order.
     pub fn answered(&mut self) {
+        if let Some((Lane::Attempt(_), _)) = self.turn.take() {
+            self.open.sort_by_key(Question::waiting_attempt);
+            let descendants = self
+                .open
+                .iter_mut()
+                .filter(|it| it.waiting_attempt().is_some());
+            descendants.for_each(|it| it.ask_at = Time::ZERO);
+        }
         (self.turns, self.next_turn_at) = (0, Time::ZERO);
         self.open
             .iter_mut()
             .for_each(|it| it.waits_its_turn = false);
     }
 
-    fn due_at(&self, question: &Question) -> Time {
-        match question.waits_its_turn {
-            true => question.ask_at.max(self.next_turn_at),
-            false => question.ask_at,
-        }
+    /// When each question is due. A gateway keeps no child without its parent, so only the first of
+    /// the attempts takes turns.
+    fn due_times(&self) -> impl Iterator<Item = Time> {
+        let first = self.open.iter().filter_map(Question::waiting_attempt).min();
+        let held_at = self.turn.map_or(Time::MAX, |(_, at)| at);
+        self.open.iter().map(move |it| match it.waiting_attempt() {
+            _ if !it.waits_its_turn => it.ask_at,
+            attempt if attempt > first || self.turn.is_some() => held_at,
+            _ => it.ask_at.max(self.next_turn_at),
+        })
     }
 
     pub fn draw_pauses(&mut self, rng: &mut impl CryptoRng) {
@@ -179,8 +206,12 @@ impl Calls {
 
     /// The next question to send. It is due again when even the slowest link would have answered.
     pub fn next_to_send(&mut self, now: Time, rng: &mut impl CryptoRng) -> Option<&mut Question> {
-        let index = self.open.iter().position(|it| self.due_at(it) <= now)?;
+        if self.turn.is_some_and(|(_, held_at)| held_at <= now) {
+            self.answered();
+        }
+        let index = self.due_times().position(|at| at <= now)?;
         if std::mem::take(&mut self.open[index].waits_its_turn) {
+            self.turn = Some((self.open[index].lane, now + HELD_AFTER));
             self.turns = self.turns.saturating_add(1);
             self.next_turn_at = now + pause(RETRY_PAUSE, self.turns, rng);
         }
@@ -195,7 +226,7 @@ impl Calls {
     }
 
     pub fn next_due(&self) -> Option<Time> {
-        self.open.iter().map(|it| self.due_at(it)).min()
+        self.due_times().min()
     }
 }
 

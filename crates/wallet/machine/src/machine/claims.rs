@@ -247,11 +247,11 @@ impl Step<'_> {
             .or(self.work.orders.waiting().next())
             .is_some_and(|pending| {
                 let deadline_ms = self.deadline_of(pending);
-                let notes = claim
+                let mut notes = claim
                     .positions()
                     .iter()
                     .filter_map(|at| self.core.notes.get(*at));
-                let ride = notes.map(|it| it.reclaim_ms).all(|it| it > deadline_ms);
+                let ride = notes.all(|it| it.reclaim_ms > deadline_ms && !it.is_from_receipt);
                 let funds = if ride { funds } else { before };
                 self.work.orders.lists.needs(pending) <= funds.balance && !funds.is_unopened()
             });
@@ -259,7 +259,12 @@ impl Step<'_> {
             let claims = from_it().filter(|it| it.goal == Goal::SafeNotes);
             let taken: usize = claims.map(|it| it.positions().len()).sum();
             let due = self.safe_due_notes().take(BULK_CLAIM_NOTES).count();
+            let first = claim
+                .positions()
+                .first()
+                .and_then(|at| self.core.notes.get(*at));
             claim.goal == Goal::SafeNotes
+                && !first.is_some_and(|it| it.is_from_receipt)
                 && claim.positions().len() < BULK_CLAIM_NOTES
                 && taken + due >= BULK_CLAIM_NOTES
         };

@@ -229,7 +229,6 @@ impl Step<'_> {
             // The void that stopped one may be gone.
             (self.work.orders).owe_voids(|it| it.limit == Limit::Cancelled);
         }
-        let lost_generation = self.core.kept_generation();
         let old = mem::take(&mut self.core.progress);
         // A lost transaction no longer stands in the way of its rivals.
         let exposure = self
@@ -237,7 +236,6 @@ impl Step<'_> {
             .orders
             .expose_again(self.work.chain.forget_commits());
         self.core.progress = Progress {
-            lost_generation,
             clock_offset_ms: old.clock_offset_ms,
             exposure,
             rereading: true,

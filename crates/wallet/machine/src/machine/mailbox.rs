@@ -4,11 +4,12 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
     sync::Arc,
+    time::Duration,
 };
 
 use tally_api::{Call, LedgerNote, MAX_ITEMS, MAX_WAIT_MS, NotesPage, NullifiersAnswer, Refusal};
-use tally_kernel::{Note, map_on_cores};
-use tally_protocol::{FIRST_VERSION, Hash};
+use tally_kernel::{Note, SealingSecret, map_on_cores};
+use tally_protocol::{AccountId, FIRST_VERSION, Hash};
 
 use super::{
     CallId, Change, Event, HeldNote,
@@ -16,12 +17,14 @@ use super::{
     paths::{Paths, block_of, positions},
     work::{Step, unsound},
 };
-use crate::{Generation, Time};
+use crate::Time;
 
 /// About 2 ms of unsealing. Less is not worth waking a thread for.
 const NOTES_A_THREAD: usize = 64;
-/// How many rotations in a row the network may have lost. Each adds a try to a note that none opens.
-const LOST_ROTATIONS: Generation = 8;
+/// A search for lost rotations' addresses takes a core about 0.2 s for each note, and anyone can send
+/// unreadable ones. So a wallet searches for one note in this time, after a first few.
+const SEARCH_EVERY: Duration = Duration::from_secs(10);
+const SEARCHES_AT_ONCE: u32 = 16;
 /// The longest wait that a version 1 gateway takes. After the upgrade no note would end a longer one.
 const OLD_WAIT_MS: u32 = 10_000;
 
@@ -45,6 +48,8 @@ pub(super) struct Mailbox {
     pub next_look_up: Time,
     /// Those in the question that is out.
     asked: Vec<u64>,
+    /// Each search for a lost address moves this on.
+    searches_paid_until: Time,
 }
 
 impl Mailbox {
@@ -59,6 +64,10 @@ impl Mailbox {
     pub fn is_subscribed(&self) -> bool {
         self.watching || self.listening || !self.expected.is_empty()
     }
+}
+
+fn open(secret: &SealingSecret, account: &AccountId, listed: &LedgerNote) -> Option<Note> {
+    Note::open(secret, account, &listed.commitment, &listed.sealed).ok()
 }
 
 impl Step<'_> {
@@ -229,21 +238,52 @@ impl Step<'_> {
         Ok(found)
     }
 
-    fn unseal(&self, notes: &[LedgerNote]) -> Vec<Option<Note>> {
+    fn unseal(&mut self, listed: &[LedgerNote]) -> Vec<Option<Note>> {
+        let notes = self.unseal_with_known_keys(listed);
+        let unread = listed.iter().zip(&notes).filter(|(_, note)| note.is_none());
+        match self.search_lost_addresses(unread.map(|(listed, _)| listed).rev()) {
+            true => self.unseal_with_known_keys(listed),
+            false => notes,
+        }
+    }
+
+    fn unseal_with_known_keys(&self, notes: &[LedgerNote]) -> Vec<Option<Note>> {
         if notes.is_empty() {
             return Vec::new();
         }
         let keys = &self.core.keys;
-        // Its own rotation may have committed unseen, and a lent seed opens those of lost ones.
-        let kept = self.core.kept_generation();
-        let later = kept..keys.newest().min(kept.saturating_add(LOST_ROTATIONS));
-        let generations = (0..=kept).rev().chain(later.map(|it| it + 1));
-        let secrets = Vec::from_iter(generations.map(|it| keys.sealing(it)).chain(keys.spare()));
-        let account = keys.account();
+        let (account, secrets) = (
+            keys.account(),
+            keys.sealing_secrets(self.core.progress.generation),
+        );
         map_on_cores(notes, NOTES_A_THREAD, move |listed| {
-            let open = |secret| Note::open(secret, &account, &listed.commitment, &listed.sealed);
-            secrets.iter().find_map(|secret| open(secret).ok())
+            secrets
+                .iter()
+                .find_map(|secret| open(secret, &account, listed))
         })
+    }
+
+    /// Whether one of the notes is sealed to the address of a rotation that the chain has lost.
+    fn search_lost_addresses<'a>(&mut self, unread: impl Iterator<Item = &'a LedgerNote>) -> bool {
+        let paid_until = self.work.mailbox.searches_paid_until.max(self.now);
+        let owed = (paid_until - self.now)
+            .div_duration_f32(SEARCH_EVERY)
+            .ceil() as u32;
+        let allowed = SEARCHES_AT_ONCE.saturating_sub(owed);
+        let unread = Vec::from_iter(unread.take(allowed as usize).cloned());
+        if unread.is_empty() || self.core.progress.restored_ms == 0 {
+            return false;
+        }
+        self.work.mailbox.searches_paid_until = paid_until + SEARCH_EVERY * unread.len() as u32;
+        let account = self.core.keys.account();
+        let opens = move |secret: &SealingSecret| {
+            unread.iter().any(|it| open(secret, &account, it).is_some())
+        };
+        let found = self.core.keys.find_lost_addresses(opens);
+        if found {
+            self.save(Change::Keys(self.core.keys.without_seed()));
+        }
+        found
     }
 
     fn found(&mut self, held: HeldNote) {

@@ -65,7 +65,7 @@ pub use self::{
     types::*,
     work::is_unsound,
 };
-use crate::{Failure, Generation, Key, Keys, MAX_ORDERS, Order, OrderError, Seed, Time};
+use crate::{Failure, Key, Keys, MAX_ORDERS, Order, OrderError, Seed, Time};
 
 /// One device's view of one account. It holds no history: see [`Wallet::order`].
 #[derive(Clone)]
@@ -321,8 +321,9 @@ impl Wallet {
     /// Lets the `sync` or the `Rotate` order that follows use later generations' keys. They are
     /// forgotten when it ends.
     pub fn lend_seed(&mut self, seed: &Seed) -> Result<(), OrderError> {
-        let keys = self.core.keys.with_all_generations(seed);
-        self.core.keys = keys.ok_or(OrderError::WrongPhrase)?;
+        if !self.core.keys.lend(seed) {
+            return Err(OrderError::WrongPhrase);
+        }
         self.work.get_or_insert_default();
         Ok(())
     }
@@ -360,15 +361,18 @@ impl Wallet {
         }
     }
 
-    /// Claims a note whose opening came some other way than through the mailbox. The caller must
-    /// not give one that has been consumed or lost.
+    /// Claims a note whose opening came some other way than through the mailbox. It is saved only with
+    /// its claim. The caller must not give one that has been consumed or lost.
     pub fn claim_opened(&mut self, genesis: &Genesis, held: HeldNote) {
-        let (held, account) = (Arc::new(held), self.account());
-        self.core.notes.insert(genesis, account, held.clone(), true);
-        self.work
-            .get_or_insert_default()
-            .saves
-            .push_back(Change::Note(held));
+        let (account, position) = (self.account(), held.position);
+        let is_new = self.core.notes.get(position).is_none();
+        self.core
+            .notes
+            .insert(genesis, account, Arc::new(held), true);
+        self.core
+            .notes
+            .update(position, |it| it.is_from_receipt |= is_new);
+        self.work.get_or_insert_default();
     }
 
     /// Takes up a note again that it had given up, and that the ledger proves unspent.
@@ -540,24 +544,5 @@ impl Core {
 
     fn nonce(&self) -> u64 {
         self.progress.state.map_or(0, |state| state.nonce)
-    }
-
-    /// The newest generation whose keys the device keeps for good.
-    fn kept_generation(&self) -> Generation {
-        self.progress.generation.max(self.progress.lost_generation)
-    }
-
-    /// A restored chain may have lost a rotation to this one, so rotations there skip it.
-    fn spare_generation(&self) -> Option<Generation> {
-        let next = self.progress.generation.checked_add(1)?;
-        (self.progress.restored_ms > 0 && next < Generation::MAX).then_some(next)
-    }
-
-    /// Where a rotation leads: past all that other devices are known to hold, while there is room.
-    fn next_generation(&self) -> Option<Generation> {
-        let held = self
-            .kept_generation()
-            .max(self.spare_generation().unwrap_or(0));
-        Some(held.saturating_add(1)).filter(|it| *it > self.progress.generation)
     }
 }

@@ -20,6 +20,8 @@ pub(super) struct Entry {
     pub reclaim_ms: u64,
     /// Worth a transaction of its own. Any other only rides along in a payment.
     pub due: bool,
+    /// The mailbox has not shown it. It is claimed by itself, so that the record has room for it.
+    pub is_from_receipt: bool,
     /// An attempt of the chain consumes it.
     pub taken: bool,
     /// Proved spent at this height. By whom is known once the account is read up to there.
@@ -31,9 +33,9 @@ impl Entry {
         !self.taken && self.spent_at.is_none()
     }
 
-    /// Nobody else can consume it up to this time on the chain clock.
+    /// It can go with other notes, and nobody else can consume it up to this time on the chain clock.
     pub fn is_safe(&self, until_ms: u64) -> bool {
-        self.is_free() && self.incoming && self.reclaim_ms > until_ms
+        self.is_free() && self.incoming && !self.is_from_receipt && self.reclaim_ms > until_ms
     }
 
     pub fn amount(&self) -> u64 {
@@ -78,6 +80,7 @@ impl Notes {
             incoming: held.note.recipient == own,
             reclaim_ms: moment.map_or(u64::MAX, u64::from),
             due,
+            is_from_receipt: false,
             taken: false,
             spent_at: None,
             held,

@@ -104,6 +104,15 @@ impl PathCache {
 impl Step<'_> {
     /// Some or all of `wanted`, with their paths. If it has none at hand, it asks for them.
     pub fn with_paths(&mut self, mut wanted: Vec<u64>) -> Option<Inputs> {
+        let is_from_receipt = |at: &u64| {
+            self.core
+                .notes
+                .get(*at)
+                .is_some_and(|it| it.is_from_receipt)
+        };
+        if let Some(alone) = wanted.iter().copied().find(is_from_receipt) {
+            wanted = vec![alone];
+        }
         wanted.sort_unstable();
         let inputs = self.work.paths.cover(&wanted);
         if inputs.is_none() && !wanted.is_empty() {

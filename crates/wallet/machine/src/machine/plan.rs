@@ -202,15 +202,12 @@ impl Step<'_> {
         let is_next = || work.chain.attempts.iter().all(|it| it.keys.is_empty());
         let supply = core.tip.as_ref().filter(|_| self.has_recent_tip());
         let action = &first.order.action;
-        let has_keys = |to| core.keys.can_rotate(to, &first.order.key);
         let lacks = self.shortfall(state, first) > core.notes.free_worth()
             && self.has_looked_for(first)
             && is_next();
         match action {
             _ if first.latest_ms <= core.progress.seen_clock_ms => Some(Failure::GaveUp),
-            Action::Rotate if !core.next_generation().is_some_and(has_keys) => {
-                Some(Failure::NoNextKey)
-            }
+            Action::Rotate if !core.keys.can_rotate(&first.order.key) => Some(Failure::NoNextKey),
             Action::Mint(amount) if work.chain.attempts.is_empty() => {
                 let overflows = supply.is_some_and(|it| it.supply.checked_add(*amount).is_none());
                 overflows.then_some(Failure::Overflow)
@@ -303,7 +300,13 @@ impl Step<'_> {
         }
         let mut inputs = None;
         if state.is_unopened() {
-            let note = self.core.notes.largest_first().next()?.held.position;
+            let note = self
+                .core
+                .notes
+                .largest_first()
+                .find(|it| !it.is_from_receipt)?
+                .held
+                .position;
             inputs = Some(self.with_paths(vec![note])?);
         }
         Some(Plan::new(Goal::Race, inputs, deadline_ms))

@@ -19,8 +19,8 @@ pub struct Progress {
     pub state: Option<AccountState>,
     /// Of `state`'s owner key.
     pub generation: Generation,
-    /// That of a rotation in a lost block. Its address may be in use, so its keys are kept.
-    pub lost_generation: Generation,
+    /// A byte of the stored form that nothing reads.
+    pub reserved: u8,
     /// The block of the transaction that made `state`, or 0.
     pub last_height: u64,
     /// The highest header that the wallet has checked, and two of its fields.

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Failure,
-    record::{Envelope, Record, take_voids},
+    record::{Envelope, Extension, Record, take_voids},
 };
 
 /// A committed transaction whose record has been read.
@@ -53,7 +53,8 @@ impl Step<'_> {
         first_position: Option<u64>,
     ) -> Option<Opened> {
         let generation = self.core.progress.generation;
-        let Some((envelope, record)) = Envelope::open(&self.core.keys, generation, &intent) else {
+        let Some((envelope, record)) = Envelope::follow(&mut self.core.keys, generation, &intent)
+        else {
             self.lock_out();
             return None;
         };
@@ -116,9 +117,7 @@ impl Step<'_> {
         (progress.state, progress.generation) = (Some(state), generation);
         progress.last_height = opened.receipt.header().height;
         if rotated {
-            self.save(Change::Keys(
-                self.core.keys.through(self.core.kept_generation()),
-            ));
+            self.save(Change::Keys(self.core.keys.without_seed()));
         }
         let serial = self.advance_chain(opened.intent.id());
         let own = serial.is_some();
@@ -147,6 +146,12 @@ impl Step<'_> {
         let clock_ms = self.genesis().clock_at(settled.receipt.header());
         self.core.show_voids_to_tries(&settled, clock_ms);
         self.consume_notes(&settled);
+        if let Some(Extension::ClaimedNote(claimed)) = opened.record.extension
+            && let [position] = settled.consumed[..]
+            && let Some(held) = claimed.held(self.genesis(), &settled.intent, position)
+        {
+            self.save(Change::Note(Arc::new(held)));
+        }
         self.narrow_exposure();
         self.save_progress();
         self.tell(Event::Settled(settled));
@@ -191,6 +196,9 @@ impl Step<'_> {
                 self.core.notes.consume_ahead(position);
             }
             if let Some(entry) = self.core.notes.remove(position) {
+                if entry.is_from_receipt {
+                    self.save(Change::Note(entry.held.clone()));
+                }
                 self.tell(Event::NoteConsumed {
                     note: entry.held,
                     transaction: settled.clone(),

@@ -292,17 +292,21 @@ impl<'a> Step<'a> {
     }
 
     fn forget_lent_keys(&mut self) {
-        let generation = self.core.kept_generation();
-        if (self.core.keys.newest() > generation || self.core.keys.are_lent())
-            && !(self.is_syncing() || self.work.account.is_behind())
-            && !self.work.orders.any(|order| order.action == Action::Rotate)
+        let keys = &self.core.keys;
+        if !(keys.are_lent() || keys.has_prepared())
+            || self.is_syncing()
+            || self.work.account.is_behind()
+            || self.work.orders.any(|order| order.action == Action::Rotate)
         {
-            if let Some(spare) = self.core.spare_generation() {
-                self.core.keys.keep_spare(spare);
-            }
-            self.core.keys = self.core.keys.through(generation);
-            self.save(Change::Keys(self.core.keys.clone()));
+            return;
         }
+        let Core { keys, progress, .. } = &mut *self.core;
+        if keys.are_lent() && progress.restored_ms > 0 {
+            keys.keep_lost_addresses(progress.generation);
+        }
+        keys.drop_prepared();
+        *keys = keys.without_seed();
+        self.save(Change::Keys(self.core.keys.clone()));
     }
 
     fn drop_needless_calls(&mut self) {

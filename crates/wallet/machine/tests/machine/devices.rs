@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tally_api::Call;
+use tally_kernel::MAX_MEMO_BYTES;
 use tally_wallet_machine::{Action, Event, Failure, OrderError, Payment, Proving};
 
 use crate::{
@@ -192,9 +193,7 @@ fn a_rotation_after_a_loss_moves_to_an_address_that_no_earlier_device_can_read()
     assert_eq!(world.restore(0).notes().count(), 2);
 }
 
-/// A known issue: an address comes from the seed and its generation alone.
 #[test]
-#[should_panic(expected = "it can read")]
 fn a_copy_whose_rotation_was_cut_off_cannot_read_what_is_sent_after_the_next() {
     let mut world = World::new();
     let (mut stolen, mut owner) = (world.device(0), world.device(0));
@@ -204,8 +203,15 @@ fn a_copy_whose_rotation_was_cut_off_cannot_read_what_is_sent_after_the_next() {
         world.order(device, name, Action::Rotate);
         world.run(8, &mut [device]);
     }
-    let held = stolen.saved().keys.address_of(1);
-    assert_ne!(held, owner.address(), "it can read");
+    world.pay(&mut world.device(1), "k", owner.address(), 5);
+    // A changed program need not read the account, and so is not stopped by the rotation.
+    let mut thief = stolen.restarted();
+    let page = world.chain.answer(&Call::NotePaths(vec![0])).unwrap();
+    for (device, can_read) in [(&mut thief, false), (&mut owner, true)] {
+        let page = page.answer.clone().try_into().unwrap();
+        let found = device.take_missed(world.now, &world.headers, page, |_| true, &[]);
+        assert_eq!(found.unwrap(), can_read);
+    }
 }
 
 #[test]
@@ -276,9 +282,7 @@ fn a_device_whose_proof_outlasts_its_window_says_that_it_asks_the_pool() {
     assert_eq!(phone.count(|it| matches!(it, Event::ProofMissed)), 1);
 }
 
-/// A known issue: with the phrase alone, nothing shows how far a lost rotation went.
 #[test]
-#[should_panic(expected = "it is used again")]
 fn a_rotation_after_a_second_loss_moves_to_a_new_address() {
     let mut world = World::new();
     world.close(20);
@@ -293,4 +297,49 @@ fn a_rotation_after_a_second_loss_moves_to_a_new_address() {
         owner.address()
     });
     assert_ne!(addresses[0], addresses[1], "it is used again");
+    world.pay(&mut world.device(1), "k", addresses[0], 5);
+    let mut restored = world.restore(0).restarted();
+    world.pay(&mut world.device(2), "k", addresses[0], 6);
+    restored.sync();
+    world.finish(&mut [&mut restored]);
+    assert_eq!(
+        restored.notes().count(),
+        2,
+        "the phrase finds the lost address for good"
+    );
+}
+
+#[test]
+fn every_device_reads_a_note_of_any_length_in_the_one_transaction_that_claims_it_from_a_receipt() {
+    for (memo, is_full) in [
+        (0, false),
+        (100, false),
+        (101, false),
+        (0, true),
+        (MAX_MEMO_BYTES, true),
+    ] {
+        let mut world = World::new();
+        let (mut payer, mut shop) = (world.device(0), world.device(50));
+        let payment = Payment {
+            memo: "m".repeat(memo),
+            return_address: is_full,
+            reclaim_after: is_full.then_some(1000),
+            ..Payment::new(shop.address(), 1)
+        };
+        world.order(&mut payer, "k", Action::Pay(payment));
+        world.finish(&mut [&mut payer]);
+        let held = world.restore(50).notes().next().unwrap().clone();
+        world.chain.garble_note(0);
+        shop.claim_opened(world.chain.genesis(), (*held).clone());
+        world.finish(&mut [&mut shop]);
+        assert_eq!(shop.attempts().len(), 1);
+        assert_eq!(world.notes_made(), 1 + u64::from(is_full || memo > 100));
+
+        let till = world.restore(50);
+        for device in [&shop, &till] {
+            assert_eq!(device.store.history[&0], held);
+            assert!(device.store.voided.is_empty());
+        }
+        assert_eq!(till.balance() + till.notes().count() as u64, 1);
+    }
 }

@@ -227,9 +227,7 @@ fn a_restore_finds_what_was_sent_to_the_second_of_two_lost_rotations() {
     assert_eq!(world.restore(0).notes().count(), 1);
 }
 
-/// A known issue: each key that a restored wallet kept would take one from the account's rotations.
 #[test]
-#[should_panic(expected = "the note is not seen")]
 fn a_restored_wallet_sees_a_new_payment_to_the_second_of_two_lost_rotations() {
     let mut world = World::new();
     let owner = after_two_lost_rotations(&mut world);

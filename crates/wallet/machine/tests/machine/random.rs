@@ -25,6 +25,7 @@ struct Tap {
     paid: Option<bool>,
     /// It was told that the answer is not final.
     is_refused: bool,
+    has_expired: bool,
 }
 
 struct Run {
@@ -204,6 +205,9 @@ impl Run {
                 is_refused = failure == Failure::Unfunded;
                 (key, false)
             }
+            Event::Expired { key } => {
+                return self.taps.get_mut(&(key, d)).unwrap().has_expired = true;
+            }
             Event::LockedOut => return self.locked_out[d] = true,
             Event::BlocksLost { .. } => return assert!(self.lost_blocks, "run {}", self.number),
             _ => return,
@@ -284,6 +288,10 @@ impl Run {
                 held.map(|(_, is_right)| (block.signed.header.clock_ms, *is_right))
             });
             let own = own.next();
+            assert!(
+                !tap.has_expired || own.is_none(),
+                "run {run}: {key} expired and committed"
+            );
             match tap.paid {
                 Some(true) => assert!(owner.store.paid.contains(key), "run {run}: {key} is unpaid"),
                 Some(false) => {

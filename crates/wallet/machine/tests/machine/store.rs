@@ -16,6 +16,8 @@ pub struct Store {
     changes: u64,
     notes: BTreeMap<u64, Arc<HeldNote>>,
     consumed: BTreeSet<u64>,
+    /// Those that have been consumed too.
+    pub history: BTreeMap<u64, Arc<HeldNote>>,
     pub paid: BTreeSet<Key>,
     pub voided: BTreeSet<Key>,
     /// Paid in blocks that the chain has lost.
@@ -35,6 +37,7 @@ impl Store {
                 .map(|it| (it.position, it))
                 .collect(),
             consumed: saved.consumed_ahead.into_iter().collect(),
+            history: BTreeMap::new(),
             paid: BTreeSet::new(),
             voided: BTreeSet::new(),
             lost: BTreeSet::new(),
@@ -48,6 +51,9 @@ impl Store {
 
     pub fn apply(&mut self, change: Change) {
         self.changes += 1;
+        if let Change::Note(held) = &change {
+            self.history.insert(held.position, held.clone());
+        }
         match change {
             Change::Keys(keys) => self.keys = keys,
             Change::Progress(progress) => self.progress = progress,

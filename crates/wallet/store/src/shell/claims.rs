@@ -5,10 +5,8 @@ use std::sync::Arc;
 use tally_protocol::Hash;
 use tokio::sync::oneshot;
 
-use super::{
-    OpenWallet, answers::wait_for_all, driver::Driver, live::locate, note_marks::marks_of,
-};
-use crate::{Error, Failure, Fate, HeldNote, Key, OrderError, PaymentProof};
+use super::{OpenWallet, driver::Driver, live::locate};
+use crate::{Error, Fate, HeldNote, Key, OrderError, PaymentProof};
 
 /// What one call did. No two calls count the same note as consumed, on any device.
 #[derive(Debug, Clone, Default)]
@@ -61,7 +59,6 @@ impl OpenWallet {
         paid.check_account(&self.address().await?.account)?;
         self.sync().await?;
         let held = self.patiently(locate(&self.ledger(), &paid)).await?;
-        self.share(held.clone()).await?;
         let claimed = self.consume(move |driver| {
             if driver.store.book().has_consumed(held.position)? {
                 return Err(Error::ClaimedBefore);
@@ -77,34 +74,6 @@ impl OpenWallet {
             claimed if claimed.consumed.is_empty() => Err(Error::ClaimedBefore),
             claimed => Ok(claimed),
         }
-    }
-
-    /// Voids the marks of a note that the mailbox has not shown. An account that only this note can
-    /// open voids them with its claim.
-    async fn share(&self, held: HeldNote) -> Result<(), Error> {
-        let voids = self.with(move |driver| {
-            let (book, at) = (driver.store.book(), held.position);
-            if driver.wallet.is_alone()
-                || book.has_consumed(at)?
-                || !book.notes_in(&(at..at + 1))?.is_empty()
-            {
-                return Ok(Vec::new());
-            }
-            let marks = marks_of(&held);
-            for mark in &marks {
-                driver.wallet.void(mark, Failure::Cancelled);
-            }
-            Ok(match driver.can_void() {
-                true => driver.wait_for_stopped(marks),
-                false => Vec::new(),
-            })
-        });
-        wait_for_all(voids.await?)
-            .await
-            .map_err(|error| match error {
-                Error::Unknown(_, why) => Error::Unreachable(why),
-                other => other,
-            })
     }
 
     /// Takes back the payment under `key`, waiting for its time if need be, and fails unless this

@@ -1,12 +1,11 @@
-//! A note that is claimed from its receipt may be sealed so that no device can read it. So the claim
-//! first voids a few keys that spell the note out, for the account's other devices.
+//! Reads the notes that 0.4.0 claimed from their receipts. It spelt each out in a few voided keys, its marks.
 
 use std::{collections::BTreeSet, ops::Range};
 
 use tally_kernel::Note;
-use tally_protocol::{AccountId, Hash, decode, encode};
+use tally_protocol::{Hash, decode, encode};
 
-use crate::{Book, Error, HeldNote, Key, MAX_KEY_BYTES};
+use crate::{Book, Error, Key};
 
 const PREFIX: &str = "note mark ";
 /// The number of each mark, which keeps them in order.
@@ -15,16 +14,6 @@ const INDEX_DIGITS: usize = 2;
 /// After a loss of blocks, another note may have the position.
 fn stem(position: u64, commitment: &Hash) -> String {
     format!("{PREFIX}{position} {}", hex::encode(&commitment.0[..3]))
-}
-
-pub(super) fn marks_of(held: &HeldNote) -> Vec<Key> {
-    let stem = stem(held.position, &held.commitment);
-    let bytes = encode(&held.note);
-    let parts =
-        bytes[size_of::<AccountId>()..].chunks((MAX_KEY_BYTES - stem.len() - INDEX_DIGITS) / 2);
-    let mark = |(index, part)| format!("{stem}{index:0INDEX_DIGITS$}{}", hex::encode(part));
-    let keys = parts.enumerate().map(|it| Key::new(&mark(it)));
-    Vec::from_iter(keys.map(|it| it.expect("it is short and plain")))
 }
 
 pub(super) fn is_note_mark(key: &Key) -> bool {

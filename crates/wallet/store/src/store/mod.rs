@@ -275,7 +275,7 @@ impl Store {
         for request in &self.new_requests {
             self.book.put_request(request)?;
         }
-        if mark.progress.generation > self.mark.progress.generation {
+        if mark.progress.generation != self.mark.progress.generation {
             // The new keys may open notes that were passed over, if this rotation was once lost.
             (self.listed, self.has_new_listing) = (Listed::default(), true);
         }
