@@ -120,6 +120,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Growth: 30 million accounts and a week of notes](growth.md)
 - [Backups](backups.md)
 - [A restore that loses blocks](lost-blocks.md)
+- [One notary, and one machine for recovery](notary.md)
 - [History in object storage](object-store.md)
 - [Backups that restore the real chain](true-backups.md)
 

@@ -22,7 +22,7 @@ A disk that was found to be rolled back never counts as of one history with one 
 - Refusing would have been safe, but the forks' blocks are empty and were never served, so nothing is lost by going on.
 - Having held replicas make no blocks hides the fork from a comparison of blocks, while their newer term still wins.
 - The height at which a replica was held is no good as the fork's start: a follower learns of the loss a few blocks into it.
-- [The model](../../crates/net/node/tests/disks_model.rs) found a sibling. A later *snapshot* that is put back on one replica carries no mark, so it joined the held ones and was overwritten before any resume.
+- The model found a sibling. A later *snapshot* that is put back on one replica carries no mark, so it joined the held ones and was overwritten before any resume.
   Our first answer was one look at the peers before the log is opened, which missed those that did not answer within half a second.
   The gate now asks a peer for its disk before each poll, and takes one that was found to be rolled back for silent. It cannot open without its peers, so nothing is missed.
 - Refusing every held peer would strand a replica that is only slower through its gate than the others. They have polled it and so hold all that it has, which their own questions tell it.

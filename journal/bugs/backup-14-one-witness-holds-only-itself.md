@@ -15,7 +15,7 @@ Only replicas with empty or restored disks exchanged their marks, and a verdict 
 ## Fix
 
 - The rejoin gate's polls carry the mark of each replica that is starting. After a full restart they reach everyone before anyone serves.
-- A mark is compared with the last block of the terms that the gate found, in [witness.rs](../../crates/ledger/replica/src/machine/witness.rs). New empty blocks can no longer hide a loss from a replica that replays slowly.
+- A mark is compared with the last block of the terms that the gate found, in witness.rs. New empty blocks can no longer hide a loss from a replica that replays slowly.
 - A held replica counts towards nobody's freshness, and every replica takes up a verdict that it finds at a peer on its chain.
 
 ## Tried and wrong guesses

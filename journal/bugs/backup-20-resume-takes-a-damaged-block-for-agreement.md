@@ -9,7 +9,7 @@
 **Fix.** A replica also gives the hashes that its chain tree has of blocks that it cannot read. They can contradict another disk, and never stand for a block. The last block with a payment is compared too.
 
 **Tried and wrong guesses.** Asking for a match would refuse every resume whose survivor has yet to fetch its old blocks, and leave only a choice between those and the newest payments.
-So a disk that never had a block at those heights still contradicts nothing. Nothing on it could tell, and [a test](../../crates/net/node/src/disks/plan.rs) that is expected to fail shows that.
+So a disk that never had a block at those heights still contradicts nothing. Nothing on it could tell, and a test that is expected to fail shows that.
 
 **Test.** `a_resume_does_not_take_blocks_that_it_cannot_read_for_another_disks` fails on 1c8e7297.
 

@@ -14,7 +14,7 @@ Once every replica had heard of a loss, any mix of disks joined, and Raft took t
 
 ## Fix
 
-The resume [compares the disks](../../crates/net/node/src/disks/plan.rs) by their blocks' hashes before it changes anything. It goes on from a sound disk of the newest chain that holds every other disk's last payment.
+The resume compares the disks by their blocks' hashes before it changes anything. It goes on from a sound disk of the newest chain that holds every other disk's last payment.
 Disks of that same history keep their logs, and Raft chooses among those. The others set their data aside and are rebuilt. If there is no such disk, it refuses and lists them.
 
 ## Tried and wrong guesses

@@ -14,12 +14,12 @@ Joining, the alarm and the resume each counted lost disks in their own way, and 
 
 ## Fix
 
-All three use [one set of rules](../../crates/net/node/src/disks/mod.rs): a resume is needed when the kept voters are no majority.
+All three use one set of rules: a resume is needed when the kept voters are no majority.
 
 ## Tried and wrong guesses
 
 Counting against the charter's members would take a newcomer's empty disk for a lost one, so the voters come from the logs.
-Taking them from the *kept* logs alone left a wait with no end, which [the model](../../crates/net/node/tests/disks_model.rs) found: a restored log that had joined named a voter which the rolled-back ones did not.
+Taking them from the *kept* logs alone left a wait with no end, which the model found: a restored log that had joined named a voter which the rolled-back ones did not.
 
 ## Test
 

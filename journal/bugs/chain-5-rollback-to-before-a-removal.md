@@ -12,6 +12,6 @@ The alarm then names `tally backup resume`, which goes ahead.
 **Tried and wrong guesses.** "A voter is not among the members" is also true in the middle of every removal, and of a log that is ahead of its charter. The rule asks for a retired certificate too.
 It stores no verdict, so it ends by itself if a newer disk comes back.
 
-**Test.** `replicas_from_before_a_removal_say_what_ends_their_wait` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs), which fails on the earlier program. [The model](../../crates/net/node/tests/disks_model.rs) fails without `Removal`.
+**Test.** `replicas_from_before_a_removal_say_what_ends_their_wait` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs), which fails on the earlier program. The model fails without `Removal`.
 
 **Cost.** None.

@@ -12,7 +12,7 @@
 
 **Fix.**
 
-- [Every node shows its last signed header](../../crates/net/node/src/last_block.rs) when it calls a replica, which [is held](../../crates/ledger/replica/src/restore/shown.rs) if its chain can never have that block.
+- Every node shows its last signed header when it calls a replica, which is held if its chain can never have that block.
   A replica keeps that header in `data/last-block`, since its archive may end before the two histories part. A newcomer that starts [does not count held peers in its gate](backup-10-restored-backup-loses-to-held-disks.md), so its log stays as it is.
 - A replica [replays its log](../../crates/ledger/replica/src/restore/holdings.rs) on a copy of its ledger for the resume, and reports the term that the log ends in. A disk that has lost its ledger reports the last block that it served.
 - The resume has every replica close its log before the comparison that counts. An earlier comparison lets it refuse before it stops anything.
@@ -20,7 +20,7 @@
 **Tried and wrong guesses.**
 
 - Reading the logs was not enough. Replicas that do not know the newcomers can hold an election or take a payment between the comparison and the announcement.
-  Holding them first does not help, since held replicas still elect and make blocks. [The model](../../crates/net/node/tests/disks_model.rs) fails without `StandingStill`.
+  Holding them first does not help, since held replicas still elect and make blocks. The model fails without `StandingStill`.
 - A log that is a prefix of another in its blocks can still end in a later term, with a leader's blank entry, and would win the election. The model fails without `LastTerm`.
 - A newcomer that started with the first three passed its gate before they were held, and could have copied their log over its own. It now counts no peer whose log lacks its committed vote.
 - Showing the archive's newest header was our first version. It shows nothing if all the lost blocks are among the last 32.

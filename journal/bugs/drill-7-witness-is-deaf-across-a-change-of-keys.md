@@ -9,9 +9,9 @@ Once the fork had passed the old keys' last height, `tally status` missed the lo
 
 **Fix.**
 
-- A gateway or dispatcher [sends its charter with its last block](../../crates/net/node/src/last_block.rs), and keeps both in one file, since `charter.json` is saved up to a second later.
+- A gateway or dispatcher sends its charter with its last block, and keeps both in one file, since `charter.json` is saved up to a second later.
   The replica checks the header by that charter, unless its own is newer. The rules that then declare a loss are unchanged.
-- [The operator's folder](../../crates/ops/cluster/src/witness.rs) takes a tip that only the replica's own charter proves, if no replica gives another. It compares that chain with its block as before, but never remembers such a tip.
+- The operator's folder takes a tip that only the replica's own charter proves, if no replica gives another. It compares that chain with its block as before, but never remembers such a tip.
 
 A replica that shows a block to its peers already sent its charter.
 
@@ -23,7 +23,7 @@ A replica that shows a block to its peers already sent its charter.
 - The charter could travel beside the header, in the call's metadata. It may be 48 KiB, which is over the limit for those.
 
 **Tests.** `a_gateway_shows_a_lost_change_of_keys` and `the_operators_folder_shows_a_lost_change_of_keys_once_the_old_ones_have_ended` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs) fail without the fix.
-[last_block.rs](../../crates/net/node/tests/last_block.rs) has the kill before the charter is saved, forged charters and replaced keys.
+last_block.rs has the kill before the charter is saved, forged charters and replaced keys.
 Its first test fails when the replica ignores the shown charter, and when the file lacks it. Its second fails when an older charter counts.
 
 **Cost.** A new field in the request for the feed, which 71001ba ignores. After a change of keys, the unsynced write for each block also holds the charter.

@@ -15,10 +15,10 @@ A store that failed, listed nothing or took over two seconds counted as having n
 
 ## Fix
 
-- A replica with its own disk [waits for its store](../../crates/ledger/replica/src/restore/witness.rs), known by its mark, unless a peer is running. Its alarm names the file with which an operator lets it go on.
-- [The operator's folder](../../crates/ops/cluster/src/witness.rs) remembers the hash of the last block that it saw. `tally status`, `credential list` and every order compare that with the chain that is served.
+- A replica with its own disk waits for its store, known by its mark, unless a peer is running. Its alarm names the file with which an operator lets it go on.
+- The operator's folder remembers the hash of the last block that it saw. `tally status`, `credential list` and every order compare that with the chain that is served.
   If it is gone they fail, and tell the replicas, which are then held until the resume.
-- Gateways and dispatchers [note the last signed header](../../crates/net/node/src/last_block.rs) in their folders, and show it when they ask for the feed. A replica whose chain can never have it is held before it sends them a block.
+- Gateways and dispatchers note the last signed header in their folders, and show it when they ask for the feed. A replica whose chain can never have it is held before it sends them a block.
 
 **What remains.** If the snapshots also hold every gateway and dispatcher, and the store has nothing later, every server's disk is exactly that of an honest restart, so no rule among the servers can differ.
 They serve until the operator's next command, and a rollback to after that folder's last look is seen only by wallets, which name what they lost.

@@ -7,7 +7,7 @@
 **Cause.** A snapshot that falls between a batch and its close has that batch in its log. The rolled-back leader closes it in a block of its own, which has the real block's payments under another hash. The resume compares the last block with a payment by its hash. So the forks are not always empty, as [backup-10](backup-10-restored-backup-loses-to-held-disks.md) assumed.
 
 **Fix.** The open batch goes into the first block after the snapshot in both histories, so the two blocks have one parent. Where a disk's last block with a payment differs from another's at that height, the resume asks for the transaction ids of those blocks and of the 60 after them.
-[It gives a block up](../../crates/net/node/src/disks/plan.rs) only for a disk that has its parent and all of its transactions. Any other difference is refused as before.
+It gives a block up only for a disk that has its parent and all of its transactions. Any other difference is refused as before.
 
 **Tried and wrong guesses.** These were weighed, and none was built:
 

@@ -6,7 +6,7 @@
 
 **Cause.** A later chain's block holds the replicas if they made no block between that chain's resume and it. The operator's machine dates the resume, so that span can be empty, or shorter than a block. Any chain has a gap around such a span.
 
-**Fix.** [The gap](../../crates/ledger/replica/src/restore/shown.rs) must also be longer than the longest time between blocks, and a hiccup. The resume counts as no later than the shown block, so the replica does not wait for the wrong date either.
+**Fix.** The gap must also be longer than the longest time between blocks, and a hiccup. The resume counts as no later than the shown block, so the replica does not wait for the wrong date either.
 
 **Weighed, and not built.** Ignoring a block that is dated before its own resume would miss a real rollback whenever the operator's date was ahead.
 

@@ -9,7 +9,7 @@
 **Fix.** The operator's folder [compares the certificate that each replica reports](../../crates/ops/cluster/src/charters.rs) with those that it has retired, by name or with their authority.
 If every replica that serves has such a one, the status fails and names the steps. A resume that cannot reach such a replica says to leave its data alone and give it its newest files. With those the replicas are held, and the resume works.
 
-**The second fix.** We first held that a retired certificate must never get a call. But a witness needs no answer, and shows only what is public. So while no block comes, each gateway and dispatcher [shows its last one](../../crates/net/node/src/last_block.rs) every 2 s to the replicas that have had other keys, and does not check for retirement.
+**The second fix.** We first held that a retired certificate must never get a call. But a witness needs no answer, and shows only what is public. So while no block comes, each gateway and dispatcher shows its last one every 2 s to the replicas that have had other keys, and does not check for retirement.
 The replica judges by the usual rules, so one that merely lacks its new files declares no loss.
 
 **What remains.** After a change of TLS authority, the rolled-back replicas refuse every witness's certificate. They would have to take a caller's charter, which may be [a drill's](served-2-drills-charter-ends-productions-gateways.md), or take calls from strangers. Neither was built.

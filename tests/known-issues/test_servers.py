@@ -1,6 +1,5 @@
 """Replicas, and the operator's commands."""
 
-import shutil
 import signal
 
 import pytest
@@ -9,16 +8,6 @@ from harness.mount import hanging_mount
 from harness.network import Network
 from harness.program import until, within
 from harness.verdict import expect, known
-
-
-@known("storm-4")
-async def test_one_lost_store_keeps_no_restarted_network_down(net: Network) -> None:
-    net.init().start().ready()
-    until((net.folder / "replica-2/data/store-mark").exists)
-    net.kill(*net.running)
-    shutil.rmtree(net.folder / "replica-2/object-store")
-    net.start()
-    expect(within(15, lambda: net.status("replica-0").get("ready")), "no replica serves")
 
 
 @known("drill-6")

@@ -182,7 +182,6 @@ async fn issue(folder: &OperatorFolder, kind: Kind) -> Result<()> {
 }
 
 async fn list(operator: &Operator) -> Result<()> {
-    operator.check_for_loss().await?;
     let revoked = operator.revoked().await;
     for line in operator.issued()? {
         let state = match &revoked {

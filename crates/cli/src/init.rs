@@ -141,7 +141,10 @@ pub fn run(args: Args) -> Result<()> {
         operator.genesis().network(),
         args.dir.display()
     );
-    println!("\nCopy each folder to its host, and run there:");
+    println!(
+        "\nReplicas on several machines need a shared store: name it with `tally backup set-store`."
+    );
+    println!("Copy each folder to its host, and run there:");
     for place in &operator.layout().0 {
         println!(
             "  {:<24} tally {} --dir {}",

@@ -5,9 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use tally_cluster::{NodeReport, Operator, Survey};
-use tally_node::{Peer, Role, disks::is_removed};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -20,10 +19,6 @@ pub struct Args {
     /// operator's folder, this also begins a network that has never run.
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
-    /// The folders are from an older `tally init`, and their network has never run. Nothing in them
-    /// shows that, so give this only if you know it.
-    #[arg(long, requires = "wait")]
-    never_ran: bool,
     /// Print a JSON list.
     #[arg(long)]
     json: bool,
@@ -32,9 +27,6 @@ pub struct Args {
 /// Fails unless payments work, every node is ready, none has an alarm, and any one may be stopped.
 pub async fn run(args: Args) -> Result<()> {
     let operator = Operator::open(&args.dir)?;
-    if args.never_ran {
-        operator.grant_first_start_late()?;
-    }
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
     let mut survey = survey_and_tell_date(&operator).await;
     while check(&operator, &survey).is_err() && Instant::now() < deadline {
@@ -44,17 +36,13 @@ pub async fn run(args: Args) -> Result<()> {
         tokio::time::sleep(POLL).await;
         survey = survey_and_tell_date(&operator).await;
     }
-    let loss = operator.check_for_loss().await;
-    if loss.is_err() {
-        survey = survey_and_tell_date(&operator).await;
-    }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&survey.reports)?);
     } else {
         println!("{}.\n", survey.verdict());
         print_table(&survey.reports);
     }
-    loss.and_then(|()| check(&operator, &survey))
+    check(&operator, &survey)
 }
 
 async fn survey_and_tell_date(operator: &Operator) -> Survey {
@@ -64,33 +52,8 @@ async fn survey_and_tell_date(operator: &Operator) -> Survey {
     survey
 }
 
-/// Such replicas have the charter of their snapshots. They are not sent this folder's, which may be
-/// a drill's.
-fn awaited_after_its_removal(operator: &Operator, survey: &Survey) -> Option<Peer> {
-    let charter = operator.keyring().keys();
-    let replicas = survey
-        .reports
-        .iter()
-        .filter(|it| it.node.role == Role::Replica);
-    let mut awaited = replicas
-        .clone()
-        .flat_map(|it| it.status.waiting_for.clone());
-    let none_serves = replicas.clone().all(|it| !it.status.ready);
-    awaited
-        .find(|it| is_removed(&charter, *it))
-        .filter(|_| none_serves)
-        .map(Peer::replica)
-}
-
 fn check(operator: &Operator, survey: &Survey) -> Result<()> {
     let (verdict, nodes) = (survey.verdict(), survey.reports.len());
-    if let Some(removed) = awaited_after_its_removal(operator, survey) {
-        bail!(
-            "no replica serves, and they wait for {removed}, which this folder has seen removed. \
-             If that lasts, they were rolled back to before the removal: restore a backup if a \
-             newer one exists, and run `tally backup resume`"
-        );
-    }
     let unwell = survey.reports.iter().filter(|it| !it.is_well()).count();
     ensure!(
         unwell == 0,

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tally_cluster::{LocalCluster, Operator, Shape};
-use tally_node::{ClientFile, FirstStart, Peer, Role, SecretName, files};
+use tally_node::{ClientFile, Peer, Role, SecretName, files};
 use tally_scaler::{LocalPool, LocalPoolSpec};
 use tokio::net::TcpListener;
 
@@ -22,8 +22,6 @@ const PAGE_PORT: &str = "page-port";
 const WATCH_PERIOD: Duration = Duration::from_millis(250);
 /// In the alarm of a replica that waits for that command.
 const RESUME: &str = "tally backup resume";
-/// In that alarm too, if the network may be new.
-const NEVER_RAN: &str = "--never-ran";
 /// Keeps a node that cannot start from flooding the terminal.
 const RESTART_GAP: Duration = Duration::from_secs(10);
 
@@ -83,36 +81,36 @@ pub async fn run(args: Args) -> Result<()> {
 /// Giving up lost blocks cannot be undone, so it waits for the operator to order that.
 async fn start(cluster: &LocalCluster, dir: &Path) -> Result<()> {
     let waiting = async || {
-        for replica in cluster.nodes_of(Role::Replica) {
-            let status = cluster.status(replica).await;
-            let alarm = status.ok().and_then(|it| it.alarm);
-            if alarm.as_ref().is_some_and(|it| it.contains(RESUME)) {
-                return alarm;
-            }
-        }
-        None
+        let reports = cluster.operator().reports().await.into_iter();
+        let mut alarms = reports.filter_map(|it| it.status.alarm);
+        alarms.find(|it| it.contains(RESUME))
     };
     let found_waiting = async {
-        loop {
-            match waiting().await {
-                Some(alarm) => return alarm,
-                None => tokio::time::sleep(WATCH_PERIOD).await,
-            }
+        while waiting().await.is_none() {
+            tokio::time::sleep(WATCH_PERIOD).await;
         }
     };
-    let alarm = tokio::select! {
+    tokio::select! {
         started = cluster.start_all() => return started,
-        alarm = found_waiting => alarm,
-    };
-    let (tally, dir) = (program(), quote(dir));
-    let is_older = !FirstStart::of(cluster.operator().folder()).was_ever_granted();
-    if is_older && alarm.contains(NEVER_RAN) {
-        println!("An older release made this network, and no replica that answers has a block.");
-        println!("If it has never run, begin it in another terminal:\n");
-        println!("  {tally} status --dir {dir} --wait 60 {NEVER_RAN}\n\nOnly if it has run:");
+        () = found_waiting => {}
     }
-    println!("Most replicas have restored, old or empty disks. To go on without the blocks that");
-    println!("they lack, run this in another terminal:\n\n  {tally} backup resume --dir {dir}\n");
+    let (tally, dir) = (program(), quote(dir));
+    match cluster.operator().notary_head().await {
+        Ok(_) => {
+            println!(
+                "Most replicas have restored, old or empty disks. To go on without the blocks that"
+            );
+            println!(
+                "they lack, run this in another terminal:\n\n  {tally} backup resume --dir {dir}\n"
+            );
+        }
+        Err(why) => {
+            println!("The replicas may have been rolled back, and {why}.");
+            println!(
+                "Put it back, or run this in another terminal:\n\n  {tally} backup resume --force --dir {dir}\n"
+            );
+        }
+    }
     while waiting().await.is_some() {
         tokio::time::sleep(WATCH_PERIOD).await;
     }

@@ -8,7 +8,7 @@ use tally_api::{
     pb::{self, replica_client::ReplicaClient, tally_client::TallyClient},
 };
 use tally_gateway_machine::{Block, StreamId};
-use tally_node::{LastBlock, NodeFolder, Role, threads};
+use tally_node::{NodeFolder, Role, threads};
 use tally_protocol::HeaderChecker;
 use tally_timing::RETRY_PAUSE;
 use tokio::{
@@ -84,7 +84,6 @@ impl Kind {
 pub(crate) struct Streams {
     inbox: Inbox,
     headers: Arc<HeaderChecker>,
-    last_block: LastBlock,
     blocks: Kind,
     accounts: Kind,
     offers: Kind,
@@ -101,15 +100,12 @@ impl Streams {
         for replica in blocks.replicas.iter().chain(&offers.replicas) {
             warming.spawn(keep_connected(replica.clone()));
         }
-        let last_block = LastBlock::open(folder.path(), folder.keyring())?;
-        warming.spawn((last_block.clone()).keep_showing_to_the_retired(folder.clone()));
         Ok(Self {
             _warming: warming,
             // These connections carry nothing else, unless a follower relays the offers.
             copies: Copies::new(offers.replicas.clone()),
             inbox,
             headers: Arc::new(HeaderChecker::new(folder.keyring().clone())),
-            last_block,
             blocks,
             accounts: Kind::new(folder)?,
             offers,
@@ -123,7 +119,6 @@ impl Streams {
             self.headers.clone(),
             Arc::new(Semaphore::new(QUEUED_MESSAGES)),
         );
-        let (last_block, request) = (self.last_block.clone(), self.last_block.shown_in(request));
         self.blocks.start(&self.inbox, stream, async move {
             let mut summaries = client.follow(request).await?.into_inner();
             while let Some(summary) = summaries.message().await? {
@@ -136,7 +131,6 @@ impl Streams {
                     true => check()?,
                     false => spawn_blocking(check).await??,
                 };
-                last_block.note(block.header());
                 _ = inbox.send(Input::Block(
                     block.into(),
                     room.clone().acquire_owned().await?,

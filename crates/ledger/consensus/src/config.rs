@@ -4,11 +4,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use tally_timing::{ELECTION, HICCUP, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND};
 
 use crate::campaign::TURN;
-use crate::{Checkpoint, ReplicaIndex, ReplicaSet, Stash};
+use crate::{Checkpoint, Position, ReplicaIndex, ReplicaSet, Stash};
 
 /// The longest payload that may be proposed.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
@@ -52,12 +51,9 @@ pub struct Config {
     /// no checkpoint. The default is over two minutes at 15,000 transactions a second.
     pub retained_bytes: u64,
     pub stash: Stash,
-    /// The chain and height of a block that was committed, by the word of something that outlives
-    /// the replica's disk. The log only passes it on, in [`Status`](crate::Status).
-    pub high_water: (u64, u64),
-    /// Asked before each of the gate's polls. A peer that it rejects counts as silent, so this
-    /// replica takes no entry while it needs that peer's answer.
-    pub may_rejoin: Arc<dyn Fn(ReplicaIndex) -> BoxFuture<'static, bool> + Send + Sync>,
+    /// An entry that was committed, by the word of something that outlives every disk. The gate stays
+    /// shut until some voter's log ends there or later.
+    pub floor: Option<Position>,
 }
 
 impl Config {
@@ -69,8 +65,7 @@ impl Config {
             folder: folder.into(),
             stash: Stash::default(),
             retained_bytes: 1 << 30,
-            high_water: (0, 0),
-            may_rejoin: Arc::new(|_| Box::pin(async { true })),
+            floor: None,
         }
     }
 
@@ -99,7 +94,6 @@ impl Config {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Position;
 
     #[test]
     fn no_more_log_is_kept_than_the_checkpoint_that_would_replace_it() {

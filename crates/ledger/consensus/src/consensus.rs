@@ -19,7 +19,7 @@ use crate::log::{LogState, next_index};
 use crate::node::{Node, Surroundings};
 use crate::wire::{Report, Role};
 use crate::{
-    Bodies, Checkpoint, Config, Machine, Progress, Proposal, ProposeError, ReplicaIndex,
+    Bodies, Checkpoint, Config, Machine, Position, Progress, Proposal, ProposeError, ReplicaIndex,
     ReplicaSet, Service, Status, proposal,
 };
 
@@ -80,6 +80,11 @@ impl Consensus {
     /// The segments that the log's durable entries are in, some perhaps twice.
     pub fn segments(&self) -> Vec<u64> {
         self.0.log.state.get().segments()
+    }
+
+    /// Where the log ends, with entries that are not synced yet.
+    pub fn last(&self) -> Option<Position> {
+        self.0.log.state.get().last()
     }
 
     pub fn progress(&self) -> Progress {

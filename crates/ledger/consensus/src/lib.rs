@@ -46,6 +46,6 @@ pub use machine::{Checkpoint, Committed, Machine, Position};
 pub use members::ReplicaSet;
 pub use proposal::{Proposal, ProposeError};
 pub use stash::Stash;
-pub use status::{Phase, Progress, ReplicaIndex, Status, Witnessed};
+pub use status::{Phase, Progress, ReplicaIndex, Status};
 use tally_files as files;
 pub use tally_files::{Bodies, BodyWriter, Location};

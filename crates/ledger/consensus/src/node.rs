@@ -25,8 +25,8 @@ use crate::transport::{Staged, Transport};
 use crate::watched::Watched;
 use crate::wire::{PollRequest, Report, reply, request};
 use crate::{
-    Checkpoint, Config, Machine, Phase, Position, ReplicaIndex, ReplicaSet, Status, Witnessed,
-    campaign, gate, reshape, upkeep,
+    Checkpoint, Config, Machine, Phase, Position, ReplicaIndex, ReplicaSet, Status, campaign, gate,
+    reshape, upkeep,
 };
 
 /// Everything outside the process: real, or simulated.
@@ -52,7 +52,6 @@ pub struct Member {
     pub majority_heard_at: Option<Instant>,
     /// The machine has passed a ReadIndex barrier since the start.
     pub caught_up: bool,
-    pub witnessed: Witnessed,
     /// The last term that it led and settled the machine for.
     pub settled_term: Option<u64>,
     /// The voters that the application has asked for.
@@ -205,12 +204,8 @@ impl Node {
         }
     }
 
-    pub fn open(&self, of_peers: Witnessed) {
+    pub fn open(&self) {
         let mut member = self.member.lock();
-        member.witnessed = Witnessed {
-            high_water: of_peers.high_water.max(self.config.high_water),
-            ..of_peers
-        };
         member.phase = Phase::Open;
         member.may_campaign = !member.handing_over;
     }
@@ -294,7 +289,6 @@ impl Node {
                 leader,
                 leading: open && settled && leader.is_some_and(is_me),
                 caught_up: open && member.caught_up,
-                witnessed: member.witnessed,
                 fetched_bytes: self.transport.fetched_bytes(),
                 alarms: status.alarms.clone(),
             };

@@ -95,7 +95,6 @@ fn report(node: &Node, checkpoint: Option<Position>) -> Report {
         Phase::Open if log.vote.leader() == Some(node.config.index) => Role::Leader,
         Phase::Open => Role::Open,
     };
-    let (chain, height) = node.config.high_water;
     Report {
         nonce: node.nonce,
         term: log.vote.term,
@@ -105,7 +104,6 @@ fn report(node: &Node, checkpoint: Option<Position>) -> Report {
         settled: log.committed.max(checkpoint),
         suspects: member.suspicion.overdue().is_some(),
         is_reluctant: member.is_reluctant(),
-        high_water: (!member.caught_up).then_some(wire::HighWater { chain, height }),
     }
 }
 

@@ -20,16 +20,6 @@ pub enum Phase {
     Open,
 }
 
-/// What the gate found of the blocks that were committed before the start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Witnessed {
-    /// The highest [`Config::high_water`](crate::Config::high_water) of this replica, and of those
-    /// that were starting too. After every replica has restarted, that is all of them.
-    pub high_water: (u64, u64),
-    /// Unless blocks are lost, that one was committed in this term or an earlier one.
-    pub term: u64,
-}
-
 /// Changes only when one of its fields does, so it is cheap to watch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
@@ -48,7 +38,6 @@ pub struct Status {
     pub leading: bool,
     /// The gate is open, and the machine holds everything that was committed before the start.
     pub caught_up: bool,
-    pub witnessed: Witnessed,
     /// How much of peers' checkpoints has arrived since the start, without what came twice.
     pub fetched_bytes: u64,
     /// Damage that was repaired at the start, which an operator should hear of.

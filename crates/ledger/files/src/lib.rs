@@ -21,9 +21,5 @@ pub const ARCHIVE: &str = "archive";
 pub const BODIES: &str = "bodies";
 /// A data folder's checkpoint.
 pub const LEDGER: &str = "ledger";
-/// In a data folder that came from a backup, until its replica has joined the others.
-pub const RESTORED_MARK: &str = "restored";
-/// The chain that a data folder's log is of. The ledger and the archive show that only some blocks later.
-pub const CHAIN_LABEL: &str = "chain";
-/// A loss of blocks that was found or announced, and that the chain does not show yet.
-pub const ANNOUNCED_LOSS: &str = "loss";
+/// A data folder's record of its chain, of where it comes from, and of a resume that is under way.
+pub const RECOVERY: &str = "recovery";

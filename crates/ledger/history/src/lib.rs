@@ -11,7 +11,6 @@
 mod alarm;
 mod backups;
 mod folder;
-mod high_water;
 mod keeper;
 mod marks;
 mod notary;
@@ -28,7 +27,6 @@ mod store;
 mod upload;
 
 pub use backups::{Backup, Manifest, SavedFile, open_sealed};
-pub use high_water::HighWater;
 pub use keeper::{Host, Keeper};
 pub use marks::{MARK, MARK_COPY, forget_mark, read_mark, write_mark};
 pub use notary::NotaryStore;

@@ -43,7 +43,8 @@ impl NotaryStore {
         Ok(Notary(Self {
             store,
             location: location.to_owned(),
-            is_makeshift: common.is_none(),
+            // A network for load tests holds no money.
+            is_makeshift: common.is_none() && !folder.genesis().parameters().allow_timer_proofs,
         }))
     }
 

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use tally_archive::{Archive, IN_PLACE_FILES, blocks_lost_in};
-use tally_files::{ARCHIVE, LEDGER};
+use tally_files::{ARCHIVE, LEDGER, RECOVERY};
 use tally_ledger::Checkpoints;
 use tally_node::{
     NodeFolder,
@@ -138,6 +138,13 @@ impl Saver {
             let list = upload.whole_file(&self.data.join(SEGMENT_LIST), None, |_, _| {})?;
             files.insert(SEGMENT_LIST.to_owned(), list.file);
         }
+        // Through a link, since it may be replaced at any moment.
+        let record = self.data.join(OUTGOING).join(RECOVERY);
+        fs::hard_link(self.data.join(RECOVERY), &record)?;
+        files.insert(
+            RECOVERY.to_owned(),
+            upload.whole_file(&record, None, |_, _| {})?.file,
+        );
         for (name, link) in &start.linked {
             // A peer's checkpoint, which gaps follow, can put other bytes under an old name.
             let earlier = self

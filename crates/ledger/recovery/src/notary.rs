@@ -15,7 +15,10 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::checked::{decode, encode};
+use crate::{
+    Term,
+    checked::{decode, encode},
+};
 
 const CHAINS: &str = "chains";
 const TIPS: &str = "tips";
@@ -35,17 +38,6 @@ pub trait Objects {
     fn delete(&self, name: &str) -> io::Result<()>;
     /// Fails if something else is known to stand in the store's place, such as a bare mount point.
     fn check_identity(&self) -> io::Result<()>;
-}
-
-/// The blocks that one leader closed, as far as they are known.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Term {
-    pub number: u64,
-    /// The start of its first block's hash. Histories that have parted use the same numbers again,
-    /// but never the same ids.
-    pub id: [u8; 16],
-    pub first_height: u64,
-    pub last_height: u64,
 }
 
 /// A block that was served, and was committed in the term that closed it. So every log of that

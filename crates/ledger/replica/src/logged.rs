@@ -86,11 +86,15 @@ impl LoggedBlocks {
         if is_damaged {
             (logged.damage).get_or_insert("a record of its index fails its checksum".into());
         }
-        let last_close = logged.blocks.last().map(|(_, at)| *at).or(resume_at);
+        let last_close = logged.last_close().or(resume_at);
         if read_served(&log_dir(data))? > last_close.map(|it| it.index) {
             (logged.damage).get_or_insert("the replica has served later blocks".into());
         }
         Ok(logged)
+    }
+
+    pub fn last_close(&self) -> Option<Position> {
+        self.blocks.last().map(|(_, at)| *at)
     }
 
     /// Where the log ends, or else the checkpoint. Of two disks of one chain, the one that ends later

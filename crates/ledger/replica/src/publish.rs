@@ -9,11 +9,14 @@ use tally_node::{
     metrics::{self, Counter},
 };
 use tally_protocol::PublicKey;
+use tally_recovery::Term;
+use tokio::sync::mpsc::UnboundedSender;
 
 use crate::{
     checkpoint::Schedule,
     driver::Driver,
     machine::{AttestedBlock, Tip},
+    restore::NewTerm,
 };
 
 pub enum Event {
@@ -29,18 +32,26 @@ pub struct Publisher {
     schedule: Schedule,
     /// Shuts out the nodes whose keys are revoked.
     tls: Tls,
+    new_terms: UnboundedSender<NewTerm>,
     committed: Counter,
     rejected: Counter,
 }
 
 impl Publisher {
-    pub fn new(archive: Arc<Archive>, driver: Arc<Driver>, schedule: Schedule, tls: Tls) -> Self {
+    pub fn new(
+        archive: Arc<Archive>,
+        driver: Arc<Driver>,
+        schedule: Schedule,
+        tls: Tls,
+        new_terms: UnboundedSender<NewTerm>,
+    ) -> Self {
         refuse(&tls, driver.tip.borrow().view.revoked().copied());
         Self {
             archive,
             driver,
             schedule,
             tls,
+            new_terms,
             committed: metrics::counter("transactions_committed", "Transactions accepted"),
             rejected: metrics::counter("transactions_rejected", "Ordered, but not accepted"),
         }
@@ -65,6 +76,11 @@ impl Publisher {
         refuse(&self.tls, block.revoked());
         let ordered = block.applied.verdicts.iter().map(Vec::len).sum::<usize>() as u64;
         let tip = attested.archive(&self.archive, &self.driver.keyring)?;
+        let previous = self.driver.tip.borrow().position.map_or(0, |it| it.term);
+        if previous != position.term {
+            let term = Term::starting_with(position.term, tip.header.height, tip.header.hash().0);
+            _ = self.new_terms.send((previous, term));
+        }
         self.set_tip(tip.clone());
 
         let accepted = u64::from(tip.header.transaction_count);

@@ -32,7 +32,7 @@ use crate::{
     peers,
     publish::{Event, Publisher},
     reads::Reads,
-    restore::{self, Restore, StartOver},
+    restore::{self, Joined, Restore, StartOver},
     salvage::SetAside,
     service::{self, Service},
     storage::{self, LogFault, Storage},
@@ -131,9 +131,14 @@ async fn start(
     let (genesis, index) = (folder.genesis(), folder.config.index);
     let tip = storage.restored.tip(folder.keyring());
     let joining = Restore::wait_to_join(folder, &storage, &tip, log);
-    let Some((restore, listener)) = shutdown.run_until_cancelled(joining).await.transpose()? else {
+    let Some(joined) = shutdown.run_until_cancelled(joining).await else {
         return Ok(None);
     };
+    let Joined {
+        restore,
+        floor,
+        listener,
+    } = joined?;
     // The charter that names its key may have come only now.
     let signer = folder.keep_reading(apply::read_signer)?;
     let new_links = || Links::new(folder, restore.chain());
@@ -146,22 +151,19 @@ async fn start(
         driver.tell(|machine, _| machine.raise_alarm(alarm));
     }
     history::recall_clock(folder, &driver)?;
-    let high_water = restore.start(&driver)?;
+    restore.govern(&driver);
     let verifier = Arc::new(Verifier::new(genesis.clone()));
 
     let intake = Intake {
         verifier: verifier.clone(),
         driver: driver.clone(),
     };
-    let (asker, to_any_chain) = (restore.clone(), Links::to_any_chain(folder));
-    let may_rejoin = move |peer| asker.clone().may_rejoin(to_any_chain.clone(), peer).boxed();
     let chartered = folder.clone();
     let config = Config {
         present_members: Arc::new(move || links::members(&chartered)),
-        may_rejoin: Arc::new(may_rejoin),
         retained_bytes: settings.retained_log_bytes,
         stash: driver.stash.clone(),
-        high_water,
+        floor,
         ..Config::new(index, links::members(folder), storage.log_dir)
     };
     let dialer = new_links();
@@ -169,10 +171,14 @@ async fn start(
     let consensus = Consensus::start(config, storage.bodies, dial, restored.checkpoint, intake);
     let consensus = consensus.await.context("cannot open the log")?;
     tracing::info!(after = ?began.elapsed(), "opened the log");
-    stages.task(history::note_high_water(folder.clone(), driver.clone()));
+    stages.task(history::note_served_blocks(folder.clone(), driver.clone()));
     stages.task(history::note_clock(folder.clone(), driver.clone()));
-    stages.task(restore.clone().hold(driver.clone()));
-    stages.task(restore.clone().watch_peers());
+    let (new_terms, terms) = mpsc::unbounded_channel();
+    stages.task(
+        restore
+            .clone()
+            .run(driver.clone(), consensus.clone(), terms),
+    );
     let (damage, mut damaged) = mpsc::channel(1);
     let reads = Reads::start(driver.clone(), archive.clone(), damage)?;
     let chores = Chores::new(
@@ -225,6 +231,7 @@ async fn start(
         driver.clone(),
         schedule,
         folder.tls.clone(),
+        new_terms,
     );
     stages.thread("publish", move || publisher.run(&work.events));
     let (stop, stopped) = (stages.stop.clone(), driver.clone());
@@ -273,7 +280,6 @@ async fn start(
             links: for_relays,
         },
         driver: driver.clone(),
-        restore: restore.clone(),
     };
     for first in amendments::read(&folder.path().join(amendments::OPENING))? {
         stages.task(crate::opening::order(first, service.offers.clone()));

@@ -13,7 +13,7 @@ use tally_api::{
     },
 };
 use tally_ledger::View;
-use tally_node::{Peer, Role, last_block};
+use tally_node::{Peer, Role};
 use tally_protocol::AccountId;
 use tally_timing::ELECTION;
 use tokio::{task::spawn_blocking, time::timeout};
@@ -23,7 +23,6 @@ use crate::{
     driver::Driver,
     machine::Sender,
     offers::{Grants, Offers},
-    restore::Restore,
 };
 
 /// A dispatcher reads the paths of old anchors.
@@ -46,7 +45,6 @@ const ACCOUNTS_PER_PAGE: usize = (1 << 20) / size_of::<AccountRow>();
 pub struct Service {
     pub offers: Offers,
     pub driver: Arc<Driver>,
-    pub restore: Arc<Restore>,
 }
 
 impl Service {
@@ -101,9 +99,6 @@ impl Replica for Service {
         request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
         let keyring = self.driver.keyring.clone();
-        if let Some(seen) = last_block::shown_by_follower(&request, &keyring) {
-            self.restore.hear_follower(seen).await?;
-        }
         self.driver.serving_tip()?;
         _ = timeout(ELECTION, self.driver.feed.wait_for_a_block()).await;
         let mut sent = 0;

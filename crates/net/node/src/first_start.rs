@@ -1,6 +1,6 @@
 //! Leave to begin a network's chain, which each of its first replicas gets once.
 //!
-//! Empty disks cannot tell a first start from the loss of every disk that they know of, and
+//! Empty disks and an empty notary look the same at a first start as after the loss of them all, and
 //! whatever is in a replica's folder is in its spare copy too. So the leave is kept in the
 //! operator's folder alone, and is spent before the first block.
 
@@ -22,9 +22,6 @@ pub struct FirstStart {
 }
 
 impl FirstStart {
-    /// Where the operator's folder keeps the newest block that it has seen served.
-    pub const SEEN_BLOCK: &str = "last-block.json";
-
     /// As the operator's folder holds it. A replica finds it only if it runs from the folder that
     /// `tally init` made, beside the operator's.
     pub fn of(folder: &NodeFolder) -> Self {
@@ -43,25 +40,14 @@ impl FirstStart {
         files::write_public(&self.file(replica), &self.network)
     }
 
-    /// Whether or not it is spent. An earlier release granted none.
-    pub fn was_ever_granted(&self) -> bool {
-        self.path.exists()
-    }
-
-    /// An old copy of the folder that is put back over it brings the files back, but no leave.
     pub fn is_granted(&self, replica: Peer) -> bool {
-        let has_seen_a_block = self.path.with_file_name(Self::SEEN_BLOCK).try_exists();
-        self.has_file(replica) && has_seen_a_block.is_ok_and(|it| !it)
-    }
-
-    fn has_file(&self, replica: Peer) -> bool {
         fs::read_to_string(self.file(replica)).is_ok_and(|network| network == self.network)
     }
 
     /// The replica has no leave once this returns, even after a loss of power.
     pub fn spend(&self, replica: Peer) -> Result<()> {
         let file = self.file(replica);
-        match self.has_file(replica) {
+        match self.is_granted(replica) {
             true => remove(&file).with_context(|| format!("cannot remove {}", file.display())),
             false => Ok(()),
         }

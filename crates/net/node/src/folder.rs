@@ -138,12 +138,6 @@ impl NodeFolder {
         files::write_json(&path.join(CREDENTIAL), credential)
     }
 
-    /// The node's identity, trusting all that its TLS authority has issued, retired or not.
-    pub(crate) fn tls_without_charter(&self) -> Result<Tls> {
-        let authority = files::read_text(&self.path.join(AUTHORITY_CERTIFICATE))?;
-        Tls::new(&authority, self.tls.certificate())
-    }
-
     pub fn reload_certificate(&self) -> Result<()> {
         if files::read_text(&self.path.join(CERTIFICATE))? != self.tls.certificate().pem {
             let certificate = read_certificate(&self.path)?;

@@ -5,7 +5,7 @@ use std::{sync::Arc, thread, time::Duration};
 use anyhow::Result;
 use parking_lot::RwLock;
 
-use crate::{LastBlock, NodeFolder, metrics, status, tls::DAY};
+use crate::{NodeFolder, metrics, status, tls::DAY};
 
 pub const PERIOD: Duration = Duration::from_secs(1);
 
@@ -56,9 +56,8 @@ impl NodeFolder {
             "certificate_left_seconds",
             "Until this node's certificate expires",
         );
-        let (folder, has_seen_blocks) = (self.unlocked(), LastBlock::is_in(self)?);
+        let folder = self.unlocked();
         status::publish_keys(move |status| {
-            status.has_seen_blocks = has_seen_blocks;
             let certificate = folder.tls.certificate();
             let seconds = certificate.seconds_left();
             left.set(seconds);

@@ -35,8 +35,6 @@ pub struct NodeStatus {
     pub charter: u32,
     /// The charter that its certificate was issued under.
     pub certificate: u32,
-    /// A gateway or a dispatcher had been served a block before this start.
-    pub has_seen_blocks: bool,
     /// Drawn at each start of the process, so that a watcher notices even a quick restart.
     pub run: u32,
     /// Anything else that the role reports, as a JSON object.

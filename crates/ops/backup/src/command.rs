@@ -8,7 +8,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tally_cluster::Operator;
-use tally_history::HighWater;
 use tally_node::{NodeFolder, Role};
 use tally_protocol::PublicKey;
 
@@ -91,9 +90,9 @@ enum Command {
         /// A key that only another copy of the operator's folder knows to be revoked.
         #[arg(long, value_name = "KEY")]
         also_revoke: Vec<PublicKey>,
-        /// Record a loss that no replica has noticed, as after a rollback of their witnesses too.
-        #[arg(long)]
-        unnoticed: bool,
+        /// Go on although the notary cannot be read, or shows no loss.
+        #[arg(long, alias = "unnoticed")]
+        force: bool,
     },
 }
 
@@ -145,9 +144,7 @@ pub async fn run(args: Args) -> Result<()> {
                 None => tally_cluster::running_chain(&folder).await?,
                 Some(_) => None,
             };
-            // If this replica has served a later chain, they may have been rolled back.
-            let served = HighWater::noted(&folder)?.chain;
-            let running = peers.and_then(|(it, runs)| (runs && it >= served).then_some(it));
+            let running = peers.and_then(|(it, runs)| runs.then_some(it));
             let mut found = source.choose(chain, running, backup, &folder.data_dir())?;
             if let Some((theirs, runs)) = peers.filter(|_| found.backup.is_some()) {
                 let chain = found.chain;
@@ -195,10 +192,10 @@ pub async fn run(args: Args) -> Result<()> {
         Command::Resume {
             dir,
             also_revoke,
-            unnoticed,
+            force,
         } => {
             let (operator, _turn) = Operator::open_in_turn(&dir)?;
-            let resumed = operator.resume_after_loss(&also_revoke, unnoticed).await?;
+            let resumed = operator.resume_after_loss(&also_revoke, force).await?;
             for replica in resumed.replaced {
                 println!(
                     "{replica} had a damaged disk or another history. It keeps that in \

@@ -1,16 +1,17 @@
 //! Which of two backups of one chain holds later blocks.
 //!
-//! A name says only which block the archive had synced. It can say no more: replicas take it for a
-//! witness, and the blocks after that, in a killed replica's log, may never have been committed.
+//! A name says only which block the archive had synced. It can say no more, since the blocks
+//! after that, in a killed replica's log, may never have been committed.
 
 use std::{mem, path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
 use tally_consensus::Position;
-use tally_files::{ANNOUNCED_LOSS, BODIES, Bodies, CHAIN_LABEL, LEDGER, with_remote_reads};
+use tally_files::{BODIES, Bodies, LEDGER, RECOVERY, with_remote_reads};
 use tally_history::{Backup, Reader, Store};
 use tally_ledger::Checkpoints;
-use tally_replica::LoggedBlocks;
+use tally_recovery::Stage;
+use tally_replica::{LoggedBlocks, read_record};
 
 use crate::{
     fetch::scratch_folder,
@@ -28,10 +29,10 @@ impl OpenBackup {
         self.read_log(spare, LoggedBlocks::end)
     }
 
-    /// The chain that it is on. 71001ba named a backup after its archive's last synced block, and a
+    /// The chain that it is on. Release 0.3.0 named a backup after its archive's last synced block, and a
     /// killed replica's log may record a later loss.
     pub fn true_chain(&self, spare: &Path) -> Result<u64> {
-        if !self.manifest.has_log || self.manifest.files.contains_key(CHAIN_LABEL) {
+        if !self.manifest.has_log || self.manifest.files.contains_key(RECOVERY) {
             return Ok(self.chain);
         }
         let last_loss = |data: &Path| {
@@ -47,12 +48,14 @@ impl OpenBackup {
         Ok(self.chain.max(self.read_log(spare, last_loss)?))
     }
 
-    /// Runs `read` on a folder with the log's index and the checkpoint's manifest. Damage gives the
-    /// default.
+    /// Runs `read` on a folder with the record, the log's index and the checkpoint's manifest. Damage
+    /// gives the default.
     fn read_log<T: Default>(&self, spare: &Path, read: impl Fn(&Path) -> Result<T>) -> Result<T> {
         let scratch = scratch_folder().or_else(|_| tempfile::tempdir_in(spare))?;
         let is_needed = |name: &str| {
-            name.starts_with(LOG_INDEX) || (name.starts_with(LEDGER) && name.ends_with(".manifest"))
+            !name.contains('/')
+                || name.starts_with(LOG_INDEX)
+                || (name.starts_with(LEDGER) && name.ends_with(".manifest"))
         };
         let fetch_and_read = || {
             self.manifest.check_paths()?;
@@ -69,8 +72,9 @@ impl OpenBackup {
 
     /// Its replica knew of lost blocks, and was making empty ones in their place, which it served to
     /// nobody. So its height says nothing of the payments that it holds.
-    pub fn was_held(&self) -> bool {
-        self.manifest.files.contains_key(ANNOUNCED_LOSS)
+    pub fn was_held(&self, spare: &Path) -> Result<bool> {
+        let record = self.read_log(spare, read_record)?;
+        Ok(record.is_some_and(|it| matches!(it.stage, Stage::Diverged | Stage::Recording(_))))
     }
 
     /// This one, unless one of `others`, whose names are lower, holds later blocks. It fails where
@@ -103,15 +107,16 @@ impl OpenBackup {
             }
         }
         let (end, latest) = latest;
+        let was_held = latest.was_held(spare)?;
         for (other_end, other) in earlier {
             // A longer log of an earlier term is a deposed leader's, or the one that a rollback lost.
-            let may_hold_more = latest.was_held() || other_end.index > end.index;
+            let may_hold_more = was_held || other_end.index > end.index;
             ensure!(
                 is_chosen || !may_hold_more,
                 "backup {latest} is the newest, but {}, so backup {other} may hold payments that it \
                  lacks. Choose with --backup, or restore each to another replica: `tally backup \
                  resume` compares them",
-                if latest.was_held() {
+                if was_held {
                     "was saved after a loss of blocks"
                 } else {
                     "has a shorter log"
@@ -147,7 +152,7 @@ impl Newest<'_> {
         let Some(other) = open(self.store, name)? else {
             return Ok(true);
         };
-        Ok((!was_held || other.was_held()) && other.end(self.spare)? <= self.end)
+        Ok((!was_held || other.was_held(self.spare)?) && other.end(self.spare)? <= self.end)
     }
 
     fn end_of(&self, other: Backup) -> Result<Option<Position>> {

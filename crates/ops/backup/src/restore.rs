@@ -3,11 +3,12 @@
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use tally_files::{ARCHIVE, LEDGER, RESTORED_MARK};
+use tally_files::{ARCHIVE, LEDGER};
 use tally_history::{Listed, MARK, Reader, Settings, Store, forget_mark, write_mark};
 use tally_ledger::Checkpoints;
 use tally_node::{NodeFolder, files};
-use tally_replica::LOG;
+use tally_recovery::Stage;
+use tally_replica::{LOG, mark_restored};
 
 use crate::{
     source::OpenBackup,
@@ -51,9 +52,10 @@ pub fn restore(
     files::write_public(&unfinished, [])?;
     empty()?;
     let filled = fill(found, folder, is_foreign, allows_damage).and_then(|verdict| {
-        let is_doubted = tally_replica::keep_only_doubt(&data, verdict.restored_ms)?;
+        let height = (verdict.log.as_ref()).map_or(verdict.archived_end.saturating_sub(1), |it| it.height);
+        let record = mark_restored(&data, height, verdict.restored_ms)?;
         ensure!(
-            !is_doubted || !joins_running,
+            record.stage != Stage::Diverged || !joins_running,
             "it was saved after a loss of blocks that the running replicas do not have, so its last \
              blocks are not theirs: choose another with --backup, or start this replica empty"
         );
@@ -115,7 +117,6 @@ fn fill(
         let checkpoint = checkpoints.latest().context("it has no checkpoint")?;
         tally_archive::cut_back(&data.join(ARCHIVE), checkpoint.height() + 1)?;
     }
-    files::write_public(&data.join(RESTORED_MARK), [])?;
     Ok(verdict)
 }
 

@@ -10,14 +10,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tally_archive::Blocks;
-use tally_files::{
-    ANNOUNCED_LOSS, ARCHIVE, BODIES, Bodies, CHAIN_LABEL, unless_damaged, with_remote_reads,
-};
+use tally_files::{ARCHIVE, BODIES, Bodies, unless_damaged, with_remote_reads};
 use tally_history::{
-    Backup, Listed, MARK, MARK_COPY, Manifest, OUTGOING, SEGMENT_LIST, SavedFile, Settings, Store,
-    UNLISTED, Upload, Uploaded, Writer, read_mark,
+    Backup, Listed, Manifest, OUTGOING, SEGMENT_LIST, SavedFile, Settings, Store, UNLISTED, Upload,
+    Uploaded, Writer, read_mark,
 };
-use tally_node::{NodeFolder, last_block};
+use tally_node::NodeFolder;
 use tally_replica::LOG;
 use tally_timing::unix_time;
 use walkdir::WalkDir;
@@ -36,15 +34,6 @@ const WARM_UP: &str = "warm-up";
 const REPLACED: &str = "replaced";
 /// The extension of a file that a stop cut off, and that the next start deletes.
 const UNFINISHED: &str = "unfinished";
-/// A replica does without these, or makes them again, if they are damaged.
-const DISPENSABLE: [&str; 6] = [
-    MARK,
-    MARK_COPY,
-    SEGMENT_LIST,
-    CHAIN_LABEL,
-    ANNOUNCED_LOSS,
-    last_block::FILE,
-];
 /// File times are coarse, so a file that changed this close to a copy may change again without a
 /// new stamp.
 const STAMP_MARGIN_SECONDS: i64 = 2;
@@ -96,8 +85,9 @@ pub fn save(
         (backup, copied, saved) = copy_stopped(Listed::Compare, drops_list, advice)?;
         checked = check(&mut copied, &mut backup);
     }
+    let was_held = copied.was_held(dir)?;
     let keep = match checked {
-        Ok(_) if copied.was_held() => {
+        Ok(_) if was_held => {
             eprintln!(
                 "The replica waits for `tally backup resume`, so no older backup is deleted."
             );
@@ -128,7 +118,7 @@ pub fn save(
         spare: dir,
     };
     ensure!(
-        newest.may_replace(backup, copied.was_held())?,
+        newest.may_replace(backup, was_held)?,
         "nothing was saved: it would replace backup {copied}, which may have later blocks"
     );
     copied.manifest.write(store, &backup.name())?;
@@ -269,11 +259,7 @@ fn copy_file(
     let earlier = earlier.filter(|it| it.stamp == Some(stamp) && it.bytes == found.len());
     let earlier = earlier.map(|it| (it, it.bytes));
     let Uploaded { file, holes } = upload.file(&path, found.len(), earlier, |_, _| {})?;
-    // The files in its folders have checksums, by which the verifier judges what is lost.
-    ensure!(
-        holes.is_empty() || name.contains('/') || DISPENSABLE.contains(&name),
-        "it has an unreadable sector"
-    );
+    // The verifier judges what a hole has cost. A replica does without any file outside its folders.
     let is_settled = holes.is_empty() && found.ctime() + STAMP_MARGIN_SECONDS < now;
     Ok(SavedFile {
         stamp: is_settled.then_some(stamp),

@@ -14,6 +14,10 @@ pub struct Args {
     dir: PathBuf,
     /// s3://BUCKET/PREFIX, or the full path of a folder on the replicas' machines.
     location: String,
+    /// Where the notary is, in the same form. It must be outside every machine's snapshots
+    /// [default: in the store]
+    #[arg(long, value_name = "LOCATION")]
+    notary: Option<String>,
     /// A file that sets access_key_id and secret_access_key.
     #[arg(long, value_name = "FILE")]
     keys: Option<PathBuf>,
@@ -29,6 +33,7 @@ pub fn run(args: Args) -> Result<()> {
     let operator = Operator::open(&args.dir)?;
     let values = [
         ("location", Some(args.location)),
+        ("notary", args.notary),
         ("region", args.region),
         ("endpoint", args.endpoint),
     ];

@@ -220,10 +220,6 @@ impl Operator {
             Some(_) => rules.serial > seen.seen_serial(),
             None => rules.serial >= seen.seen_serial().max(1),
         };
-        // A ledger that was rolled back would pass for one in which the controls were lifted.
-        if seen.seen_serial() != rules.serial || is_new(&seen) {
-            self.check_for_loss().await?;
-        }
         let block = match is_new(&seen) {
             true => Some((rules.height, self.block_hash(rules.height).await?)),
             false => None,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tally_api::{
@@ -14,7 +14,7 @@ use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::{Instant, timeout_at};
 use tonic::transport::Channel;
 
-use crate::{Operator, Orderer, retry, witness::Shown};
+use crate::{Operator, Orderer, retry};
 
 /// Outlasts several elections.
 pub(crate) const ORDER_TIMEOUT: Duration = RESTART.saturating_mul(3);
@@ -90,32 +90,18 @@ impl Operator {
         limit: Duration,
         needed: impl AsyncFn() -> Result<D>,
     ) -> Result<()> {
-        let is_checked = self.rules_out_loss().await? == Shown::Block;
         let orderer = Orderer::new(self.folder().replica_channels()?);
         let attempt = async || {
             let directives = Vec::from_iter(needed().await?);
-            // Replicas that were stalled a moment ago may show their chain now.
-            if !is_checked && !directives.is_empty() {
-                // After a loss they show none until it is recorded.
-                let ends_loss =
-                    (directives.iter()).any(|it| matches!(it, Directive::Restored { .. }));
-                match self.rules_out_loss().await {
-                    Ok(Shown::Nothing) if !ends_loss => bail!("no replica shows its chain"),
-                    Ok(_) => {}
-                    Err(refusal) => return Ok(Err(refusal)),
-                }
-            }
             for directive in &directives {
                 let entry = Entry::Directive(self.sign(directive.clone())?).to_bytes();
                 orderer.order(entry, READ_TIMEOUT).await?;
             }
             ensure!(directives.is_empty(), "no block holds it yet");
-            Ok(Ok(()))
+            Ok(())
         };
         let confirmed = self.keep_trying(limit, attempt).await;
-        confirmed
-            .with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))??;
-        self.check_for_loss().await
+        confirmed.with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))
     }
 
     async fn chain(&self) -> Result<ChainState> {

@@ -28,7 +28,6 @@ mod survey;
 mod tls_authority;
 mod turn;
 mod upgrade;
-mod witness;
 
 pub use controls::accounts_in;
 pub use credentials::Issued;

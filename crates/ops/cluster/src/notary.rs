@@ -2,7 +2,12 @@
 
 use bytes::Bytes;
 use futures::future::select_ok;
-use tally_api::pb::{NotarizedOrder, NotarizedRequest, restore_client::RestoreClient};
+use tally_api::pb::{
+    ClaimChainRequest, NotarizedOrder, NotarizedRequest, NotaryHead, ReadNotaryRequest,
+    restore_client::RestoreClient,
+};
+use tally_protocol::decode;
+use tally_recovery::Head;
 use tally_timing::RESTART;
 use tokio::time::timeout;
 use tonic::{Response, transport::Channel};
@@ -11,7 +16,7 @@ use crate::Operator;
 
 /// No replica could use the notary. It says why.
 #[derive(Debug, derive_more::Display)]
-#[display("the notary cannot be reached: {_0}")]
+#[display("no replica can use the notary: {_0}")]
 pub struct NotaryDown(String);
 
 impl std::error::Error for NotaryDown {}
@@ -39,8 +44,34 @@ impl Operator {
         }
     }
 
+    /// `None` if the notary knows nothing of the network.
+    pub async fn notary_head(&self) -> Result<Option<Head>, NotaryDown> {
+        let read = self.read_notary().await?;
+        decode("notary's head", &read.head).map_err(|error| NotaryDown(error.to_string()))
+    }
+
+    pub(crate) async fn read_notary(&self) -> Result<NotaryHead, NotaryDown> {
+        let read = |mut it: RestoreClient<_>, request| async move { it.read_notary(request).await };
+        self.ask_notary(ReadNotaryRequest {}, read).await
+    }
+
+    /// Makes `chain` the next after `head`, unless another resume has been quicker.
+    pub(crate) async fn claim_chain(
+        &self,
+        head: Option<Head>,
+        chain: u64,
+    ) -> Result<(), NotaryDown> {
+        let claims = head.map_or(0, |it| it.claims);
+        let claim =
+            |mut it: RestoreClient<_>, request| async move { it.claim_chain(request).await };
+        (self
+            .ask_notary(ClaimChainRequest { claims, chain }, claim)
+            .await)
+            .map(drop)
+    }
+
     /// Asks every replica at once, and takes the first answer.
-    pub(crate) async fn ask_notary<Q: Clone, A, F: Future<Output = tonic::Result<Response<A>>>>(
+    async fn ask_notary<Q: Clone, A, F: Future<Output = tonic::Result<Response<A>>>>(
         &self,
         request: Q,
         call: impl Fn(RestoreClient<Channel>, Q) -> F,

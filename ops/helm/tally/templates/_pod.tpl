@@ -36,10 +36,10 @@ spec:
         - -ec
         - |
           mkdir -p /node/folder
-          tar -C /node/folder -xzf /secret/folder.tgz --exclude ./data --exclude ./object-store --exclude ./high-water --exclude ./chain-clock
+          tar -C /node/folder -xzf /secret/folder.tgz --exclude ./data --exclude ./object-store --exclude ./notary --exclude ./chain-clock
           {{- if eq .role "replica" }}
-          mkdir -p /volume/data /volume/object-store
-          for name in data object-store high-water chain-clock; do
+          mkdir -p /volume/data /volume/object-store /volume/notary
+          for name in data object-store notary chain-clock; do
             ln -sfn "/volume/$name" "/node/folder/$name"
           done
           {{- end }}

@@ -1,19 +1,18 @@
 //! Disks are lost after the replicas have changed, and spare folders and backups are from before.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{fs, path::Path, time::Duration};
 
 use tally_cluster::{NetworkSpec, Operator, Shape};
-use tally_node::{FirstStart, LastBlock, NodeFolder, NodeStatus, Peer, Role};
+use tally_node::{FirstStart, NodeFolder, NodeStatus, Peer, Role};
 use tally_protocol::{Hash, Header};
 use tokio::{net::TcpStream, time::sleep};
 
 use super::{run_with_ports, settles_on};
-use crate::harness::{
-    Network, PATIENCE, copy_folder, copy_of_operator, eventually, free_ports, run, text,
+use crate::{
+    harness::{
+        Network, PATIENCE, copy_folder, copy_of_operator, eventually, free_ports, run, text,
+    },
+    replicas::rollbacks::{Snapshot, wait_until_notarized},
 };
 
 fn each(replicas: &[u32]) -> impl Iterator<Item = Peer> {
@@ -30,9 +29,7 @@ fn lose_machines(network: &Network, replicas: &[u32]) {
     for replica in each(replicas) {
         network.wipe(replica).unwrap();
         let folder = network.folder_path(replica);
-        for name in ["charter.json", "high-water"] {
-            _ = fs::remove_file(folder.join(name));
-        }
+        _ = fs::remove_file(folder.join("charter.json"));
         fs::remove_dir_all(folder.join(NodeFolder::DEFAULT_STORE)).unwrap();
         fs::create_dir(folder.join(NodeFolder::DEFAULT_STORE)).unwrap();
     }
@@ -244,23 +241,13 @@ async fn a_folder_that_is_written_after_the_network_has_shrunk_starts() {
     settles_on(&network, &[0, 1, 2]).await;
 }
 
-fn copy_data(network: &Network, replica: Peer, way: impl Fn([PathBuf; 2]) -> [PathBuf; 2]) {
-    let folder = network.folder_path(replica);
-    let [from, to] = way([folder.join("data"), folder.join("snapshot")]);
-    copy_folder(&from, &to);
-}
-
 /// Stops every node, and returns what puts `part` of the first three replicas' folders back.
-fn snapshot(network: &Network) -> impl Fn(&str) {
-    network.kill_all();
-    let aside = |replica: Peer| network.dir().join(format!("snapshot-{}", replica.index));
-    each(&[0, 1, 2]).for_each(|it| copy_folder(&network.folder_path(it), &aside(it)));
-    move |part| {
+fn snapshot(network: &Network) -> impl AsyncFn(&str) {
+    let snapshot = Snapshot::of(network);
+    async move |part: &str| {
+        wait_until_notarized(network, &*network.tip().await).await;
         network.kill_all();
-        for replica in each(&[0, 1, 2]) {
-            let folder = network.folder_path(replica).join(part);
-            copy_folder(&aside(replica).join(part), folder.components().as_path());
-        }
+        snapshot.roll_back(part);
     }
 }
 
@@ -306,7 +293,10 @@ async fn assert_newcomers_blocks_are_kept(restart: impl AsyncFnOnce(&Network)) {
     add(&network, &[3, 4], &[0, 1, 2, 3, 4]).await;
     let paid = pay(&network).await;
     status_shows(&network, &[3, 4], |it| it.height > Some(paid.height)).await;
-    roll_back("");
+    // With the notary's last block they would need no resume.
+    each(&[3, 4]).for_each(|it| network.kill(it));
+    (network.wait_for_height(network.tip().await.height + 20)).await;
+    roll_back("").await;
     restart(&network).await;
     wait_for_resume(&network, &[0, 1, 2, 3, 4]).await;
     status_shows(&network, &[3, 4], |it| it.state == "silent").await;
@@ -314,10 +304,10 @@ async fn assert_newcomers_blocks_are_kept(restart: impl AsyncFnOnce(&Network)) {
 }
 
 #[tokio::test]
-async fn newcomers_show_a_rollback_of_the_first_three_and_the_resume_keeps_what_their_logs_hold() {
+async fn after_a_rollback_of_the_first_three_the_resume_keeps_what_the_newcomers_logs_hold() {
     let restart = async |network: &Network| {
         start(network, &[0, 1, 2]);
-        status_shows(network, &[0, 1, 2], |it| it.ready).await;
+        wait_for_resume(network, &[0, 1, 2]).await;
         start(network, &[3, 4]);
     };
     assert_newcomers_blocks_are_kept(restart).await;
@@ -340,7 +330,7 @@ async fn replicas_from_before_a_removal_say_what_ends_their_wait() {
     let roll_back = snapshot(&network);
     network.start_all().await.unwrap();
     remove(&network, &[3, 4]).await;
-    roll_back("data");
+    roll_back("data").await;
     start(&network, &[0, 1, 2]);
     wait_for_resume(&network, &[0, 1, 2]).await;
     assert_resume_keeps(&network, &[0, 1, 2], &paid).await;
@@ -353,10 +343,13 @@ async fn the_status_names_the_resume_for_whole_folders_from_before_a_removal() {
     let roll_back = snapshot(&network);
     network.start_all().await.unwrap();
     remove(&network, &[2]).await;
-    roll_back("");
+    roll_back("").await;
     start(&network, &[0, 1]);
     status_shows(&network, &[0, 1], |it| it.waiting_for == [2]).await;
-    (network.tally(&["status"]).await).fails_with("tally backup resume");
+    wait_for_resume(&network, &[0, 1]).await;
+    let status = network.tally(&["status"]).await;
+    status.fails_with("Payments do not work");
+    assert!(status.stdout().contains("tally backup resume"));
     assert_resume_keeps(&network, &[0, 1], &paid).await;
 }
 
@@ -370,7 +363,7 @@ async fn a_whole_folder_from_before_an_addition_and_a_removal_rejoins() {
     settles_on(&network, &[2, 3, 4]).await;
     let paid = pay(&network).await;
     status_shows(&network, &[3, 4], |it| it.height > Some(paid.height)).await;
-    roll_back("");
+    roll_back("").await;
     // Its gate starts before anybody can bring it the newer charter.
     start(&network, &[2]);
     status_shows(&network, &[2], |it| it.waiting_for == [0, 1]).await;
@@ -381,132 +374,24 @@ async fn a_whole_folder_from_before_an_addition_and_a_removal_rejoins() {
     .await;
 }
 
-/// Once `witness` has noted the newest block, the replicas are rolled back and it alone restarts.
-async fn assert_shows_a_rollback(network: &Network, witness: Peer, later: impl AsyncFnOnce()) {
-    let kept = pay(network).await;
-    let roll_back = snapshot(network);
-    network.start_all().await.unwrap();
-    later().await;
-    let lost = pay(network).await;
-    let has_noted = async || {
-        let noted = LastBlock::open(&network.folder_path(witness), network.keyring());
-        let noted = noted.unwrap().header()?.header;
-        (noted.restored_ms == lost.restored_ms && noted.height >= lost.height).then_some(())
-    };
-    eventually("it has noted the block", has_noted).await;
-    roll_back("");
-    start(network, &[0, 1, 2]);
-    network.start(witness).unwrap();
-    wait_for_resume(network, &[0, 1, 2]).await;
-    assert_resume_keeps(network, &[0, 1, 2], &kept).await;
-}
-
-#[tokio::test]
-async fn a_gateway_shows_a_rollback_of_the_replicas_whole_folders() {
-    assert_shows_a_rollback(&Network::start().await, Peer::gateway(0), async || {}).await;
-}
-
-#[tokio::test]
-async fn replicas_that_wait_for_the_date_serve_no_tip_below_a_block_that_they_were_shown() {
-    assert_serves_no_rollback_while_it_waits_for_the_date(false).await;
-}
-
-#[tokio::test]
-async fn replicas_that_wait_for_the_date_serve_no_tip_from_before_a_resume_that_they_were_shown() {
-    assert_serves_no_rollback_while_it_waits_for_the_date(true).await;
-}
-
-async fn assert_serves_no_rollback_while_it_waits_for_the_date(is_past_a_resume: bool) {
-    let settings = toml::toml! { trusted_outage_seconds = 0 };
-    let network =
-        Network::start_with(|_, spec| spec.settings.push((Role::Replica, settings))).await;
-    let (kept, gateway) = (pay(&network).await, Peer::gateway(0));
-    let roll_back = snapshot(&network);
-    network.start_all().await.unwrap();
-    if is_past_a_resume {
-        resume_unnoticed(&network).await;
-    }
-    let lost = pay(&network).await;
-    let has_noted = async || {
-        let noted = LastBlock::open(&network.folder_path(gateway), network.keyring());
-        (noted.unwrap().header()).filter(|it| it.header.height >= lost.height)
-    };
-    eventually("it has noted the block", has_noted).await;
-    roll_back("");
-    for replica in each(&[0, 1, 2]) {
-        // As if its machine had restarted.
-        _ = fs::remove_file(network.folder_path(replica).join("chain-clock"));
-    }
-    start(&network, &[0, 1, 2]);
-    network.start(gateway).unwrap();
-    let waits = async || {
-        let mut reports = network.operator().reports().await.into_iter();
-        reports.find(|it| (it.status.alarm.as_ref()).is_some_and(|it| it.contains("another date")))
-    };
-    eventually("the leader waits for a date", waits).await;
-    status_shows(&network, &[0, 1, 2], |it| !it.ready).await;
-    let refuses = async || network.operator().reader().ok()?.tip().await.err();
-    eventually("no tip is served", refuses).await;
-    assert_resume_keeps(&network, &[0, 1, 2], &kept).await;
-}
-
-async fn resume_unnoticed(network: &Network) {
-    (network.tally(&["backup", "resume", "--unnoticed"]).await).success();
-    let tip = async || network.reader.tip().await.ok();
-    let has_moved_on = async || tip().await.filter(|it| it.restored_ms > 0);
-    eventually("the gateways are on the new chain", has_moved_on).await;
-}
-
-#[tokio::test]
-async fn a_dispatcher_shows_a_rollback_to_before_a_resume() {
-    let network = Network::start().await;
-    let resume = async || resume_unnoticed(&network).await;
-    assert_shows_a_rollback(&network, Peer::new(Role::Dispatcher, 0), resume).await;
-}
-
-#[tokio::test]
-async fn an_old_copy_of_the_operators_folder_begins_no_chain_beside_a_gateway_that_has_seen_one() {
-    let (network, elsewhere) = (Network::start().await, tempfile::tempdir().unwrap());
-    let gateway = Peer::gateway(0);
-    let has_noted = async || {
-        let noted = LastBlock::open(&network.folder_path(gateway), network.keyring());
-        noted.unwrap().header()
-    };
-    eventually("it has noted a block", has_noted).await;
-    network.kill_all();
-    lose_machines(&network, &[0, 1, 2]);
-    let copy = elsewhere.path().join(Operator::FOLDER);
-    copy_folder(network.operator().folder().path(), &copy);
-    _ = fs::remove_file(copy.join(FirstStart::SEEN_BLOCK));
-    let copy = Operator::open(&copy).unwrap();
-    each(&[0, 1, 2]).for_each(|it| FirstStart::of(copy.folder()).grant(it).unwrap());
-    assert!(FirstStart::of(copy.folder()).is_granted(Peer::replica(0)));
-
-    start(&network, &[0, 1, 2]);
-    network.start(gateway).unwrap();
-    eventually("it runs", async || network.status(gateway).await.ok()).await;
-    wait_for_resume(&network, &[0, 1, 2]).await;
-    assert!(!copy.begin_if_new().await.unwrap());
-}
-
 #[tokio::test]
 async fn an_old_copy_that_is_put_over_a_folder_which_has_seen_a_block_begins_no_chain() {
     let network = Network::start().await;
-    network.tally(&["credential", "list"]).await.success();
+    wait_until_notarized(&network, &*network.tip().await).await;
     network.kill_all();
     lose_machines(&network, &[0, 1, 2]);
     let leave = FirstStart::of(network.operator().folder());
     each(&[0, 1, 2]).for_each(|it| leave.grant(it).unwrap());
 
     start(&network, &[0, 1, 2]);
-    status_shows(&network, &[0, 1, 2], |it| it.ready || it.state == "empty").await;
+    wait_for_resume(&network, &[0, 1, 2]).await;
     let status = network.tally(&["status", "--wait", "1"]).await;
     assert!(!status.0.status.success());
-    status_shows(&network, &[0, 1, 2], |it| it.state == "empty").await;
+    assert_none_serves(&network, &[0, 1, 2]).await;
 }
 
-/// Rolls the replicas back to before each of them got new keys. Only `witness` runs beside them.
-async fn assert_shows_a_rollback_past_every_key(witness: Peer) {
+#[tokio::test]
+async fn no_rollback_to_before_every_replica_got_keys_is_served() {
     let (network, all) = (Network::start().await, [0, 1, 2]);
     let roll_back = snapshot(&network);
     network.start_all().await.unwrap();
@@ -515,33 +400,9 @@ async fn assert_shows_a_rollback_past_every_key(witness: Peer) {
         network.tally(&replace).await.success();
         settles_on(&network, &all).await;
     }
-    let serial = Operator::open(network.dir())
-        .unwrap()
-        .keyring()
-        .charter_serial();
-    let has_saved = async || {
-        let folder = network.folder(witness).ok()?;
-        let noted = LastBlock::open(folder.path(), folder.keyring())
-            .unwrap()
-            .header()?;
-        let is_by_new_keys = noted.attestations.iter().all(|it| it.replica > 2);
-        (is_by_new_keys && folder.keyring().charter_serial() == serial).then_some(())
-    };
-    eventually("it has noted a block of the new keys", has_saved).await;
-    roll_back("");
+    roll_back("").await;
     start(&network, &all);
-    network.start(witness).unwrap();
     wait_for_resume(&network, &all).await;
-}
-
-#[tokio::test]
-async fn a_dispatcher_shows_a_rollback_to_before_every_replica_got_keys() {
-    assert_shows_a_rollback_past_every_key(Peer::dispatcher(0)).await;
-}
-
-#[tokio::test]
-async fn a_gateway_shows_a_rollback_to_before_every_replica_got_keys() {
-    assert_shows_a_rollback_past_every_key(Peer::gateway(0)).await;
 }
 
 /// Of the keys that the network began with.
@@ -550,62 +411,38 @@ fn last_height_of_the_first_keys(network: &Network) -> u64 {
     operator.keyring().keys().key_sets[0].last_height.unwrap()
 }
 
-/// Rolls the replicas' whole folders back to before replica 1 got new keys, which signed a
-/// gateway's last block. Only the replicas run afterwards, and `show` must have them held.
-async fn assert_shows_a_lost_change_of_keys(show: impl AsyncFnOnce(&Network)) {
+#[tokio::test]
+async fn a_rollback_to_before_a_change_of_keys_is_resumed_with_the_new_ones() {
     let (network, all) = (Network::start().await, [0, 1, 2]);
     let kept = pay(&network).await;
-    let roll_back = snapshot(&network);
+    let snapshot = Snapshot::of(&network);
     network.start_all().await.unwrap();
     (network.tally(&["credential", "replace", "replica-1"]).await).success();
     settles_on(&network, &all).await;
     network.kill(Peer::replica(0));
     let ended_at = last_height_of_the_first_keys(&network);
-    let has_noted = async || {
-        let noted = LastBlock::open(&network.folder_path(Peer::gateway(0)), network.keyring());
-        let noted = noted.unwrap().header()?;
-        let is_by_new_key = noted.attestations.iter().any(|it| it.replica == 3);
-        (is_by_new_key && noted.header.height > ended_at).then_some(())
-    };
-    eventually("it has noted a block of the new key", has_noted).await;
+    wait_until_notarized(&network, &*network.wait_for_height(ended_at + 1).await).await;
     network.kill_all();
     let (rekeyed, new_folder) = (
         network.folder_path(Peer::replica(1)),
         network.dir().join("new"),
     );
     copy_folder(&rekeyed, &new_folder);
-    roll_back("");
+    snapshot.roll_back("");
     start(&network, &all);
-    show(&network).await;
     wait_for_resume(&network, &all).await;
 
     network.kill(Peer::replica(1));
-    for name in ["cert.pem", "secrets/tls.key", "secrets/signing.key"] {
+    for name in [
+        "charter.json",
+        "cert.pem",
+        "secrets/tls.key",
+        "secrets/signing.key",
+    ] {
         fs::copy(new_folder.join(name), rekeyed.join(name)).unwrap();
     }
     start(&network, &[1]);
     assert_resume_keeps(&network, &all, &kept).await;
-}
-
-#[tokio::test]
-async fn a_gateway_shows_a_lost_change_of_keys() {
-    assert_shows_a_lost_change_of_keys(async |it| it.start(Peer::gateway(0)).unwrap()).await;
-}
-
-#[tokio::test]
-async fn the_operators_folder_shows_a_lost_change_of_keys_once_the_old_ones_have_ended() {
-    let list = async |network: &Network| {
-        status_shows(network, &[0, 1, 2], |it| it.ready).await;
-        // With replica 0 it is a majority of the new keys too.
-        network.kill(Peer::replica(2));
-        let height = async || network.status(Peer::replica(0)).await.ok()?.height;
-        let unsigned = eventually("it has a tip", height).await + 10;
-        let passed = unsigned.max(last_height_of_the_first_keys(network));
-        status_shows(network, &[0], |it| it.ready && it.height > Some(passed)).await;
-        (network.tally(&["credential", "list"]).await).fails_with("they were rolled back");
-        start(network, &[2]);
-    };
-    assert_shows_a_lost_change_of_keys(list).await;
 }
 
 #[tokio::test]
@@ -614,26 +451,17 @@ async fn blocks_that_rolled_back_replicas_proved_with_replaced_keys_stay_proved(
     let network =
         Network::start_with(|_, spec| spec.settings.push((Role::Replica, settings))).await;
     let (all, rekeyed) = ([0, 1, 2], network.folder_path(Peer::replica(1)));
-    each(&all).for_each(|it| network.kill(it));
-    each(&all).for_each(|it| copy_data(&network, it, |way| way));
-    let [old_folder, new_folder] = ["old", "new"].map(|name| network.dir().join(name));
-    copy_folder(&rekeyed, &old_folder);
-    start(&network, &all);
+    let (snapshot, new_folder) = (Snapshot::of(&network), network.dir().join("new"));
+    network.start_all().await.unwrap();
     settles_on(&network, &all).await;
     (network.tally(&["credential", "replace", "replica-1"]).await).success();
     settles_on(&network, &all).await;
     let ended_at = last_height_of_the_first_keys(&network);
     network.wait_for_height(ended_at + 10).await;
 
-    // Only the witnesses are left of what came after the snapshots.
     network.kill_all();
     copy_folder(&rekeyed, &new_folder);
-    copy_folder(&old_folder, &rekeyed);
-    fs::copy(new_folder.join("high-water"), rekeyed.join("high-water")).unwrap();
-    for replica in each(&all) {
-        copy_data(&network, replica, |[data, snapshot]| [snapshot, data]);
-        _ = fs::remove_file(network.folder_path(replica).join("charter.json"));
-    }
+    snapshot.roll_back_unnoticed();
     start(&network, &all);
     let height = async || network.status(Peer::replica(0)).await.ok()?.height;
     eventually("they have passed the change", async || {
@@ -651,7 +479,10 @@ async fn blocks_that_rolled_back_replicas_proved_with_replaced_keys_stay_proved(
         fs::copy(new_folder.join("charter.json"), charter).unwrap();
     }
     start(&network, &all);
-    network.tally(&["backup", "resume"]).await.success();
+    network
+        .tally(&["backup", "resume", "--force"])
+        .await
+        .success();
     network.start_all().await.unwrap();
     network.tally(&["audit"]).await.success();
 }

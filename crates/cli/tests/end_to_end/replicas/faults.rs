@@ -104,7 +104,7 @@ async fn a_passing_error_on_every_replicas_log_cuts_nothing() {
 async fn a_passing_error_on_a_note_of_the_chain_stops_the_start() {
     let (replicas, faults) = (Replicas::start().await, Faults::new().await);
     let (victim, paid) = (ALL[0], [replicas.pay(1).await]);
-    let notes = ["high-water", "data/last-block", "chain-clock"];
+    let notes = ["data/recovery", "chain-clock"];
     for note in notes.map(|it| replicas.folder_path(victim).join(it)) {
         let noted = async || note.metadata().ok().filter(|it| it.len() > 0);
         eventually("it has made the note", noted).await;
@@ -183,14 +183,14 @@ async fn a_replica_starts_although_its_archives_chain_or_catalog_is_unreadable()
 }
 
 #[tokio::test]
-async fn a_replica_whose_note_of_its_last_block_is_unreadable_is_saved() {
+async fn a_replica_whose_record_is_unreadable_is_saved() {
     let (replicas, faults) = (Replicas::start().await, Faults::new().await);
     let (victim, store) = (ALL[0], replicas.dir().join("saved"));
-    let note = replicas.data(victim).join("last-block");
+    let note = replicas.data(victim).join("recovery");
     let noted = async || note.metadata().ok().filter(|it| it.len() > 0);
     eventually("it notes a block", noted).await;
     replicas.kill(victim);
-    let replica = faults.failing_reads(&replicas, victim, "data/last-block", Errno::IO);
+    let replica = faults.failing_reads(&replicas, victim, "data/recovery", Errno::IO);
     let fault = replica.as_std().get_envs();
     let mut save = Command::new(TALLY);
     (save.args(["backup", "save", "--store", text(&store), "--dir"]))

@@ -13,6 +13,7 @@ mod probes;
 mod promises;
 mod reads;
 mod restores;
+pub mod rollbacks;
 mod store;
 
 use std::{ops::Deref, path::PathBuf};

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::config::{CALL_TIMEOUT, LEADER_SILENCE, MAX_REPLICAS};
 use crate::members::Roster;
 use crate::wire::{Report, Role};
-use crate::{Phase, Position, ReplicaIndex, ReplicaSet, Witnessed};
+use crate::{Phase, Position, ReplicaIndex, ReplicaSet};
 
 /// How often a round asks again.
 const POLL_INTERVAL: Duration = HICCUP;
@@ -88,7 +88,8 @@ pub struct Gate {
     round: Option<Round>,
     rounds_started: RoundId,
     bounds: Option<Bounds>,
-    witnessed: Witnessed,
+    /// No poll is complete unless some log reaches this.
+    least_floor: Option<Position>,
     /// Each peer's latest answer, less those that a copy has been tried from.
     sources: BTreeMap<ReplicaIndex, Report>,
     copying_from: Option<ReplicaIndex>,
@@ -122,9 +123,12 @@ impl Gate {
         (0..MAX_REPLICAS).filter(awaited).collect()
     }
 
-    /// By the peers.
-    pub fn witnessed(&self) -> Witnessed {
-        self.witnessed
+    /// For an entry that is known to have been committed, whatever the peers say.
+    pub fn with_floor(self, least_floor: Option<Position>) -> Self {
+        Self {
+            least_floor,
+            ..self
+        }
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -217,7 +221,10 @@ impl Gate {
         let Some(mut round) = self.round.take() else {
             return;
         };
-        let (needed, complete) = (self.needed(&round), self.unheard(&round).is_empty());
+        let needed = self.needed(&round);
+        let ends = needed.iter().filter_map(|it| round.answers.get(&it)?.last);
+        let complete =
+            self.unheard(&round).is_empty() && ends.max().max(own.last) >= self.least_floor;
         let asked_before = |first: &BTreeMap<_, _>| needed.iter().all(|it| first.contains_key(&it));
         if complete && round.first.as_ref().is_some_and(asked_before) {
             let floor = needed.iter().filter_map(|it| round.answers[&it].last).max();
@@ -294,6 +301,7 @@ impl Gate {
         let term = running().map(|report| report.term).max()?;
         running()
             .find(|report| report.role() == Role::Leader && report.term == term)
+            .filter(|leader| leader.last >= self.least_floor)
             .cloned()
     }
 
@@ -304,11 +312,6 @@ impl Gate {
         let led = reports().any(|r| r.role() == Role::Leader && r.term == term);
         self.leader_reported_at = led.then_some(now);
         self.bounds = Some(Bounds { term, floor });
-        // Round two covers only the terms of what was committed before it began.
-        let earlier = round.first.iter().flat_map(BTreeMap::values);
-        let marks = earlier.filter_map(|it| it.high_water.map(|it| (it.chain, it.height)));
-        let high_water = marks.fold(self.witnessed.high_water, Ord::max);
-        self.witnessed = Witnessed { high_water, term };
         self.hold_again();
     }
 

@@ -7,16 +7,15 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use super::{Action, Gate, Own, POLL_INTERVAL, copy};
+use crate::Phase;
 use crate::log::Vote;
 use crate::node::Node;
-use crate::wire::Report;
-use crate::{Phase, ReplicaIndex};
 
 /// How often the gate looks at the log and the clock.
 const TICK: Duration = Duration::from_millis(10);
 
 pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
-    let mut gate = Gate::new(node.config.index, node.config.members);
+    let mut gate = Gate::new(node.config.index, node.config.members).with_floor(node.config.floor);
     let mut polls = FuturesUnordered::new();
     loop {
         // The gate must see the log as its earlier actions left it.
@@ -29,7 +28,7 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
         match action {
             Some(Action::Poll { round, peer }) => {
                 let node = &node;
-                polls.push(async move { (round, peer, poll(node, peer).await) });
+                polls.push(async move { (round, peer, node.poll(peer).await.ok()) });
             }
             Some(Action::Silence) => node.stop_raft().await,
             Some(Action::Hold { term }) => {
@@ -49,7 +48,7 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
                 gate.handle_copy_ended();
             }
             Some(Action::Open) => {
-                node.open(gate.witnessed());
+                node.open();
                 return Ok(());
             }
             None => tokio::select! {
@@ -66,11 +65,6 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
             },
         }
     }
-}
-
-async fn poll(node: &Node, peer: ReplicaIndex) -> Option<Report> {
-    (node.config.may_rejoin)(peer).await.then_some(())?;
-    node.poll(peer).await.ok()
 }
 
 fn own(node: &Node) -> Own {

@@ -46,6 +46,21 @@ async fn a_late_answer_to_round_one_does_not_count_for_round_two() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_poll_ends_until_some_log_reaches_the_floor() {
+    let (old, whole) = (report(1, 2, 5, Silent), report(2, 2, 9, Silent));
+    let mut gate = Gate::new(0, ReplicaSet::first(3)).with_floor(whole.last);
+    for round in [1, 2] {
+        assert_eq!(
+            answer(&mut gate, round, &[(1, old.clone()), (2, old.clone())]),
+            []
+        );
+    }
+    let answers = [(1, old), (2, whole)];
+    answer(&mut gate, 1, &answers);
+    assert_eq!(answer(&mut gate, 2, &answers), [Action::Hold { term: 4 }]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_peer_that_restarts_between_the_rounds_restarts_the_poll() {
     let mut gate = Gate::new(0, ReplicaSet::first(3));
     answer(

@@ -6,7 +6,6 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use tally_consensus::{Consensus, note_served};
-use tally_history::HighWater;
 use tally_node::NodeFolder;
 use tokio::task::spawn_blocking;
 
@@ -38,23 +37,16 @@ impl tally_history::Host for Host {
     }
 }
 
-/// Notes each block that the replica serves. It never ends by itself.
-pub async fn note_high_water(folder: NodeFolder, driver: Arc<Driver>) -> Result<()> {
-    let (folder, mut tips) = (Arc::new(folder), driver.tip.subscribe());
+/// Notes each block that the replica serves in its log's folder. It never ends by itself.
+pub async fn note_served_blocks(folder: NodeFolder, driver: Arc<Driver>) -> Result<()> {
+    let mut tips = driver.tip.subscribe();
     loop {
         tips.changed().await?;
-        let served = driver.serving_tip();
-        let Ok((reached, close)) = served.map(|tip| (HighWater::of(&tip.header), tip.position))
-        else {
-            continue;
-        };
-        let folder = folder.clone();
-        let note = move || {
-            let log = log_dir(&folder.data_dir());
-            (reached.note(&folder)).and(close.map_or(Ok(()), |it| note_served(&log, it.index)))
-        };
-        if let Err(error) = spawn_blocking(note).await? {
-            tracing::debug!(%error, "cannot note the high-water mark");
+        let log = log_dir(&folder.data_dir());
+        if let Some(close) = driver.serving_tip().ok().and_then(|tip| tip.position)
+            && let Err(error) = spawn_blocking(move || note_served(&log, close.index)).await?
+        {
+            tracing::debug!(%error, "cannot note the last block that was served");
         }
     }
 }

@@ -182,14 +182,6 @@ impl Replica {
         }
     }
 
-    /// Another node holds a proof of block `height` of this chain. Only a new block shows whether
-    /// that was lost, and the leader may have to wait with it.
-    pub fn handle_shown(&mut self, now: Duration, height: u64) {
-        if self.timeline.reckoning(now).is_none() {
-            self.health.permit.shown = height.max(self.health.permit.shown);
-        }
-    }
-
     /// Reads are now answered from block `height`.
     pub fn handle_published(&mut self, height: u64) {
         self.health.permit.height = height;
@@ -232,7 +224,7 @@ impl Replica {
             phase => phase.to_string(),
         };
         let alarms: Vec<_> = (health.alarm.clone().into_iter())
-            .chain(health.permit.hold.map(str::to_owned).or(stall))
+            .chain(stall)
             .chain(log.alarms.clone())
             .chain(alarms)
             .collect();

@@ -21,20 +21,6 @@ impl Replica {
         self.members
     }
 
-    pub fn possible_voters(&self) -> ReplicaSet {
-        self.log.possible_voters
-    }
-
-    /// Whether the log knows that this replica's vote is committed.
-    pub fn is_voter(&self) -> bool {
-        self.log.voters.contains(self.index)
-    }
-
-    /// The possible voters, and any other whose answer the gate waits for.
-    pub fn needed_voters(&self) -> ReplicaSet {
-        self.log.possible_voters | self.log.waiting_for.iter().copied().collect()
-    }
-
     pub(super) fn follow_members(&mut self, now: Duration, view: &View) {
         self.members = members_at(view);
         self.count_members(now);

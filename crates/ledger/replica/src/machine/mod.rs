@@ -14,22 +14,17 @@ mod lead;
 mod members;
 mod permit;
 mod streams;
-mod witness;
 
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use tally_api::{Refusal, pb::Grant};
 use tally_consensus::{ReplicaSet, Status};
-use tally_history::HighWater;
 use tally_ledger::View;
 use tally_protocol::{FIRST_VERSION, Keyring};
 
 pub(crate) use self::blocks::adopt_charter_of;
-use self::{
-    attest::Attesting, health::Health, intake::Intake, lead::Lead, streams::Streams,
-    witness::Replay,
-};
+use self::{attest::Attesting, health::Health, intake::Intake, lead::Lead, streams::Streams};
 pub use self::{
     attest::{ATTESTATIONS_PER_STREAM, Attestations, EARLY_BLOCKS, REOPEN_ATTESTATIONS_AFTER},
     blocks::{AppliedBlock, AttestedBlock, ClosedBlock, Tip},
@@ -94,10 +89,6 @@ pub struct Replica {
     log: Status,
     /// The ledger has passed all that this replica may have signed before its start.
     is_caught_up: bool,
-    /// Until then.
-    replay: Option<Replay>,
-    /// A block that was committed before the start, and that the log has turned out to lack.
-    lost_block: Option<HighWater>,
     /// Of the blocks that the ledger has applied.
     timeline: Timeline,
     streams: Streams,
@@ -121,8 +112,6 @@ impl Replica {
             soon_counted: ReplicaSet::default(),
             log: Status::default(),
             is_caught_up: false,
-            replay: Some(Replay::from_checkpoint(tip.header())),
-            lost_block: None,
             timeline: timeline(now, tip),
             streams: Streams::default(),
             lead: Lead::default(),
@@ -144,13 +133,7 @@ impl Replica {
 
     /// The log says `leading` or `caught_up` only after it has seen [`Self::is_settled`].
     pub fn handle_log(&mut self, now: Duration, log: Status) {
-        if !self.is_caught_up && (log.caught_up || log.leading) {
-            self.is_caught_up = true;
-            self.lost_block = self.replay.take().and_then(|it| it.lacks(log.witnessed));
-            if self.lost_block.is_some() {
-                self.handle_hold(Some("committed blocks are missing"));
-            }
-        }
+        self.is_caught_up |= log.caught_up || log.leading;
         self.log = log;
         if !self.log.leading || self.lead.term() != self.log.term {
             self.stop_leading(now);
@@ -163,7 +146,6 @@ impl Replica {
     /// awaited their proofs are dropped, and fetched later like the rest of the gap.
     pub fn handle_installed(&mut self, now: Duration, view: &View) {
         self.timeline = timeline(now, view);
-        self.replay = (self.replay.take()).map(|_| Replay::from_checkpoint(view.header()));
         self.follow_members(now, view);
         self.intake = Intake::new(view.height());
         self.attesting
@@ -190,11 +172,6 @@ impl Replica {
 
     pub fn leader(&self) -> Option<u32> {
         self.log.leader
-    }
-
-    /// The committed block that the log has turned out to lack, once.
-    pub fn poll_lost_block(&mut self) -> Option<HighWater> {
-        self.lost_block.take()
     }
 
     pub fn is_caught_up(&self) -> bool {

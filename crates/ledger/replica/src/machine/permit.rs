@@ -7,15 +7,13 @@ use tally_api::{Cause, Refusal};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Permit {
     pub(super) has_diverged: bool,
-    /// Why an operator must act first.
+    /// Why the disk is not known to hold every committed block.
     pub(super) hold: Option<&'static str>,
     pub(super) fresh_until: Duration,
     /// The tip's.
     pub(super) height: u64,
     /// The highest block for which this replica or a peer holds a proof.
     pub(super) proved: u64,
-    /// The highest block of its chain that another node showed before this process had seen a new one.
-    pub(super) shown: u64,
 }
 
 impl Permit {
@@ -26,9 +24,9 @@ impl Permit {
             unavailable("this replica disagrees with the majority, and has stopped serving")
         } else if let Some(why) = self.hold {
             unavailable(why)
-        } else if now < self.fresh_until && self.height >= self.shown {
+        } else if now < self.fresh_until {
             Ok(())
-        } else if self.height < self.proved.max(self.shown) {
+        } else if self.height < self.proved {
             let height = self.height;
             let why = format!("this replica is catching up, and is at block {height}");
             Err(Refusal::new(Cause::Behind, why))

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use tally_api::pb::{BlockId, HeldBlocks, ListedBlock};
 use tally_archive::{Archive, StoredBlock};
-use tally_protocol::{Hash, Header, SignedHeader};
+use tally_protocol::{Hash, Header};
 
 use crate::storage::Storage;
 
@@ -13,7 +13,7 @@ use crate::storage::Storage;
 #[derive(Clone)]
 pub struct Blocks {
     /// The archive may lack this block, if the checkpoint came from a peer.
-    pub checkpoint: Header,
+    checkpoint: Header,
     /// Weak, so that a stopped replica's files are closed.
     archive: Weak<Archive>,
     /// By height.
@@ -34,16 +34,6 @@ impl Blocks {
         Self { logged, ..self }
     }
 
-    #[cfg(test)]
-    pub fn of_checkpoint(checkpoint: Header) -> Self {
-        let archive = Weak::new();
-        Self {
-            checkpoint,
-            archive,
-            logged: Vec::new(),
-        }
-    }
-
     /// Of the newest block.
     pub fn height(&self) -> u64 {
         let end = (self.archive.upgrade()).and_then(|it| Some(it.gaps(u64::MAX).last()?.start));
@@ -54,10 +44,6 @@ impl Blocks {
 
     pub fn newest_restored_ms(&self) -> u64 {
         self.newest().map_or(0, |it| it.restored_ms)
-    }
-
-    pub fn newest_proved(&self) -> Option<SignedHeader> {
-        self.read(self.height(), |it| it.signed().clone())
     }
 
     /// `None` if the newest block cannot be read.
@@ -90,9 +76,13 @@ impl Blocks {
         (archive.read(height, StoredBlock::entries_without_intents)).ok()
     }
 
+    pub fn hash(&self, height: u64) -> Option<Hash> {
+        let in_tree = || self.archive.upgrade()?.hash_of(height).ok();
+        self.header(height).map(|it| it.hash()).or_else(in_tree)
+    }
+
     fn unread(&self, height: u64) -> Option<BlockId> {
-        let hash = self.archive.upgrade()?.hash_of(height).ok()?;
-        let hash = Bytes::copy_from_slice(&hash.0);
+        let hash = Bytes::copy_from_slice(&self.hash(height)?.0);
         Some(BlockId { height, hash })
     }
 
@@ -110,9 +100,12 @@ impl Blocks {
     /// Every transaction raises a nonce, so the accounts never return to an earlier root. A block
     /// that is missing can only make the answer later.
     fn last_paid(&self, newest: Header) -> Header {
-        let (mut first_unseen, mut found) = (0, newest);
+        let (mut first_unseen, mut found, mut stride) = (0, newest, 1);
         while first_unseen < found.height {
-            let middle = first_unseen.midpoint(found.height);
+            // From the newest back, since old blocks are in a store that may be down.
+            let middle =
+                (first_unseen.midpoint(found.height)).max(found.height.saturating_sub(stride));
+            stride = stride.saturating_mul(2);
             match self.header(middle) {
                 Some(header) if header.account_root == found.account_root => found = header,
                 _ => first_unseen = middle + 1,
@@ -121,7 +114,7 @@ impl Blocks {
         found
     }
 
-    pub fn header(&self, height: u64) -> Option<Header> {
+    fn header(&self, height: u64) -> Option<Header> {
         if height == self.checkpoint.height {
             return Some(self.checkpoint.clone());
         }

@@ -5,15 +5,16 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use tally_api::pb::{GetBlocksRequest, HeldBlocks, LedgerAtEnd, ListedBlock};
-use tally_consensus::Position;
+use tally_consensus::{Position, read_served};
 use tally_files::is_damage;
 use tally_ledger::{Ledger, View};
 use tally_proof::Verifier;
 use tally_protocol::{Directive, Entry, Header};
+use tally_recovery::{Contents, Report};
 use tally_timing::RESTART;
 
 use super::{Restore, blocks::listing};
-use crate::{LoggedBlocks, machine::Tip};
+use crate::{LoggedBlocks, machine::Tip, storage::log_dir};
 
 /// What the log makes.
 #[derive(Default)]
@@ -25,6 +26,9 @@ struct Replayed {
     key_set_ends: Option<Vec<u64>>,
     /// Where it ends.
     last: Option<Position>,
+    /// Its last block, and the close of that.
+    height: u64,
+    last_close: Option<Position>,
 }
 
 impl Restore {
@@ -33,33 +37,37 @@ impl Restore {
         let running = self.driver.get().map(|it| it.tip.borrow().clone());
         let tip = running.clone().or_else(|| self.first_tip.upgrade());
         let tip = tip.context("it is starting: run this again")?;
+        let Report {
+            chain,
+            contents,
+            mut terms,
+            ..
+        } = self.shown.borrow().report.clone();
+        let is_damaged = contents == Contents::Damaged;
         let (replayed, is_damaged) = match self.replay_after(&tip, asked) {
-            Ok(replayed) => (replayed, false),
+            Ok(replayed) => (replayed, is_damaged),
             // The log may have been purged meanwhile.
-            Err(_) if running.is_some() => (Replayed::default(), false),
-            Err(error) if self.disk().is_damaged || error.downcast_ref().is_some_and(is_damage) => {
+            Err(_) if running.is_some() => (Replayed::default(), is_damaged),
+            Err(error) if is_damaged || error.downcast_ref().is_some_and(is_damage) => {
                 (Replayed::default(), true)
             }
             Err(error) => return Err(error.context("its log cannot be read")),
         };
-        let (mut logged, mut listed) = (replayed.headers, replayed.listed);
+        let (logged, mut listed) = (replayed.headers, replayed.listed);
         listed.extend(asked.listed.iter().filter_map(|it| self.blocks.listed(*it)));
-        if is_damaged || self.disk().is_damaged {
-            // No replay shows its last blocks, but the last one that it served stands for them.
-            let end = logged
-                .last()
-                .map_or(0, |it| it.height)
-                .max(self.blocks.height());
-            let served = self.last_block.header().map(|it| it.header);
-            logged.extend(served.filter(|it| it.restored_ms == self.chain().0 && it.height > end));
-        }
         let blocks = self.blocks.clone().with_logged(logged);
         let held = blocks.held(&asked.heights);
-        let is_sound = !is_damaged && !self.disk().is_damaged;
-        let chain_before = Some(blocks.newest_restored_ms());
+        if let Some(close) = replayed.last_close.or(tip.position).filter(|_| !is_damaged) {
+            terms.extend(close.term, replayed.height.max(tip.header.height));
+        }
+        let last = replayed.last.max(tip.position).unwrap_or_default();
+        let served = is_damaged.then(|| read_served(&log_dir(&self.folder.data_dir())));
         Ok(HeldBlocks {
-            chain_before: chain_before.filter(|it| is_sound && *it < self.chain().0),
-            last_term: replayed.last.max(tip.position).map_or(0, |it| it.term),
+            chain_before: Some(blocks.newest_restored_ms()).filter(|it| !is_damaged && *it < chain),
+            last_term: last.term,
+            last_index: last.index,
+            served_index: served.transpose()?.flatten().unwrap_or(0),
+            terms: (&terms).into(),
             key_set_ends: (replayed.key_set_ends).unwrap_or_else(|| key_set_ends(&tip.view)),
             is_damaged,
             listed,
@@ -73,6 +81,8 @@ impl Restore {
         let logged = LoggedBlocks::after(&data, bodies, tip.header.height, tip.position)?;
         let mut replayed = Replayed {
             last: logged.last,
+            height: logged.height,
+            last_close: logged.last_close(),
             ..Replayed::default()
         };
         if logged.height <= self.blocks.height() && !asked.wants_ledger && !logged.has_charter {

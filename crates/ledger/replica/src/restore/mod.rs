@@ -1,48 +1,49 @@
-//! Keeps a replica on the network's one history, by the rules of [`tally_node::disks`].
-//!
-//! A replica with a restored, empty or damaged disk joins the others once a majority have their own.
-//! Otherwise it waits for the operator to announce the loss to every replica. They then go on to a
-//! new chain, and each is held, taking no transaction and answering no read, until that has recorded
-//! the loss and revoked every key again.
-//!
-//! Disks that were all rolled back look like any others. A replica whose log ends below a
-//! [`HighWater`] mark, or whose chain lacks a block that another node shows, is held in the same way.
+//! Runs the replica's [`Recovery`] machine: tells it what the disk, the peers and the notary say, and
+//! carries out what it decides.
 
 mod blocks;
 mod data;
 mod holdings;
-mod joining;
+mod markers;
+mod notary;
 mod peers;
 mod service;
-mod shown;
-mod witness;
 
-use std::sync::{Arc, OnceLock, Weak, atomic::AtomicBool};
+use std::{
+    sync::{Arc, OnceLock, Weak},
+    time::Instant,
+};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
-use tally_api::pb::{Disk, Loss};
-use tally_consensus::{Bodies, ReplicaSet};
-use tally_history::{HighWater, NotaryStore};
-use tally_ledger::View;
-use tally_node::{Chain, LastBlock, NodeFolder, Role, disks::Joining};
-use tally_protocol::{CheckedHeader, PublicKey, SignedHeader};
-use tally_recovery::Notary;
-use tokio::{sync::watch, time::sleep};
+use tally_api::adopt_charter;
+use tally_consensus::{Bodies, Consensus, Position, ReplicaSet};
+use tally_files::{create_folder, with_remote_reads};
+use tally_history::NotaryStore;
+use tally_node::{Chain, FirstStart, InternalServer, NodeFolder, NodeStatus, Role, status};
+use tally_protocol::PublicKey;
+use tally_recovery::{Leave, Notary, Output, Problem, Recovery, Report, Term};
+use tally_timing::{RESTART, SLOWEST_ANSWER};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, watch},
+    task::spawn_blocking,
+    time::sleep,
+};
+use tokio_util::sync::CancellationToken;
 
-pub use self::data::{REPLACED, finish_replacing, keep_only_doubt};
-use self::{blocks::Blocks, data::Data};
+use self::blocks::Blocks;
+pub use self::data::{REPLACED, finish_replacing, mark_restored, read_record};
 use crate::{
     driver::Driver,
-    machine::{Replica, Tip},
-    rules::LOOK_EVERY,
-    storage::Storage,
+    machine::{Replica, Tip, stalled},
+    rules::{LOOK_EVERY, STALLED_AFTER},
+    storage::{self, LogFault, Storage},
 };
 
 pub const CALLERS: &[Role] = &[Role::Replica, Role::Operator];
-const WHAT_TO_DO: &str = "too many replicas have restored, old or empty disks, so committed blocks \
-    may be lost: restore a backup if a newer one exists, start every replica, and run \
-    `tally backup resume` on the operator's machine";
+/// What a client is told.
+const HELD: &str = "this replica cannot rule out that it has lost blocks";
 
 /// The replica has stopped to go on to another chain, or to try its unreadable files again. Run it
 /// in a new process, in which nothing of this one is open or on its way.
@@ -50,188 +51,304 @@ const WHAT_TO_DO: &str = "too many replicas have restored, old or empty disks, s
 #[error("the replica must start again")]
 pub struct StartOver;
 
+/// The term of a block, and the term that began with the next.
+pub type NewTerm = (u64, Term);
+
 pub struct Restore {
     folder: NodeFolder,
     notary: Notary<NotaryStore>,
-    data: Data,
     blocks: Blocks,
     /// The log's.
     bodies: Bodies,
     /// The ledger at the start. Weak, since the driver's tip takes its place.
     first_tip: Weak<Tip>,
-    disk: watch::Sender<(Disk, Loss)>,
-    /// The operator has told this process that the network is new.
-    may_begin: AtomicBool,
-    /// Names the peers that are on other chains.
-    alarm: Mutex<Option<String>>,
-    /// The last that this disk served, which its archive lacks after a kill.
-    last_block: LastBlock,
-    /// The archive's newest at the start.
-    archived: Option<SignedHeader>,
-    /// Of the blocks that other nodes have shown.
-    highest_shown: Mutex<Option<CheckedHeader>>,
-    /// A later chain's block that a gateway or dispatcher has shown, until it is judged.
-    of_later_chain: Mutex<Option<CheckedHeader>>,
-    /// The peers that this process has found not to be rolled back.
-    cleared: Mutex<ReplicaSet>,
-    /// Once the replica has joined.
+    /// It stays locked while its outputs are written to the disk.
+    machine: Mutex<Recovery>,
+    shown: watch::Sender<Shown>,
+    /// Once the log may be opened.
     driver: OnceLock<Arc<Driver>>,
 }
 
-fn high_water(disk: &Disk) -> HighWater {
-    HighWater {
-        chain: disk.high_water_chain,
-        height: disk.high_water_height,
-    }
+/// What the machine has said, as of its last write.
+#[derive(Clone, Default)]
+struct Shown {
+    step: Step,
+    report: Report,
+    problems: Vec<Problem>,
+    waiting_for: Vec<u32>,
+    may_serve: bool,
 }
 
-fn is_recorded(loss: &Loss, view: &View) -> bool {
-    let (keys, _) = loss.revoked.as_chunks();
-    view.header().restored_ms >= loss.time_ms
-        && keys.iter().all(|key| view.is_revoked(&PublicKey(*key)))
+#[derive(Clone, Default, PartialEq)]
+enum Step {
+    #[default]
+    Waiting,
+    /// With the log's floor.
+    Joined(Option<Position>),
+    Restarting,
+    /// The machine is ahead of the disk, and must not be heard again.
+    Failed(String),
+}
+
+/// A replica whose log may be opened.
+pub struct Joined {
+    pub restore: Arc<Restore>,
+    pub floor: Option<Position>,
+    /// To serve on.
+    pub listener: TcpListener,
 }
 
 impl Restore {
-    fn open(
+    pub async fn wait_to_join(
         folder: &NodeFolder,
         storage: &Storage,
         tip: &Arc<Tip>,
-        is_log_unusable: bool,
-    ) -> Result<Self> {
-        let (data, blocks) = (Data::new(folder.data_dir()), Blocks::new(storage));
-        data.label_by_log(&blocks, &storage.bodies, tip)?;
-        let disk = data.read(&blocks, is_log_unusable)?;
-        Ok(Self {
+        log: LogFault,
+    ) -> Result<Joined> {
+        let listener = folder.bind()?.into_std()?;
+        let blocks = Blocks::new(storage);
+        let found = data::examine(&folder.data_dir(), storage, &blocks, tip, log)?;
+        let machine = Recovery::new(folder.config.index, found);
+        if let Some(decision) = machine.decision() {
+            adopt_charter(folder.keyring(), &decision.charter)?;
+        }
+        let restore = Arc::new(Self {
             folder: folder.clone(),
-            last_block: LastBlock::open(&folder.data_dir(), folder.keyring())?,
-            archived: blocks.newest_proved(),
             notary: storage.notary.clone(),
-            data,
             blocks,
             bodies: storage.bodies.clone(),
             first_tip: Arc::downgrade(tip),
-            disk: watch::Sender::new(disk),
-            may_begin: false.into(),
-            alarm: Mutex::default(),
-            highest_shown: Mutex::default(),
-            of_later_chain: Mutex::default(),
-            cleared: Mutex::default(),
+            machine: machine.into(),
+            shown: watch::Sender::default(),
             driver: OnceLock::new(),
+        });
+        let leave = restore.usable(Leave::Found);
+        restore.tell(move |it| it.handle_leave(leave)).await?;
+        let (shown, began) = (restore.shown.subscribe(), Instant::now());
+        status::publish(move || shown.borrow().status_while_waiting(began));
+
+        let stop = CancellationToken::new();
+        let _stops_server = stop.drop_guard_ref();
+        let server = InternalServer::new(&folder.tls).service(restore.service(), CALLERS);
+        let meanwhile = TcpListener::from_std(listener.try_clone()?)?;
+        let serve = async {
+            // Most starts wait for less, and a peer that had connected would have to do so again.
+            sleep(LOOK_EVERY).await;
+            tokio::spawn(server.serve(meanwhile, stop.clone())).await??;
+            std::future::pending().await
+        };
+        let may_heal = storage.is_unreadable || log == LogFault::Unreadable;
+        let floor = tokio::select! {
+            floor = restore.step_after(|it| *it == Step::Waiting) => floor,
+            failed = restore.watch_peers() => failed,
+            failed = restore.read_notary() => failed,
+            failed = serve => failed,
+            () = sleep(RESTART), if may_heal => Err(StartOver.into()),
+        }?;
+        FirstStart::of(folder).spend(folder.peer())?;
+        Ok(Joined {
+            restore,
+            floor,
+            listener: TcpListener::from_std(listener)?,
         })
+    }
+
+    /// From now on the machine says whether `driver` serves. Call it before the log is opened.
+    pub fn govern(&self, driver: &Arc<Driver>) {
+        let _machine = self.machine.lock();
+        _ = self.driver.set(driver.clone());
+        self.let_serve(self.shown.borrow().may_serve);
+    }
+
+    /// It ends only with an error, which may be [`StartOver`].
+    pub async fn run(
+        self: Arc<Self>,
+        driver: Arc<Driver>,
+        log: Consensus,
+        new_terms: mpsc::UnboundedReceiver<NewTerm>,
+    ) -> Result<()> {
+        let (followed, tips) = watch::channel(driver.tip.borrow().clone());
+        tokio::select! {
+            ended = self.step_after(|it| matches!(it, Step::Joined(_))) => ended.map(drop),
+            failed = self.watch_peers() => failed,
+            failed = self.read_notary() => failed,
+            failed = self.follow_ledger(&driver, &log, new_terms, followed) => failed,
+            failed = self.write_tips(&driver, &log, tips) => failed,
+        }
     }
 
     /// It does not change once the replica has joined.
     pub fn chain(&self) -> Chain {
-        Chain(self.disk().chain())
+        Chain(self.shown.borrow().report.chain)
     }
 
     pub fn alarm(&self) -> Option<String> {
-        self.alarm.lock().clone()
+        let makeshift = self.notary.0.is_makeshift.then_some(Problem::NoNotary);
+        alarm(self.shown.borrow().problems.iter().chain(&makeshift))
     }
 
-    fn raise_high_water(&self, other: HighWater) {
-        self.disk.send_modify(|(disk, _)| {
-            let HighWater { chain, height } = high_water(disk).max(other);
-            (disk.high_water_chain, disk.high_water_height) = (chain, height);
-        });
+    /// `leave`, unless the network must not begin with it.
+    fn usable(&self, leave: Leave) -> Leave {
+        // A charter comes only from a chain that has run.
+        let is_barred = self.folder.keyring().charter().is_some() || self.notary.0.is_makeshift;
+        let is_there =
+            leave == Leave::Given || FirstStart::of(&self.folder).is_granted(self.folder.peer());
+        if is_there && !is_barred {
+            leave
+        } else {
+            Leave::None
+        }
     }
 
-    /// Holds the replica while its tip does not show the last loss, and notes when its log has
-    /// caught up. It ends by itself only with [`StartOver`].
-    pub async fn hold(self: Arc<Self>, driver: Arc<Driver>) -> Result<()> {
-        _ = self.driver.set(driver.clone());
-        let (mut tips, mut announced) = (driver.tip.subscribe(), self.disk.subscribe());
+    /// Passes on each tip once the machine has `followed` the ledger to it.
+    async fn follow_ledger(
+        self: &Arc<Self>,
+        driver: &Driver,
+        log: &Consensus,
+        mut new_terms: mpsc::UnboundedReceiver<NewTerm>,
+        followed: watch::Sender<Arc<Tip>>,
+    ) -> Result<()> {
+        let mut tips = driver.tip.subscribe();
         loop {
-            if driver.ask(Replica::is_caught_up) && self.disk().is_lost {
-                self.data.set_caught_up()?;
-                self.disk.send_modify(|(disk, _)| show_caught_up(disk));
+            let tip = tips.borrow_and_update().clone();
+            let terms = Vec::from_iter(std::iter::from_fn(|| new_terms.try_recv().ok()));
+            let (voters, is_caught_up) = (
+                log.status().borrow().possible_voters,
+                driver.ask(Replica::is_caught_up),
+            );
+            let last = log.last().map(|it| (it.term, it.index));
+            let told = tip.clone();
+            let wanted = self.tell(move |machine| {
+                (terms.into_iter())
+                    .for_each(|(previous, term)| machine.handle_term(previous, term));
+                let at = (tip.position.map_or(0, |it| it.term), tip.header.height);
+                let is_revoked = |key: &_| tip.view.is_revoked(&PublicKey(*key));
+                machine.handle_ledger(at, tip.header.restored_ms, is_revoked);
+                machine.handle_log(last, voters.bits(), is_caught_up);
+                machine.wanted_block()
+            });
+            if let Some(height) = wanted.await? {
+                let blocks = self.blocks.clone();
+                if let Some(hash) =
+                    spawn_blocking(move || with_remote_reads(|| blocks.hash(height))).await?
+                {
+                    self.tell(move |it| it.handle_block(height, hash.0)).await?;
+                }
             }
-            let tip = tips.borrow().header.clone();
-            self.compare_with_shown(&tip)?;
-            self.compare_with_later_chain(&driver).await?;
-            if let Ok(served) = driver.serving_tip() {
-                self.last_block.note(&served.header);
-            }
-            announced.mark_unchanged();
-            self.check(&driver)?;
-            let disk = self.disk();
-            if disk.restored_ms > disk.chain() {
-                // An earlier release labelled no disk, so only the replay could tell.
-                self.data.label(disk.restored_ms)?;
-                return Err(StartOver.into());
-            } else if disk.is_leaving {
-                return Err(StartOver.into());
-            }
+            followed.send_replace(told);
             tokio::select! {
-                changed = announced.changed() => changed?,
                 changed = tips.changed() => changed?,
-                () = sleep(LOOK_EVERY), if disk.is_lost => {}
+                () = sleep(LOOK_EVERY), if !is_caught_up || !self.shown.borrow().may_serve => {}
             }
         }
     }
 
-    /// Call it once, before the log is opened. Returns the highest mark, which the log passes on.
-    pub fn start(&self, driver: &Driver) -> Result<(u64, u64)> {
-        let HighWater { chain, height } = high_water(&self.disk());
-        self.check(driver).map(|()| (chain, height))
+    /// Returns the floor if the next step is to join.
+    async fn step_after(&self, is_present: impl Fn(&Step) -> bool) -> Result<Option<Position>> {
+        let mut shown = self.shown.subscribe();
+        shown
+            .wait_for(|it| !is_present(&it.step))
+            .await?
+            .step
+            .check()
     }
 
-    fn check(&self, driver: &Driver) -> Result<()> {
-        let (view, mut saved) = (driver.tip.borrow().view.clone(), Ok(()));
-        self.disk.send_if_modified(|(disk, loss)| {
-            let (is_new, is_held) = driver.tell(|machine, _| {
-                // Any loss that is recorded after that block's accounts for it.
-                let lost = machine.poll_lost_block().map(|lost| lost.chain + 1);
-                let lost = lost.filter(|time_ms| *time_ms > loss.time_ms);
-                if let Some(time_ms) = lost {
-                    (loss.time_ms, loss.members) = (time_ms, 0);
-                }
-                let is_held = !is_recorded(loss, &view);
-                machine.handle_hold(is_held.then_some(WHAT_TO_DO));
-                (lost.is_some(), is_held)
-            });
-            if is_new {
-                saved = self.data.keep_loss(loss);
+    async fn tell<T: Send + 'static>(
+        self: &Arc<Self>,
+        input: impl FnOnce(&mut Recovery) -> T + Send + 'static,
+    ) -> Result<T> {
+        let restore = self.clone();
+        spawn_blocking(move || restore.tell_blocking(input)).await?
+    }
+
+    fn tell_blocking<T>(&self, input: impl FnOnce(&mut Recovery) -> T) -> Result<T> {
+        let mut machine = self.machine.lock();
+        let mut step = self.shown.borrow().step.clone();
+        step.check()?;
+        let result = input(&mut machine);
+        while let Some(output) = machine.poll_output() {
+            if let Err(error) = self.carry_out(output, &mut step) {
+                (self.shown).send_modify(|it| it.step = Step::Failed(format!("{error:#}")));
+                return Err(error);
             }
-            // The record is committed. A restart from an earlier checkpoint must not hold the
-            // replica again: it would wait for an empty peer, which would wait for the hold to end.
-            if disk.is_held
-                && !is_held
-                && let Err(error) = self.data.forget_loss()
-            {
-                tracing::warn!(%error, "cannot remove the announcement of a recorded loss");
-            }
-            let header = view.header();
-            show_loss(disk, loss, is_held);
-            disk.has_history |= header.height > 0;
-            disk.restored_ms = header.restored_ms;
-            (disk.height, disk.version) = (header.height, header.version.into());
-            false
+        }
+        let may_serve = machine.may_serve();
+        let before = self.shown.send_replace(Shown {
+            step,
+            report: machine.report(),
+            problems: machine.problems(),
+            waiting_for: machine.waiting_for(),
+            may_serve,
         });
-        saved
+        if before.may_serve != may_serve {
+            self.let_serve(may_serve);
+        }
+        Ok(result)
     }
 
-    fn disk(&self) -> Disk {
-        self.disk.borrow().0
+    fn carry_out(&self, output: Output, step: &mut Step) -> Result<()> {
+        let data = self.folder.data_dir();
+        match output {
+            Output::Save(record) => data::save(&data, &record)?,
+            Output::CreateLog => create_folder(&storage::log_dir(&data))?,
+            Output::SetLogAside => storage::set_log_aside(&data)?,
+            Output::ResetVoters(voters) => {
+                tally_consensus::reset_voters(
+                    &storage::log_dir(&data),
+                    ReplicaSet::from_bits(voters),
+                )?;
+            }
+            Output::DropReplaced => data::drop_replaced(&data)?,
+            Output::OpenLog { floor } => {
+                *step = Step::Joined(floor.map(|(term, index)| Position { term, index }));
+            }
+            Output::Restart => *step = Step::Restarting,
+        }
+        Ok(())
+    }
+
+    fn let_serve(&self, may_serve: bool) {
+        if let Some(driver) = self.driver.get() {
+            driver.tell(|it, _| it.handle_hold((!may_serve).then_some(HELD)));
+        }
     }
 }
 
-/// A lost disk that joins as a minority stays lost until its log has caught up.
-fn show_joined(disk: &mut Disk, way: Joining, chain: u64) {
-    disk.chain = Some(chain);
-    disk.is_lost &= matches!(way, Joining::AsMinority { .. });
-    disk.is_damaged &= disk.is_lost;
+impl Step {
+    fn check(&self) -> Result<Option<Position>> {
+        match self {
+            Self::Waiting => Ok(None),
+            Self::Joined(floor) => Ok(*floor),
+            Self::Restarting => Err(StartOver.into()),
+            Self::Failed(why) => Err(anyhow!("{why}")),
+        }
+    }
 }
 
-fn show_caught_up(disk: &mut Disk) {
-    (disk.is_lost, disk.is_damaged) = (false, false);
+impl Shown {
+    fn status_while_waiting(&self, began: Instant) -> NodeStatus {
+        let is_due = |it: &&Problem| {
+            !matches!(it, Problem::NeedsNotary(_)) || began.elapsed() > SLOWEST_ANSWER
+        };
+        let mut problems = self.problems.iter().filter(is_due).peekable();
+        let state = match problems.peek() {
+            None | Some(Problem::NeedsNotary(_)) => "silent",
+            Some(Problem::Superseded { .. } | Problem::Diverged) => "excluded",
+            Some(Problem::Damaged) => "damaged",
+            Some(Problem::NoBlocks) => "empty",
+            Some(_) => "restored",
+        };
+        let stall = (began.elapsed() > STALLED_AFTER).then(|| stalled("is silent"));
+        NodeStatus {
+            state: state.to_owned(),
+            waiting_for: self.waiting_for.clone(),
+            alarm: alarm(problems).or(stall),
+            ..NodeStatus::default()
+        }
+    }
 }
 
-/// Sets what follows from the last loss that the replica found or was told of.
-fn show_loss(disk: &mut Disk, loss: &Loss, is_held: bool) {
-    let (is_announced, is_after_chain) = (loss.members != 0, loss.time_ms > disk.chain());
-    (disk.loss_ms, disk.is_held) = (loss.time_ms, is_held);
-    disk.is_leaving = is_after_chain && is_announced;
-    disk.is_undecided = disk.is_leaving && loss.is_undecided;
-    disk.is_doubted = is_after_chain && is_held && (!is_announced || loss.was_doubted);
+fn alarm<'a>(problems: impl Iterator<Item = &'a Problem>) -> Option<String> {
+    let texts = Vec::from_iter(problems.map(Problem::to_string));
+    (!texts.is_empty()).then(|| texts.join("; "))
 }

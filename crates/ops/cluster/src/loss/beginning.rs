@@ -3,27 +3,33 @@
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tally_api::pb::BeginRequest;
-use tally_node::{FirstStart, Peer, Role};
+use tally_node::{FirstStart, Peer};
+use tally_recovery::Problem;
 use tally_timing::{HICCUP, RESTART};
 
 use super::disks;
 use crate::{Operator, retry};
 
 impl Operator {
-    /// Begins the chain if this folder still has the [`FirstStart`], every replica answers, and no
-    /// node shows that the network has run. Returns whether it did.
+    /// Begins the chain if this folder still has the [`FirstStart`], every replica answers, and neither
+    /// a disk nor the notary shows that the network has run. Returns whether it did.
     pub async fn begin_if_new(&self) -> Result<bool> {
         let (folder, leave) = (self.folder(), FirstStart::of(self.folder()));
         if !self.first_replicas().any(|it| leave.is_granted(it)) {
             return Ok(false);
         }
         let disks = disks::ask_members(folder).await;
-        let has_run = disks.have_run()
-            || self.keyring().charter().is_some()
-            || (self.reports().await.iter())
-                .any(|it| it.status.has_seen_blocks || it.status.height > Some(0));
-        if !has_run && disks.silent().next().is_some() {
-            return Ok(false);
+        let mut has_run = disks.have_run() || self.keyring().charter().is_some();
+        if !has_run {
+            let (true, Ok(head)) = (disks.all(|_| true), self.notary_head().await) else {
+                return Ok(false);
+            };
+            ensure!(
+                !self.read_notary().await?.is_makeshift,
+                "{}",
+                Problem::NoNotary
+            );
+            has_run = head.is_some();
         }
         self.spend_first_start()?;
         if has_run {
@@ -46,23 +52,6 @@ impl Operator {
             "the chain has not begun: start every replica, and run `tally backup resume`",
         )?;
         Ok(true)
-    }
-
-    /// For a folder from an earlier release, whose network the operator knows never to have run.
-    pub fn grant_first_start_late(&self) -> Result<()> {
-        let (role, leave) = (self.folder().config.role, FirstStart::of(self.folder()));
-        ensure!(
-            role == Role::Operator,
-            "only the operator's folder can begin a network"
-        );
-        ensure!(
-            !self.has_seen_a_block()?,
-            "this folder has seen the network run"
-        );
-        if leave.was_ever_granted() {
-            return Ok(());
-        }
-        self.first_replicas().try_for_each(|it| leave.grant(it))
     }
 
     pub(crate) fn spend_first_start(&self) -> Result<()> {

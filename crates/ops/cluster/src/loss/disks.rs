@@ -9,10 +9,8 @@ use tally_api::{
         restore_client::RestoreClient,
     },
 };
-use tally_node::{
-    NodeFolder, Peer,
-    disks::{Disks, Holdings, disputed_heights, named_by},
-};
+use tally_node::{NodeFolder, Peer};
+use tally_recovery::{Contents, Holdings, Phase, Report, Reports, disputed_heights, named_by};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::timeout;
 use tonic::{Code, transport::Channel};
@@ -30,18 +28,23 @@ fn client(folder: &NodeFolder, replica: u32) -> Result<RestoreClient<Channel>> {
     Ok(RestoreClient::new(channel?).max_decoding_message_size(usize::MAX))
 }
 
+pub async fn ask_members(folder: &NodeFolder) -> Reports {
+    let disks = describe_members(folder).await.into_iter();
+    Reports(
+        disks
+            .map(|(index, disk)| (index, disk.as_ref().map(Into::into)))
+            .collect(),
+    )
+}
+
 /// Asks each member once.
-pub async fn ask_members(folder: &NodeFolder) -> Disks {
+pub async fn describe_members(folder: &NodeFolder) -> Vec<(u32, Option<Disk>)> {
     let ask = async |replica| {
         let (mut client, charter) = (
             client(folder, replica).ok()?,
             charter_bytes(folder.keyring()),
         );
-        let request = GetDiskRequest {
-            charter,
-            is_rejoining: false,
-        };
-        let disk = timeout(SLOWEST_ANSWER, client.get_disk(request)).await;
+        let disk = timeout(SLOWEST_ANSWER, client.get_disk(GetDiskRequest { charter })).await;
         Some(disk.ok()?.ok()?.into_inner())
     };
     loop {
@@ -50,13 +53,13 @@ pub async fn ask_members(folder: &NodeFolder) -> Disks {
         let answers = join_all(members().map(ask)).await;
         // A handshake may have brought a newer list.
         if charter.serial == folder.keyring().charter_serial() {
-            return Disks(members().zip(answers).collect());
+            return members().zip(answers).collect();
         }
     }
 }
 
 /// Allows each member a little time to start, and to finish what an earlier resume began.
-pub async fn ask_every_member(folder: &NodeFolder) -> Result<Disks> {
+pub async fn ask_every_member(folder: &NodeFolder) -> Result<Reports> {
     let ask = async || {
         let disks = ask_members(folder).await;
         if let Some(replica) = disks.silent().next() {
@@ -79,7 +82,7 @@ pub async fn announce(folder: &NodeFolder, loss: &Loss) -> Result<()> {
 
 /// Has the members close their logs, until a later loss than `loss` is announced. Until then one may
 /// take a payment, or go on under a newer term, after it has been compared.
-pub async fn stop(folder: &NodeFolder, loss: Loss) -> Result<Disks> {
+pub async fn stop(folder: &NodeFolder, loss: Loss) -> Result<Reports> {
     let loss = Loss {
         is_undecided: true,
         ..loss
@@ -88,7 +91,7 @@ pub async fn stop(folder: &NodeFolder, loss: Loss) -> Result<Disks> {
     let ask = async || {
         let disks = ask_members(folder).await;
         ensure!(
-            disks.stand_still(loss.time_ms),
+            disks.all(|it| it.phase == Phase::Stopped { at: loss.time_ms }),
             "not every replica has stopped for the resume: start them all, and run this again"
         );
         Ok(disks)
@@ -118,8 +121,16 @@ fn silence_of(replica: u32) -> anyhow::Error {
 }
 
 /// Of each disk that has history, with its blocks at the `also` heights too.
-pub async fn holdings(folder: &NodeFolder, disks: &Disks, also: Vec<u64>) -> Result<Vec<Holdings>> {
-    let used = || disks.answers().filter(|(_, disk)| disk.has_history);
+pub async fn holdings(
+    folder: &NodeFolder,
+    disks: &Reports,
+    also: Vec<u64>,
+) -> Result<Vec<Holdings>> {
+    let used = || {
+        disks
+            .answers()
+            .filter(|(_, disk)| disk.contents != Contents::Nothing)
+    };
     let replicas: Vec<_> = used().map(|(replica, _)| replica).collect();
     let blocks_at = async |heights: Vec<u64>| {
         let request = GetBlocksRequest {
@@ -137,12 +148,9 @@ pub async fn holdings(folder: &NodeFolder, disks: &Disks, also: Vec<u64>) -> Res
         unread: it.unread,
         ..ends
     });
-    let holdings = |((replica, disk), blocks): ((_, &Disk), HeldBlocks)| Holdings {
+    let holdings = |((replica, disk), blocks): ((_, &Report), HeldBlocks)| Holdings {
         replica,
-        disk: Disk {
-            is_damaged: disk.is_damaged || blocks.is_damaged,
-            ..*disk
-        },
+        chain: disk.chain,
         blocks,
     };
     let mut holdings: Vec<_> = used().zip(blocks).map(holdings).collect();
@@ -190,10 +198,6 @@ async fn get_blocks(
 pub async fn running_chain(replica: &NodeFolder) -> Result<Option<(u64, bool)>> {
     let disks = ask_members(replica).await;
     let kept = (disks.answers().map(|(_, disk)| disk))
-        .filter(|disk| disk.has_history && !disk.is_lost && !disk.is_held);
-    // An earlier release does not say.
-    let runs = |it: &Disk| it.has_caught_up || it.chain.is_none();
-    Ok(kept
-        .map(|it| (it.chain.unwrap_or(it.restored_ms), runs(it)))
-        .max())
+        .filter(|it| it.contents != Contents::Nothing && it.is_kept && it.resume_ms().is_none());
+    Ok(kept.map(|it| (it.chain, it.phase == Phase::Running)).max())
 }

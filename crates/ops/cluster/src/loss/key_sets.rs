@@ -4,8 +4,8 @@
 //! be so much shorter that they would prove blocks which are yet to be made.
 
 use anyhow::{Context, Result};
-use tally_node::disks::Holdings;
 use tally_protocol::{Charter, Directive, LIFETIME_BLOCKS};
+use tally_recovery::Holdings;
 
 use crate::Operator;
 

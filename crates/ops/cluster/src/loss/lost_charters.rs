@@ -52,7 +52,7 @@ impl Operator {
     /// drill's charters are far from the newest that is known here, and from each known resume.
     async fn follows_known_history(&self, shown: &SignedCharter) -> Result<bool> {
         let disks = disks::ask_members(self.folder()).await;
-        let resumes = (disks.answers()).flat_map(|(_, it)| [it.chain(), it.restored_ms]);
+        let resumes = (disks.answers()).map(|(_, it)| it.chain);
         let resumes = resumes.chain([self.read_file::<Record>(RECORD)?.restored_ms]);
         let mut starts =
             (resumes.map(|ms| ms / 1000)).chain([self.keyring().charter_serial().into()]);
@@ -69,7 +69,7 @@ impl Operator {
             None => Ok(()),
             Some(shown) => bail!(
                 "a gateway holds charter {}, which the ledger lacks. If the gateway is a drill's, \
-                 stop it. If that charter's block was lost, run `tally backup resume --unnoticed`",
+                 stop it. If that charter's block was lost, run `tally backup resume --force`",
                 shown.serial
             ),
         }

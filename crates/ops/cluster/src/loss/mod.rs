@@ -10,15 +10,14 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tally_api::{
-    charter_bytes,
-    pb::{Disk, Loss},
+    BlockPage, Call, charter_bytes,
+    pb::{Disk, Loss, disk},
 };
-use tally_node::{
-    Peer,
-    disks::{Disks, disks_to_replace, named_by},
-};
-use tally_protocol::{Directive, FIRST_VERSION, PublicKey};
-use tally_timing::{HICCUP, RESTART};
+use tally_node::Peer;
+use tally_protocol::{Directive, FIRST_VERSION, Hash, PublicKey};
+use tally_recovery::{Head, Phase, Plan, Reports, named_by, plan};
+use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
+use tokio::time::{sleep, timeout};
 
 pub use self::disks::running_chain;
 use crate::{Operator, directives::upgrade_after, retry};
@@ -26,6 +25,8 @@ use crate::{Operator, directives::upgrade_after, retry};
 const RECORD: &str = "directives.json";
 /// Outlasts the loading of a large checkpoint, the replay of the log after it, and an election.
 const START_TIMEOUT: std::time::Duration = RESTART.saturating_mul(30);
+/// A network that runs gives the notary a tip or two in this time.
+const SIGN_OF_LIFE: std::time::Duration = SLOWEST_ANSWER;
 
 /// What a chain must show, whichever of its blocks are lost.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -73,7 +74,7 @@ impl Operator {
     }
 
     /// A replica whose folder went back to before its new keys runs, and yet cannot be asked.
-    async fn ask_every_replica(&self) -> Result<Disks> {
+    async fn ask_every_replica(&self) -> Result<Reports> {
         let asked = disks::ask_every_member(self.folder()).await;
         if asked.is_err() {
             self.finish_folder_of_cut_off_move()?;
@@ -93,26 +94,31 @@ impl Operator {
     }
 
     /// Has the replicas go on to a new chain, which records the loss and revokes again every key that
-    /// this folder knows to be revoked, and `others`. Returns once they serve. Unless the loss
-    /// `is_unnoticed`, they must be waiting for this.
+    /// this folder knows to be revoked, and `others`. Returns once they serve. Unless it
+    /// `is_forced`, they must be waiting for this, and the notary must answer.
     pub async fn resume_after_loss(
         &self,
         others: &[PublicKey],
-        is_unnoticed: bool,
+        is_forced: bool,
     ) -> Result<Resumed> {
         let folder = self.folder();
-        if !is_unnoticed {
-            self.let_replicas_judge().await;
+        self.ask_every_replica().await?;
+        for (replica, disk) in disks::describe_members(folder).await {
+            ensure!(
+                disk.is_none_or(|it| it.phase() != disk::Phase::Unspecified),
+                "replica-{replica} runs an older program: restart it with this one first"
+            );
         }
-        let disks = self.ask_every_replica().await?;
-        if let Some((replica, _)) = disks.answers().find(|(_, disk)| disk.chain.is_none()) {
-            bail!("replica-{replica} runs an older program: restart it with this one first");
+        if !is_forced {
+            (self.notary_head().await).context(
+                "nothing was done. Bring the notary back, or give --force to go on without it",
+            )?;
         }
-        if !is_unnoticed && !disks.need_resume() {
+        if !is_forced && !self.is_resume_needed().await {
             ensure!(
                 self.has_unfinished_resume()?,
                 "no replica is waiting after a loss of blocks, so nothing was done. If blocks are \
-                 lost all the same, give --unnoticed"
+                 lost all the same, give --force"
             );
             for key in others {
                 self.revoke(*key).await?;
@@ -120,16 +126,23 @@ impl Operator {
             return self.finish_resume(0).await;
         }
         // Disks that do not fit together are refused before any replica is stopped.
-        disks_to_replace(&disks::holdings(folder, &disks, Vec::new()).await?)?;
+        let disks = self.ask_every_replica().await?;
+        plan(&disks::holdings(folder, &disks, Vec::new()).await?)?;
         self.learn_from_gateways().await?;
 
         self.spend_first_start()?;
         // A log may have brought a newer list of members.
         let disks = self.ask_every_replica().await?;
-        let disks = disks::stop(folder, self.next_loss(&disks, others)?).await?;
+        let stop = self.next_loss(&disks, None, others)?;
+        let stopped_ms = stop.time_ms;
+        let disks = disks::stop(folder, stop).await?;
+        let notary = match self.notary_head().await {
+            Err(_) if is_forced => None,
+            head => Some(self.check_nobody_serves(head?).await?),
+        };
         let heights = Vec::from_iter(self.height_of_controls()?);
         let holdings = disks::holdings(folder, &disks, heights).await?;
-        let replaced = disks_to_replace(&holdings).context("the replicas have stopped")?;
+        let Plan { replaced, height } = plan(&holdings).context("the replicas have stopped")?;
         let kept = || holdings.iter().filter(|it| replaced & 1 << it.replica == 0);
         let is_diverged = !self.keeps_block_of_controls(kept().flat_map(|it| &it.blocks.found))?;
         let mut unconfirmed = self.read_file::<Record>(RECORD)?.unconfirmed;
@@ -148,8 +161,14 @@ impl Operator {
         self.keep_blocks_proved(kept())?;
         let loss = Loss {
             replaced,
-            ..self.next_loss(&disks, others)?
+            stopped_ms,
+            height,
+            is_forced: notary.is_none(),
+            ..self.next_loss(&disks, notary.flatten(), others)?
         };
+        if let Some(head) = notary {
+            (self.claim_chain(head, loss.time_ms).await).context("the replicas have stopped")?;
+        }
         self.amend(|record| record.is_resuming = true)?;
         disks::announce(folder, &loss).await?;
 
@@ -162,9 +181,11 @@ impl Operator {
                 return Ok(Vec::new());
             }
             // A header of version 1 has no place for the loss.
-            let disks = disks::ask_members(folder).await;
-            let newest = (disks.answers().map(|(_, disk)| disk)).max_by_key(|disk| disk.height);
-            let is_first = |disk: &&Disk| disk.version == u32::from(FIRST_VERSION);
+            let disks = disks::describe_members(folder).await.into_iter();
+            let newest = disks
+                .filter_map(|(_, disk)| disk)
+                .max_by_key(|disk| disk.height);
+            let is_first = |disk: &Disk| disk.version == u32::from(FIRST_VERSION);
             let upgrade = newest.filter(is_first).map(|it| upgrade_after(it.height));
             let revocations = revoked.iter().copied().map(Directive::Revoke);
             let all = upgrade
@@ -182,17 +203,27 @@ impl Operator {
         self.finish_resume(replaced).await
     }
 
-    /// Replicas that were rolled back find that out at their first new block, which may be waiting
-    /// for this machine's date.
-    async fn let_replicas_judge(&self) {
-        let has_judged = async || {
-            self.tell_date(self.layout().nodes()).await;
-            if !disks::ask_members(self.folder()).await.need_resume() {
-                self.read_chain().await?;
-            }
-            anyhow::Ok(())
+    /// Allows replicas that have just started a little time to find out.
+    async fn is_resume_needed(&self) -> bool {
+        let judge = async || {
+            let disks = disks::ask_members(self.folder()).await;
+            let runs = disks.any(|it| it.phase == Phase::Running && disks.vouch_for(it.chain));
+            ensure!(runs || disks.need_resume());
+            Ok(disks.need_resume())
         };
-        _ = retry(RESTART, HICCUP, has_judged).await;
+        retry(RESTART, HICCUP, judge).await.unwrap_or(false)
+    }
+
+    /// These replicas have stopped, so a newer tip than that of `head` is from a copy of them. The
+    /// claim of the next chain would stop that copy, which may be the real network.
+    async fn check_nobody_serves(&self, head: Option<Head>) -> Result<Option<Head>> {
+        sleep(SIGN_OF_LIFE).await;
+        ensure!(
+            self.notary_head().await? == head,
+            "another copy of this network is serving, and uses the same notary, so these replicas \
+             stay stopped. Stop that copy, or give these a notary of their own, and run this again"
+        );
+        Ok(head)
     }
 
     /// Until it is finished, keys that were replaced in lost blocks may prove new ones.
@@ -212,8 +243,8 @@ impl Operator {
         Ok(Resumed { revoked, replaced })
     }
 
-    /// Later than any that the disks or this folder know of.
-    fn next_loss(&self, disks: &Disks, others: &[PublicKey]) -> Result<Loss> {
+    /// Later than any that the disks, the notary or this folder know of.
+    fn next_loss(&self, disks: &Reports, head: Option<Head>, others: &[PublicKey]) -> Result<Loss> {
         let last = self.read_file::<Record>(RECORD)?.restored_ms;
         ensure!(
             last < u64::MAX / 2,
@@ -221,7 +252,7 @@ impl Operator {
         );
         self.record_revoking(others)?;
         let record = self.amend(|record| {
-            let earliest = disks.next_loss_ms().max(record.restored_ms + 1);
+            let earliest = disks.next_loss_ms(head).max(record.restored_ms + 1);
             record.restored_ms = tally_timing::unix_ms().max(earliest);
         })?;
         Ok(Loss {
@@ -231,6 +262,17 @@ impl Operator {
             charter: charter_bytes(self.keyring()),
             ..Loss::default()
         })
+    }
+
+    pub(crate) async fn block_hash(&self, height: u64) -> Result<Hash> {
+        let folder = self.folder();
+        let replicas = folder.tls.replica_client(&folder.config.replicas)?;
+        let call = Call::Block {
+            block: height,
+            from_entry: 0,
+        };
+        let page = timeout(SLOWEST_ANSWER, replicas.ask::<BlockPage>(call.at_least(0))).await;
+        Ok(page??.header.header.hash())
     }
 
     pub(crate) fn recorded_as_revoked(&self) -> Result<BTreeSet<PublicKey>> {

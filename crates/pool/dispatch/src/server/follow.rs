@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use tally_api::pb::{FollowRequest, replica_client::ReplicaClient};
 use tally_api::{BlockPathAnswer, BlockSummary, Call, adopt_charter};
 use tally_client::Client;
-use tally_node::{LastBlock, Role, Tls};
+use tally_node::{Role, Tls};
 use tally_protocol::{BlockPath, CheckedHeader, HeaderChecker, Keyring};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -24,7 +24,6 @@ struct Follower<'a> {
     shared: &'a Shared,
     tls: &'a Tls,
     headers: HeaderChecker,
-    last_block: LastBlock,
     reads: Client,
 }
 
@@ -33,7 +32,6 @@ pub(super) async fn run(
     shared: &Shared,
     tls: &Tls,
     keyring: &Keyring,
-    last_block: LastBlock,
     replicas: &[String],
     wanted_paths: UnboundedReceiver<u64>,
 ) -> Result<()> {
@@ -41,7 +39,6 @@ pub(super) async fn run(
         shared,
         tls,
         headers: HeaderChecker::new(keyring.clone()),
-        last_block,
         reads: tls.replica_client(replicas)?,
     };
     let channels = tls.channels(Role::Replica, replicas)?;
@@ -73,7 +70,7 @@ impl Follower<'_> {
             ..Default::default()
         };
         let mut summaries = ReplicaClient::new(replica)
-            .follow(self.last_block.shown_in(request))
+            .follow(request)
             .await?
             .into_inner();
         while let Some(summary) = summaries.message().await? {
@@ -91,7 +88,6 @@ impl Follower<'_> {
                     .with(|machine, now| machine.handle_revoked(now, key));
             }
             let header = self.headers.check(header)?;
-            self.last_block.note(&header);
             if !self
                 .shared
                 .with(|machine, now| machine.handle_header(now, &header))

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tally_node::metrics::Stage;
-use tally_node::{InternalServer, LastBlock, NodeFolder, Peer, Role, Tls, threads};
+use tally_node::{InternalServer, NodeFolder, Peer, Role, Tls, threads};
 use tally_pool_link::wire;
 use tally_pool_link::wire::to_prover::Message;
 use tally_protocol::Keyring;
@@ -32,12 +32,7 @@ use crate::machine::{Config, Dispatcher, LinkId, Output, TICK, Time};
 
 /// Serves until `shutdown`, then finishes the proofs in progress and sends the rest elsewhere.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
-    let server = Server {
-        last_block: LastBlock::open(folder.path(), folder.keyring())?,
-        ..Server::new(&folder.tls, folder.keyring(), &folder.ticket_key()?[..])
-    };
-    let showing = (server.last_block.clone()).keep_showing_to_the_retired(folder.clone());
-    let _showing = AbortOnDropHandle::new(tokio::spawn(showing));
+    let server = Server::new(&folder.tls, folder.keyring(), &folder.ticket_key()?[..]);
     monitor::publish_status(server.shared.clone());
     let (ticket_key, shared) = (
         folder.keep_reading(NodeFolder::ticket_key)?,
@@ -60,7 +55,6 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
 pub struct Server {
     tls: Tls,
     keyring: Keyring,
-    last_block: LastBlock,
     shared: Shared,
     wanted_paths: UnboundedReceiver<u64>,
 }
@@ -149,7 +143,6 @@ impl Server {
         Self {
             tls: tls.clone(),
             keyring: keyring.clone(),
-            last_block: LastBlock::default(),
             shared: Shared(Arc::new(Mutex::new(state))),
             wanted_paths,
         }
@@ -167,7 +160,6 @@ impl Server {
         let Self {
             tls,
             keyring,
-            last_block,
             shared,
             wanted_paths,
         } = self;
@@ -193,7 +185,7 @@ impl Server {
             served = server.serve(listener, handed_over.clone()) => served,
             () = links::serve(&shared, links) => Ok(()),
             failed = links::announce(&tls, dispatchers) => failed,
-            failed = follow::run(&shared, &tls, &keyring, last_block, replicas, wanted_paths) => failed,
+            failed = follow::run(&shared, &tls, &keyring, replicas, wanted_paths) => failed,
             () = keep_time(&shared) => Ok(()),
             () = stopping => Ok(()),
         }

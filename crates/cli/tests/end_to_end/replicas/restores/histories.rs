@@ -5,24 +5,25 @@ use std::{fs, path::Path, process::Stdio, time::Duration};
 use prost::Message;
 use tally_api::pb::Loss;
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
-use tally_node::{FirstStart, LastBlock, NodeFolder, Peer, files};
-use tally_protocol::PublicKey;
+use tally_node::{NodeFolder, Peer, files};
 use tokio::{process::Command, time::sleep};
 
 use super::{ALL, Replicas, assert_waiting, backup, resume};
-use crate::harness::{PATIENCE, TALLY, copy_folder, eventually, run, text, turn};
+use crate::{
+    harness::{PATIENCE, TALLY, copy_folder, eventually, run, text, turn},
+    replicas::rollbacks::Snapshot,
+};
 
 fn start_all(cluster: &LocalCluster) {
     ALL.iter().for_each(|node| cluster.start(*node).unwrap());
 }
 
-/// With the witnesses that lie beside each data folder.
+/// With the stores that lie beside each data folder.
 fn lose_machines(cluster: &LocalCluster) {
     ALL.iter().for_each(|node| cluster.kill(*node));
     for replica in ALL {
         cluster.wipe(replica).unwrap();
         let folder = cluster.folder_path(replica);
-        _ = fs::remove_file(folder.join("high-water"));
         fs::remove_dir_all(folder.join(NodeFolder::DEFAULT_STORE)).unwrap();
         fs::create_dir(folder.join(NodeFolder::DEFAULT_STORE)).unwrap();
     }
@@ -111,7 +112,7 @@ async fn empty_disks_with_no_leave_go_on_at_a_resume() {
 }
 
 #[tokio::test]
-async fn replicas_that_lose_every_disk_and_witness_wait_for_a_resume() {
+async fn replicas_that_lose_every_disk_and_store_wait_for_a_resume() {
     let mut replicas = Replicas::start().await;
     let paid = [replicas.pay(1).await];
     save(&replicas, ALL[0]).await;
@@ -148,7 +149,7 @@ async fn a_disk_from_before_a_loss_stays_out_whatever_its_term_and_both_sides_sa
     alarm_with(&replicas, old, "this replica is on chain 0").await;
     alarm_with(&replicas, second, "replica-0 on chain 0").await;
     paid.push(replicas.pay(1).await);
-    assert_eq!(replicas.status(old).await.unwrap().state, "silent");
+    assert_eq!(replicas.status(old).await.unwrap().state, "excluded");
     resume(&replicas).await.fails_with("no replica is waiting");
 
     replicas.kill(old);
@@ -205,48 +206,40 @@ async fn a_second_resume_refuses_a_backup_that_holds_payments_lost_in_the_first(
     replicas.finish().await;
 }
 
-/// All are rolled back and held, and `put_back` then gives the first one its later blocks.
+/// All are rolled back, and `put_back` then gives the first one most of the blocks that they lack.
 async fn assert_later_blocks_win(put_back: impl AsyncFnOnce(&Replicas, &Path)) {
     let mut replicas = Replicas::start().await;
-    let [restored, second, third] = ALL;
-    let snapshot_of = |replica: Peer| replicas.dir().join(format!("snapshot-{replica}"));
-    replicas.kill_all();
-    (ALL.iter()).for_each(|it| copy_folder(&replicas.data(*it), &snapshot_of(*it)));
+    let (snapshot, later) = (Snapshot::of(&replicas), replicas.dir().join("later"));
     start_all(&replicas);
-    replicas.wait_ready(&ALL).await.unwrap();
     replicas.pass_blocks(20).await;
     let paid = [replicas.pay(1).await];
-    save(&replicas, restored).await;
-    let saved_below = replicas.tip().await.height;
+    save(&replicas, ALL[0]).await;
+    replicas.kill(ALL[0]);
+    copy_folder(&replicas.data(ALL[0]), &later);
+    replicas.pass_blocks(10).await;
+    replicas.notarize_the_tip().await;
 
     replicas.kill_all();
-    let later = replicas.dir().join("later");
-    copy_folder(&replicas.data(restored), &later);
-    (ALL.iter()).for_each(|it| copy_folder(&snapshot_of(*it), &replicas.data(*it)));
+    snapshot.roll_back("data");
     start_all(&replicas);
     replicas.forget_heights();
-    for replica in ALL {
-        alarm_with(&replicas, replica, "tally backup resume").await;
-    }
-    let passed =
-        async || (replicas.status(third).await.ok()?.height).filter(|it| *it > saved_below);
-    eventually("their empty blocks have passed the backup", passed).await;
+    assert_waiting(&replicas, &ALL).await;
     put_back(&replicas, &later).await;
+    assert_waiting(&replicas, &ALL).await;
     resume_and_serve(&mut replicas).await;
     for replica in ALL {
         replicas.assert_keeps(replica, &paid).await;
     }
-    assert!(replicas.data(second).join("replaced/archive").is_dir());
     replicas.finish().await;
 }
 
 #[tokio::test]
-async fn a_newer_backup_on_one_replica_wins_over_the_empty_blocks_of_rolled_back_disks() {
+async fn a_newer_backup_on_one_replica_wins_over_rolled_back_disks() {
     assert_later_blocks_win(async |replicas, _| restore(replicas, &ALL[..1]).await).await;
 }
 
 #[tokio::test]
-async fn a_later_snapshot_on_one_replica_wins_over_the_empty_blocks_of_rolled_back_disks() {
+async fn a_later_snapshot_on_one_replica_wins_over_rolled_back_disks() {
     let put_back = async |replicas: &Replicas, later: &Path| {
         replicas.kill(ALL[0]);
         copy_folder(later, &replicas.data(ALL[0]));
@@ -270,7 +263,7 @@ async fn a_later_snapshot_wins_although_it_reaches_no_rolled_back_replica_as_it_
         ALL[1..].iter().for_each(|it| replicas.resume(*it).unwrap());
         alarm_with(replicas, ALL[0], "tally backup resume").await;
         // Several times as long as the others would take to overwrite its log.
-        pass_held_blocks(replicas, 40).await;
+        sleep(Duration::from_secs(2)).await;
         assert_eq!(replicas.status(ALL[0]).await.unwrap().state, "silent");
     };
     assert_later_blocks_win(put_back).await;
@@ -286,7 +279,7 @@ async fn an_old_block_that_only_the_replaced_disks_have_is_kept() {
         replicas.assert_keeps(replica, &paid).await;
     }
     replicas.stop_all().await.unwrap();
-    (ALL.iter()).for_each(|it| copy_folder(&replicas.data(*it), &copy_of("old", *it)));
+    let snapshot = Snapshot::of(&replicas);
     start_all(&replicas);
     replicas.wait_ready(&ALL).await.unwrap();
     paid.push(replicas.pay(1).await);
@@ -313,15 +306,16 @@ async fn an_old_block_that_only_the_replaced_disks_have_is_kept() {
             .count()
             > 0
     );
-    (ALL.iter()).for_each(|it| copy_folder(&copy_of("old", *it), &replicas.data(*it)));
+    snapshot.roll_back_unnoticed();
     start_all(&replicas);
-    for replica in ALL {
-        alarm_with(&replicas, replica, "tally backup resume").await;
-    }
+    replicas.forget_heights();
+    replicas.pass_blocks(5).await;
+    replicas.notarize_the_tip().await;
     replicas.kill(ALL[0]);
     copy_folder(&later, &replicas.data(ALL[0]));
     replicas.start(ALL[0]).unwrap();
-    resume_and_serve(&mut replicas).await;
+    alarm_with(&replicas, ALL[0], "has other blocks than").await;
+    replicas.force_resume().await;
 
     assert!(replicas.data(ALL[1]).join("replaced/archive").is_dir());
     for replica in ALL.into_iter().rev() {
@@ -351,35 +345,19 @@ async fn a_replica_whose_program_has_left_the_disk_goes_through_a_resume() {
     let dir = text(replicas.dir());
     tokio::select! {
         ended = running.wait() => panic!("it has ended: {ended:?}"),
-        resumed = run(["backup", "resume", "--unnoticed", "--dir", dir]) => drop(resumed.success()),
+        resumed = run(["backup", "resume", "--force", "--dir", dir]) => drop(resumed.success()),
     }
     replicas.assert_keeps(ALL[0], &paid).await;
-}
-
-/// Empty ones, which nobody is served.
-async fn pass_held_blocks(replicas: &Replicas, blocks: u64) {
-    let height = async || replicas.status(ALL[2]).await.ok()?.height;
-    let goal = eventually("it answers", &height).await + blocks;
-    eventually("blocks go on", async || {
-        height().await.filter(|it| *it > goal)
-    })
-    .await;
 }
 
 #[tokio::test]
 async fn a_loss_that_no_replica_has_noticed_is_recorded_if_the_operator_says_so() {
     let mut replicas = Replicas::start().await;
     let paid = [replicas.pay(1).await];
-    resume(&replicas).await.fails_with("give --unnoticed");
-    run([
-        "backup",
-        "resume",
-        "--unnoticed",
-        "--dir",
-        text(replicas.dir()),
-    ])
-    .await
-    .success();
+    resume(&replicas).await.fails_with("give --force");
+    run(["backup", "resume", "--force", "--dir", text(replicas.dir())])
+        .await
+        .success();
     replicas.forget_heights();
     replicas.wait_ready(&ALL).await.unwrap();
     assert!(replicas.tip().await.restored_ms > 0);
@@ -466,14 +444,15 @@ async fn a_resume_names_a_killed_disk_that_has_lost_its_ledger_and_alone_holds_a
     // Far enough that the log no longer reaches back to genesis.
     replicas.pass_blocks(80).await;
     save(&replicas, first).await;
-    let (_, receipt) = replicas.pay(1).await;
-    let has_served = async || {
-        let noted = LastBlock::open(&replicas.data(damaged), replicas.keyring()).unwrap();
-        noted
-            .header()
-            .filter(|it| it.header.height >= receipt.height())
-    };
-    eventually("it has served the payment", has_served).await;
+    replicas
+        .assert_keeps(damaged, &[replicas.pay(1).await])
+        .await;
+    let served = || fs::read(replicas.data(damaged).join("log/served")).unwrap();
+    let before = served();
+    eventually("it has noted that", async || {
+        (served() != before).then_some(())
+    })
+    .await;
     replicas.kill_all();
     fs::remove_dir_all(replicas.data(damaged).join("ledger")).unwrap();
     // A kill leaves it without the last blocks, which are synced only now and then.
@@ -492,7 +471,7 @@ async fn a_survivor_that_missed_a_cut_off_resume_leads_its_repeat() {
     let paid = [replicas.pay(1).await];
     replicas.assert_keeps(survivor, &paid).await;
     replicas.kill_all();
-    // The files that the cut leaves, but that the survivor's announcement is gone.
+    // The files that the cut left under release 0.4.0, but that the survivor's announcement is gone.
     let loss = Loss {
         time_ms: tally_timing::unix_ms(),
         members: 0b111,
@@ -502,7 +481,7 @@ async fn a_survivor_that_missed_a_cut_off_resume_leads_its_repeat() {
         replicas.wipe(replica).unwrap();
         backup(&replicas, "restore", replica).await;
         let (data, label) = (replicas.data(replica), loss.time_ms.to_le_bytes());
-        fs::remove_file(data.join("restored")).unwrap();
+        fs::remove_file(data.join("recovery")).unwrap();
         fs::write(data.join("chain"), files::with_checksum(label.into())).unwrap();
         fs::write(data.join("loss"), loss.encode_to_vec()).unwrap();
     }
@@ -517,28 +496,6 @@ async fn a_survivor_that_missed_a_cut_off_resume_leads_its_repeat() {
     for replica in ALL {
         replicas.assert_keeps(replica, &paid).await;
     }
-}
-
-#[tokio::test]
-async fn a_drills_folder_orders_nothing_although_the_replicas_stall_as_it_starts() {
-    let replicas = Replicas::start().await;
-    let (operator, key) = (replicas.operator(), PublicKey([7; 32]));
-    let seen = operator.folder().path().join(FirstStart::SEEN_BLOCK);
-    let hash = replicas.tip().await.hash();
-    let drills = serde_json::json!({ "chain": 7, "height": 1, "hash": hash });
-    fs::write(&seen, drills.to_string()).unwrap();
-    ALL.iter().for_each(|it| replicas.pause(*it).unwrap());
-    let stall = async {
-        // It ends when the first check does.
-        operator.check_for_loss().await.unwrap();
-        sleep(tally_timing::HICCUP).await;
-        ALL.iter().for_each(|it| replicas.resume(*it).unwrap());
-    };
-    let (ordered, ()) = tokio::join!(operator.revoke(key), stall);
-    let refusal = format!("{:#}", ordered.unwrap_err());
-    assert!(refusal.contains("took part in a drill"), "{refusal}");
-    replicas.pass_blocks(3).await;
-    assert!(!operator.revoked().await.unwrap().1.contains(&key));
 }
 
 #[tokio::test]

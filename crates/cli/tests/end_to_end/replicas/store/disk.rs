@@ -11,7 +11,7 @@ use rustix::{
     io::Errno,
     process::{Pid, Signal, kill_process},
 };
-use tally_node::{FirstStart, NodeFolder, Peer};
+use tally_node::{NodeFolder, Peer};
 use tempfile::TempDir;
 use tokio::{
     process::{Child, Command},
@@ -120,19 +120,13 @@ async fn a_passing_error_in_looking_for_a_file_that_may_be_absent_stops_the_star
 }
 
 #[tokio::test]
-async fn an_error_in_looking_for_a_file_hides_no_pool_key_and_gives_no_leave_to_begin() {
+async fn an_error_in_looking_for_a_file_hides_no_pool_key() {
     let replicas = Replicas::start().await;
     replicas.kill_all();
-    let (operator, spoil) = (replicas.operator().folder(), |path: PathBuf| {
-        _ = fs::remove_file(&path);
-        symlink(&path, &path).unwrap();
-    });
-    let leave = FirstStart::of(operator);
-    leave.grant(ALL[0]).unwrap();
-    spoil(operator.path().join(FirstStart::SEEN_BLOCK));
-    spoil((operator.path().join("secrets")).join(NodeFolder::pool_key_name(1)));
-    let taken_for_absent = [leave.is_granted(ALL[0]), operator.pool_secrets().is_ok()];
-    assert_eq!(taken_for_absent, [false; 2]);
+    let operator = replicas.operator().folder();
+    let circle = operator.secret_path(&NodeFolder::pool_key_name(1));
+    symlink(&circle, &circle).unwrap();
+    assert!(operator.pool_secrets().is_err());
 }
 
 #[tokio::test]

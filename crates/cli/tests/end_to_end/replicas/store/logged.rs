@@ -1,10 +1,11 @@
 //! A killed replica's last blocks, which only its log holds.
 
-use std::{fs, path::Path};
+use std::{fs, ops::Range, path::Path};
 
+use tally_archive::forget_blocks;
 use tally_files::{BODIES, Bodies, Segment, sound_parts};
 use tally_ledger::Ledger;
-use tally_node::{NodeFolder, Peer};
+use tally_node::Peer;
 use tally_proof::Verifier;
 use tally_replica::LoggedBlocks;
 
@@ -15,7 +16,10 @@ use super::{
     saved::number,
     verified::{check, newest_index},
 };
-use crate::harness::{copy_folder, eventually, run, text};
+use crate::{
+    harness::{copy_folder, eventually, run, text},
+    replicas::rollbacks::Snapshot,
+};
 
 impl Replicas {
     async fn start_with_no_checkpoints() -> Self {
@@ -28,10 +32,9 @@ impl Replicas {
         eventually("it notes a block", noted).await
     }
 
-    async fn resume_unnoticed(&self) {
-        let dir = text(self.dir());
-        let resumed = run(["backup", "resume", "--unnoticed", "--dir", dir]);
-        resumed.await.success();
+    /// As release 0.4.0 did once a replica that was rolled back had made blocks.
+    fn mark_as_diverged(&self, replica: Peer) {
+        fs::write(self.data(replica).join("loss"), [8, 1]).unwrap();
     }
 
     /// Leaves the replica as if it had been killed before its archive's first sync.
@@ -140,14 +143,9 @@ async fn a_backup_whose_log_has_later_blocks_is_kept_and_restored_whatever_its_n
 #[tokio::test]
 async fn the_empty_blocks_of_a_held_replica_outrank_no_backup() {
     let mut replicas = Replicas::start_with_no_checkpoints().await;
-    let snapshot = |replica: Peer| replicas.dir().join(format!("snapshot-{replica}"));
     replicas.pass_blocks(2).await;
-    replicas.kill_all();
-    for replica in ALL {
-        copy_folder(&replicas.data(replica), &snapshot(replica));
-        replicas.start_node(replica);
-    }
-    replicas.wait_ready(&ALL).await.unwrap();
+    let snapshot = Snapshot::of(&replicas);
+    replicas.restart_all().await;
     replicas.pass_blocks(10).await;
     let paid = [replicas.pay(1).await];
     replicas.assert_all_keep(&paid).await;
@@ -156,17 +154,15 @@ async fn the_empty_blocks_of_a_held_replica_outrank_no_backup() {
     let good = number(&save().await.success());
     replicas.kill_all();
 
-    for replica in ALL {
-        copy_folder(&snapshot(replica), &replicas.data(replica));
-    }
-    ALL.iter().for_each(|it| replicas.start_node(*it));
-    replicas.alarm_with(ALL[0], "tally backup resume").await;
+    snapshot.roll_back_unnoticed();
+    replicas.restart_all().await;
     let has_passed_it = async || {
         let height = replicas.status(ALL[0]).await.ok()?.height?;
         (height > good.parse::<u64>().unwrap() + 30).then_some(())
     };
     eventually("its empty blocks pass the backup", has_passed_it).await;
     replicas.stop(ALL[0]).await.unwrap();
+    replicas.mark_as_diverged(ALL[0]);
     save().await.success();
     replicas.kill_all();
 
@@ -214,12 +210,12 @@ async fn a_resume_takes_a_backup_that_is_newer_than_snapshots_with_an_open_block
         let inside = entries.windows(32).position(|it| it == account).unwrap();
         let is_end = |at: &usize| sound_parts(id, &entries[..*at])[0].end == *at;
         fs::write(&segment, &entries[..(inside..).find(is_end).unwrap()]).unwrap();
-        fs::remove_file(data.join("last-block")).unwrap();
+        fs::remove_file(data.join("recovery")).unwrap();
         replicas.unsync_archive(replica);
     }
+    fs::remove_dir_all(replicas.dir().join("notary")).unwrap();
     ALL.iter().for_each(|node| replicas.start_node(*node));
     for replica in ALL {
-        replicas.alarm_with(replica, "tally backup resume").await;
         let height = async || replicas.status(replica).await.ok()?.height;
         let closed = async || height().await.filter(|it| *it >= paid[0].1.height());
         eventually("it closes that block itself", closed).await;
@@ -227,6 +223,9 @@ async fn a_resume_takes_a_backup_that_is_newer_than_snapshots_with_an_open_block
     replicas.kill_all();
     replicas.wipe(ALL[0]).unwrap();
     replicas.on_saved("restore", ALL[0], &[]).await.success();
+    ALL[1..]
+        .iter()
+        .for_each(|it| replicas.mark_as_diverged(*it));
     replicas.resume_restored().await;
     replicas.assert_all_keep(&paid).await;
     replicas.audit_and_finish().await;
@@ -268,12 +267,12 @@ async fn a_hole_that_a_power_cut_leaves_in_the_log_raises_no_alarm() {
 #[tokio::test]
 async fn an_unlabelled_disk_is_on_the_chain_that_only_its_log_shows() {
     let replicas = Replicas::start_with_no_checkpoints().await;
-    replicas.resume_unnoticed().await;
+    replicas.force_resume().await;
     let paid = [replicas.pay(1).await];
     replicas.assert_all_keep(&paid).await;
     replicas.kill_all();
     for replica in &ALL[1..] {
-        fs::remove_file(replicas.data(*replica).join("chain")).unwrap();
+        fs::remove_file(replicas.data(*replica).join("recovery")).unwrap();
         replicas.unsync_archive(*replica);
     }
     replicas.restart_all().await;
@@ -288,11 +287,11 @@ async fn a_backup_that_71001ba_named_after_the_chain_before_a_resume_joins() {
     replicas.on_saved("save", ALL[1], &[]).await.success();
     replicas.start_node(ALL[1]);
     replicas.wait_ready(&ALL).await.unwrap();
-    replicas.resume_unnoticed().await;
+    replicas.force_resume().await;
     let paid = [replicas.pay(1).await];
     replicas.assert_keeps(ALL[2], &paid).await;
     replicas.kill(ALL[2]);
-    fs::remove_file(replicas.data(ALL[2]).join("chain")).unwrap();
+    fs::remove_file(replicas.data(ALL[2]).join("recovery")).unwrap();
     replicas.unsync_archive(ALL[2]);
     replicas.on_saved("save", ALL[2], &[]).await.success();
     let chain = replicas.tip().await.restored_ms;
@@ -314,35 +313,20 @@ async fn a_backup_that_71001ba_named_after_the_chain_before_a_resume_joins() {
 
 #[tokio::test]
 async fn a_held_replicas_backup_does_not_join_replicas_that_have_the_lost_blocks() {
-    let mut replicas = Replicas::start_with_no_checkpoints().await;
-    let disk = |name: &str, replica: Peer| replicas.dir().join(format!("{name}-{replica}"));
-    let put_back = |name| {
-        replicas.kill_all();
-        (ALL.iter()).for_each(|it| copy_folder(&disk(name, *it), &replicas.data(*it)));
-        ALL.iter().for_each(|it| replicas.start_node(*it));
-    };
-    let set_aside = |name| {
-        replicas.kill_all();
-        (ALL.iter()).for_each(|it| copy_folder(&replicas.data(*it), &disk(name, *it)));
-    };
-    set_aside("earlier");
+    let replicas = Replicas::start_with_no_checkpoints().await;
+    let earlier = Snapshot::of(&replicas);
     replicas.restart_all().await;
     replicas.pass_blocks(10).await;
     let paid = [replicas.pay(1).await];
     replicas.assert_all_keep(&paid).await;
-    let noted = async || {
-        let line = fs::read_to_string(replicas.folder_path(ALL[0]).join("high-water")).ok()?;
-        let height: u64 = line.split(' ').nth(1)?.parse().ok()?;
-        (height >= paid[0].1.height()).then_some(())
-    };
-    eventually("a witness has the payment", noted).await;
-    set_aside("later");
-    put_back("earlier");
-    let note = replicas.data(ALL[0]).join("loss");
-    eventually("it is held", async || note.exists().then_some(())).await;
-    replicas.stop(ALL[0]).await.unwrap();
+    let later = Snapshot::of(&replicas);
+    earlier.roll_back_unnoticed();
+    replicas.restart_all().await;
+    replicas.stop_all().await.unwrap();
+    replicas.mark_as_diverged(ALL[0]);
     replicas.on_saved("save", ALL[0], &[]).await.success();
-    put_back("later");
+    later.roll_back_unnoticed();
+    replicas.restart_all().await;
     replicas.assert_all_keep(&paid).await;
 
     replicas.kill(ALL[0]);
@@ -352,19 +336,51 @@ async fn a_held_replicas_backup_does_not_join_replicas_that_have_the_lost_blocks
     // With nobody to ask, it is restored, and is still a held replica's.
     replicas.kill_all();
     replicas.on_saved("restore", ALL[0], &[]).await.success();
-    assert!(note.exists());
-    replicas.resume_restored().await;
+    let record = tally_replica::read_record(&replicas.data(ALL[0])).unwrap();
+    assert_eq!(format!("{:?}", record.unwrap().stage), "Diverged");
+    ALL.iter().for_each(|it| replicas.start_node(*it));
+    replicas.alarm_with(ALL[0], "has other blocks than").await;
+    replicas.force_resume().await;
     replicas.assert_all_keep(&paid).await;
     replicas.finish().await;
 }
 
 #[tokio::test]
 async fn a_resume_does_not_take_blocks_that_it_cannot_read_for_another_disks() {
+    let rot = |archive: &Path, heights: Range<u64>| {
+        heights.for_each(|it| flip_a_bit(&archive.join("catalog"), 8 + SLOT_BYTES * it));
+    };
+    assert_another_history_is_noticed(rot).await;
+}
+
+#[tokio::test]
+async fn a_resume_does_not_take_blocks_that_it_has_yet_to_fetch_for_another_disks() {
+    assert_another_history_is_noticed(|archive, heights| forget_blocks(archive, heights).unwrap())
+        .await;
+}
+
+#[tokio::test]
+async fn a_resume_joins_a_backup_to_a_disk_of_its_history_that_has_yet_to_fetch_its_blocks() {
     let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 10 }).await;
-    let dir = replicas.dir().to_owned();
-    let snapshot = |replica: Peer| dir.join(format!("snapshot-{replica}"));
+    let paid = [replicas.pay_and_back_up().await];
+    replicas.kill(ALL[0]);
+    let end = replicas.tip().await.height + 1;
+    replicas.wait_for_backup(ALL[1], end + 40).await;
     replicas.kill_all();
-    (ALL.iter()).for_each(|it| copy_folder(&replicas.data(*it), &snapshot(*it)));
+    for replica in [ALL[0], ALL[2]] {
+        replicas.wipe(replica).unwrap();
+    }
+    let restored = number(&replicas.backup("restore", ALL[0], &[]).await.success());
+    let archive = replicas.data(ALL[1]).join("archive");
+    forget_blocks(&archive, 1..restored.parse::<u64>().unwrap() + 1).unwrap();
+    replicas.resume_restored().await;
+    replicas.assert_all_keep(&paid).await;
+}
+
+/// `hide` is given the archive of the one disk that is left, and the heights of a backup's last blocks.
+async fn assert_another_history_is_noticed(hide: impl Fn(&Path, Range<u64>)) {
+    let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 10 }).await;
+    let snapshot = Snapshot::of(&replicas);
     replicas.restart_all().await;
     let paid = [replicas.pay(1).await];
     replicas.assert_keeps(ALL[0], &paid).await;
@@ -372,18 +388,9 @@ async fn a_resume_does_not_take_blocks_that_it_cannot_read_for_another_disks() {
     let saved = number(&replicas.on_saved("save", ALL[0], &[]).await.success());
     let saved: u64 = saved.parse().unwrap();
 
-    // A rollback that no witness shows gives the chain a second history, which grows longer.
+    // A rollback that takes the notary along gives the chain a second history, which grows longer.
     replicas.kill_all();
-    for replica in ALL {
-        copy_folder(&snapshot(replica), &replicas.data(replica));
-        let folder = replicas.folder_path(replica);
-        _ = fs::remove_file(folder.join("high-water"));
-        let stored = files_under(&folder.join(NodeFolder::DEFAULT_STORE));
-        let backups = stored
-            .iter()
-            .filter(|it| it.parent().unwrap().ends_with("backups"));
-        backups.for_each(|it| fs::remove_file(it).unwrap());
-    }
+    snapshot.roll_back_unnoticed();
     replicas.restart_all().await;
     replicas.forget_heights();
     let other = replicas.pay(1).await.1.height();
@@ -395,8 +402,10 @@ async fn a_resume_does_not_take_blocks_that_it_cannot_read_for_another_disks() {
         .wait_for_backup(ALL[1], other.max(saved + 80))
         .await;
     replicas.kill_all();
-    let catalog = replicas.data(ALL[1]).join("archive/catalog");
-    (paid[0].1.height()..saved + 40).for_each(|it| flip_a_bit(&catalog, 8 + SLOT_BYTES * it));
+    hide(
+        &replicas.data(ALL[1]).join("archive"),
+        paid[0].1.height()..saved + 40,
+    );
     for replica in [ALL[0], ALL[2]] {
         replicas.wipe(replica).unwrap();
     }

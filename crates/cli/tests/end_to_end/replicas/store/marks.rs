@@ -86,7 +86,7 @@ async fn the_chart_keeps_the_notes_that_a_replica_writes_beside_its_data() {
         .unwrap()
         .0;
     let replicas = Replicas::start().await;
-    for name in ["high-water", "chain-clock"] {
+    for name in ["object-store", "chain-clock"] {
         let path = replicas.folder_path(ALL[0]).join(name);
         eventually("the replica writes it", async || {
             path.exists().then_some(())

@@ -135,16 +135,6 @@ impl Replicas {
         run([&["backup", action, "--dir", text(&folder)], more].concat()).await
     }
 
-    /// They wait for the store first, since only it might know of a rollback.
-    async fn start_all_without_store(&self) {
-        ALL.iter().for_each(|node| self.start_node(*node));
-        for replica in ALL {
-            self.alarm_with(replica, "start-without-store").await;
-            fs::write(self.folder_path(replica).join("start-without-store"), "").unwrap();
-        }
-        self.wait_ready(&ALL).await.unwrap();
-    }
-
     async fn restart_all(&self) {
         self.kill_all();
         ALL.iter().for_each(|node| self.start_node(*node));
@@ -362,7 +352,7 @@ async fn a_store_that_is_gone_or_damaged_raises_an_alarm_and_costs_no_payment_or
         fs::rename(store, store.with_extension("away")).unwrap();
         fs::create_dir(store).unwrap();
     }
-    replicas.start_all_without_store().await;
+    replicas.restart_all().await;
     let held = replicas.segments();
     paid.extend(replicas.pay_often().await);
     for replica in ALL {

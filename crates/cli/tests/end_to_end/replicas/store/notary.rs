@@ -1,8 +1,82 @@
 //! The notary, which shows a rollback of every replica.
 
-use super::{ALL, Replicas};
+use std::{fs, time::Duration};
+
+use tally_cluster::Operator;
+use tally_node::{FirstStart, NodeFolder};
+use tokio::time::sleep;
+
+use super::{ALL, Paid, Replicas, files_under, settings};
+use crate::{
+    harness::{Ran, run, text},
+    replicas::rollbacks::Snapshot,
+};
 
 impl Replicas {
+    async fn try_resume(&self) -> Ran {
+        run(["backup", "resume", "--dir", text(self.dir())]).await
+    }
+
+    /// Rolls `part` of every folder back past a payment, and leaves the replicas stopped. Returns the
+    /// payment, and the disks that had it.
+    async fn lose_a_payment(&self, part: &str) -> (Paid, Snapshot) {
+        let earlier = Snapshot::of(self);
+        self.restart_all().await;
+        let lost = self.pay(1).await;
+        self.notarize_the_tip().await;
+        let later = Snapshot::of(self);
+        earlier.roll_back(part);
+        (lost, later)
+    }
+
+    /// Starts them, and sees that none answers a read until well after each has raised that alarm.
+    async fn assert_start_and_serve_nobody(&mut self, alarm: &str) {
+        self.forget_heights();
+        ALL.iter().for_each(|it| self.start_node(*it));
+        let alarms = async {
+            for replica in ALL {
+                self.alarm_with(replica, alarm).await;
+            }
+            sleep(Duration::from_secs(2)).await;
+        };
+        let served = async {
+            while self.reader.tip().await.is_err() {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! { () = alarms => {}, () = served => panic!("a tip is served") }
+    }
+
+    pub async fn assert_rides_out_the_notarys_outages(&mut self, cut: impl Fn(), mend: impl Fn()) {
+        let mut kept = vec![self.pay_and_back_up().await];
+        self.lose_a_payment("").await;
+        cut();
+        (self.assert_start_and_serve_nobody("only the notary can show")).await;
+        mend();
+        for replica in ALL {
+            self.alarm_with(replica, "blocks may be lost").await;
+        }
+        self.try_resume().await.success();
+        self.notarize_the_tip().await;
+
+        cut();
+        for replica in ALL {
+            self.restart(replica).await.unwrap();
+            kept.push(self.pay(1).await);
+        }
+        self.alarm_with(ALL[0], "the notary fails").await;
+        self.kill_all();
+        (self.assert_start_and_serve_nobody("tally backup resume --force")).await;
+        self.try_resume().await.fails_with("give --force");
+        self.force_resume().await;
+        kept.push(self.pay(1).await);
+
+        mend();
+        self.notarize_the_tip().await;
+        self.restart_all().await;
+        self.assert_all_keep(&kept).await;
+    }
+
     pub async fn assert_the_first_order_keeps_a_name(&self) {
         let (operator, name) = (self.operator(), |it: u8| format!("0-test-{it:03}"));
         for number in 0..40 {
@@ -23,4 +97,154 @@ async fn the_operator_reaches_the_notary_through_any_replica() {
     replicas.pause(ALL[0]).unwrap();
     replicas.assert_the_first_order_keeps_a_name().await;
     assert!(replicas.dir().join("notary").is_dir());
+}
+
+#[tokio::test]
+async fn no_rollback_of_every_data_volume_or_whole_folder_is_served() {
+    for part in ["data", ""] {
+        let mut replicas = Replicas::start_with(settings(Some("none"))).await;
+        let kept = [replicas.pay(1).await];
+        replicas.lose_a_payment(part).await;
+        (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
+        replicas.kill_all();
+        replicas.resume_restored().await;
+        assert!(replicas.tip().await.restored_ms > 0);
+        replicas.assert_all_keep(&kept).await;
+        replicas.audit_and_finish().await;
+    }
+}
+
+#[tokio::test]
+async fn rolled_back_replicas_make_no_block_so_the_later_disks_can_come_back_with_no_loss() {
+    let mut replicas = Replicas::start().await;
+    let (paid, later) = replicas.lose_a_payment("").await;
+    (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
+    ALL[..2].iter().for_each(|it| replicas.kill(*it));
+    for &replica in &ALL[..2] {
+        later.put_back(&replica.to_string());
+        replicas.start_node(replica);
+    }
+    replicas.assert_all_keep(&[paid]).await;
+    assert_eq!(replicas.tip().await.restored_ms, 0);
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn no_rollback_to_before_a_resume_is_served() {
+    let mut replicas = Replicas::start().await;
+    let snapshot = Snapshot::of(&replicas);
+    replicas.restart_all().await;
+    replicas.force_resume().await;
+    let first = replicas.tip().await.restored_ms;
+    replicas.kill_all();
+    snapshot.roll_back("");
+    (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
+    replicas.try_resume().await.success();
+    assert!(replicas.tip().await.restored_ms > first);
+}
+
+#[tokio::test]
+async fn a_notary_that_is_not_mounted_stops_no_payment_but_holds_up_a_full_restart() {
+    let volume = tempfile::tempdir().unwrap();
+    let [store, real, bare, next] =
+        ["store", "real", "bare", "next"].map(|it| volume.path().join(it));
+    let mount = |folder| {
+        fs::create_dir_all(folder).unwrap();
+        std::os::unix::fs::symlink(folder, &next).unwrap();
+        fs::rename(&next, &store).unwrap();
+    };
+    mount(&real);
+    let mut replicas = Replicas::start_with(settings(Some(text(&store)))).await;
+    (replicas.assert_rides_out_the_notarys_outages(|| mount(&bare), || mount(&real))).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_has_lost_its_store_and_its_way_to_the_notary_holds_up_no_restart() {
+    let replicas = Replicas::start_with(settings(None)).await;
+    let paid = [replicas.pay_and_back_up().await];
+    replicas.notarize_the_tip().await;
+    replicas.kill_all();
+    let mut folder = replicas.folder(ALL[2]).unwrap();
+    fs::remove_dir_all(folder.path().join(NodeFolder::DEFAULT_STORE)).unwrap();
+    let store = folder.config.settings["store"].as_table_mut().unwrap();
+    store.insert("notary".into(), "node.toml/no-folder".into());
+    folder.save_config().unwrap();
+    replicas.restart_all().await;
+    replicas.assert_keeps(ALL[0], &paid).await;
+}
+
+#[tokio::test]
+async fn a_notary_that_is_lost_is_made_again_only_by_replicas_that_run() {
+    let mut replicas = Replicas::start().await;
+    let [notary, gone] = ["notary", "gone"].map(|it| replicas.dir().join(it));
+    replicas.notarize_the_tip().await;
+    fs::rename(&notary, gone).unwrap();
+    replicas.notarize_the_tip().await;
+    replicas.restart_all().await;
+    replicas.kill_all();
+    assert!(files_under(&notary).len() < 40);
+    fs::remove_dir_all(&notary).unwrap();
+    (replicas.assert_start_and_serve_nobody("it is empty")).await;
+    replicas.force_resume().await;
+    replicas.notarize_the_tip().await;
+}
+
+#[tokio::test]
+async fn folders_from_before_the_first_start_begin_no_second_chain() {
+    let mut replicas = Replicas::start_with(settings(Some("none"))).await;
+    replicas.notarize_the_tip().await;
+    replicas.kill_all();
+    let operator = Operator::open(replicas.dir()).unwrap();
+    for replica in ALL {
+        replicas.wipe(replica).unwrap();
+        FirstStart::of(operator.folder()).grant(replica).unwrap();
+    }
+    (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
+    assert!(!operator.begin_if_new().await.unwrap());
+}
+
+#[tokio::test]
+async fn replicas_stop_serving_once_a_copy_of_them_has_claimed_the_next_chain() {
+    let replicas = Replicas::start().await;
+    let before = Snapshot::of(&replicas);
+    replicas.restart_all().await;
+    replicas.force_resume().await;
+    let after = Snapshot::of(&replicas);
+    before.roll_back_unnoticed();
+    replicas.restart_all().await;
+    replicas.notarize_the_tip().await;
+    after.put_back(&format!(
+        "notary/{}/notary/chains/0000000001",
+        replicas.genesis().network()
+    ));
+    for replica in ALL {
+        replicas.alarm_with(replica, "tally backup resume").await;
+        assert!(replicas.only(replica).tip().await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn disks_of_a_history_that_was_given_up_unnoticed_serve_nobody_whatever_their_terms() {
+    let mut replicas = Replicas::start().await;
+    let earlier = Snapshot::of(&replicas);
+    for _ in 0..4 {
+        replicas.restart_all().await;
+        replicas.pay(1).await;
+    }
+    replicas.pass_blocks(100).await;
+    let given_up = Snapshot::of(&replicas);
+    earlier.roll_back_unnoticed();
+    replicas.forget_heights();
+    replicas.restart_all().await;
+    replicas.pay(1).await;
+    replicas.notarize_the_tip().await;
+    // Without their records they know no term's id, and only the block itself can show it.
+    for keeps_records in [true, false] {
+        replicas.kill_all();
+        given_up.roll_back("");
+        for replica in ALL.iter().filter(|_| !keeps_records) {
+            fs::remove_file(replicas.data(*replica).join("recovery")).unwrap();
+        }
+        (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
+    }
 }

@@ -104,7 +104,9 @@ pub async fn replicas_with_store_at(address: SocketAddr) -> Replicas {
     let how = ["--endpoint", &endpoint, "--keys", text(&keys)];
     let set = run([&set[..], &how, &["--dir", text(replicas.dir())]].concat()).await;
     set.success();
-    replicas.restart_all().await;
+    for replica in ALL {
+        replicas.restart(replica).await.unwrap();
+    }
     replicas
 }
 
@@ -174,6 +176,18 @@ async fn a_real_s3_server_holds_old_blocks_and_backups_and_may_hang() {
     replicas.restore_all(&[]).await;
     replicas.assert_all_keep(&paid).await;
     replicas.audit_and_finish().await;
+}
+
+#[tokio::test]
+#[ignore = "needs `minio`, which .ci/run installs"]
+async fn a_real_s3_server_is_a_notary_that_shows_a_rollback_and_may_hang() {
+    let (server, address, _dir) = start_minio().await;
+    let pid = Pid::from_raw(server.id().unwrap() as i32).unwrap();
+    let mut replicas = replicas_with_store_at(address).await;
+    let signal = |it| move || kill_process(pid, it).unwrap();
+    (replicas.assert_rides_out_the_notarys_outages(signal(Signal::STOP), signal(Signal::CONT)))
+        .await;
+    replicas.assert_the_first_order_keeps_a_name().await;
 }
 
 /// The step for a store's stolen keys in docs/security.md.

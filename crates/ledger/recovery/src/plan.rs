@@ -6,22 +6,24 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use tally_api::pb::{BlockId, Disk, HeldBlocks, ListedBlock};
+use tally_api::pb::{BlockId, HeldBlocks, ListedBlock};
 use tally_protocol::LIFETIME_BLOCKS;
+
+use crate::Terms;
 
 /// A disk that has history, with its blocks at every height that another's newest or last paid is,
 /// and its transactions at the [`disputed_heights`].
 #[derive(Clone, Debug)]
 pub struct Holdings {
     pub replica: u32,
-    pub disk: Disk,
+    pub chain: u64,
     pub blocks: HeldBlocks,
 }
 
 /// No disk can stand for all. It lists what each holds.
 #[derive(Debug, derive_more::Display)]
 #[display(
-    "no sound disk of the newest chain holds every payment that the others do, so nothing was \
+    "no sound disk of the newest chain holds every payment that the others may, so nothing was \
      done. Restore the right backup on the replicas whose blocks are to be given up, or empty \
      their data folders, and run this again.{_0}"
 )]
@@ -29,32 +31,34 @@ pub struct Misfit(String);
 
 impl std::error::Error for Misfit {}
 
-/// A bit for each replica that must set its data aside.
-pub fn disks_to_replace(disks: &[Holdings]) -> Result<u32, Misfit> {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    /// A bit for each replica that must set its data aside.
+    pub replaced: u32,
+    /// The last block that is kept.
+    pub height: u64,
+}
+
+pub fn plan(disks: &[Holdings]) -> Result<Plan, Misfit> {
     // A resume that was cut off has left some disks on a chain that has served nobody.
-    let served = |it: &Holdings| it.blocks.chain_before.or(it.disk.chain);
-    let newest_chain = disks.iter().filter_map(served).max();
+    let served = |it: &Holdings| it.blocks.chain_before.unwrap_or(it.chain);
+    let newest_chain = disks.iter().map(served).max().unwrap_or(0);
     let may_lead = |it: &&Holdings| {
         let is_extended = |other: &Holdings| other.height() > it.height() && other.goes_on_from(it);
-        it.disk.chain >= newest_chain && !it.disk.is_damaged && !disks.iter().any(is_extended)
+        it.chain >= newest_chain && !it.blocks.is_damaged && !disks.iter().any(is_extended)
     };
     let mut sources: Vec<_> = disks.iter().filter(may_lead).collect();
-    // A doubted one's last blocks may never have been served.
-    sources.sort_by_key(|it| {
-        (
-            Reverse(it.disk.chain),
-            it.disk.is_doubted,
-            Reverse((it.height(), it.blocks.last_term)),
-        )
-    });
-    let replaced_by = |source: &Holdings| {
+    sources.sort_by_key(|it| Reverse((it.chain, it.height(), it.blocks.last_term)));
+    let going_on_from = |source: &Holdings| {
         let mut others = disks.iter().filter(|it| !source.goes_on_from(it));
-        others.try_fold(0, |replaced, it| {
+        let replaced = others.try_fold(0, |replaced, it| {
             (source.holds_payments_of(it)).then_some(replaced | 1 << it.replica)
-        })
+        })?;
+        let height = source.height();
+        Some(Plan { replaced, height })
     };
-    let replaced = sources.into_iter().find_map(replaced_by);
-    (replaced.or(disks.is_empty().then_some(0)))
+    let found = sources.into_iter().find_map(going_on_from);
+    (found.or(disks.is_empty().then(Plan::default)))
         .ok_or_else(|| Misfit(disks.iter().map(Holdings::describe).collect()))
 }
 
@@ -81,11 +85,20 @@ impl Holdings {
         Some(own == block)
     }
 
-    /// Whether this disk's chain is known to have another block at that height.
-    fn contradicts(&self, block: &Option<BlockId>) -> bool {
-        let mut known = self.blocks.found.iter().chain(&self.blocks.unread);
-        (block.as_ref())
-            .is_some_and(|block| known.any(|it| it.height == block.height && it != block))
+    /// Whether this disk's history is known to pass through the other's newest block. Two that
+    /// cannot be compared do not agree.
+    fn passes_through(&self, other: &Self) -> bool {
+        let (blocks, height) = (&self.blocks, other.height());
+        let mut known = blocks
+            .newest
+            .iter()
+            .chain(&blocks.found)
+            .chain(&blocks.unread);
+        let terms = |it: &Self| Terms::from(&it.blocks.terms[..]);
+        match known.find(|it| it.height == height) {
+            Some(own) => other.blocks.newest.as_ref() == Some(own),
+            None => height == 0 || terms(self).agrees_at(&terms(other), height),
+        }
     }
 
     /// A snapshot of a busy replica ends in an open block. After a rollback it closes that itself, so
@@ -100,32 +113,28 @@ impl Holdings {
             lacking.is_empty() && (self.blocks.listed.iter()).any(|it| it.parent == theirs.parent)
         };
         let listed = other.blocks.listed.iter().find(|it| it.id == *last_paid);
-        self.holds(last_paid) == Some(true) || listed.is_some_and(has_sibling)
+        // Nothing shows what is in the blocks that a damaged disk has served and cannot make again.
+        let hides_blocks =
+            other.chain == self.chain && other.blocks.served_index > self.blocks.last_index;
+        !hides_blocks && (self.holds(last_paid) == Some(true) || listed.is_some_and(has_sibling))
     }
 
     /// Whether the two logs are of one history, in which this disk has come at least as far, so that
     /// no election would drop its blocks for the other's log.
     fn goes_on_from(&self, other: &Self) -> bool {
-        let kind = |Disk {
-                        chain,
-                        is_doubted,
-                        is_damaged,
-                        ..
-                    }| (chain, is_doubted, is_damaged);
-        kind(self.disk) == kind(other.disk)
+        (self.chain, self.blocks.is_damaged) == (other.chain, other.blocks.is_damaged)
             && self.height() >= other.height()
             && self.blocks.last_term >= other.blocks.last_term
-            && !self.contradicts(&other.blocks.newest)
-            && !self.contradicts(&other.blocks.last_paid)
+            && self.passes_through(other)
     }
 
     fn describe(&self) -> String {
         let Self {
             replica,
-            disk,
+            chain,
             blocks,
         } = self;
-        let (chain, height) = (disk.chain.unwrap_or_default(), self.height());
+        let height = self.height();
         let paid = blocks.last_paid.clone().unwrap_or_default();
         let hash: String = paid
             .hash
@@ -133,7 +142,7 @@ impl Holdings {
             .take(4)
             .map(|it| format!("{it:02x}"))
             .collect();
-        let damage = if disk.is_damaged {
+        let damage = if blocks.is_damaged {
             ", and its ledger is damaged"
         } else {
             ""
@@ -157,6 +166,11 @@ fn height_of(block: &Option<BlockId>) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Term;
+
+    fn replaced(disks: &[Holdings]) -> Option<u32> {
+        plan(disks).ok().map(|it| it.replaced)
+    }
 
     /// Its last block, 5, has this parent and these transactions.
     fn disk(replica: u32, parent: u8, transactions: &[u8]) -> Holdings {
@@ -177,25 +191,37 @@ mod tests {
         };
         Holdings {
             replica,
-            disk: Disk::default(),
+            chain: 0,
             blocks,
         }
     }
 
     #[test]
-    #[should_panic(expected = "another history is kept")]
-    fn a_disk_of_another_history_is_refused_beside_one_that_has_yet_to_fetch_those_blocks() {
-        let mut longer = disk(1, 0, &[2]);
-        longer.blocks.found[0].height = 500;
-        longer.blocks.newest = Some(longer.blocks.found[0].clone());
-        longer.blocks.last_paid = longer.blocks.newest.clone();
-        let replaced = disks_to_replace(&[disk(0, 0, &[1]), longer]);
-        assert!(replaced.is_err(), "another history is kept");
+    fn a_disk_that_has_yet_to_fetch_its_old_blocks_goes_on_only_from_one_with_the_same_term() {
+        let term = |id, last_height| {
+            let term = Term::starting_with(1, 1, [id; 32]);
+            Vec::from(&Terms(vec![Term {
+                last_height,
+                ..term
+            }]))
+        };
+        let beside_one_with = |terms| {
+            let (mut shorter, mut longer) = (disk(0, 0, &[1]), disk(1, 0, &[2]));
+            longer.blocks.found[0].height = 500;
+            longer.blocks.newest = Some(longer.blocks.found[0].clone());
+            longer.blocks.last_paid = longer.blocks.newest.clone();
+            (shorter.blocks.terms, longer.blocks.terms) = (term(7, 5), terms);
+            replaced(&[shorter, longer])
+        };
+        assert_eq!(beside_one_with(term(7, 5)), Some(0));
+        for other in [Vec::new(), term(8, 500), term(7, 4)] {
+            assert_eq!(beside_one_with(other), None);
+        }
     }
 
     #[test]
     fn a_block_is_given_up_only_for_a_sibling_that_has_all_its_transactions() {
-        let beside = |other| disks_to_replace(&[other, disk(1, 0, &[1, 2, 3])]).ok();
+        let beside = |other| replaced(&[other, disk(1, 0, &[1, 2, 3])]);
         assert_eq!(beside(disk(0, 0, &[1, 3])), Some(0b01));
         assert_eq!(beside(disk(0, 0, &[1, 2, 3, 4])), Some(0b10));
         assert_eq!(beside(disk(0, 0, &[1, 4])), None);
@@ -207,9 +233,6 @@ mod tests {
         let mut longer = disk(1, 0, &[1]);
         longer.blocks.last_paid.as_mut().unwrap().height += 1;
         longer.blocks.listed.extend(disk(2, 7, &[2]).blocks.listed);
-        assert_eq!(
-            disks_to_replace(&[disk(0, 0, &[1, 2]), longer]).ok(),
-            Some(0b01)
-        );
+        assert_eq!(replaced(&[disk(0, 0, &[1, 2]), longer]), Some(0b01));
     }
 }

@@ -1,0 +1,96 @@
+//! All that a data folder remembers of its place in the network.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Terms, checked};
+
+/// The default is that of an empty folder.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// The chain that its log is of. Its blocks show that only once the loss is recorded.
+    pub chain: u64,
+    pub origin: Origin,
+    pub stage: Stage,
+    /// Where the replica has seen the network's notary. If that place is empty, the notary is lost.
+    pub notary: Option<String>,
+    pub terms: Terms,
+}
+
+/// Whether the disk holds all that its replica has ever promised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Origin {
+    /// It is empty, restored or damaged, and its log stays closed until the others admit it.
+    #[default]
+    Lost,
+    /// It was admitted. It still counts as lost, or disks could be replaced one after another.
+    CatchingUp,
+    Kept,
+}
+
+/// How far the disk is through a resume, in the order of the steps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Stage {
+    #[default]
+    Member,
+    /// Its log has other blocks in the place of some that were served.
+    Diverged,
+    /// Its log is closed, so that the disks stand still while they are compared. `at` names the stop.
+    Stopped { at: u64 },
+    /// It waits until every member has heard the decision.
+    Decided(Decision),
+    /// Its data is to be set aside before any of it is opened again.
+    Replacing(Decision),
+    /// It is on the new chain, and serves nobody until that has recorded the loss.
+    Recording(Decision),
+}
+
+/// How a resume goes on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Decision {
+    /// The next chain, which is named by the time of the loss.
+    pub chain: u64,
+    /// A bit for each of its voters.
+    pub members: u32,
+    /// A bit for each of them that sets its data aside, and is rebuilt from the others.
+    pub replaced: u32,
+    /// The last block that is kept.
+    pub height: u64,
+    /// The keys that it must revoke before anybody is served.
+    pub revoked: Vec<[u8; 32]>,
+    /// The operator's newest `SignedCharter`, or empty.
+    pub charter: Vec<u8>,
+}
+
+impl Record {
+    pub fn encode(&self) -> Vec<u8> {
+        checked::encode(self)
+    }
+
+    /// `None` if the bytes are damaged.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        checked::decode(bytes)
+    }
+
+    /// For a folder that was filled from a backup which had this record, and ends at `height`.
+    /// A resume that was under way was for the disks of its time.
+    pub fn restored(mut self, height: u64) -> Self {
+        self.origin = Origin::Lost;
+        self.terms.cut(height);
+        if self.stage != Stage::Diverged {
+            self.stage = Stage::Member;
+        }
+        self
+    }
+
+    /// What it becomes once the data has been set aside, if that is due.
+    pub fn after_replacing(&self) -> Option<Self> {
+        let Stage::Replacing(decision) = &self.stage else {
+            return None;
+        };
+        Some(Self {
+            stage: Stage::Decided(decision.clone()),
+            notary: self.notary.clone(),
+            ..Self::default()
+        })
+    }
+}

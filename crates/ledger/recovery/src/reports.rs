@@ -1,0 +1,174 @@
+//! What the replicas say of their disks, and what follows from all of that together. Replicas and
+//! `tally backup resume` go by the same rules.
+
+use std::collections::BTreeMap;
+
+use tally_protocol::MAX_REPLICAS;
+
+use crate::{Head, Terms};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    pub chain: u64,
+    /// Its [`Origin`](crate::Origin) is `Kept`.
+    pub is_kept: bool,
+    pub contents: Contents,
+    pub phase: Phase,
+    /// A bit for each replica that votes, or may be about to, by its log. 0 while that is closed.
+    pub voters: u32,
+    pub terms: Terms,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Contents {
+    #[default]
+    Nothing,
+    /// Or entries of the log.
+    Blocks,
+    /// It has lost its ledger, and its log cannot make that again.
+    Damaged,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Phase {
+    /// Its log is closed until it hears from the notary or its peers.
+    #[default]
+    Waiting,
+    /// Its log is open.
+    Rejoining,
+    /// The same, and that ends before the notary's tip.
+    Behind,
+    /// It has caught up since its start, and is known not to be rolled back.
+    Running,
+    /// Its disk is of a history that the network has left.
+    Excluded,
+    /// These three are the [`Stage`](crate::Stage)s of a resume.
+    Stopped {
+        at: u64,
+    },
+    Decided {
+        chain: u64,
+    },
+    Recording,
+}
+
+impl Report {
+    /// The time of the resume that it takes part in.
+    pub fn resume_ms(&self) -> Option<u64> {
+        match self.phase {
+            Phase::Stopped { at: time } | Phase::Decided { chain: time } => Some(time),
+            Phase::Recording => Some(self.chain),
+            _ => None,
+        }
+    }
+
+    /// Whether it has kept its disk, and takes part in consensus with it.
+    fn is_sound(&self) -> bool {
+        self.is_kept
+            && matches!(
+                self.phase,
+                Phase::Rejoining | Phase::Behind | Phase::Running
+            )
+    }
+}
+
+/// The replicas that a field of bits names.
+pub fn named_by(bits: u32) -> impl Iterator<Item = u32> {
+    (0..MAX_REPLICAS as u32).filter(move |index| bits >> index & 1 == 1)
+}
+
+/// Each member's report by its index, or `None` if it does not answer.
+#[derive(Clone, Debug, Default)]
+pub struct Reports(pub BTreeMap<u32, Option<Report>>);
+
+impl Reports {
+    pub fn answers(&self) -> impl Iterator<Item = (u32, &Report)> + Clone {
+        (self.0.iter()).filter_map(|(index, report)| Some((*index, report.as_ref()?)))
+    }
+
+    pub fn silent(&self) -> impl Iterator<Item = u32> {
+        (self.0.iter().filter(|(_, report)| report.is_none())).map(|(index, _)| *index)
+    }
+
+    /// Whether every member answers, and that holds of it.
+    pub fn all(&self, holds: impl Fn(&Report) -> bool) -> bool {
+        self.count(holds) == self.0.len()
+    }
+
+    pub fn any(&self, holds: impl Fn(&Report) -> bool) -> bool {
+        self.count(holds) > 0
+    }
+
+    pub fn have_run(&self) -> bool {
+        self.any(|it| it.contents != Contents::Nothing || it.chain > 0 || it.resume_ms().is_some())
+    }
+
+    /// The chain that a lost disk may join: a majority of the voters have kept their disks on it.
+    pub fn chain_to_join(&self) -> Option<u64> {
+        let (voters, chain) = (self.voters(), self.newest_chain());
+        let is_kept = voters.is_majority(voters.count(|it| it.is_sound() && it.chain == chain));
+        (is_kept && !self.were_rolled_back()).then_some(chain)
+    }
+
+    /// Whether every majority has a replica that is running `chain`. Between them those hold each
+    /// block that was ever committed, so the notary has nothing to add.
+    pub fn vouch_for(&self, chain: u64) -> bool {
+        (self.voters()).is_in_every_majority(|it| it.phase == Phase::Running && it.chain == chain)
+    }
+
+    /// A majority had stored the notary's tip, so one that has lost it since is among these.
+    pub fn were_rolled_back(&self) -> bool {
+        (self.voters()).is_in_every_majority(|it| it.is_kept && it.phase == Phase::Behind)
+    }
+
+    /// Whether the replicas cannot go on by themselves, whatever the silent ones' disks are like.
+    pub fn need_resume(&self) -> bool {
+        let chain = self.newest_chain();
+        let is_lost = |it: &Report| !it.is_kept || it.chain != chain || it.phase == Phase::Excluded;
+        self.any(|it| it.resume_ms() >= Some(chain))
+            || self.voters().is_in_every_majority(is_lost)
+            || self.were_rolled_back()
+            // Logs from before a removal wait for voters that are gone.
+            || self.all(|it| is_lost(it) || it.phase == Phase::Behind)
+    }
+
+    /// Whether some have gone on to a new chain, and others are about to.
+    pub fn are_changing_chain(&self) -> bool {
+        self.any(|begun| self.any(|it| it.phase == Phase::Decided { chain: begun.chain }))
+    }
+
+    /// The earliest time for a loss that is later than any that a disk or the notary knows of.
+    pub fn next_loss_ms(&self, head: Option<Head>) -> u64 {
+        let known = (self.answers()).map(|(_, it)| it.chain.max(it.resume_ms().unwrap_or(0)));
+        known.fold(head.map_or(0, |it| it.chain), u64::max) + 1
+    }
+
+    /// Without the replicas that were added and do not vote yet: their empty disks have lost
+    /// nothing. A change of voters is stored by a majority of the old ones first, so if those kept
+    /// their disks, one of them names the new ones. A lost disk may name those of genesis.
+    pub fn voters(&self) -> Self {
+        let sound = self.answers().filter(|(_, it)| it.is_sound());
+        let report = |voter| (voter, self.0.get(&voter).cloned().flatten());
+        match sound.fold(0, |all, (_, it)| all | it.voters) {
+            0 => self.clone(),
+            named => Self(named_by(named).map(report).collect()),
+        }
+    }
+
+    fn newest_chain(&self) -> u64 {
+        let kept = self.answers().filter(|(_, it)| it.is_kept);
+        kept.map(|(_, it)| it.chain).max().unwrap_or(0)
+    }
+
+    fn count(&self, holds: impl Fn(&Report) -> bool) -> usize {
+        self.answers().filter(|(_, it)| holds(it)).count()
+    }
+
+    fn is_majority(&self, count: usize) -> bool {
+        2 * count > self.0.len()
+    }
+
+    fn is_in_every_majority(&self, holds: impl Fn(&Report) -> bool) -> bool {
+        !self.is_majority(self.0.len() - self.count(holds))
+    }
+}

@@ -1,0 +1,69 @@
+# One notary, and one machine for recovery
+
+## The problem
+
+Under 675d7b9a, a rollback of every node's folder let the same 700 be spent twice. Both receipts verified, and the audit was clean.
+That release had six witnesses of a rollback: a file beside each data folder, the backups, the gateways and dispatchers, newer replicas, the charter, and the operator's folder.
+Each had been added to close the gap that the last one left ([ledger-1](bugs/ledger-1-rollback-goes-unrecorded.md), [chain-6](bugs/chain-6-status-from-a-drills-folder-stops-production.md), [served-3](bugs/served-3-no-witness-after-every-replica-was-rekeyed.md)). They shared three faults:
+
+- All but the backups were on machines that go back together, and a backup is up to a minute old.
+- Four were heard only after the replicas had begun to serve.
+- Those four needed Tally's own certificates, which a rollback can undo.
+
+The replicas also made blocks before they judged. So a rollback always left a second history, and much of the code was there to keep that from overwriting the first.
+
+## The decisions
+
+**One log in the object store.** It is called the notary, since a witness is already a transaction's private input. Only replicas know where it is. The operator reaches it through any of them, so no other folder holds the store's keys.
+
+**Tips are new objects, and old ones are deleted.** These options were weighed, and only the last was built:
+
+| Option | Why not |
+|---|---|
+| One numbered sequence for everything | A start would search 31 million tips a year for the last resume, and no tip could be deleted without making its number free again |
+| One object for each replica, overwritten | A write that timed out can land after a later one. On a bucket with versions, one key gets 86,400 a day |
+| `chains/`, `tips/` and `register/`, each created if absent | Chosen. A start makes four calls. In a simulated day of tips the notary never held 20 objects |
+
+**The tip is a floor for the rejoin gate.** The gate already waits until a replica's log reaches the newest of its peers'. The notary is now one more answer to that poll.
+Replicas that were rolled back therefore elect nobody and write nothing, and if the later disks turn up, they go on with no loss. That removed the doubted disks, the passing on of verdicts, and the gate's question to each peer.
+A tip is written only for a block that was committed in its own term, since only then does every later log hold it.
+
+**The hash is compared too.** A position is not enough. After a rollback that went unnoticed, the history that was given up can have the higher term. So a replica serves only once its own block has the tip's hash.
+
+**Running peers can stand in for the notary**, if every majority has one. 675d7b9a took one peer's word. That peer may have been cut off while the two others went on and were then rolled back, which the simulation finds at its sixth seed.
+There is no time-out anywhere: the machine has no clock.
+
+**A replica that cannot reach the notary asks its peers to read it.** With one notary for all, [storm-4](bugs/storm-4-one-store-mark-stops-a-restart.md)'s argument no longer holds.
+
+**The way out is a resume.** `start-without-store` let replicas serve with no record that they might have been rolled back. `tally backup resume --force` starts a chain, so wallets check their payments. It costs a recorded loss that may not have happened.
+
+**A term's id is the hash of its first block.** A random id would have needed a new kind of log entry, which replicas of 675d7b9a cannot read during an upgrade. The hash covers the parent and the leader's clocks, so it differs wherever histories do.
+It closes [backup-20](bugs/backup-20-resume-takes-a-damaged-block-for-agreement.md) without demanding equal blocks. Automatic backups now hold the record, for its ids.
+
+**A resume first checks that the notary has fallen quiet.** The old manual let a drill use production's store. Such a drill would now claim the next chain, and stop production. So a resume waits 2 s after it has stopped its replicas, and refuses if a tip has come meanwhile.
+
+## The simulation
+
+The old model restated the replica's steps around a few shared rules. The new one runs the product's machine, notary and plan. Consensus and the operator's command are still models.
+A rule is taken out by falsifying one input or ignoring one output, and the search must then fail in the way that the rule is there to prevent.
+
+It found four waits with no alarm, or no advice, in our first version. None gave a wrong answer.
+
+| Wait | Fix |
+|---|---|
+| Logs from before a removal, beside one lost disk. The removed voters counted as silent, and so as hopeful | A resume is due when every member is lost or behind |
+| Peers vouched for a replica, and were then rolled back. It never said that it was behind | It goes on reading the notary until it has caught up |
+| An empty disk from a snapshot of an earlier resume stayed stopped for good | It leaves a resume that the others have passed |
+| A disk of an earlier chain, which the notary did not know to be over | Its alarm says to empty it |
+
+## Wrong guesses
+
+- Our first search passed "each rule is needed" for several rules by one unrelated failure. Each rule now names the failure that it expects.
+- Single random steps almost never made two histories and then mixed their disks: 3,000 seeds missed three rules. With a step that forks the chain, they show by seeds 80, 160 and 1,703.
+- An excluded disk was first told to empty itself at once. A test on real processes showed that advice on the only disk that had a payment, before its peers had answered. It is now given only beside a sound majority.
+- We meant to delete the store's marks. They stay, since they are what tells a bare mount point from the store. Without them a replica would move old blocks, and a second notary, onto the mount point.
+
+## What no design removes
+
+A rollback that takes the notary along, or that loses only blocks which it never got. The gateways of 675d7b9a could show that last second if they had not gone back themselves, though only after the replicas had begun to serve. Wallets still name what they lose.
+To close it, each block would have to wait for the store, and a store that is down would stop payments.
