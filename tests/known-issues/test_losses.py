@@ -6,7 +6,6 @@ from harness.losses import rolled_back
 from harness.network import Network
 from harness.program import within
 from harness.verdict import expect, known
-from harness.wallets import issuer
 
 
 @known("served-2")
