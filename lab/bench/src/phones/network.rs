@@ -67,7 +67,7 @@ impl Sockets for PhoneNetwork {
     }
 }
 
-/// Each phone has an address of its own. From one for all, Linux takes over a millisecond to find a
+/// Each phone has an address of its own. From one for all, Linux takes about a millisecond to find a
 /// free port once a gateway has 14,000 connections.
 async fn connect_from_own_address(device: u64, to: SocketAddrV4) -> io::Result<Box<dyn Stream>> {
     let [.., high, middle, low] = device.to_be_bytes();

@@ -233,7 +233,7 @@ impl Exchange<'_> {
                     }
                 }
                 Kind::Pad => return Ok(Outcome::Pad(packet.count)),
-                Kind::Wait if !has_arrived && let Some(pause) = packet.pause() => {
+                Kind::Wait if let Some(pause) = packet.pause() => {
                     self.spare_the_session();
                     return Ok(Outcome::Wait(pause));
                 }

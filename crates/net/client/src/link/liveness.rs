@@ -34,6 +34,8 @@ const STUTTER: Margin = Margin {
 const STUTTER_FADE: u32 = 1024;
 /// A late connection that holds nothing but long waits costs one handshake to replace.
 const REPLACE_AFTER: Duration = HICCUP.saturating_mul(4);
+/// A server that has answered this many pings since the last call is waiting itself.
+const PONGS_OF_A_LONG_WAIT: u32 = 4;
 
 /// What a link assumes until it has measured better.
 #[derive(Debug, Clone, Copy)]
@@ -41,6 +43,8 @@ pub struct Patience {
     pub(crate) round_trip: Duration,
     /// A server that owes an answer is pinged after this much silence.
     pub(super) quiet: Duration,
+    /// The same in a long wait, when every phone has a call under way.
+    quiet_in_a_long_wait: Duration,
     pub(super) check_period: Duration,
     slowest_bytes_per_second: u64,
     /// No stutter excuses a longer silence.
@@ -54,6 +58,7 @@ impl Patience {
         round_trip: PHONE_ROUND_TRIP,
         // A calm payment then needs one ping, and few need two.
         quiet: Duration::from_millis(250),
+        quiet_in_a_long_wait: STALL.checked_div(2).unwrap(),
         check_period: HICCUP.checked_div(4).unwrap(),
         slowest_bytes_per_second: SLOWEST_BYTES_PER_SECOND,
         longest_excuse: STALL.checked_div(2).unwrap(),
@@ -64,12 +69,14 @@ impl Patience {
     pub const BACK_END: Self = Self {
         // A busy link brings receipts with every block, and then needs no ping.
         quiet: Duration::from_millis(150),
+        quiet_in_a_long_wait: Duration::from_millis(150),
         idle_ping: STALL.checked_div(2).unwrap(),
         ..Self::PHONE
     };
     pub const SERVER: Self = Self {
         round_trip: ZONE_ROUND_TRIP,
         quiet: HICCUP.saturating_mul(3),
+        quiet_in_a_long_wait: HICCUP.saturating_mul(3),
         check_period: HICCUP.checked_div(2).unwrap(),
         slowest_bytes_per_second: 16 * SLOWEST_BYTES_PER_SECOND,
         longest_excuse: Duration::ZERO,
@@ -166,6 +173,7 @@ pub(super) struct Liveness {
     /// The most that came in one check period, fading.
     most_bytes_in_a_check: u64,
     ping: Ping,
+    pongs_since_call: u32,
     measured_at: Option<Instant>,
     nap: Option<Nap>,
 }
@@ -186,6 +194,7 @@ impl Liveness {
             bytes_this_check: 0,
             most_bytes_in_a_check: 0,
             ping: Ping::None,
+            pongs_since_call: 0,
             measured_at: None,
             nap: None,
         }
@@ -200,6 +209,7 @@ impl Liveness {
     }
 
     pub fn wrote_call(&mut self, bytes: usize) {
+        self.pongs_since_call = 0;
         (self.has_written, self.largest_call) = (true, self.largest_call.max(bytes));
     }
 
@@ -271,6 +281,7 @@ impl Liveness {
             return None;
         };
         (self.ping, self.measured_at) = (Ping::None, Some(now));
+        self.pongs_since_call = self.pongs_since_call.saturating_add(1);
         Some(now - sent)
     }
 
@@ -295,7 +306,7 @@ impl Liveness {
             Some(at) if !has_session || self.ping != Ping::None => {
                 at + self.limits(urgency, round_trip).0
             }
-            None if !has_session || !silence.is_zero() => self.patience.quiet,
+            None if !has_session || !silence.is_zero() => self.quiet(),
             _ => return None,
         };
         let time = (next_event.saturating_sub(silence)).min(longest.min(self.patience.quiet));
@@ -315,6 +326,13 @@ impl Liveness {
     pub fn end_nap(&mut self) {
         for _ in 0..self.nap.take().map_or(0, |it| it.skipped(Instant::now())) {
             self.count_period();
+        }
+    }
+
+    fn quiet(&self) -> Duration {
+        match self.pongs_since_call {
+            ..PONGS_OF_A_LONG_WAIT => self.patience.quiet,
+            _ => self.patience.quiet_in_a_long_wait,
         }
     }
 
@@ -349,7 +367,7 @@ impl Liveness {
         let is_stale = |measured_at| silence.is_zero() && now - measured_at > MEASURE_EVERY;
         if !self.is_greeted {
             self.asked_at = Some(Duration::ZERO);
-        } else if silence >= self.patience.quiet || self.measured_at.is_some_and(is_stale) {
+        } else if silence >= self.quiet() || self.measured_at.is_some_and(is_stale) {
             match self.measured_at {
                 Some(_) => self.want_ping(),
                 // A call by datagram sends its own probes.

@@ -119,3 +119,18 @@ async fn a_phone_that_is_told_to_wait_does_so_three_times_before_it_shakes_hands
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_phone_whose_read_is_held_pings_about_once_a_second() {
+    /// An empty message in a TLS record, each way.
+    const PING_BYTES: usize = 2 * 27;
+    let network = Network::serve([Script::Holds]).await;
+    let proxy = Proxy::to(&network.addresses[0], Conditions::default());
+    let phone = network.phone(std::slice::from_ref(&proxy.address), None);
+    phone.send(Call::TIP.at_least(0).into(), drop);
+    sleep(Duration::from_secs(4)).await;
+    let before = proxy.traffic().tcp_bytes;
+    sleep(Duration::from_secs(5)).await;
+    let pings = (proxy.traffic().tcp_bytes - before) / PING_BYTES;
+    assert!((4..=5).contains(&pings), "{pings}");
+}
