@@ -35,6 +35,8 @@ impl From<IntentId> for Fingerprint {
 pub struct Row {
     pub tap: Option<Ms>,
     pub receipt: Option<Ms>,
+    /// When the payer learnt that this try was over, with its key still to be voided.
+    pub expired: Option<Ms>,
     pub failed: Option<Ms>,
     pub attempts: u32,
     /// The payer was told "accepted".

@@ -10,13 +10,18 @@ use crate::{
 
 /// How long a wallet has to learn an outcome once the ledger could tell it.
 const GRACE_MS: i64 = 5000;
+/// The same for `failed`, after "expired" has come in time. It takes a proof, which gives way to payments.
+const FINAL_GRACE_MS: i64 = 60_000;
 /// A ledger whose next block is this late is down, and no wallet can learn anything from it.
 const OUTAGE_MS: i64 = 750;
 
 pub(super) struct Deadline {
+    /// When the ledger could first have told the wallet.
+    pub start: i64,
     /// With a grace that runs whatever the servers do.
     pub by_the_clock: i64,
     pub outages_excused: i64,
+    pub final_answer: i64,
 }
 
 pub(super) struct Deadlines<'a> {
@@ -54,14 +59,16 @@ impl<'a> Deadlines<'a> {
         };
         let start = decided.max(row.dropped_until.unwrap_or(0).into()) + i64::from(round_trip_ms);
         Some(Deadline {
+            start,
             by_the_clock: start + GRACE_MS,
-            outages_excused: self.end_of_grace(start),
+            outages_excused: self.end_of_grace(start, GRACE_MS),
+            final_answer: self.end_of_grace(start, FINAL_GRACE_MS),
         })
     }
 
     /// The grace does not run during an outage.
-    fn end_of_grace(&self, start: i64) -> i64 {
-        let (mut counted, mut end) = (start, start + GRACE_MS);
+    fn end_of_grace(&self, start: i64, grace_ms: i64) -> i64 {
+        let (mut counted, mut end) = (start, start + grace_ms);
         for outage in &self.outages {
             if outage.start >= end {
                 break;

@@ -90,6 +90,9 @@ pub struct Findings {
     pub late_by_the_clock: u64,
     /// By when the payer of each unresolved payment should have known.
     pub overdue: HashMap<PaymentId, i64>,
+    /// For each payment that did not commit: how long after the ledger could tell its payer had a
+    /// first answer, and the final one.
+    pub failure_lags: Vec<[Option<i64>; 2]>,
     /// By `PaymentId`.
     pub fates: Vec<Fate>,
     /// By height.
@@ -161,6 +164,7 @@ impl<'a> Audit<'a> {
             supply: first.supply,
             found: Findings {
                 overdue: HashMap::new(),
+                failure_lags: Vec::new(),
                 violations: Violations::default(),
                 late_by_the_clock: 0,
                 fates: vec![Fate::default(); plan.payments.len()],
@@ -327,7 +331,8 @@ impl<'a> Audit<'a> {
         violations.commits_after_failure += u64::max(
             count(&evidence.nevers, |id| self.committed.contains_key(id)),
             count(payments(), |(row, fate)| {
-                row.failed.is_some() && fate.commits > 0
+                // No other device has its key, so nothing may pay one that has expired.
+                row.failed.or(row.expired).is_some() && fate.commits > 0
             }),
         );
         violations.stale_committed = violations
@@ -358,11 +363,19 @@ impl<'a> Audit<'a> {
             let Some(deadline) = deadlines.of(row, fate, round_trip) else {
                 continue;
             };
-            let learned = row.receipt.or(row.failed);
-            let learned = i64::from(learned.unwrap_or(self.workload.run_end()));
-            found.late_by_the_clock += u64::from(learned > deadline.by_the_clock);
-            let due = deadline.outages_excused;
-            if learned > due {
+            let last = row.receipt.or(row.failed);
+            let answers = [row.expired.or(last), last];
+            if fate.commits == 0 {
+                let lags = answers.map(|at| Some(i64::from(at?) - deadline.start));
+                found.failure_lags.push(lags);
+            }
+            let [first, last] = answers.map(|at| i64::from(at.unwrap_or(self.workload.run_end())));
+            let overdue = |due| {
+                let times = [(first, due), (last, deadline.final_answer)].into_iter();
+                times.filter(|(at, due)| at > due).map(|it| it.1).next()
+            };
+            found.late_by_the_clock += u64::from(overdue(deadline.by_the_clock).is_some());
+            if let Some(due) = overdue(deadline.outages_excused) {
                 violations.unresolved_payments += 1;
                 found.overdue.insert(id, due);
             }

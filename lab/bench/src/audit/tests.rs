@@ -406,6 +406,28 @@ fn a_wallet_has_five_seconds_from_the_first_block_past_its_deadline() {
 }
 
 #[test]
+fn a_wallet_that_says_expired_within_five_seconds_has_sixty_to_say_failed() {
+    for (expired, failed, late) in [
+        (21_250, 76_250, 0),
+        (21_251, 30_000, 1),
+        (21_250, 76_251, 1),
+    ] {
+        assert_fires("unresolved_payments", late, |case| {
+            lose_everything(case);
+            case.record.rows[0].expired = Some(expired);
+            case.record.rows[0].failed = Some(failed);
+        });
+    }
+}
+
+#[test]
+fn a_commit_of_a_try_that_was_called_expired_is_caught() {
+    assert_fires("commits_after_failure", 1, |case| {
+        case.record.rows[0].expired = Some(100)
+    });
+}
+
+#[test]
 fn the_five_seconds_stop_while_the_ledger_is_down_and_at_no_other_time() {
     let is_due_at = |gap_before: fn(u64) -> u64, dropped_until, due| {
         assert_failure_due_at(due, |case| {

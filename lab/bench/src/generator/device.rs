@@ -299,6 +299,13 @@ impl Shard<'_> {
             }
             Event::Accepted { keys, .. } => self.accepted(device, &keys),
             Event::Committed { key, note, .. } => self.resolve(device, payment_under(&key), note),
+            Event::Expired { key } => {
+                _ = self
+                    .world
+                    .row(payment_under(&key))
+                    .expired
+                    .get_or_insert(self.now)
+            }
             Event::Failed { key, .. } => self.resolve(device, payment_under(&key), None),
             Event::Settled(settled) => {
                 self.evidence

@@ -37,6 +37,8 @@ pub struct Summary {
     pub late_seconds: usize,
     pub violations: Violations,
     pub late_by_the_clock: u64,
+    pub expired_lag: Option<Waits>,
+    pub failed_lag: Option<Waits>,
     pub taps: usize,
     pub unpaid_share: f64,
     pub accepted: usize,
@@ -157,6 +159,10 @@ impl Summary {
         let mut receipts: Vec<Ms> = taps.iter().filter_map(|tap| tap.row.receipt).collect();
         receipts.par_sort_unstable();
         let end = workload.schedule_end();
+        let [expired_lag, failed_lag] = [0, 1].map(|answer| {
+            let lags = run.findings.failure_lags.iter();
+            Waits::of(lags.map(|lags| lags[answer].map_or(f64::INFINITY, |ms| ms as f64)))
+        });
         let accepted = || taps.iter().filter(|tap| tap.row.accepted);
         Self {
             workload: run.name.to_owned(),
@@ -167,6 +173,8 @@ impl Summary {
             late_seconds,
             violations: run.findings.violations,
             late_by_the_clock: run.findings.late_by_the_clock,
+            expired_lag,
+            failed_lag,
             taps: taps.len(),
             unpaid_share: ratio((taps.len() - receipts.len()) as f64, taps.len() as f64)
                 .unwrap_or(0.0),

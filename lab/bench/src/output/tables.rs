@@ -79,6 +79,7 @@ struct Unresolved {
     height: Option<u64>,
     due_ms: i64,
     learned_ms: Option<Ms>,
+    expired_ms: Option<Ms>,
 }
 
 /// The file is empty if the audit found none.
@@ -98,6 +99,7 @@ pub(super) fn write_unresolved(path: &Path, run: &Run, taps: &[Tap]) -> Result<(
             height: (fate.commits > 0).then_some(fate.height),
             due_ms,
             learned_ms: row.receipt.or(row.failed),
+            expired_ms: row.expired,
         })?;
     }
     Ok(file.flush()?)

@@ -94,6 +94,8 @@ impl Summary {
             ("notice".to_owned(), self.notice),
             ("impatient phones' wait".to_owned(), self.impatient),
             ("wait of all taps".to_owned(), self.all_taps),
+            ("lag of \"expired\"".to_owned(), self.expired_lag),
+            ("lag of \"failed\"".to_owned(), self.failed_lag),
             ("claim lag, phones".to_owned(), self.phone_claim_lag),
             (
                 format!(
