@@ -18,6 +18,7 @@ mod history;
 pub mod ledger;
 mod meter;
 mod output;
+mod own_address;
 mod parts;
 pub mod phones;
 pub mod plan;

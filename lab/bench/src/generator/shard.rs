@@ -35,6 +35,8 @@ use crate::{
 
 /// The connections share the thread, so a shard that is behind stops this often to serve them.
 const LONGEST_TURN_MS: Ms = 3;
+/// An idle shard still reports what its client has sent.
+const LONGEST_SLEEP_MS: Ms = 20;
 const CONNECT_TIMEOUT: Duration = tally_timing::RESTART;
 
 pub(super) enum Task {
@@ -247,7 +249,7 @@ impl<'a> Shard<'a> {
                 idle = !self.run_earliest() && !self.run_chore();
             }
             match idle {
-                true => clock.sleep_until(self.now + 1).await,
+                true => self.sleep(clock).await,
                 false => tokio::task::yield_now().await,
             }
         }
@@ -272,6 +274,18 @@ impl<'a> Shard<'a> {
         });
         self.evidence.beliefs = beliefs.collect();
         std::mem::take(&mut self.evidence)
+    }
+
+    /// Until work is due or mail comes.
+    async fn sleep(&mut self, clock: Clock) {
+        let until = self
+            .next_due()
+            .unwrap_or(Ms::MAX)
+            .min(self.now + LONGEST_SLEEP_MS);
+        tokio::select! {
+            () = clock.sleep_until(until) => {}
+            Some((at, task)) = self.mail.recv() => self.schedule(at.unwrap_or(clock.now()), task),
+        }
     }
 
     pub fn schedule(&mut self, at: Ms, task: Task) {

@@ -4,7 +4,6 @@ mod datagrams;
 
 use std::{
     io, mem,
-    net::{SocketAddr, SocketAddrV4},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -12,11 +11,10 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use tally_client::sockets::{Datagrams, Sockets, Stream, System};
+use tally_client::sockets::{Datagrams, Sockets, Stream};
 use tally_node::testing::relay::carry;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf, duplex, empty, split},
-    net::TcpSocket,
     time::sleep,
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -24,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub(super) use datagrams::UdpPorts;
 
 use super::delay::DelayLine;
+use crate::own_address::OwnAddress;
 
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
 
@@ -38,12 +37,7 @@ pub(super) struct PhoneNetwork {
 impl Sockets for PhoneNetwork {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
         let (one_way, line) = (self.one_way, self.ports.line.clone());
-        let connect = match address.parse() {
-            Ok(SocketAddr::V4(to)) if cfg!(target_os = "linux") && to.ip().is_loopback() => {
-                connect_from_own_address(self.device, to).boxed()
-            }
-            _ => System.connect(address),
-        };
+        let connect = OwnAddress(self.device).connect(address);
         // As a task, its steps do not each wake the phone's whole link.
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep(one_way).await;
@@ -65,17 +59,6 @@ impl Sockets for PhoneNetwork {
             false => self.ports.lend(address, self.one_way),
         }
     }
-}
-
-/// Each phone has an address of its own. From one for all, Linux takes about a millisecond to find a
-/// free port once a gateway has 14,000 connections.
-async fn connect_from_own_address(device: u64, to: SocketAddrV4) -> io::Result<Box<dyn Stream>> {
-    let [.., high, middle, low] = device.to_be_bytes();
-    let socket = TcpSocket::new_v4()?;
-    socket.bind(([127, 1 + high % 254, middle, low], 0).into())?;
-    socket.set_nodelay(true)?;
-    socket.set_zero_linger()?;
-    Ok(Box::new(socket.connect(to.into()).await?))
 }
 
 struct Firewall;

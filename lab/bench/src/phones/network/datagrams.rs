@@ -14,15 +14,16 @@ use std::{
 use foldhash::HashMap;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tally_client::sockets::{Datagrams, Sockets, System};
+use tally_client::sockets::{Datagrams, Sockets};
 use tokio::io::ReadBuf;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::DelayLine;
+use crate::own_address::OwnAddress;
 
 /// No larger datagram crosses the internet whole.
 const MAX_DATAGRAM_BYTES: usize = 1500;
-/// For each gateway. The machine's processes share about 28,000 ports.
+/// For each gateway. About as many as one block's receipts set free.
 const MAX_IDLE_PORTS: usize = 128;
 
 type Idle = Arc<Mutex<VecDeque<Port>>>;
@@ -68,7 +69,10 @@ impl UdpPorts {
             let port = idle.lock().pop_front();
             let port = match port {
                 Some(port) => port,
-                None => Port::over(System.datagrams(&address).await?, line.clone()),
+                None => Port::over(
+                    OwnAddress(rand::random()).datagrams(&address).await?,
+                    line.clone(),
+                ),
             };
             let inbox = Arc::new(Mutex::new(Inbox {
                 one_way,
