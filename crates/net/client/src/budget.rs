@@ -20,6 +20,8 @@ const LIMIT_IN_SECONDS_OF_CALLS: f64 = 0.75;
 /// Millions of phones each start with this, so it is what trouble can multiply their calls by.
 pub(crate) const PHONE_RESERVE: u8 = 2;
 pub(crate) const BACK_END_RESERVE: u8 = 40;
+/// Beyond what its calls earn, so that a quiet back end's subscriptions soon leave a dead server.
+const MOVES_A_SECOND: f64 = 500.0;
 
 /// Why a call is sent once more.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,13 +30,16 @@ pub(crate) enum Extra {
     Hedge,
     /// Its server has refused it, or is silent.
     Retry,
+    /// Its server seems gone for good. Every call must leave in the end, so these are only paced.
+    Move,
 }
 
 pub(crate) struct Budget {
     reserve: f64,
     debt: f64,
-    /// New calls, each of which fades in about a second.
+    /// In these two, each one fades in about a second.
     recent_calls: f64,
+    recent_moves: f64,
     as_of: Duration,
 }
 
@@ -44,6 +49,7 @@ impl Budget {
             reserve: reserve.into(),
             debt: 0.0,
             recent_calls: 0.0,
+            recent_moves: 0.0,
             as_of: now,
         }
     }
@@ -58,12 +64,13 @@ impl Budget {
     pub fn spend(&mut self, now: Duration, extra: Extra) -> bool {
         self.advance(now);
         let limit = self.reserve + LIMIT_IN_SECONDS_OF_CALLS * self.recent_calls;
-        let has_room = self.debt + 1.0
-            <= match extra {
-                Extra::Hedge => limit / 2.0,
-                Extra::Retry => limit,
-            };
-        self.debt += f64::from(has_room);
+        let (used, limit) = match extra {
+            Extra::Hedge => (&mut self.debt, limit / 2.0),
+            Extra::Retry => (&mut self.debt, limit),
+            Extra::Move => (&mut self.recent_moves, limit / 2.0 + MOVES_A_SECOND),
+        };
+        let has_room = *used + 1.0 <= limit;
+        *used += f64::from(has_room);
         has_room
     }
 
@@ -75,7 +82,9 @@ impl Budget {
     fn advance(&mut self, now: Duration) {
         let passed = now.saturating_sub(self.as_of);
         self.as_of += passed;
-        self.recent_calls *= (-passed.div_duration_f64(READING_LIFE)).exp();
+        let kept = (-passed.div_duration_f64(READING_LIFE)).exp();
+        self.recent_calls *= kept;
+        self.recent_moves *= kept;
         self.pay_off(passed.div_duration_f64(TRY_EVERY));
     }
 
@@ -133,6 +142,20 @@ mod tests {
         assert!(
             spent.iter().all(|it| (3700..3800).contains(it)),
             "{spent:?}"
+        );
+    }
+
+    #[test]
+    fn a_backlog_leaves_a_dead_server_steadily_even_while_the_client_is_in_debt() {
+        let (mut budget, mut moved) = (busy(), [0; 5]);
+        for now in 5000..10_000 {
+            (0..10).for_each(|_| budget.handle_new_call(ms(now)));
+            spend_all(&mut budget, ms(now), Extra::Retry);
+            moved[now as usize / 1000 - 5] += spend_all(&mut budget, ms(now), Extra::Move);
+        }
+        assert!(
+            moved.iter().all(|it| (4000..9000).contains(it)),
+            "{moved:?}"
         );
     }
 

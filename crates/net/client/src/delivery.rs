@@ -26,7 +26,7 @@ const ROUND: Duration = RETRY_PAUSE.checked_div(2).unwrap();
 /// How many more gateways a phone probes each time that one leaves it waiting.
 const SCOUTS_ON_SILENCE: usize = 3;
 /// A server that has been late for this long is not just busy. Each call may leave one such server
-/// free of charge, since a long wait for a note or an outcome earns no refund.
+/// even in debt, since a long wait for a note or an outcome earns no refund.
 const GONE_AFTER: Duration = STALL.checked_div(2).unwrap();
 /// The least that a refused caller is told to wait while the budget is spent.
 const PAUSE_IN_DEBT: Duration = RETRY_PAUSE.checked_div(2).unwrap();
@@ -53,7 +53,7 @@ struct Progress {
     failed: Vec<usize>,
     refusal: Option<Refusal>,
     next_round: Instant,
-    has_free_move: bool,
+    may_move: bool,
 }
 
 struct Copy {
@@ -123,7 +123,7 @@ impl Delivery {
             failed: Vec::new(),
             refusal: None,
             next_round: Instant::now(),
-            has_free_move: true,
+            may_move: true,
         });
         let delivery = Arc::new(Self {
             servers: Arc::downgrade(servers),
@@ -346,10 +346,10 @@ impl Delivery {
         let is_gone = |it: &Copy| it.silent_since.is_some_and(|at| at.elapsed() >= GONE_AFTER);
         if !progress.copies.iter().any(Copy::is_silent) {
             self.go_on(servers, progress, Charge::Free)
-        } else if progress.has_free_move && progress.copies.iter().any(is_gone) {
+        } else if progress.may_move && progress.copies.iter().any(is_gone) {
             let copies = progress.copies.len();
-            let next = self.go_on(servers, progress, Charge::Free);
-            progress.has_free_move = progress.copies.len() == copies;
+            let next = self.go_on(servers, progress, Charge::Budget(Extra::Move));
+            progress.may_move = progress.copies.len() == copies;
             next
         } else {
             self.go_on(servers, progress, Charge::Budget(Extra::Retry))
@@ -405,7 +405,7 @@ impl Delivery {
         if matches!(charge, Charge::Budget(extra) if !servers.spend(extra)) {
             return Copied::OverBudget;
         }
-        let is_charged = charge != Charge::Free;
+        let is_charged = matches!(charge, Charge::Budget(Extra::Hedge | Extra::Retry));
         let has_scouts = among == Among::Promising && !progress.scouts.is_empty();
         if (has_scouts && self.place(servers, progress, is_charged, racing, Among::Heard))
             || self.place(servers, progress, is_charged, racing, among)
