@@ -11,6 +11,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Nullifiers: memory against disk](nullifier-split.md)
 - [The block interval](block-interval.md)
 - [One signed document for every key](charters.md)
+- [One register of nodes, keys and controls](register.md)
 
 ## Wallets
 

@@ -32,7 +32,6 @@ async def test_a_replica_ends_while_a_call_hangs_in_its_stores_mount(net: Networ
     expect(has_ended, "the replica's process does not end")
 
 
-@known("latch-1")
 async def test_a_without_counts_on_each_side_of_the_subcommand(net: Network) -> None:
     net.init().start().ready().kill("gateway-0", "dispatcher-0")
     before, after = "--without=gateway-0", "--without=dispatcher-0"
@@ -41,7 +40,6 @@ async def test_a_without_counts_on_each_side_of_the_subcommand(net: Network) -> 
     expect(not split.returncode, split.stderr)
 
 
-@known("admin-8")
 @pytest.mark.parametrize("out", ["monitor/.", "m" * 250], ids=["dot", "long"])
 async def test_a_monitor_is_issued_into_any_new_folder(net: Network, out: str) -> None:
     net.init().start().ready()

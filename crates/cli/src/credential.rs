@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use tally_cluster::{NetworkSpec, Operator};
+use tally_cluster::{NetworkSpec, Operator, listed_name};
 use tally_node::{Peer, ProverConfig, Role};
 use tally_page::views::parse_account;
 use tally_protocol::{AccountId, Grant, PublicKey};
@@ -14,7 +14,7 @@ pub type Args = OperatorArgs<Command>;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a new key and certify it. No running node needs to be told.
+    /// Make a new key, and register it in the ledger. No running node needs to be told.
     #[command(subcommand)]
     Issue(Kind),
     /// Show every key issued so far, and whether the ledger has revoked it.
@@ -23,7 +23,7 @@ pub enum Command {
     Revoke {
         /// A name from `list`, such as prover-1, or its public key.
         name_or_key: String,
-        /// The key is not in `list`, because another copy of the operator's folder issued it.
+        /// The key is not in `list`, because the copy of the operator's folder that issued it was never imported.
         #[arg(long)]
         issued_elsewhere: bool,
     },
@@ -37,8 +37,8 @@ pub enum Command {
         #[arg(long, default_value_t = Operator::CERTIFICATE_DAYS, value_parser = clap::value_parser!(u32).range(1..=36_500))]
         days: u32,
     },
-    /// Tell wallets of gateways that were issued or revoked while the ledger could not be told,
-    /// and of replicas that were added.
+    /// Register what was issued before the network began, and tell wallets of the present gateways
+    /// and replicas.
     Publish,
 }
 
@@ -64,6 +64,11 @@ pub enum Kind {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// A folder for `tally control`, which can only give permits and freeze accounts.
+    Officer {
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
     /// A folder for Prometheus, `tally status` and `tally page`, which can only read.
     Monitor {
         #[arg(long, value_name = "DIR")]
@@ -86,9 +91,19 @@ pub struct NewNode {
 pub async fn run(args: Args) -> Result<()> {
     let folder = &args.folder;
     match args.command {
-        Command::Issue(kind) => issue(folder, kind).await,
+        Command::Issue(kind) => {
+            let has_key = !matches!(kind, Kind::Monitor { .. });
+            issue(folder, kind).await?;
+            if has_key && folder.open()?.seems_unstarted()? {
+                println!(
+                    "The replicas' folders here register it at their first start. If they have been copied already, run `tally credential publish` once they run."
+                );
+            }
+            Ok(())
+        }
         Command::Replace(args) => {
             let (mut operator, _turn) = folder.open_in_turn()?;
+            operator.catch_up_with_nodes().await?;
             crate::replace::run(&mut operator, args).await
         }
         Command::Renew { nodes, days } => renew(folder, nodes, days).await,
@@ -111,8 +126,8 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn renew(folder: &OperatorFolder, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
     let (mut operator, _turn) = folder.open_in_turn()?;
+    operator.catch_up_with_nodes().await?;
     if nodes.is_empty() {
-        operator.catch_up_with_nodes().await?;
         operator.check_lists_every_node()?;
         nodes = operator.key_holders()?;
     }
@@ -150,8 +165,13 @@ async fn issue(folder: &OperatorFolder, kind: Kind) -> Result<()> {
         Kind::Dispatcher(node) => (Role::Dispatcher, node, None),
         Kind::Device { account, out } => {
             let account = parse_account(&operator.genesis().network(), &account)?;
-            let name = operator.issue_device(account, &out)?;
+            let name = operator.issue_device(account, &out).await?;
             println!("Issued {name} for account {account} in {}.", out.display());
+            return Ok(());
+        }
+        Kind::Officer { out } => {
+            let officer = operator.issue_officer(&out).await?;
+            println!("Issued {officer} in {}.", out.display());
             return Ok(());
         }
         Kind::Monitor { out } => {
@@ -161,7 +181,9 @@ async fn issue(folder: &OperatorFolder, kind: Kind) -> Result<()> {
         }
     };
     let out = node.out.as_deref();
-    let folder = operator.issue_node(role, &node.host, node.ports.first_port, prover, out)?;
+    let folder = operator
+        .issue_node(role, &node.host, node.ports.first_port, prover, out)
+        .await?;
     let path = folder.path().display();
     println!(
         "Issued {}. On {}, run: tally {role} --dir {path}",
@@ -171,21 +193,22 @@ async fn issue(folder: &OperatorFolder, kind: Kind) -> Result<()> {
     if role == Role::Gateway {
         announce_gateways(&operator).await?;
     }
-    if role == Role::Dispatcher
-        && let Err(why) = operator.note_dispatchers().await
-    {
-        println!(
-            "Other copies of the operator's folder have not been told ({why:#}): refresh them."
-        );
-    }
     operator.finish_issue()
 }
 
 async fn list(operator: &Operator) -> Result<()> {
-    let revoked = operator.revoked().await;
-    for line in operator.issued()? {
+    let (revoked, snapshot) = tokio::join!(operator.revoked(), operator.snapshot());
+    let register = operator.known_register()?;
+    for line in register.keys() {
         let state = match &revoked {
             Ok((_, keys)) if keys.contains(&line.key) => "revoked",
+            Ok(_)
+                if snapshot
+                    .as_ref()
+                    .is_ok_and(|it| !it.register.admits(&line.key)) =>
+            {
+                "unregistered"
+            }
             Ok(_) => "valid",
             Err(_) => "unknown",
         };
@@ -193,7 +216,11 @@ async fn list(operator: &Operator) -> Result<()> {
             Grant::Device(account) => format!(" for account {account}"),
             Grant::Prover | Grant::Gateway | Grant::Officer => String::new(),
         };
-        println!("{:<12} {state:<8} {}{scope}", line.name, line.key);
+        println!(
+            "{:<12} {state:<8} {}{scope}",
+            listed_name(&register, line),
+            line.key
+        );
     }
     revoked
         .map(drop)
@@ -203,29 +230,29 @@ async fn list(operator: &Operator) -> Result<()> {
 /// Nothing undoes a revocation, so it does not wait for another command.
 async fn revoke(folder: &OperatorFolder, name_or_key: &str, issued_elsewhere: bool) -> Result<()> {
     let operator = folder.open()?;
-    let (mut lines, given_key) = (operator.issued()?, name_or_key.parse().ok());
-    lines.retain(|line| line.goes_by(name_or_key) || Some(line.key) == given_key);
-    let mut keys: Vec<_> = lines.iter().map(|it| (&*it.name, it.key)).collect();
-    if keys.is_empty() {
-        let key = given_key.with_context(|| {
-            format!("{name_or_key:?} is neither a public key nor a name in `tally credential list`")
-        })?;
+    if let Ok(key) = name_or_key.parse()
+        && !operator.known_register()?.is_registered(&key)
+        && !operator.snapshot().await?.register.is_registered(&key)
+    {
         check_unregistered(&operator, key, issued_elsewhere).await?;
-        keys.push(("a key that is not in the register", key));
     }
-    for (name, key) in keys {
-        let height = operator.revoke(key).await?;
+    let (height, keys) = operator.revoke_named(name_or_key).await?;
+    let (register, mut was_gateway) = (operator.known_register()?, false);
+    for key in keys {
+        let line = register.keys().iter().find(|it| it.key == key);
+        was_gateway |= line.is_some_and(|it| it.grant == Grant::Gateway);
+        let name = line.map(|it| listed_name(&register, it));
+        let name = name
+            .as_deref()
+            .unwrap_or("a key that is not in the register");
         println!("Revoked {name} ({key}) as of block {height}.");
     }
-    if let Ok(node) = name_or_key.parse() {
-        operator.check_knows_keys_of(node).await?;
+    if !register.requires_registration() {
+        println!("{}", crate::upgrade::UNFINISHED);
     }
-    if let Some(node) = lines.iter().find_map(|it| it.name.parse::<Peer>().ok()) {
-        let (mut operator, _turn) = folder.open_in_turn()?;
-        operator.forget(node)?;
-        if node.role == Role::Gateway {
-            announce_gateways(&operator).await?;
-        }
+    if was_gateway {
+        let (operator, _turn) = folder.open_in_turn()?;
+        announce_gateways(&operator).await?;
     }
     Ok(())
 }

@@ -26,6 +26,8 @@ pub struct Args {
 
 /// Fails unless payments work, every node is ready, none has an alarm, and any one may be stopped.
 pub async fn run(args: Args) -> Result<()> {
+    // The register may list nodes that another copy of the folder has issued.
+    _ = Operator::open(&args.dir)?.read_snapshot().await;
     let operator = Operator::open(&args.dir)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
     let mut survey = survey_and_tell_date(&operator).await;

@@ -277,6 +277,7 @@ impl World {
                 key, engine, size, ..
             } = &world.provers[index];
             let hello = from_prover::Message::Hello(wire::Hello {
+                release: tally_protocol::RELEASE.into(),
                 name: format!("prover-{index}-{}-{}", key.0[0], key.0[1]),
                 slots: *size,
                 credential: engine.credential(),

@@ -2,7 +2,7 @@
 
 from protocol.amendments import EMPTY_REVISION, Amendment, Change, RegisteredKey, read_text
 from protocol.encoding import decode
-from protocol.proofs import FREEZE
+from protocol.proofs import DEVICE_GRANT, FREEZE
 
 
 class Register:
@@ -21,7 +21,7 @@ class Register:
 
     def compare_and_set(self, amendment: Amendment, officer: bytes | None) -> bool:
         """Whether the amendment takes effect. If so, the caller makes its changes."""
-        only_freezes = all(
+        only_freezes = amendment.time_ms < 1 << 62 and all(
             kind == Change.CONTROL and body[:1] == FREEZE for kind, body in amendment.changes
         )
         is_allowed = officer is None or (self.is_officer(officer) and only_freezes)
@@ -46,6 +46,7 @@ class Register:
         if new.key in self._keys:
             return
         holders = ((each.name, each.grant) for each in self._keys.values())
-        if new.name in self._dismissed and (new.name, new.grant) in holders:
+        is_same_holder = new.grant[:1] != DEVICE_GRANT or (new.name, new.grant) in holders
+        if new.name in self._dismissed and is_same_holder:
             self.revoked.add(new.key)
         self._keys[new.key] = new

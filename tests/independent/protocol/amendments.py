@@ -95,7 +95,7 @@ class Amendment:
     def read(cls, reader: Reader) -> "Amendment":
         number, previous = reader.uint(8), reader.take(32)
         _chain, time_ms, _random = (reader.uint(8) for _ in range(3))
-        reader.option(read_credential)
+        _is_replay, _officer = reader.uint(1), reader.option(read_credential)
         changes = reader.sequence(read_change)
         revision = uint(number + 1, 8) + named_hash("amendment", reader.data)
         return cls(uint(number, 8) + previous, revision, time_ms, changes)

@@ -83,7 +83,7 @@ class Directive:
         kind, reader = directive[:1], Reader(directive[1:])
         credential, body = None, directive[1:]
         if kind == AMEND:
-            reader.take(64)  # The revision that it expects, and how it was drafted.
+            reader.take(65)  # The revision that it expects, and how it was drafted.
             credential = reader.option(read_credential)
         elif kind == OFFICERS_PERMIT:
             credential, body = read_credential(reader), reader.rest()

@@ -62,6 +62,30 @@ impl Network {
     }
 
     pub async fn start_with(adjust: impl FnOnce(&mut Shape, &mut NetworkSpec)) -> Self {
+        Self::start_by(adjust, async |cluster| cluster.start_all().await.unwrap()).await
+    }
+
+    /// As release 0.4.0 leaves a network, with a register that is yet to be opened.
+    pub async fn start_unopened() -> Self {
+        let start = async |cluster: &LocalCluster| {
+            for folder in std::fs::read_dir(cluster.dir()).unwrap() {
+                _ = std::fs::remove_file(
+                    folder.unwrap().path().join(tally_node::amendments::OPENING),
+                );
+            }
+            cluster
+                .nodes()
+                .iter()
+                .for_each(|it| cluster.start(*it).unwrap());
+            cluster.wait_ready(&cluster.nodes()).await.unwrap();
+        };
+        Self::start_by(|_, _| {}, start).await
+    }
+
+    async fn start_by(
+        adjust: impl FnOnce(&mut Shape, &mut NetworkSpec),
+        start: impl AsyncFnOnce(&LocalCluster),
+    ) -> Self {
         let turn = turn().await;
         let (dir, mut shape) = (tempfile::tempdir().unwrap(), Shape::default());
         let owner = |index| key(index as u8).public();
@@ -73,12 +97,13 @@ impl Network {
         };
         adjust(&mut shape, &mut spec);
         let cluster = LocalCluster::create(TALLY.as_ref(), dir.path(), shape, spec).unwrap();
-        cluster.start_all().await.unwrap();
         let operator = cluster.operator();
+        let keys = operator.issue_keys(&[Grant::Prover]).await.unwrap();
+        start(&cluster).await;
         let network = Self {
             seen: CheckedHeader::genesis(cluster.genesis()).into(),
             reader: operator.reader().unwrap(),
-            prover: prover(cluster.genesis(), &operator.certify(Grant::Prover).unwrap()),
+            prover: prover(cluster.genesis(), &keys[0]),
             next_account: 0.into(),
             cluster,
             _dir: dir,

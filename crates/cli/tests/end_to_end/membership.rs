@@ -9,7 +9,7 @@ use std::sync::{
 
 use futures::future::join_all;
 use tally_node::{ClientFile, NodeFolder, NodeStatus, Peer, Role};
-use tally_protocol::{Attestation, Directive, SignedHeader};
+use tally_protocol::{Attestation, SignedHeader};
 
 use crate::harness::{Network, eventually, free_ports};
 
@@ -99,7 +99,6 @@ async fn a_replica_that_lags_for_a_moment_does_not_have_a_change_refused() {
         axum::Json(NodeStatus {
             // The command's first look is only at the program's version.
             ready: looks.fetch_add(1, Relaxed) >= 2,
-            directives: Directive::KINDS,
             ..NodeStatus::default()
         })
     });
@@ -192,21 +191,6 @@ async fn an_add_that_is_refused_lists_no_replica() {
     let add = ["replicas", "add", "127.0.0.1", "--first-port", &port];
     network.tally(&add).await.fails_with("replica-3");
     assert_eq!(replicas(), before);
-}
-
-#[tokio::test]
-async fn an_add_that_71001ba_left_just_past_its_order_is_finished_by_a_repeat() {
-    let (network, add) = (Network::start().await, ["replicas", "add", "127.0.0.1"]);
-    let count = || {
-        let operator = tally_cluster::Operator::open(network.dir()).unwrap();
-        operator.keyring().replica_count()
-    };
-    run_with_ports(&network, &add).await;
-    std::fs::remove_file(network.folder_path(Peer::replica(3)).join("charter.json")).unwrap();
-    run_with_ports(&network, &add).await;
-    assert_eq!(count(), 4);
-    run_with_ports(&network, &add).await;
-    assert_eq!(count(), 5);
 }
 
 /// As after a `replicas add` that was cut off once its charter had taken hold.

@@ -15,7 +15,7 @@ use tonic_prost::ProstCodec;
 
 use crate::harness::{Network, eventually};
 
-const SERVICES: [(Role, &str, &[Role]); 5] = [
+const SERVICES: [(Role, &str, &[Role]); 6] = [
     (
         Role::Replica,
         "tally.replication.v1.Replication",
@@ -29,7 +29,13 @@ const SERVICES: [(Role, &str, &[Role]); 5] = [
             Role::Dispatcher,
             Role::Operator,
             Role::Replica,
+            Role::Officer,
         ],
+    ),
+    (
+        Role::Replica,
+        "tally.v1.Authority",
+        &[Role::Operator, Role::Officer],
     ),
     (Role::Replica, "tally.peer.v1.Blocks", &[Role::Replica]),
     (
@@ -142,6 +148,7 @@ async fn only_a_gateway_gives_a_dispatcher_jobs_and_only_a_prover_takes_them() {
         let tls = operator.identity(Peer::new(role, 0)).unwrap();
         let ping = wire::FromGateway::from(from_gateway::Message::Ping(Default::default()));
         let hello = wire::FromProver::from(from_prover::Message::Hello(wire::Hello {
+            release: tally_protocol::RELEASE.into(),
             name: "borrowed".to_owned(),
             slots: 1,
             credential: encode(&credential).into(),

@@ -42,6 +42,8 @@ pub struct Drafted {
 pub struct Amendment {
     pub expects: Revision,
     pub drafted: Drafted,
+    /// It was drafted from another revision, in a history that is lost.
+    pub is_replay: bool,
     /// Who signs it, if the authority does not.
     pub officer: Option<Credential>,
     pub changes: Vec<Change>,
@@ -104,9 +106,17 @@ impl Amendment {
         Self {
             expects: Revision::EMPTY,
             drafted: Drafted::default(),
+            is_replay: false,
             officer: None,
             changes: first.into_iter().chain(more).collect(),
         }
+    }
+
+    /// An officer only freezes, and under no stamp that would leave none for later amendments.
+    pub fn is_within_powers(&self) -> bool {
+        let is_freeze = |it: &Change| matches!(it, Change::Control(Control::Freeze(_)));
+        self.officer.is_none()
+            || self.changes.iter().all(is_freeze) && self.drafted.time_ms < 1 << 62
     }
 
     /// The register's revision once this has taken effect.

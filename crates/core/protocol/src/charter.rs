@@ -73,7 +73,7 @@ pub struct ListedGateway {
 }
 
 /// The certificates of `node`, such as `gateway-2`, that were issued before charter `serial`.
-/// With a serial of 0 it retires nothing, and `node` is a note between the operator's tools.
+/// With a serial of 0 it retires nothing, and `node` is a note by release 0.4.0.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Retired {
     pub node: String,

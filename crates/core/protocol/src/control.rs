@@ -48,7 +48,7 @@ impl Controls {
         time_ms.clamp(1, 1 << 42) << 20
     }
 
-    pub fn obey(&mut self, serial: u64, control: Control) {
+    pub(crate) fn obey(&mut self, serial: u64, control: Control) {
         if serial > self.serial {
             self.serial = serial;
             self.set(control);

@@ -191,10 +191,6 @@ impl fmt::Display for Directive {
 }
 
 impl Directive {
-    /// How many kinds this program reads. A node says so in its status, as one that is handed a
-    /// kind that it cannot read must stop.
-    pub const KINDS: u8 = 6;
-
     pub fn sign(self, network: &NetworkId, authority: &SigningKey) -> SignedDirective {
         SignedDirective {
             signature: authority.sign(&self.digest(network)),

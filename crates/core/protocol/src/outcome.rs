@@ -140,7 +140,7 @@ pub enum Rejection {
     UnknownReference,
     #[error("its reference block is too old")]
     Expired,
-    #[error("the key that proved it is revoked")]
+    #[error("the key that proved it is revoked, or is not registered")]
     RevokedProver,
     #[error("the gateway that folded it is revoked")]
     RevokedGateway,

@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
 
 use crate::{
-    Amendment, Change, Control, Controls, Credential, Directive, Genesis, PublicKey, RegisteredKey,
+    Amendment, Change, Controls, Credential, Directive, Genesis, Grant, PublicKey, RegisteredKey,
     RegisteredNode, Revision, Rulebook, SignedAmendment, SignedCharter, SignedDirective,
 };
 
@@ -23,7 +24,7 @@ pub struct Register {
     requires_registration: bool,
     /// In the order of their registration, revoked ones included.
     keys: Vec<RegisteredKey>,
-    registered: BTreeSet<PublicKey>,
+    registered: HashSet<PublicKey>,
     revoked: BTreeSet<PublicKey>,
     /// Dismissed ones included, so that no name is given twice.
     nodes: BTreeMap<String, RegisteredNode>,
@@ -41,7 +42,7 @@ pub struct Requirements {
     pub least_release: u16,
     pub rulebook: Option<Rulebook>,
     /// `None` while any certified key counts.
-    pub registered: Option<BTreeSet<PublicKey>>,
+    pub registered: Option<HashSet<PublicKey>>,
 }
 
 impl Requirements {
@@ -127,8 +128,7 @@ impl Register {
             return Ok(());
         };
         self.check_officer(officer)?;
-        let is_freeze = |it: &Change| matches!(it, Change::Control(Control::Freeze(_)));
-        match amendment.changes.iter().all(is_freeze) {
+        match amendment.is_within_powers() {
             true => Ok(()),
             false => Err(AmendmentError::BeyondAnOfficer),
         }
@@ -182,7 +182,11 @@ impl Register {
         if !self.registered.insert(new.key) {
             return;
         }
-        if self.is_dismissed(&new.name) && self.keys_of(&new.name).any(|it| it.grant == new.grant) {
+        let is_same_holder = || match new.grant {
+            Grant::Device(_) => self.keys_of(&new.name).any(|it| it.grant == new.grant),
+            _ => true,
+        };
+        if self.is_dismissed(&new.name) && is_same_holder() {
             self.revoked.insert(new.key);
         }
         self.keys.push(new.clone());

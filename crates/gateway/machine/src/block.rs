@@ -9,7 +9,7 @@ use tally_api::{
 };
 use tally_protocol::{
     CheckedHeader, DecodeError, HeaderChecker, IntentId, ListTree, NotePath, Output, PublicKey,
-    Receipt, Rejection, Tag, encode,
+    Receipt, Rejection, Requirements, Tag, encode,
 };
 
 use crate::jobs::Job;
@@ -22,6 +22,7 @@ pub struct Block {
     pub(crate) changes: Vec<AccountRow>,
     pub(crate) rejected: Vec<(IntentId, Rejection)>,
     pub(crate) revoked: Vec<PublicKey>,
+    pub(crate) requirements: Option<Requirements>,
     pub(crate) leader: Option<u32>,
     /// Absent if the feed left them out.
     pub(crate) notes: Option<Notes>,
@@ -47,6 +48,7 @@ impl Block {
             changes: summary.changes,
             rejected: summary.rejected,
             revoked: summary.revoked,
+            requirements: summary.requirements,
             leader: summary.leader,
             notes,
         })

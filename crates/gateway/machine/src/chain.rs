@@ -9,8 +9,8 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use tally_api::{BlockPathAnswer, pb};
 use tally_protocol::{
-    BlockPath, CheckedHeader, Genesis, LIFETIME_BLOCKS, PublicKey, RecentChain, Reference, Tag,
-    encode,
+    BlockPath, CheckedHeader, Genesis, LIFETIME_BLOCKS, PublicKey, RecentChain, Reference,
+    Requirements, Tag, encode,
 };
 
 use crate::{
@@ -36,6 +36,7 @@ pub(crate) struct Chain {
     paths: Option<RecentChain>,
     pub accounts: Accounts,
     pub revoked: HashSet<PublicKey>,
+    pub requirements: Requirements,
 }
 
 impl Chain {
@@ -50,11 +51,23 @@ impl Chain {
             unsurpassed: None,
             paths: None,
             revoked: HashSet::default(),
+            requirements: Requirements::default(),
         }
     }
 
     pub fn tip(&self) -> &CheckedHeader {
         &self.recent.back().expect("there is always a tip").0
+    }
+
+    /// Whether the ledger would reject what this key has proved or folded.
+    pub fn refuses(&self, key: &PublicKey) -> bool {
+        self.revoked.contains(key) || self.requirements.lacks(key)
+    }
+
+    pub fn require(&mut self, news: Option<Requirements>) {
+        if let Some(news) = news.filter(|it| it.revision >= self.requirements.revision) {
+            self.requirements = news;
+        }
     }
 
     pub fn height(&self) -> u64 {

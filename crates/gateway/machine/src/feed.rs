@@ -125,6 +125,7 @@ impl Feed {
             let replica = kept.unwrap_or(usable[(first + self.failures) % usable.len()]);
             let stream = out.new_stream();
             let request = FollowRequest {
+                release: tally_protocol::RELEASE.into(),
                 from_height: height.map(|height| height + 1),
                 changes: true,
                 notes,

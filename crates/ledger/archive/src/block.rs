@@ -152,13 +152,6 @@ impl StoredBlock {
         Ok((self.bodies.read(row.body)?, accepted))
     }
 
-    /// Its directives and its close. It reads no batch that holds a transaction.
-    pub fn entries_without_intents(&self) -> io::Result<Vec<Bytes>> {
-        let entries = self.rows(&self.layout.entries, 0..self.entry_count())?;
-        let bare = entries.iter().filter(|it| it.accepted.is_empty());
-        bare.map(|it| self.bodies.read(it.body)).collect()
-    }
-
     pub fn notes(&self, indexes: Range<usize>) -> io::Result<Vec<Output>> {
         let spans = self.rows(&self.layout.notes, indexes)?;
         let decode = |bytes: Bytes| Output::decode(&bytes).map(Output::to_owned);

@@ -12,14 +12,14 @@ use tally_node::Role;
 use tally_protocol::{AccountId, Revision, decode, encode};
 use tonic::{Request, Response, Status};
 
-use crate::driver::Driver;
+use crate::{driver::Driver, register::Registrar};
 
-pub const CALLERS: &[Role] = &[Role::Operator];
+pub const CALLERS: &[Role] = &[Role::Operator, Role::Officer];
 
-pub struct Service(Arc<Driver>);
+pub struct Service(Arc<Driver>, Arc<Registrar>);
 
-pub fn server(driver: Arc<Driver>) -> AuthorityServer<Service> {
-    AuthorityServer::new(Service(driver))
+pub fn server(driver: Arc<Driver>, registrar: Arc<Registrar>) -> AuthorityServer<Service> {
+    AuthorityServer::new(Service(driver, registrar))
 }
 
 #[tonic::async_trait]
@@ -35,7 +35,8 @@ impl Authority for Service {
         Ok(Response::new(RegisterHistory {
             amendments: Vec::from_iter(news.unwrap_or(history).iter().map(|it| encode(it).into())),
             revision: history.len() as u64,
-            notarized: 0,
+            notarized: self.1.notarized(),
+            is_serving: self.0.serving_tip().is_ok(),
             height: header.height,
             restored_ms: header.restored_ms,
             time_ms: header.time_ms,

@@ -9,7 +9,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use bytes::Bytes;
 use tally_consensus::{Bodies, Location, Position, StoppedIndex, read_served};
 use tally_files::{damaged, is_damage};
 use tally_ledger::{Applied, Checkpoint, Checkpoints, Ledger};
@@ -33,8 +32,6 @@ pub struct LoggedBlocks {
     pub opens: bool,
     /// The position of the log's last entry.
     pub last: Option<Position>,
-    /// The entries of these blocks that claim to be controls.
-    pub controls: Vec<Bytes>,
     /// Whether any entry claims to be a charter.
     pub has_charter: bool,
     /// Each block's entries, and the position of the last, which is its close.
@@ -61,7 +58,6 @@ impl LoggedBlocks {
             damage: None,
             opens: true,
             last: None,
-            controls: Vec::new(),
             has_charter: false,
             blocks: Vec::new(),
         };
@@ -135,7 +131,7 @@ impl LoggedBlocks {
     }
 
     fn take(&mut self, bodies: &Bodies, entries: &[(Position, Location)]) -> Result<()> {
-        let (mut open, mut controls, mut restored_ms) = (Vec::new(), Vec::new(), 0);
+        let (mut open, mut restored_ms) = (Vec::new(), 0);
         for (place, (position, location)) in entries.iter().enumerate() {
             let bytes = match bodies.read(*location) {
                 Err(error) if is_damage(&error) => {
@@ -149,12 +145,9 @@ impl LoggedBlocks {
             let directive = Entry::directive_in(&bytes);
             if let Some(Directive::Restored { time_ms }) = directive {
                 restored_ms = time_ms.max(restored_ms);
-            } else if let Some(Directive::Control { .. }) = directive {
-                controls.push(bytes);
             } else if directive.is_some_and(|it| it.holds_charter()) {
                 self.has_charter = true;
             } else if Entry::is_close(&bytes) {
-                self.controls.append(&mut controls);
                 self.blocks.push((mem::take(&mut open), *position));
                 (self.height, self.restored_ms) = (self.height + 1, restored_ms);
             }

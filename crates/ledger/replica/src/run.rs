@@ -32,6 +32,7 @@ use crate::{
     peers,
     publish::{Event, Publisher},
     reads::Reads,
+    register::Registrar,
     restore::{self, Joined, Restore, StartOver},
     salvage::SetAside,
     service::{self, Service},
@@ -273,20 +274,27 @@ async fn start(
 
     let for_relays = new_links();
     stages.task(for_relays.clone().keep_open());
+    let offers = Offers {
+        driver: driver.clone(),
+        verifier,
+        links: for_relays,
+    };
+    let registrar = Registrar::new(offers.clone(), storage.notary.clone());
+    stages.task(registrar.clone().settle());
+    for first in amendments::read(&folder.path().join(amendments::OPENING))? {
+        stages.task(registrar.clone().open(first));
+    }
     let service = Service {
-        offers: Offers {
-            driver: driver.clone(),
-            verifier,
-            links: for_relays,
-        },
+        offers,
+        registrar: registrar.clone(),
         driver: driver.clone(),
     };
-    for first in amendments::read(&folder.path().join(amendments::OPENING))? {
-        stages.task(crate::opening::order(first, service.offers.clone()));
-    }
     let server = InternalServer::on_chain(&folder.tls, restore.chain())
         .service(consensus.service(), &[Role::Replica])
-        .service(authority::server(driver.clone()), authority::CALLERS)
+        .service(
+            authority::server(driver.clone(), registrar),
+            authority::CALLERS,
+        )
         .service(peers::server(archive, driver), &[Role::Replica])
         .service(service.into_server(), service::CALLERS)
         .service(restore.service(), restore::CALLERS)

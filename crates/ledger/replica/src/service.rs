@@ -12,17 +12,19 @@ use tally_api::{
         replica_server::{Replica, ReplicaServer},
     },
 };
-use tally_ledger::View;
+use tally_ledger::{ApplyError, View};
 use tally_node::{Peer, Role};
-use tally_protocol::AccountId;
+use tally_protocol::{AccountId, Entry};
 use tally_timing::ELECTION;
 use tokio::{task::spawn_blocking, time::timeout};
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
+    authority,
     driver::Driver,
     machine::Sender,
     offers::{Grants, Offers},
+    register::Registrar,
 };
 
 /// A dispatcher reads the paths of old anchors.
@@ -37,6 +39,7 @@ pub const CALLERS: &[Role] = &[
     Role::Operator,
     Role::Replica,
     Role::Dispatcher,
+    Role::Officer,
 ];
 
 /// A megabyte.
@@ -44,6 +47,7 @@ const ACCOUNTS_PER_PAGE: usize = (1 << 20) / size_of::<AccountRow>();
 
 pub struct Service {
     pub offers: Offers,
+    pub registrar: Arc<Registrar>,
     pub driver: Arc<Driver>,
 }
 
@@ -64,8 +68,17 @@ impl Replica for Service {
         &self,
         request: Request<OrderRequest>,
     ) -> Result<Response<OrderResponse>, Status> {
-        Peer::require(&request, CLIENTS)?;
-        self.offers.order(request.into_inner().entry).await?;
+        let network = self.driver.tip.borrow().header.network;
+        match Entry::decode(&network, request.get_ref().entry.clone()) {
+            Ok(Entry::Directive(signed)) if signed.directive.needs_own_block() => {
+                Peer::require(&request, authority::CALLERS)?;
+                self.registrar.order(signed).await?;
+            }
+            _ => {
+                Peer::require(&request, CLIENTS)?;
+                self.offers.order(request.into_inner().entry).await?;
+            }
+        }
         Ok(OrderResponse {}.into())
     }
 
@@ -98,6 +111,13 @@ impl Replica for Service {
         &self,
         request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
+        let least = self.driver.tip.borrow().view.register().least_release();
+        let is_server = matches!(Peer::of(&request)?.role, Role::Gateway | Role::Dispatcher);
+        if is_server && request.get_ref().release < least.into() {
+            return Err(Status::failed_precondition(
+                ApplyError::Outdated(least).to_string(),
+            ));
+        }
         let keyring = self.driver.keyring.clone();
         self.driver.serving_tip()?;
         _ = timeout(ELECTION, self.driver.feed.wait_for_a_block()).await;

@@ -279,9 +279,13 @@ impl NodeFolder {
     /// What opens a gateway's datagrams. It derives from the signing key, so the two are replaced
     /// together.
     pub fn datagram_secret(&self) -> Result<SealingSecret> {
-        let signing = hmac::Key::new(hmac::HMAC_SHA256, &*self.secret(SecretName::Signing)?);
+        Ok(Self::datagram_secret_of(&self.secret(SecretName::Signing)?))
+    }
+
+    pub fn datagram_secret_of(signing: &Secret) -> SealingSecret {
+        let signing = hmac::Key::new(hmac::HMAC_SHA256, &**signing);
         let secret = hmac::sign(&signing, b"tally datagram key");
-        Ok(SealingSecret::new(secret.as_ref().try_into()?))
+        SealingSecret::new(secret.as_ref().try_into().expect("SHA-256 gives 32 bytes"))
     }
 
     /// The key that all dispatchers share, so that each honours the others' tickets.

@@ -18,10 +18,12 @@ pub enum Role {
     Operator,
     /// Reads metrics and status, and nothing else.
     Monitor,
+    /// Gives permits and freezes accounts.
+    Officer,
 }
 
 impl Role {
-    pub const ALL: [Role; 7] = [
+    pub const ALL: [Role; 8] = [
         Role::Replica,
         Role::Gateway,
         Role::Dispatcher,
@@ -29,6 +31,7 @@ impl Role {
         Role::Scaler,
         Role::Operator,
         Role::Monitor,
+        Role::Officer,
     ];
 
     pub fn name(self) -> &'static str {
@@ -40,6 +43,7 @@ impl Role {
             Role::Scaler => "scaler",
             Role::Operator => "operator",
             Role::Monitor => "monitor",
+            Role::Officer => "officer",
         }
     }
 

@@ -26,7 +26,7 @@ pub struct NodeStatus {
     pub alarm: Option<String>,
     /// The newest protocol version that the program knows.
     pub protocol: u8,
-    /// How many kinds of directive the program reads. Those that know no charters report none.
+    /// The commands of release 0.4.0 refuse a node that reports fewer than 6.
     pub directives: u8,
     /// The program's [`RELEASE`](tally_protocol::RELEASE). Release 0.4.0 does not say.
     pub release: u16,
@@ -78,7 +78,7 @@ pub fn current() -> NodeStatus {
     };
     KEYS.lock().iter().for_each(|amend| amend(&mut status));
     NodeStatus {
-        directives: tally_protocol::Directive::KINDS,
+        directives: 6,
         ready: status.ready && READY_AT.lock().is_none_or(|at| at < Instant::now()),
         protocol: tally_protocol::VERSION,
         release: tally_protocol::RELEASE,

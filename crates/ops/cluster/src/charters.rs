@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tally_api::{
@@ -11,14 +11,11 @@ use tally_api::{
 };
 use tally_node::{ClientFile, NodeFolder, Peer, Role};
 use tally_protocol::{
-    AccountId, Charter, CheckedHeader, Directive, Grant, ListedGateway, PublicKey, SealingKey,
-    SignedCharter, decode,
+    AccountId, Change, Charter, CheckedHeader, Control, Directive, ListedGateway, Register,
+    RegisteredKey, SealingKey, SignedCharter, decode,
 };
 
-use crate::{
-    Issued, NodeReport, Operator, Place, controls::ControlRecord, date::date_of_next_charter,
-    directives::ORDER_TIMEOUT,
-};
+use crate::{NodeReport, Operator, Place, date::date_of_next_charter, directives::ORDER_TIMEOUT};
 
 const RECORD: &str = "keys.json";
 const PUBLIC_HOST: &str = "public-host.json";
@@ -40,8 +37,6 @@ pub(crate) struct KeyRecord {
     pub serial: u32,
     /// Certificates from this serial on are the newest TLS authority's.
     pub authority_serial: u32,
-    /// Every replica has been seen to read charters and controls, so one that is down does too.
-    pub is_upgraded: bool,
     /// The hosts of a `replicas add` that has not ended, and the replicas that it chose for them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub adding: Option<(Vec<String>, Vec<Peer>)>,
@@ -51,18 +46,14 @@ pub(crate) struct KeyRecord {
     /// Every account that has been the issuer when a replacement began.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub issuers: BTreeSet<AccountId>,
-    /// Keys that this folder has revoked, and not just seen revoked.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub revoked_here: BTreeSet<PublicKey>,
     /// The pool's key that was in force, and not in this folder, when it last made a new one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lost_pool_key: Option<SealingKey>,
     /// The replacements in two steps whose first has begun and not ended.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub half_made: BTreeSet<String>,
-    /// To be ordered again after a loss of blocks.
-    #[serde(flatten)]
-    pub controls: ControlRecord,
+    /// Those from before the register was opened, after their serials. A resume orders them again.
+    pub controls: Vec<(u64, Control)>,
 }
 
 /// Which certificates an operator's folder knows to be refused.
@@ -92,9 +83,7 @@ impl Operator {
     }
 
     pub(crate) fn key_record<T>(&self, change: impl FnOnce(&mut KeyRecord) -> T) -> Result<T> {
-        let checked = |record: &mut KeyRecord| record.controls.is_sound().then(|| change(record));
-        (self.amend_file(RECORD, checked)?)
-            .with_context(|| format!("{RECORD} is damaged: a control's serial is too high"))
+        self.amend_file(RECORD, change)
     }
 
     /// The same without the folder's lock, for a caller that holds it.
@@ -131,8 +120,20 @@ impl Operator {
         let rules = self.ask_replicas(ask, |rules| rules.height).await?;
         adopt_charter(self.keyring(), &rules.charter)?;
         self.folder().save_charter()?;
-        self.record_controls(&rules).await?;
         Ok(rules)
+    }
+
+    pub(crate) async fn charter_in_force(&self) -> Result<Option<SignedCharter>> {
+        let charter = self.rules(&[]).await?.charter;
+        Ok((!charter.is_empty())
+            .then(|| decode("charter", &charter))
+            .transpose()?)
+    }
+
+    /// Learns what the next charter must be made from, and fails if the ledger does not serve.
+    pub(crate) async fn prepare_to_amend(&self) -> Result<()> {
+        self.rules(&[]).await?;
+        self.spend_serials_of(&self.catch_up().await?)
     }
 
     fn charter_in(&self, rules: &Rules) -> Result<Arc<Charter>> {
@@ -140,42 +141,6 @@ impl Operator {
             true => self.genesis().first_charter().into(),
             false => decode::<SignedCharter>("charter", &rules.charter)?.charter,
         })
-    }
-
-    /// A replica that cannot read a directive would part from the others, and a gateway or a
-    /// dispatcher could not follow the chain. `leaving` may be dead, as they are about to be shut out.
-    pub async fn check_upgraded(&self, leaving: &[Peer]) -> Result<()> {
-        let was_upgraded = self.key_record(|record| record.is_upgraded)?;
-        // An older replica can stop sound ones as it parts from them, so a name excuses none.
-        let asking_all = self.clone().without(Vec::new());
-        let named = (self.layout().of(Role::Replica)).filter(|it| self.leaves_out(it.node));
-        for node in named.map(|it| it.node) {
-            check_program(&NodeReport::new(node, asking_all.status(node).await))?;
-        }
-        let mut unseen = 0;
-        let reports = self.reports().await;
-        self.spend_serials_of(&reports)?;
-        for report in reports {
-            let node = report.node;
-            check_program(&report)?;
-            // One that is named may have gone back to an older program since it was seen.
-            let is_unknown = !was_upgraded || self.leaves_out(node);
-            if !report.has_answered() && node.role == Role::Replica && is_unknown {
-                ensure!(
-                    was_upgraded || leaving.contains(&node),
-                    "{node} does not answer, and must first be seen to run this program. If it is \
-                     dead or stolen, replace its keys, move it or remove it"
-                );
-                unseen += 1;
-            }
-        }
-        // They may run although they are silent here, and a majority of them would attest a chain.
-        ensure!(
-            2 * unseen < self.layout().of(Role::Replica).count(),
-            "most replicas must first be seen to run this program, also if they are to be removed: \
-             restart them with it, and name fewer by --without"
-        );
-        self.key_record(|record| record.is_upgraded |= unseen == 0)
     }
 
     /// Another copy of the folder may have given a certificate a serial that no charter has yet.
@@ -188,14 +153,6 @@ impl Operator {
         let carried = reports.iter().map(|it| it.status.certificate);
         let carried = carried.filter(|it| *it <= highest).max().unwrap_or(0);
         self.key_record(|record| record.serial = record.serial.max(carried))
-    }
-
-    /// An older program does not take up new files, and a certificate from a folder that has missed
-    /// a charter may be retired already. Returns every node's status.
-    pub(crate) async fn check_can_certify(&self) -> Result<Vec<NodeReport>> {
-        let reports = self.catch_up().await?;
-        reports.iter().try_for_each(check_program)?;
-        Ok(reports)
     }
 
     /// Orders a charter that `change` makes from the one in force, and returns once it holds. A
@@ -289,8 +246,26 @@ impl Operator {
             let next = proposed.iter().filter(|_| refusal.lock().is_none());
             Ok(next.map(|it| Directive::Charter(it.clone())).collect())
         };
-        self.order("change", ORDER_TIMEOUT, needed).await?;
+        let signed = async || {
+            // Read first, so that the amendment is refused if the charter has changed since.
+            let snapshot = self.read_snapshot().await?;
+            let Some(directive) = needed().await?.pop() else {
+                return Ok(None);
+            };
+            let signed = self.sign(directive)?;
+            let changes = Vec::from_iter(signed.to_charter().map(Change::Charter));
+            Ok(Some(match self.has_register()? {
+                true => self
+                    .clerk()?
+                    .draft(&snapshot, changes, rand::random())
+                    .to_directive(),
+                false => signed,
+            }))
+        };
+        self.authority()?;
+        self.order_signed("change", ORDER_TIMEOUT, signed).await?;
         refusal.into_inner().map_or(Ok(()), Err)?;
+        self.wait_for_notary().await;
         self.share_charter()?;
         self.write_client_file()
     }
@@ -337,21 +312,45 @@ impl Operator {
         Ok(next)
     }
 
-    /// Adds what this folder's register knows. Another copy of it may have listed more.
+    /// The gateways that the charter lists or has listed, and that only a copy of the
+    /// folder which is yet to be imported knows by name.
+    pub(crate) fn unimported_gateways(&self, register: &Register) -> Vec<ListedGateway> {
+        let charter = self.keyring().keys();
+        let listed = charter
+            .added_gateways
+            .iter()
+            .chain(&charter.former_gateways);
+        let is_unknown = |it: &&ListedGateway| {
+            it.datagram_key.is_some()
+                && register
+                    .keys()
+                    .iter()
+                    .all(|key| key.datagram_key != it.datagram_key)
+        };
+        listed.filter(is_unknown).cloned().collect()
+    }
+
+    /// Tells wallets what the register says of the gateways.
     fn list_gateways(&self, charter: &mut Charter) -> Result<()> {
-        let revoked: BTreeSet<_> = self.recorded_as_revoked()?;
-        let issued = self.issued()?;
-        let is_gateway = |line: &&Issued| line.grant == Grant::Gateway;
+        let register = self.known_register()?;
+        let is_gateway = |line: &&RegisteredKey| {
+            line.name
+                .parse()
+                .is_ok_and(|it: Peer| it.role == Role::Gateway)
+        };
         // `tally init` registers its gateways in a row, and then a prover.
-        let in_genesis = issued.iter().take_while(is_gateway).count();
-        for (place, line) in issued.iter().filter(is_gateway).enumerate() {
-            // Release 447d41e registered no address, and forgot that of a revoked gateway.
-            let in_layout = || self.layout().place(line.name.parse().ok()?).ok()?.address();
+        let in_genesis = register.keys().iter().take_while(is_gateway).count();
+        for (place, line) in register.keys().iter().filter(is_gateway).enumerate() {
+            let of_node = || {
+                Place::try_from(register.nodes().get(&line.name)?)
+                    .ok()?
+                    .address()
+            };
             let listed = ListedGateway {
-                address: line.address.clone().or_else(in_layout).unwrap_or_default(),
+                address: line.address.clone().or_else(of_node).unwrap_or_default(),
                 datagram_key: line.datagram_key,
             };
-            if revoked.contains(&line.key) {
+            if register.is_revoked(&line.key) {
                 if !charter.has_retired(&line.name, 0) {
                     charter.retire(line.name.clone());
                     charter.former_gateways.push(listed);
@@ -369,10 +368,10 @@ impl Operator {
         Ok(())
     }
 
-    /// Tells wallets of the gateways that have been issued or revoked.
+    /// Registers what only this folder knows, and tells wallets of the gateways that have been issued or revoked.
     pub async fn publish(&self) -> Result<()> {
-        self.check_upgraded(&[]).await?;
-        self.rules(&[]).await?;
+        self.prepare_to_amend().await?;
+        self.import_if_upgraded().await?;
         self.amend_charter(|_| Ok(())).await
     }
 
@@ -400,17 +399,4 @@ impl Operator {
         (folders.filter(|it| it.exists()))
             .try_for_each(|it| NodeFolder::write_charter(&it, self.keyring()))
     }
-}
-
-fn check_program(report: &NodeReport) -> Result<()> {
-    let node = report.node;
-    let remedy = match node.role {
-        Role::Replica => "stop it or cut it off".to_owned(),
-        _ => format!("give --without {node}"),
-    };
-    ensure!(
-        !report.has_answered() || report.status.directives >= Directive::KINDS,
-        "{node} runs an older program: restart every node with this one first. If it is stolen, {remedy}"
-    );
-    Ok(())
 }

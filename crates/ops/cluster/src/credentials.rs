@@ -1,116 +1,144 @@
-//! Issuing credentials on a running network, and the register of those issued.
+//! Issuing credentials. The register gives each its name, so no two copies of the folder give one twice.
 
 use std::{
     fs,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tally_node::{NodeConfig, NodeFolder, Peer, ProverConfig, Role, files};
+use tally_node::{CertifiedKey, NodeConfig, NodeFolder, Peer, ProverConfig, Role, Secret, files};
 use tally_pool_link::wire::MAX_DISPATCHERS;
-use tally_protocol::{AccountId, Credential, Grant, PublicKey, SealingKey};
+use tally_protocol::{AccountId, Change, Grant, PublicKey, Register};
 
-use crate::{Layout, Operator, Place, tls_authority::move_durably};
+use crate::{
+    Operator, Place,
+    node_folders::{grant_of, registered},
+    tls_authority::move_durably,
+};
 
-const ISSUING: &str = "issuing.json";
-const REGISTER: &str = "issued.json";
-/// Ends the name of a line whose key has been replaced.
-pub(crate) const OLD: &str = ".old";
-
-/// One line of the operator's register, which is how a stolen machine's key is found again.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Issued {
-    /// A node such as `prover-3`, or `device-N`.
-    pub name: String,
-    pub grant: Grant,
-    pub key: PublicKey,
-    /// A gateway's, for `client.json`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub datagram_key: Option<SealingKey>,
-    /// A gateway's, if it came after genesis or has been revoked.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub address: Option<String>,
-}
-
-impl Issued {
-    /// A node's name covers the keys that it had before, too.
-    pub fn goes_by(&self, name: &str) -> bool {
-        self.name == name || self.name.strip_suffix(OLD) == Some(name)
-    }
-}
+const ISSUING: &str = "issuing-node.json";
+const ISSUING_KEY: &str = "issuing.key";
 
 /// A node whose issue has not ended. The same command goes on with it.
 #[derive(Serialize, Deserialize)]
 struct Issuing {
-    node: Peer,
     host: String,
     out: Option<PathBuf>,
-    has_folder: bool,
+    place: Place,
+}
+
+/// The first index after every `kind-N` that there has been.
+fn next_index(register: &Register, kind: &str) -> u32 {
+    let names = (register.keys().iter().map(|it| &it.name)).chain(register.nodes().keys());
+    let index = |name: &String| {
+        name.strip_prefix(kind)?
+            .strip_prefix('-')?
+            .parse::<u32>()
+            .ok()
+    };
+    names.filter_map(index).max().map_or(0, |last| last + 1)
 }
 
 impl Operator {
-    pub fn issued(&self) -> Result<Vec<Issued>> {
-        self.read_file(REGISTER)
+    /// Registers what `draft` decides. Until the register can be opened, this folder keeps it instead.
+    async fn enter(&self, draft: impl Fn(&Register) -> Result<Vec<Change>>) -> Result<()> {
+        let is_unstarted = self.read_snapshot().await.is_err() && self.seems_unstarted()?;
+        if !is_unstarted {
+            self.snapshot()
+                .await
+                .context("nothing was issued, since only the ledger can register it")?;
+            self.import_if_upgraded().await?;
+        }
+        if self.has_register()? {
+            return self.amend_register("issue", draft).await.map(drop);
+        }
+        let changes = draft(&self.known_register()?)?;
+        let lock = self.lock()?;
+        self.save_layout(|layout| layout.follow_changes(&changes))?;
+        drop(lock);
+        for change in changes {
+            if let Change::Register(key) = change {
+                self.keep_for_import(key)?;
+            }
+        }
+        if is_unstarted {
+            Self::open(self.folder().path())?.write_opening()?;
+        }
+        Ok(())
     }
 
-    /// The caller holds the lock.
-    pub(crate) fn amend_register(&self, change: impl FnOnce(&mut Vec<Issued>)) -> Result<()> {
-        let mut issued = self.issued()?;
-        change(&mut issued);
-        files::write_json(&self.folder().path().join(REGISTER), &issued)
+    fn name_of(&self, key: &PublicKey) -> Result<String> {
+        let register = self.known_register()?;
+        let line = register.keys().iter().find(|it| it.key == *key);
+        Ok(line.context("the key is not registered")?.name.clone())
     }
 
-    /// The new line takes the name from any line that had it.
-    pub(crate) fn register(
-        &self,
-        name: String,
-        credential: &Credential,
-        datagram_key: Option<SealingKey>,
-    ) -> Result<()> {
-        let line = Issued {
-            name,
-            grant: credential.grant,
-            key: credential.key,
-            datagram_key,
-            address: None,
+    /// Makes and registers keys that belong to no server, named `kind-N`.
+    async fn issue_named(&self, kind: &str, grants: &[Grant]) -> Result<Vec<CertifiedKey>> {
+        let keys: Vec<_> = grants
+            .iter()
+            .map(|it| self.certify(*it))
+            .collect::<Result<_>>()?;
+        let draft = |register: &Register| {
+            let named = (next_index(register, kind)..).zip(&keys);
+            let register =
+                |(index, key)| Change::Register(registered(format!("{kind}-{index}"), key));
+            Ok(named.map(register).collect())
         };
-        self.amend_register(|issued| {
-            let replaced = issued.iter_mut().filter(|it| it.name == line.name);
-            replaced.for_each(|it| it.name += OLD);
-            issued.push(line)
-        })
+        self.enter(draft).await?;
+        Ok(keys)
     }
 
-    /// Has the next charter list `node`, if it is a gateway. The caller holds the lock.
-    fn register_address(&self, node: Peer) -> Result<()> {
-        let Some(address) = self.layout().place(node).ok().and_then(Place::address) else {
-            return Ok(());
-        };
-        self.amend_register(|issued| {
-            let lines = issued.iter_mut().filter(|it| it.name == node.to_string());
-            lines.for_each(|line| line.address = Some(address.clone()));
-        })
+    /// Keys with which a tool, such as the benchmark, proves or folds.
+    pub async fn issue_keys(&self, grants: &[Grant]) -> Result<Vec<CertifiedKey>> {
+        self.issue_named("tool", grants).await
     }
 
     /// Writes to `out` a key with which one account's device proves for itself.
-    pub fn issue_device(&self, account: AccountId, out: &Path) -> Result<String> {
-        let _lock = self.lock()?;
+    pub async fn issue_device(&self, account: AccountId, out: &Path) -> Result<String> {
         ensure!(!out.exists(), "{} already exists", out.display());
-        let devices = self
-            .issued()?
-            .into_iter()
-            .filter(|line| matches!(line.grant, Grant::Device(_)));
-        let name = format!("device-{}", devices.count());
-        let key = self.certify(Grant::Device(account))?;
-        self.register(name.clone(), &key.credential, None)?;
+        let key = self
+            .issue_named("device", &[Grant::Device(account)])
+            .await?
+            .remove(0);
         key.write(out)?;
-        Ok(name)
+        self.name_of(&key.credential.key)
+    }
+
+    /// Writes a folder that can give permits and freeze accounts, and do nothing else.
+    pub async fn issue_officer(&self, out: &Path) -> Result<Peer> {
+        ensure!(!out.exists(), "{} already exists", out.display());
+        self.open_register().await?;
+        self.check_has_newest_authority()?;
+        let key = self
+            .issue_named(Role::Officer.name(), &[Grant::Officer])
+            .await?
+            .remove(0);
+        let officer = self.name_of(&key.credential.key)?.parse()?;
+        self.write_whole_folder(out, officer, Some(&key))?;
+        Ok(officer)
+    }
+
+    /// Writes a folder that can read every node's status and metrics, and do nothing else.
+    pub fn issue_monitor(&self, out: &Path) -> Result<()> {
+        ensure!(!out.exists(), "{} already exists", out.display());
+        self.write_whole_folder(out, Peer::new(Role::Monitor, 0), None)
+    }
+
+    /// It gets its name once it is whole, so a command that was cut off can be repeated.
+    fn write_whole_folder(&self, out: &Path, peer: Peer, key: Option<&CertifiedKey>) -> Result<()> {
+        // Nothing can be renamed to a path that ends in `/.`.
+        let out = PathBuf::from_iter(out.components());
+        let draft = out.with_file_name(format!(".{peer}.half-made"));
+        let folder = self.write_folder(&draft, NodeConfig::new(peer), key)?;
+        Self::create(folder, self.layout().clone())?.save()?;
+        move_durably(&draft, &out)
     }
 
     /// Adds a gateway, a dispatcher or a prover on `host` to the network, and writes its folder to
     /// `out`, or else beside the operator's. Until [`Self::finish_issue`], a repeat adds no other.
-    pub fn issue_node(
+    pub async fn issue_node(
         &mut self,
         role: Role,
         host: &str,
@@ -125,117 +153,108 @@ impl Operator {
         if role == Role::Prover {
             self.check_has_pool_key()?;
         }
-        let _lock = self.lock()?;
-        let mut layout = Self::open(self.folder().path())?.layout().clone();
+        self.check_has_newest_authority()?;
         let out = out.map(std::path::absolute).transpose()?;
-        let begun = self.read_file::<Option<Issuing>>(ISSUING)?;
-        let begun = begun.filter(|it| it.node.role == role && it.host == host && it.out == out);
-        let (issued, revoked) = (self.issued()?, self.recorded_as_revoked()?);
-        let is_revoked = |node: Peer| {
-            (issued.iter()).any(|it| it.name == node.to_string() && revoked.contains(&it.key))
-        };
-        let begun = begun.filter(|it| !is_revoked(it.node));
-        let node = match &begun {
-            Some(begun) => begun.node,
-            None => self.next_node(role, &layout)?,
-        };
-        let path = out.clone().unwrap_or_else(|| self.folder_of(node));
-        ensure!(
-            begun.is_some() || !path.exists(),
-            "{} already exists",
-            path.display()
-        );
-        layout.0.retain(|place| place.node != node);
-        layout.add(node, host, first_port)?;
-        let grown = Self::create(self.folder().clone(), layout)?;
-        let config = NodeConfig {
-            prover,
-            ..grown.node_config(node, &mut None)?
-        };
-        let record = self.folder().path().join(ISSUING);
-        let note = |has_folder| {
+        let (secret, begun) = self.begin_issue(role, host, &out)?;
+        let key = (grant_of(role).map(|grant| self.certify_secret(grant, secret))).transpose()?;
+        let path_for = |node| out.clone().unwrap_or_else(|| self.folder_of(node));
+        let draft = |register: &Register| {
+            let is_listed = |place: &Place| register.nodes().values().any(|it| *it == place.into());
+            let has_landed = match &key {
+                Some(key) => register.is_registered(&key.credential.key),
+                None => begun.as_ref().is_some_and(is_listed),
+            };
+            if has_landed {
+                return Ok(Vec::new());
+            }
+            let node = self.next_node(role, register)?;
+            ensure!(
+                !path_for(node).exists(),
+                "{} already exists",
+                path_for(node).display()
+            );
+            let mut layout = Self::open(self.folder().path())?.layout().clone();
+            layout.add(node, host, first_port)?;
+            let place = layout.place(node)?.clone();
+            let line = key.as_ref().map(|key| registered(node.to_string(), key));
+            let line = line.map(|it| tally_protocol::RegisteredKey {
+                address: place.address(),
+                ..it
+            });
+            let changes = line
+                .map(Change::Register)
+                .into_iter()
+                .chain([Change::Node((&place).into())]);
             let (host, out) = (host.to_owned(), out.clone());
             files::write_json(
-                &record,
-                &Issuing {
-                    node,
-                    host,
-                    out,
-                    has_folder,
-                },
-            )
+                &self.folder().path().join(ISSUING),
+                &Issuing { host, out, place },
+            )?;
+            Ok(changes.collect())
         };
-        if begun.is_some_and(|it| it.has_folder) && path.exists() {
-            let mut folder = NodeFolder::inspect(&path)?;
-            folder.config = config;
-            folder.save_config()?;
-        } else {
-            note(false)?;
-            grown.write_folder(&path, config)?;
-            note(true)?;
+        self.enter(draft).await?;
+
+        let node = match &key {
+            Some(key) => self.name_of(&key.credential.key)?.parse()?,
+            None => {
+                files::read_json::<Issuing>(&self.folder().path().join(ISSUING))?
+                    .place
+                    .node
+            }
+        };
+        let path = path_for(node);
+        self.change_layout(|_| Ok(()))?;
+        let config = NodeConfig {
+            prover,
+            ..self.node_config(node, &mut None)?
+        };
+        self.write_folder(&path, config, key.as_ref())
+    }
+
+    /// The new node's secret, and its place if the same command was cut off after choosing one.
+    fn begin_issue(
+        &self,
+        role: Role,
+        host: &str,
+        out: &Option<PathBuf>,
+    ) -> Result<(Secret, Option<Place>)> {
+        let path = self.folder().secret_path(ISSUING_KEY);
+        if let Some(begun) = self.read_file::<Option<Issuing>>(ISSUING)? {
+            let secret = Secret::read(&path)?;
+            if (begun.place.node.role, &*begun.host, &begun.out) == (role, host, out)
+                && !self
+                    .known_register()?
+                    .is_revoked(&secret.signing_key().public())
+            {
+                return Ok((secret, Some(begun.place)));
+            }
+            self.finish_issue()?;
         }
-        grown.register_address(node)?;
-        grown.save()?;
-        self.go_on_as(grown);
-        NodeFolder::inspect(path)
+        let secret = Secret::generate();
+        secret.write(&path)?;
+        Ok((secret, None))
     }
 
     /// Comes after all else that a command does for its new node.
     pub fn finish_issue(&self) -> Result<()> {
-        Ok(fs::remove_file(self.folder().path().join(ISSUING))?)
+        fs::remove_file(self.folder().path().join(ISSUING))?;
+        Ok(fs::remove_file(self.folder().secret_path(ISSUING_KEY))?)
     }
 
-    /// Indexes are never used twice, so that a name in the register means one node.
-    fn next_node(&self, role: Role, layout: &Layout) -> Result<Peer> {
-        let issued = self.issued()?;
-        let named = issued.iter().filter_map(|it| it.name.parse::<Peer>().ok());
-        let earlier = named.filter(|it| it.role == role);
-        let index = match role {
-            // It has no key to register, and is never taken out of the layout.
-            Role::Dispatcher => layout.of(role).count(),
-            Role::Gateway => {
-                let count = earlier.clone().count() + self.gateways_issued_elsewhere()?;
-                (earlier.map(|it| it.index as usize + 1)).fold(count, usize::max)
-            }
-            _ => earlier.count(),
-        };
+    fn next_node(&self, role: Role, register: &Register) -> Result<Peer> {
+        let mut index = next_index(register, role.name());
+        if role == Role::Gateway {
+            let registered = register
+                .keys()
+                .iter()
+                .filter(|it| it.name.parse().is_ok_and(|it: Peer| it.role == role));
+            index =
+                index.max((registered.count() + self.unimported_gateways(register).len()) as u32);
+        }
         ensure!(
-            role != Role::Dispatcher || index < MAX_DISPATCHERS as usize,
+            role != Role::Dispatcher || index < MAX_DISPATCHERS,
             "a network has at most {MAX_DISPATCHERS} dispatchers"
         );
-        Ok(Peer::new(role, index as u32))
-    }
-
-    /// Writes a folder that can read every node's status and metrics, and do nothing else.
-    pub fn issue_monitor(&self, out: &Path) -> Result<()> {
-        ensure!(!out.exists(), "{} already exists", out.display());
-        // It gets its name once it is whole, so a command that was cut off can be repeated.
-        let name = out.file_name().unwrap_or_default().display();
-        let draft = out.with_file_name(format!(".{name}.half-made"));
-        let folder = self.write_folder(&draft, NodeConfig::new(Peer::new(Role::Monitor, 0)))?;
-        Self::create(folder, self.layout().clone())?.save()?;
-        move_durably(&draft, out)
-    }
-
-    /// Drops a node from the list.
-    pub fn forget(&mut self, node: Peer) -> Result<()> {
-        let lock = self.lock()?;
-        self.register_address(node)?;
-        drop(lock);
-        self.change_layout(|layout| {
-            layout.0.retain(|place| place.node != node);
-            Ok(())
-        })
-    }
-
-    pub(crate) fn change_layout(
-        &mut self,
-        change: impl FnOnce(&mut Layout) -> Result<()>,
-    ) -> Result<()> {
-        let _lock = self.lock()?;
-        let mut layout = Self::open(self.folder().path())?.layout().clone();
-        change(&mut layout)?;
-        self.go_on_as(Self::create(self.folder().clone(), layout)?);
-        self.save()
+        Ok(Peer::new(role, index))
     }
 }

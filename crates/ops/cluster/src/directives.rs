@@ -9,7 +9,7 @@ use tally_api::{
     BlockSummary, MAX_MESSAGE_BYTES, adopt_charter,
     pb::{FollowRequest, replica_client::ReplicaClient},
 };
-use tally_protocol::{CheckedHeader, Directive, Entry, PublicKey, VERSION};
+use tally_protocol::{CheckedHeader, Directive, Entry, PublicKey, SignedDirective, VERSION};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::{Instant, timeout_at};
 use tonic::transport::Channel;
@@ -19,7 +19,7 @@ use crate::{Operator, Orderer, retry};
 /// Outlasts several elections.
 pub(crate) const ORDER_TIMEOUT: Duration = RESTART.saturating_mul(3);
 /// Outlasts an election and a replica's restart.
-const READ_TIMEOUT: Duration = RESTART;
+pub(crate) const READ_TIMEOUT: Duration = RESTART;
 /// An upgrade counts only if it names a later block than its own.
 const UPGRADE_LEAD_BLOCKS: u64 = 4;
 
@@ -37,39 +37,26 @@ pub(crate) fn upgrade_after(height: u64) -> Directive {
 }
 
 impl Operator {
-    /// Orders the revocation through the ledger. Returns a height from which it holds.
-    pub async fn revoke(&self, key: PublicKey) -> Result<u64> {
-        self.record_revoking(&[key])?;
-        let revocation = |it: &ChainState| {
-            if it.revoked.contains(&key) {
-                return Ok(None);
-            }
-            self.key_record(|record| record.revoked_here.insert(key))?;
-            Ok(Some(Directive::Revoke(key)))
-        };
-        self.order_for_good("revocation", revocation).await
-    }
-
     /// Moves the network to this program's rules. Returns a height from which they hold.
     pub async fn upgrade(&self) -> Result<u64> {
         self.open_register().await?;
-        let upgrade =
-            |it: &ChainState| Ok((it.tip.version < VERSION).then(|| upgrade_after(it.tip.height)));
+        let upgrade = |it: &ChainState| {
+            Vec::from_iter((it.tip.version < VERSION).then(|| upgrade_after(it.tip.height)))
+        };
         self.order_for_good("upgrade", upgrade).await
     }
 
     /// For what no later directive undoes. Returns the height of the tip that lacked nothing.
-    async fn order_for_good(
+    pub(crate) async fn order_for_good(
         &self,
         what: &str,
-        lacking: impl Fn(&ChainState) -> Result<Option<Directive>>,
+        lacking: impl Fn(&ChainState) -> Vec<Directive>,
     ) -> Result<u64> {
         let height = Mutex::new(0);
         let needed = async || {
             let chain = self.read_chain().await?;
-            self.record_revoked(chain.revoked.iter().copied())?;
             *height.lock() = chain.tip.height;
-            lacking(&chain)
+            Ok(lacking(&chain))
         };
         self.order(what, ORDER_TIMEOUT, needed).await?;
         Ok(height.into_inner())
@@ -78,8 +65,6 @@ impl Operator {
     /// The newest height, and every key revoked up to it.
     pub async fn revoked(&self) -> Result<(u64, BTreeSet<PublicKey>)> {
         let ChainState { tip, revoked } = self.chain().await?;
-        // An earlier release, or another copy of this folder, may have revoked some.
-        self.record_revoked(revoked.iter().copied())?;
         Ok((tip.height, revoked))
     }
 
@@ -90,21 +75,45 @@ impl Operator {
         limit: Duration,
         needed: impl AsyncFn() -> Result<D>,
     ) -> Result<()> {
+        self.authority()?;
+        let signed = async || {
+            needed()
+                .await?
+                .into_iter()
+                .map(|it| self.sign(it))
+                .collect::<Result<Vec<_>>>()
+        };
+        self.order_signed(what, limit, signed).await
+    }
+
+    pub(crate) async fn order_signed<D: IntoIterator<Item = SignedDirective>>(
+        &self,
+        what: &str,
+        limit: Duration,
+        needed: impl AsyncFn() -> Result<D>,
+    ) -> Result<()> {
         let orderer = Orderer::new(self.folder().replica_channels()?);
         let attempt = async || {
             let directives = Vec::from_iter(needed().await?);
-            for directive in &directives {
-                let entry = Entry::Directive(self.sign(directive.clone())?).to_bytes();
-                orderer.order(entry, READ_TIMEOUT).await?;
+            let is_done = directives.is_empty();
+            for directive in directives {
+                match orderer
+                    .order(Entry::Directive(directive).to_bytes(), READ_TIMEOUT)
+                    .await
+                {
+                    Err(refusal) if !refusal.cause().is_temporary() => return Ok(Err(refusal)),
+                    stored => stored?,
+                }
             }
-            ensure!(directives.is_empty(), "no block holds it yet");
-            Ok(())
+            ensure!(is_done, "no block holds it yet");
+            Ok(Ok(()))
         };
         let confirmed = self.keep_trying(limit, attempt).await;
-        confirmed.with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))
+        Ok(confirmed
+            .with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))??)
     }
 
-    async fn chain(&self) -> Result<ChainState> {
+    pub(crate) async fn chain(&self) -> Result<ChainState> {
         self.keep_trying(READ_TIMEOUT, async || self.read_chain().await)
             .await
     }

@@ -107,7 +107,6 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
         }
     }
     operator.save()?;
-    operator.key_record(|record| record.is_upgraded = true)?;
     operator.write_opening()?;
     // Last, so that its presence means that the whole network was written.
     operator.write_client_file()?;

@@ -9,9 +9,9 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 use tally_node::{Peer, Role};
-use tally_protocol::{Charter, Member};
+use tally_protocol::{Change, Charter, Member, RegisteredNode};
 
-use crate::notes::noted_dispatchers;
+use crate::imports::noted_dispatchers;
 
 /// Phones are told every gateway's zone.
 const MAX_ZONE_BYTES: usize = 32;
@@ -120,6 +120,32 @@ impl Place {
     }
 }
 
+impl From<&Place> for RegisteredNode {
+    fn from(place: &Place) -> Self {
+        Self {
+            name: place.node.to_string(),
+            host: place.host.clone(),
+            zone: place.zone.clone(),
+            port: place.port,
+            metrics_port: place.metrics_port,
+        }
+    }
+}
+
+impl TryFrom<&RegisteredNode> for Place {
+    type Error = anyhow::Error;
+
+    fn try_from(node: &RegisteredNode) -> Result<Self> {
+        Ok(Self {
+            node: node.name.parse()?,
+            host: node.host.clone(),
+            zone: node.zone.clone(),
+            port: node.port,
+            metrics_port: node.metrics_port,
+        })
+    }
+}
+
 fn is_name(text: &str) -> bool {
     let in_name = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '-');
     !text.is_empty() && text.chars().all(in_name)
@@ -188,10 +214,29 @@ impl Layout {
                 .all(|other| other.is_loopback() == place.is_loopback()),
             "{node} on {host} could not reach the other nodes: all hosts must be loopback, or none"
         );
+        self.insert(place);
+        Ok(())
+    }
+
+    fn insert(&mut self, place: Place) {
+        let node = place.node;
         let is_later = |it: &Place| it.node.role == node.role && it.node.index > node.index;
         let at = self.0.iter().position(is_later).unwrap_or(self.0.len());
         self.0.insert(at, place);
-        Ok(())
+    }
+
+    /// Lists the nodes that these changes add, and drops those that they dismiss.
+    pub(crate) fn follow_changes(&mut self, changes: &[Change]) {
+        for change in changes {
+            if let Change::Dismiss(name) = change {
+                self.0.retain(|place| place.node.to_string() != *name);
+            } else if let Change::Node(node) = change
+                && let Ok(place) = Place::try_from(node)
+                && self.place(place.node).is_err()
+            {
+                self.insert(place);
+            }
+        }
     }
 
     /// Lists each replica where `charter` has it, and each dispatcher that it notes. A move that was cut
@@ -209,7 +254,10 @@ impl Layout {
     /// Its ports are chosen as the move chose them.
     fn with_moved(&self, member: &Member) -> Option<Self> {
         let node = Peer::replica(member.index);
-        if self.place(node).ok()?.address()? == member.address {
+        if self
+            .place(node)
+            .is_ok_and(|it| it.address().as_ref() == Some(&member.address))
+        {
             return None;
         }
         let (host, port) = member.address.rsplit_once(':')?;

@@ -136,7 +136,11 @@ impl LocalCluster {
             self.wait_ready(&self.nodes_of(Role::Replica)).await?;
             self.operator.upgrade().await?;
         }
-        self.wait_ready(&self.nodes()).await
+        self.wait_ready(&self.nodes()).await?;
+        if self.operator.is_of_an_earlier_release()? {
+            self.operator.open_register().await?;
+        }
+        Ok(())
     }
 
     /// Starts a node on whatever its disk holds, without waiting for it.

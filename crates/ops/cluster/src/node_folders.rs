@@ -3,10 +3,34 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use tally_node::{NodeConfig, NodeFolder, Peer, Role, SecretName, files, funded};
-use tally_protocol::Grant;
+use tally_node::{CertifiedKey, NodeConfig, NodeFolder, Peer, Role, SecretName, files, funded};
+use tally_protocol::{Grant, RegisteredKey};
 
 use crate::{Operator, Route};
+
+/// What the signing key of such a node may do.
+pub(crate) fn grant_of(role: Role) -> Option<Grant> {
+    match role {
+        Role::Gateway => Some(Grant::Gateway),
+        Role::Prover => Some(Grant::Prover),
+        _ => None,
+    }
+}
+
+pub(crate) fn registered(
+    name: String,
+    CertifiedKey { secret, credential }: &CertifiedKey,
+) -> RegisteredKey {
+    let is_gateway = credential.grant == Grant::Gateway;
+    RegisteredKey {
+        name,
+        grant: credential.grant,
+        key: credential.key,
+        replaces: None,
+        datagram_key: is_gateway.then(|| NodeFolder::datagram_secret_of(secret).public()),
+        address: None,
+    }
+}
 
 impl Operator {
     /// Where `node` listens and whom it dials.
@@ -46,30 +70,29 @@ impl Operator {
         })
     }
 
-    /// Writes a node's folder with new keys. A replica's attestation key is the caller's to add.
+    /// Writes the folder of a new network's node. A replica's attestation key is the caller's to add.
     pub(crate) fn issue_folder(&self, path: &Path, config: NodeConfig) -> Result<NodeFolder> {
         ensure!(!path.exists(), "{} already exists", path.display());
-        self.write_folder(path, config)
+        let peer = config.peer();
+        let key = grant_of(peer.role).map(|it| self.certify(it)).transpose()?;
+        if let Some(key) = &key {
+            self.keep_for_import(registered(peer.to_string(), key))?;
+        }
+        self.write_folder(path, config, key.as_ref())
     }
 
-    pub(crate) fn write_folder(&self, path: &Path, config: NodeConfig) -> Result<NodeFolder> {
+    pub(crate) fn write_folder(
+        &self,
+        path: &Path,
+        config: NodeConfig,
+        key: Option<&CertifiedKey>,
+    ) -> Result<NodeFolder> {
         let peer = config.peer();
-        let key = match peer.role {
-            Role::Gateway => Some(self.certify(Grant::Gateway)?),
-            Role::Prover => Some(self.certify(Grant::Prover)?),
-            _ => None,
-        };
-        let tls = self.certificate_for(
-            peer,
-            key.as_ref().map(|key| key.credential.key),
-            Self::usual_life(),
-        )?;
+        let tls =
+            self.certificate_for(peer, key.map(|it| it.credential.key), Self::usual_life())?;
         let node = NodeFolder::create(path, config, tls, self.keyring().clone())?;
         if let Some(key) = key {
             node.save_secret(SecretName::Signing, &key.secret)?;
-            let datagram_key = node.datagram_secret()?.public();
-            let datagram_key = (peer.role == Role::Gateway).then_some(datagram_key);
-            self.register(peer.to_string(), &key.credential, datagram_key)?;
             NodeFolder::write_credential(path, &key.credential)?;
         }
         let share = |name| node.save_secret(name, &self.folder().secret(name)?);
@@ -87,7 +110,7 @@ impl Operator {
                     secret.write(&node.secret_path(&NodeFolder::pool_key_name(number)))?;
                 }
             }
-            Role::Gateway | Role::Scaler | Role::Operator | Role::Monitor => {}
+            Role::Gateway | Role::Scaler | Role::Operator | Role::Monitor | Role::Officer => {}
         }
         Ok(node)
     }

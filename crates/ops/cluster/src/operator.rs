@@ -76,6 +76,42 @@ impl Operator {
         files::write_json(&self.folder.path().join(NODES), &self.layout)
     }
 
+    /// Changes the stored list of nodes. The caller holds the lock.
+    pub(crate) fn save_layout(&self, change: impl FnOnce(&mut Layout)) -> Result<()> {
+        let path = self.folder.path().join(NODES);
+        let before: Layout = files::read_json(&path)?;
+        let mut layout = before.clone();
+        change(&mut layout);
+        if layout != before {
+            files::write_json(&path, &layout)?;
+        }
+        Ok(())
+    }
+
+    /// The same, and goes on with the new list.
+    pub(crate) fn change_layout(
+        &mut self,
+        change: impl FnOnce(&mut Layout) -> Result<()>,
+    ) -> Result<()> {
+        let _lock = self.lock()?;
+        let mut layout = Self::open(self.folder().path())?.layout().clone();
+        change(&mut layout)?;
+        self.go_on_as(Self::create(self.folder().clone(), layout)?);
+        self.save()
+    }
+
+    /// Drops a node from the list of those that this folder watches. Its keys still hold.
+    pub fn forget(&mut self, node: Peer) -> Result<()> {
+        self.change_layout(|layout| {
+            layout.0.retain(|place| place.node != node);
+            Ok(())
+        })?;
+        if self.seems_unstarted()? {
+            self.write_opening()?;
+        }
+        Ok(())
+    }
+
     /// Its TLS identity, and the real address of every replica, dispatcher and gateway.
     pub fn folder(&self) -> &NodeFolder {
         &self.folder
@@ -95,13 +131,8 @@ impl Operator {
 
     pub fn client_file(&self) -> ClientFile {
         // Wallets learn a key that is not listed.
-        let issued = self.issued().unwrap_or_default();
-        let key_of = |node: Peer| {
-            issued
-                .iter()
-                .find(|it| it.name == node.to_string())?
-                .datagram_key
-        };
+        let register = self.known_register().unwrap_or_default();
+        let key_of = |node: Peer| register.keys_of(&node.to_string()).last()?.datagram_key;
         let gateways = || self.layout.of(Role::Gateway);
         ClientFile {
             version: ClientFile::VERSION,
@@ -123,9 +154,12 @@ impl Operator {
         Ok(key)
     }
 
-    /// Makes a new key that may prove or fold.
+    /// Makes and certifies a new key. It proves or folds only once it is registered too.
     pub fn certify(&self, grant: Grant) -> Result<CertifiedKey> {
-        let secret = Secret::generate();
+        self.certify_secret(grant, Secret::generate())
+    }
+
+    pub(crate) fn certify_secret(&self, grant: Grant, secret: Secret) -> Result<CertifiedKey> {
         let (network, key) = (self.genesis().network(), secret.signing_key().public());
         let credential = Credential::issue(&network, &self.authority()?, grant, key);
         Ok(CertifiedKey { secret, credential })

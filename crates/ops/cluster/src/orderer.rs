@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select_all;
+use parking_lot::Mutex;
 use tally_api::{
     Cause, Refusal,
     pb::{OrderRequest, replica_client::ReplicaClient},
 };
-use tally_timing::{HICCUP, SLOWEST_ANSWER};
+use tally_timing::HICCUP;
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
@@ -21,25 +23,33 @@ impl Orderer {
     }
 
     /// Returns once a majority has stored the entry. It may be stored twice, which is harmless.
+    ///
+    /// Every replica is asked at once, since one that hangs looks like a leader that waits for its notary.
     pub async fn order(&self, entry: Bytes, patience: Duration) -> Result<(), Refusal> {
-        let no_leader = |_| Refusal::new(Cause::Unavailable, "no leader stored the entry in time");
-        let ordered = timeout(patience, self.ask_in_turn(entry)).await;
-        ordered.map_err(no_leader)?
-    }
-
-    async fn ask_in_turn(&self, entry: Bytes) -> Result<(), Refusal> {
-        loop {
-            for channel in &self.0 {
-                let (mut replica, entry) = (ReplicaClient::new(channel.clone()), entry.clone());
-                let answer = timeout(SLOWEST_ANSWER, replica.order(OrderRequest { entry })).await;
-                match answer.map(|answer| answer.map_err(Refusal::from)) {
-                    Ok(Ok(_)) => return Ok(()),
-                    Ok(Err(refusal)) if !refusal.cause().is_temporary() => return Err(refusal),
-                    _ => {}
-                }
+        let why = Mutex::new(Refusal::new(
+            Cause::Unavailable,
+            "no leader stored the entry in time",
+        ));
+        let keep_asking = async |channel: Channel| loop {
+            let (mut replica, entry) = (ReplicaClient::new(channel.clone()), entry.clone());
+            match replica
+                .order(OrderRequest { entry })
+                .await
+                .map_err(Refusal::from)
+            {
+                Ok(_) => return Ok(()),
+                Err(refusal) if !refusal.cause().is_temporary() => return Err(refusal),
+                // Only the leader says that.
+                Err(refusal) if refusal.cause() == Cause::Overloaded => *why.lock() = refusal,
+                Err(_) => {}
             }
             // The leader may be waiting for it.
-            tokio::join!(tell_date(self.0.clone()), sleep(HICCUP));
-        }
+            tokio::join!(tell_date([channel.clone()]), sleep(HICCUP));
+        };
+        let asked = select_all(self.0.iter().cloned().map(&keep_asking).map(Box::pin));
+        timeout(patience, asked)
+            .await
+            .map_err(|_| why.lock().clone())?
+            .0
     }
 }

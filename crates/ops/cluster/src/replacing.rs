@@ -1,15 +1,18 @@
 //! Renewing certificates, and replacing keys. New files go into the nodes' folders beside the
 //! operator's, which need hold nothing else. A running node takes up what is copied over its own.
 
-use std::{collections::BTreeMap, io, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, io, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use serde::Deserialize;
 use tally_node::{NodeFolder, Peer, Role, Secret, SecretName};
-use tally_protocol::{AccountId, Charter, Grant, PublicKey, SealingKey};
+use tally_protocol::{
+    AccountId, Change, Charter, Grant, PublicKey, Register, RegisteredKey, SealingKey,
+};
 
-use crate::{NodeReport, Operator, accounts_in, credentials::OLD, tls_authority::move_durably};
+use crate::{
+    NodeReport, Operator, accounts_in, node_folders::registered, tls_authority::move_durably,
+};
 
 const POOL: &str = "pool";
 
@@ -30,20 +33,21 @@ impl Operator {
         self.network_dir().join(node.to_string())
     }
 
-    /// The listed nodes, and unrevoked provers that have only a folder here, as under `tally up`.
+    /// The listed nodes, and unrevoked provers that run under a scaler, as with `tally up`.
     pub fn key_holders(&self) -> Result<Vec<Peer>> {
-        let listed = self.layout().nodes();
-        let (mut issued, revoked) = (self.issued()?, self.recorded_as_revoked()?);
-        issued.retain(|line| !revoked.contains(&line.key));
-        let unlisted = issued
+        let register = self.known_register()?;
+        let valid = register
+            .keys()
             .iter()
-            .filter_map(|line| line.name.parse::<Peer>().ok())
-            .filter(|&node| {
-                node.role == Role::Prover
-                    && self.layout().place(node).is_err()
-                    && self.folder_of(node).exists()
-            });
-        Ok(listed.chain(unlisted).collect())
+            .filter(|it| !register.is_revoked(&it.key));
+        let nodes = valid.filter_map(|line| line.name.parse::<Peer>().ok());
+        let unlisted =
+            nodes.filter(|it| it.role == Role::Prover && self.layout().place(*it).is_err());
+        Ok(self
+            .layout()
+            .nodes()
+            .chain(BTreeSet::from_iter(unlisted))
+            .collect())
     }
 
     fn check_holds_keys(&self, node: Peer) -> Result<()> {
@@ -61,17 +65,20 @@ impl Operator {
 
     /// Gives each of `nodes` a new TLS key, and a certificate that lasts for `life`.
     pub async fn renew(&self, nodes: &[Peer], life: Duration) -> Result<()> {
-        self.check_can_certify().await?;
-        self.check_keys_in_folders(nodes).await?;
+        self.catch_up().await?;
+        self.check_keys_in_folders(nodes)?;
         self.write_certificates(nodes, life)
     }
 
     pub(crate) fn write_certificates(&self, nodes: &[Peer], life: Duration) -> Result<()> {
+        let (register, holders) = (self.known_register()?, self.key_holders()?);
         for &node in nodes {
-            self.check_holds_keys(node)?;
+            ensure!(holders.contains(&node), "the network has no {node}");
             let name = node.to_string();
-            let line = self.issued()?.into_iter().find(|it| it.name == name);
-            let tls = self.certificate_for(node, line.map(|it| it.key), life)?;
+            let newest = register
+                .keys_of(&name)
+                .max_by_key(|it| !register.is_revoked(&it.key));
+            let tls = self.certificate_for(node, newest.map(|it| it.key), life)?;
             NodeFolder::write_identity(&self.folder_of(node), &tls, self.keyring())?;
         }
         Ok(())
@@ -102,20 +109,19 @@ impl Operator {
         if node.role != Role::Monitor {
             self.layout().place(node)?;
         }
-        self.check_upgraded(&[node]).await?;
-        self.rules(&[]).await?;
-        self.check_keys_in_folders(&[node]).await?;
+        self.prepare_to_amend().await?;
+        self.check_keys_in_folders(&[node])?;
         (self.amend_charter_to_retire(|charter| self.recertify(charter, node))).await
     }
 
     pub async fn replace_ticket_key(&mut self) -> Result<()> {
+        self.open_register().await?;
         self.catch_up_with_nodes().await?;
-        self.check_upgraded(&[]).await?;
-        self.rules(&[]).await?;
         self.check_certificates_in_folders(&self.holders_of(Role::Dispatcher)?)?;
         let secret = Secret::generate();
         self.share_secret(Role::Dispatcher, SecretName::Ticket.file_name(), &secret)?;
-        self.note_ticket(&secret).await
+        let change = |_: &Register| Ok(vec![Change::TicketKey(secret.signing_key().public())]);
+        self.amend_register("change", change).await.map(drop)
     }
 
     fn share_secret(&self, role: Role, name: &str, secret: &Secret) -> Result<()> {
@@ -127,9 +133,9 @@ impl Operator {
 
     /// Gives the provers a new pool key beside their old ones. Wallets are not told yet.
     pub async fn prepare_pool_key(&self) -> Result<()> {
-        self.check_has_provers_keys(&self.check_can_certify().await?)?;
+        self.check_has_provers_keys(&self.catch_up().await?)?;
         let provers = self.holders_of(Role::Prover)?;
-        self.check_keys_in_folders(&provers).await?;
+        self.check_keys_in_folders(&provers)?;
         self.check_certificates_in_folders(&provers)?;
         let mut secrets = self.folder().pool_secrets()?;
         secrets.push(Secret::generate());
@@ -160,7 +166,7 @@ impl Operator {
             secrets.len() > 1,
             "no new pool key has been made: leave out --finish first"
         );
-        self.check_upgraded(&[]).await?;
+        self.prepare_to_amend().await?;
         self.check_has_provers_keys(&self.catch_up().await?)?;
         let has_it = |it: &NodeReport| it.status.details["pool_key"] == key.to_string();
         let holds = |it: Peer| match it.role {
@@ -178,25 +184,24 @@ impl Operator {
     /// Gives a prover's folder, which any number of provers may share, a new signing key and TLS key.
     /// The old ones still hold.
     pub async fn prepare_prover_key(&self, node: Peer) -> Result<()> {
+        self.open_register().await?;
         self.check_holds_keys(node)?;
-        self.check_can_certify().await?;
+        self.catch_up().await?;
         self.check_has_newest_authority()?;
-        self.check_knows_keys_of(node).await?;
-        self.check_upgraded(&[]).await?;
-        self.rules(&[]).await?;
         let (key, name, folder) = (
             self.certify(Grant::Prover)?,
             node.to_string(),
             self.folder_of(node),
         );
-        let first = self.issued()?.into_iter().find(|it| it.goes_by(&name));
-        let first = first.map_or(key.credential.key, |it| it.key);
         self.key_record(|it| it.half_made.insert(name.clone()))?;
-        let lock = self.lock()?;
-        self.register(name.clone(), &key.credential, None)?;
-        drop(lock);
-        // No prover has the key before every copy of this folder can learn of it.
-        self.note_new_key(first, key.credential.key).await?;
+        let draft = |register: &Register| {
+            ensure!(!register.is_dismissed(&name), "{node} is revoked");
+            Ok(vec![Change::Register(RegisteredKey {
+                replaces: register.keys_of(&name).last().map(|it| it.key),
+                ..registered(name.clone(), &key)
+            })])
+        };
+        self.amend_register("change", draft).await?;
         NodeFolder::write_secret(&folder, SecretName::Signing.file_name(), &key.secret)?;
         NodeFolder::write_credential(&folder, &key.credential)?;
         self.write_certificates(&[node], Self::usual_life())?;
@@ -206,17 +211,17 @@ impl Operator {
     /// Revokes the keys that the prover's folder had before.
     pub async fn finish_prover_key(&self, node: Peer) -> Result<()> {
         self.check_is_made(&node.to_string())?;
-        let (issued, name) = (self.issued()?, format!("{node}{OLD}"));
-        let old: Vec<_> = issued
-            .iter()
-            .filter(|it| it.name == name)
-            .map(|it| it.key)
-            .collect();
+        self.open_register().await?;
+        let mut old = Vec::from_iter(
+            self.known_register()?
+                .keys_of(&node.to_string())
+                .map(|it| it.key),
+        );
+        old.pop();
         ensure!(
             !old.is_empty(),
             "{node} has no new key: leave out --finish first"
         );
-        self.check_can_certify().await?;
         let is_old = |report: &NodeReport| {
             (old.iter()).any(|key| report.status.details["signing_key"] == key.to_string())
         };
@@ -227,17 +232,17 @@ impl Operator {
             _ => Holding::No,
         };
         self.check_taken_up(holds, |it| !is_old(it)).await?;
-        for key in old {
-            self.revoke(key).await?;
-        }
-        Ok(())
+        let revocations = |_: &Register| Ok(old.iter().copied().map(Change::Revoke).collect());
+        self.amend_register("revocation", revocations)
+            .await
+            .map(drop)
     }
 
     /// Makes the account whose first owner key is `owner` the only one that mints and redeems. With
     /// none, it makes a key and keeps it as `issuer.key`. Returns the former issuers that can still
     /// spend, since a try that was cut off has named none.
     pub async fn replace_issuer(&self, owner: Option<PublicKey>) -> Result<Vec<AccountId>> {
-        self.check_upgraded(&[]).await?;
+        self.prepare_to_amend().await?;
         let path = self.folder().secret_path(SecretName::Issuer.file_name());
         let next = path.with_extension("key.new");
         let issuer = match owner {
@@ -283,30 +288,6 @@ impl Operator {
             .collect())
     }
 
-    /// Only the dispatchers know the provers that share a folder, such as a scaler's.
-    async fn check_pool_follows_keys(&self) -> Result<()> {
-        for NodeReport { status, .. } in self.reports().await {
-            let older =
-                BTreeMap::<String, [String; 2]>::deserialize(&status.details["older_provers"]);
-            for (folder, [first, last]) in older.unwrap_or_default() {
-                // A prover chooses its own name, but not its certificate's.
-                let all = format!("{folder}/older");
-                let name = if self.leaves_out(&first) {
-                    &last
-                } else {
-                    &first
-                };
-                ensure!(
-                    self.leaves_out(&all) || first == last && self.leaves_out(name),
-                    "the prover {name} runs an older program: restart every prover with this one \
-                     first. If the folder of {folder} is stolen, give --without {all}, which passes \
-                     over all its provers that do"
-                );
-            }
-        }
-        Ok(())
-    }
-
     /// Waits a little for every listed node that `holds` the key to be on its new files. One that does
     /// not answer may run on its old keys, even if its port refuses.
     pub(crate) async fn check_taken_up(
@@ -314,7 +295,6 @@ impl Operator {
         holds: impl Fn(Peer) -> Holding,
         has: impl Fn(&NodeReport) -> bool,
     ) -> Result<()> {
-        self.check_pool_follows_keys().await?;
         let check = async |node: Peer| {
             let is_behind = match self.status(node).await {
                 Ok(status) => !has(&NodeReport::new(node, Ok(status))),

@@ -12,7 +12,7 @@ use tally_node::{NodeFolder, Peer, Role, Secret, SecretName, files};
 use tally_protocol::{Charter, MAX_REPLICAS, MIN_REPLICAS, Member};
 use tally_timing::{HICCUP, RESTART};
 
-use crate::{NodeReport, Operator, Place, directives::ORDER_TIMEOUT, retry};
+use crate::{NodeReport, Operator, directives::ORDER_TIMEOUT, retry};
 
 /// The keys to a replica's object store.
 const STORE_KEYS: &str = "store.toml";
@@ -21,12 +21,11 @@ impl Operator {
     /// Writes a folder for a replica on each of `hosts`, and makes it a member. Each votes once it
     /// runs and has caught up.
     pub async fn add_replicas(&mut self, hosts: &[String], first_port: u16) -> Result<Vec<Peer>> {
-        self.check_upgraded(&[]).await?;
-        self.rules(&[]).await?;
+        self.prepare_to_amend().await?;
         let before = self.keyring().keys();
         let is_member = |node: &Peer| before.member(node.index).is_some();
         let (layout, adding) = (self.layout().clone(), self.read_key_record()?.adding);
-        let added = match adding.clone().unwrap_or_else(|| self.unrecorded_add()) {
+        let added = match adding.clone().unwrap_or_default() {
             (begun, added) if begun == hosts && added.iter().all(is_member) => added,
             _ => self.begin_adding(hosts, first_port).await?,
         };
@@ -67,25 +66,6 @@ impl Operator {
         Ok(added)
     }
 
-    /// The hosts and replicas of an add that was cut off under 71001ba, which kept no record. Its
-    /// last step gave their folders the charter that lists them.
-    fn unrecorded_add(&self) -> (Vec<String>, Vec<Peer>) {
-        let charter = self.keyring().keys();
-        let is_unfinished = |place: &&Place| {
-            self.folder_with_key(&charter, place.node)
-                .is_some_and(|folder| {
-                    let own = folder.keyring().keys();
-                    own.member(place.node.index).is_none() && !folder.data_dir().exists()
-                })
-        };
-        let unfinished = self.layout().of(Role::Replica).filter(is_unfinished);
-        let as_given = |it: &Place| match &*it.zone {
-            "" => it.host.clone(),
-            zone => format!("{}@{zone}", it.host),
-        };
-        unfinished.map(|it| (as_given(it), it.node)).unzip()
-    }
-
     /// Chooses a replica for each host, and lists it.
     async fn begin_adding(&mut self, hosts: &[String], first_port: u16) -> Result<Vec<Peer>> {
         let before = self.keyring().keys();
@@ -124,8 +104,7 @@ impl Operator {
 
     /// Returns once no log counts them and their keys are worth nothing. They may be stopped then.
     pub async fn remove_replicas(&mut self, nodes: &[Peer]) -> Result<()> {
-        self.check_upgraded(nodes).await?;
-        self.rules(&[]).await?;
+        self.prepare_to_amend().await?;
         let before = self.keyring().keys();
         let is_named = |it: &Member| nodes.contains(&Peer::replica(it.index));
         for node in nodes {
@@ -259,7 +238,7 @@ impl Operator {
             .as_ref()
             .map(|it| it.config.settings.clone())
             .unwrap_or_default();
-        let folder = self.write_folder(&self.folder_of(node), config)?;
+        let folder = self.write_folder(&self.folder_of(node), config, None)?;
         let keys = model.map(|it| it.secret_path(STORE_KEYS));
         match keys.filter(|path| path.exists()) {
             Some(keys) => files::write_secret(&folder.secret_path(STORE_KEYS), fs::read(keys)?),

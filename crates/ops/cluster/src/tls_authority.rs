@@ -21,10 +21,10 @@ const TLS_AUTHORITY: &str = "tls-authority";
 impl Operator {
     /// Has everyone trust a new TLS authority beside the old, and renews every certificate under it.
     pub async fn prepare_tls_authority(&mut self) -> Result<()> {
-        self.check_upgraded(&[]).await?;
+        self.prepare_to_amend().await?;
         self.catch_up_with_nodes().await?;
         self.check_lists_every_node()?;
-        self.check_keys_in_folders(&self.key_holders()?).await?;
+        self.check_keys_in_folders(&self.key_holders()?)?;
         let new = self.prepared_authority()?;
         self.amend_charter(|charter| {
             let trusted = &mut charter.tls_authorities;

@@ -1,54 +1,167 @@
-//! Opening the register, which raises the least release.
+//! Opening the register, which raises the least release, and importing this folder into it.
 
-use anyhow::{Result, ensure};
-use tally_api::pb::{GetRegisterRequest, authority_client::AuthorityClient};
-use tally_node::{CertifiedKey, Role, amendments};
-use tally_protocol::{Amendment, Directive, Grant, RELEASE};
+use std::collections::BTreeSet;
 
-use crate::{Operator, directives::ORDER_TIMEOUT};
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use tally_node::{Role, amendments};
+use tally_protocol::{Amendment, Change, Drafted, PublicKey, RELEASE, Register};
+
+use crate::{NodeReport, Operator};
 
 impl Operator {
     /// Has the replicas of a network that has not begun open its register by themselves.
     pub(crate) fn write_opening(&self) -> Result<()> {
-        let opening =
-            [Amendment::opening(Vec::new()).sign(&self.genesis().network(), &self.authority()?)];
+        let mut changes = self.import_into(&mut Register::default())?;
+        // A load test certifies a key for each of up to millions of simulated phones.
+        if !self.genesis().parameters().allow_timer_proofs {
+            changes.push(Change::RequireRegistration);
+        }
+        let opening = Amendment {
+            drafted: Drafted {
+                random: rand::random(),
+                ..Drafted::default()
+            },
+            ..Amendment::opening(changes)
+        };
+        let opening = [opening.sign(&self.genesis().network(), &self.authority()?)];
+        let replicas = self
+            .layout()
+            .of(Role::Replica)
+            .map(|it| self.folder_of(it.node));
+        let mut folders = replicas.chain([self.folder().path().to_owned()]);
+        folders.try_for_each(|it| amendments::write(&it.join(amendments::OPENING), &opening))
+    }
+
+    /// Whether `tally init` made the network here, and nothing shows that it has run since.
+    pub fn seems_unstarted(&self) -> Result<bool> {
         let mut folders = self
             .layout()
             .of(Role::Replica)
             .map(|it| self.folder_of(it.node));
-        folders.try_for_each(|it| amendments::write(&it.join(amendments::OPENING), &opening))
+        Ok(!self.has_register()?
+            && folders.all(|it| it.join(amendments::OPENING).exists() && !it.join("data").exists()))
     }
 
-    /// Makes keys that may prove or fold.
-    pub async fn issue_keys(&self, grants: &[Grant]) -> Result<Vec<CertifiedKey>> {
-        grants.iter().map(|it| self.certify(*it)).collect()
+    pub(crate) fn is_of_an_earlier_release(&self) -> Result<bool> {
+        Ok(!self.has_register()?
+            && !self
+                .folder()
+                .path()
+                .join(amendments::OPENING)
+                .try_exists()?)
     }
 
-    /// Orders the first amendment, unless a server could not read it.
+    /// Opens the register if need be, and gives it all that only this folder knows.
     pub async fn open_register(&self) -> Result<()> {
-        let needed = async || {
-            let ask = async |channel| {
-                let request = GetRegisterRequest::default();
-                Ok(AuthorityClient::new(channel)
-                    .get_register(request)
-                    .await?
-                    .into_inner())
-            };
-            if self.ask_replicas(ask, |it| it.height).await?.revision > 0 {
-                return Ok(None);
-            }
-            for report in self.reports().await {
-                let may_be_silent = report.node.role != Role::Replica && !report.has_answered();
-                ensure!(
-                    may_be_silent || report.status.release >= RELEASE,
-                    "{} does not answer or runs an older program: restart it with this one first",
-                    report.node
-                );
-            }
-            Ok(Some(Directive::Amend(
-                Amendment::opening(Vec::new()).into(),
-            )))
-        };
-        self.order("upgrade", ORDER_TIMEOUT, needed).await
+        self.snapshot().await?;
+        self.check_can_open().await?;
+        self.import_unchecked().await
     }
+
+    /// The same, but it does nothing while servers of release 0.4.0 may run. Call it after a snapshot.
+    pub(crate) async fn import_if_upgraded(&self) -> Result<()> {
+        match self.check_can_open().await {
+            Ok(()) => self.import_unchecked().await,
+            Err(_) => Ok(()),
+        }
+    }
+
+    async fn import_unchecked(&self) -> Result<()> {
+        let mut earlier = Vec::new();
+        // The notary keeps only amendments, and a backup may be from before these directives.
+        if self.cached_register()?.keys().is_empty() {
+            self.record_revoked(self.revoked().await?.1)?;
+            earlier.extend(
+                self.controls_in_force()
+                    .await?
+                    .into_iter()
+                    .map(Change::Control),
+            );
+            earlier.extend(self.charter_in_force().await?.map(Change::Charter));
+            // This may overtake the replicas' own order of a new network's first amendment.
+            let own = amendments::read(&self.folder().path().join(amendments::OPENING))?;
+            let own = own.iter().flat_map(|it| &it.changes);
+            earlier.extend(
+                own.filter(|it| **it == Change::RequireRegistration)
+                    .cloned(),
+            );
+        }
+        let draft = |register: &Register| {
+            let mut imports = self.import_into(&mut register.clone())?;
+            if register.keys().is_empty() {
+                imports.extend(earlier.iter().cloned());
+            }
+            Ok(match register.is_open() {
+                true => imports,
+                false => Amendment::opening(imports).changes,
+            })
+        };
+        if !draft(&self.cached_register()?)?.is_empty() {
+            self.amend_register("import", draft).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends the upgrade: a key that no copy has imported stops proving, until one does.
+    pub async fn require_registration(&self) -> Result<()> {
+        let reports = self.reports().await;
+        let draft = |register: &Register| {
+            if register.requires_registration() {
+                return Ok(Vec::new());
+            }
+            for NodeReport { node, status, .. } in &reports {
+                let keys = BTreeSet::<PublicKey>::deserialize(&status.details["prover_keys"]);
+                for key in keys.unwrap_or_default() {
+                    ensure!(
+                        register.is_registered(&key) || register.is_revoked(&key),
+                        "a prover serves {node} with the key {key}, which is not registered: run \
+                         `tally upgrade` in the copy of this folder that issued it, or revoke it \
+                         with --issued-elsewhere"
+                    );
+                }
+            }
+            Ok(vec![Change::RequireRegistration])
+        };
+        self.amend_register("upgrade", draft).await.map(drop)
+    }
+
+    /// Once the register is open, the servers themselves refuse an older one, and no status is asked.
+    async fn check_can_open(&self) -> Result<()> {
+        if self.has_register()? {
+            return Ok(());
+        }
+        // An older replica would part from the others, so a name excuses only its silence.
+        let reports = self.clone().without(Vec::new()).reports().await;
+        let mut silent_replicas = 0;
+        for report in &reports {
+            let (node, is_replica) = (report.node, report.node.role == Role::Replica);
+            if !report.has_answered() && is_replica {
+                ensure!(
+                    self.leaves_out(node),
+                    "{node} does not answer, and must first be seen to run this program. If it is \
+                     stopped, give --without {node}"
+                );
+                silent_replicas += 1;
+            } else if report.has_answered() && (is_replica || !self.leaves_out(node)) {
+                check_release(report).context("restart every server with this program first")?;
+            }
+        }
+        ensure!(
+            2 * silent_replicas < self.layout().of(Role::Replica).count(),
+            "most replicas must first be seen to run this program: name fewer by --without"
+        );
+        Ok(())
+    }
+}
+
+fn check_release(NodeReport { node, status, .. }: &NodeReport) -> Result<()> {
+    ensure!(status.release >= RELEASE, "{node} runs an older program");
+    // Only the dispatchers know the provers that share a folder, such as a scaler's.
+    let older = &status.details["older_prover"];
+    ensure!(
+        older.is_null(),
+        "the prover {older} at {node} runs an older program"
+    );
+    Ok(())
 }

@@ -230,6 +230,7 @@ impl Node {
             slots: self.setup.slots,
             credential: credential.clone(),
             follows_keys: true,
+            release: tally_protocol::RELEASE.into(),
         };
         sender.send(from_prover::Message::Hello(hello).into())?;
         self.state.lock().outboxes.insert(link, sender);

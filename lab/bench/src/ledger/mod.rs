@@ -175,7 +175,8 @@ async fn send(
     accounts: SeededAccounts,
     local: Option<&LocalCluster>,
 ) -> Result<Observed> {
-    let (key, part) = (operator.certify(Grant::Prover)?, args.parts.part());
+    let key = operator.issue_keys(&[Grant::Prover]).await?.remove(0);
+    let part = args.parts.part();
     let (index, parts) = (u64::from(part.index), u64::from(part.of));
     let cores = std::thread::available_parallelism()?.get() as u64;
     // An account has one transaction under way at a time.

@@ -93,8 +93,9 @@ impl Servers {
         settings.start(&cluster, &nodes).await?;
 
         let prover = Peer::new(Role::Prover, 0);
-        let keys = (0..provers.max).map(|_| cluster.operator().certify(Grant::Prover));
-        Host::give_keys(&cluster.folder(prover)?, &keys.collect::<Result<Vec<_>>>()?)?;
+        let grants = vec![Grant::Prover; provers.max as usize];
+        let keys = cluster.operator().issue_keys(&grants).await?;
+        Host::give_keys(&cluster.folder(prover)?, &keys)?;
         let join_delay = workload.join_delay_s;
         let pool = LocalPool::start(LocalPoolSpec {
             program,

@@ -112,7 +112,7 @@ async fn an_old_key_is_ended_without_a_silent_node_only_if_the_operator_names_it
 async fn a_stolen_node_that_answers_keeps_no_old_key_alive_once_it_is_named() {
     let (network, stolen) = (Network::start().await, Peer::prover(0));
     let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
-    status.details["older_provers"] = serde_json::json!({ "prover-1": ["any", "any"] });
+    status.details["older_prover"] = "any".into();
     let _thief = pose_as(&network, stolen, status).await;
     for what in ["prover-0", "pool", "tls-authority"] {
         let replace = ["credential", "replace", what];
@@ -142,71 +142,30 @@ async fn a_named_prover_is_not_believed_about_a_pool_key_of_its_own() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_named_prover_is_not_believed_about_its_program() {
-    (finish_without_a_liar(|it| it.directives = 0).await).success();
-}
-
-/// Runs each command beside a node that claims an older program, and then again with its name.
-async fn name_a_thief(stolen: Peer, commands: &[&str], check: impl Fn(Ran)) {
-    let network = Network::start().await;
-    let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
-    status.directives = 0;
-    let _thief = pose_as(&network, stolen, status).await;
-    let freeze = format!("control freeze {}", network.account().id());
-    let (replace, name) = (format!("credential replace {stolen}"), stolen.to_string());
-    for command in [&*freeze, &replace].iter().chain(commands) {
-        let command = Vec::from_iter(command.split(' '));
-        let refusal = format!("{stolen} runs an older program");
-        network.tally(&command).await.fails_with(&refusal);
-        let named = [&command[..], &["--without", &name]].concat();
-        check(network.tally(&named).await);
-    }
+    (finish_without_a_liar(|it| it.release = 0).await).success();
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stolen_dispatcher_is_replaced_whatever_program_it_claims_once_it_is_named() {
-    let others = [
-        "credential replace ticket",
-        "credential renew",
-        "credential replace tls-authority",
-    ];
-    name_a_thief(Peer::dispatcher(0), &others, |it| drop(it.success())).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "replica-2 runs an older program")]
-async fn a_stolen_replica_is_replaced_whatever_program_it_claims_once_it_is_named() {
-    name_a_thief(Peer::replica(2), &[], |it| drop(it.success())).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn no_order_passes_over_a_replica_that_answers_with_an_older_program() {
-    let is_refused = |it: Ran| it.fails_with("stop it or cut it off");
-    name_a_thief(Peer::replica(2), &["replicas remove replica-2"], is_refused).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn named_replicas_that_may_run_an_older_program_are_removed_only_as_a_minority() {
-    let network = Network::start_with(|shape, _| shape.replicas = 5).await;
-    // The operator's folder of an older network has no record of any upgrade.
-    std::fs::remove_file(network.dir().join("operator/keys.json")).unwrap();
-    let remove = async |named: &[&str]| {
-        let all = named.join(",");
-        let without = named.iter().flat_map(|it| ["--without", it]);
-        let command = ["replicas", "remove", &all].into_iter().chain(without);
-        network.tally(&Vec::from_iter(command)).await
+async fn a_stolen_server_holds_up_no_order_whatever_program_it_claims() {
+    let check = async |stolen: Peer| {
+        let network = Network::start().await;
+        let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
+        (status.directives, status.release) = (0, 0);
+        let _thief = pose_as(&network, stolen, status).await;
+        for command in [
+            &format!("control freeze {}", network.account().id()),
+            &format!("credential replace {stolen}"),
+            "credential replace ticket",
+            "credential renew",
+            "credential replace tls-authority",
+        ] {
+            network
+                .tally(&Vec::from_iter(command.split(' ')))
+                .await
+                .success();
+        }
     };
-    let named = ["replica-2", "replica-3", "replica-4"];
-    (remove(&named).await).fails_with("most replicas must first be seen to run this program");
-    remove(&named[1..]).await.success();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn no_order_passes_over_most_replicas_although_all_were_once_seen_upgraded() {
-    let network = Network::start().await;
-    let order = ["control", "permits", "off", "--without", "replica-1"];
-    let most = [&order[..], &["--without", "replica-2"]].concat();
-    (network.tally(&most).await).fails_with("most replicas must first be seen to run this program");
-    network.tally(&order).await.success();
+    tokio::join!(check(Peer::dispatcher(0)), check(Peer::replica(2)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,24 +2,22 @@
 
 use std::{fs, path::Path};
 
-use rustix::process::Signal;
 use tally_cluster::Operator;
-use tally_node::{FirstStart, NodeFolder, Peer, Role, SecretName};
-use tally_protocol::{Directive, Grant};
+use tally_node::{FirstStart, Peer, Role};
+use tally_protocol::Directive;
 use tempfile::TempDir;
 
-use super::Cutter;
 use crate::harness::{
     Network, Ran, copy_folder, copy_of_operator, eventually, free_ports, run, text,
 };
 
-async fn credential(folder: &Path, command: &str) -> Ran {
+pub async fn credential(folder: &Path, command: &str) -> Ran {
     let words = ["credential", "--dir", text(folder)].into_iter();
     run(words.chain(command.split(' '))).await
 }
 
 /// The copy is from before `commands`.
-async fn copy_that_missed(commands: &[&str]) -> (Network, TempDir) {
+pub async fn copy_that_missed(commands: &[&str]) -> (Network, TempDir) {
     let network = Network::start().await;
     let copy = copy_of_operator(network.dir());
     for command in commands {
@@ -41,7 +39,7 @@ async fn every_replica_has_it(network: &Network) {
     eventually("every replica has the change", have_passed).await;
 }
 
-fn issue(role: &str) -> String {
+pub fn issue(role: &str) -> String {
     let port = free_ports();
     format!("issue {role} --host 127.0.0.1 --first-port {port}")
 }
@@ -129,61 +127,6 @@ async fn a_copy_that_lacks_the_newest_tls_authority_writes_no_certificate() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_copy_that_missed_a_provers_new_key_does_not_call_the_prover_revoked() {
-    let (network, copy) = copy_that_missed(&["replace prover-0"]).await;
-    let prover = Peer::prover(0);
-    let key = network.folder(prover).unwrap().credential().unwrap().key;
-    let has_it = async || {
-        let status = network.status(prover).await.ok()?;
-        (status.details["signing_key"] == key.to_string()).then_some(())
-    };
-    eventually("it runs on its new key", has_it).await;
-    (credential(copy.path(), "replace prover-0").await).fails_with(&key.to_string());
-
-    let finish = credential(network.dir(), "replace prover-0 --finish").await;
-    finish.success();
-    every_replica_has_it(&network).await;
-    network.kill(prover);
-    let commands = ["revoke prover-0", "replace prover-0"];
-    for command in commands {
-        (credential(copy.path(), command).await).fails_with(&key.to_string());
-    }
-    // As after 71001ba, which notes no new key, only the old one's revocation is left to show it.
-    let by_key = format!("revoke {key} --issued-elsewhere");
-    credential(copy.path(), &by_key).await.success();
-    for command in commands {
-        (credential(copy.path(), command).await).fails_with("may have given it another");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_if_the_prover_is_silent_and_its_old_key_still_holds() {
-    let (network, copy) = copy_that_missed(&["replace prover-0"]).await;
-    let prover = Peer::prover(0);
-    network.kill(prover);
-    let key = network.folder(prover).unwrap().credential().unwrap().key;
-    (credential(copy.path(), "revoke prover-0").await).fails_with(&key.to_string());
-    let by_key = format!("revoke {key} --issued-elsewhere");
-    for command in [&by_key, "revoke prover-0", "revoke prover-1"] {
-        credential(copy.path(), command).await.success();
-    }
-}
-
-/// A known issue, seal-3: 71001ba wrote the new key only into its own folders.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is called revoked")]
-async fn nor_if_71001ba_gave_it_the_key() {
-    let (network, copy) = copy_that_missed(&[]).await;
-    network.kill(Peer::prover(0));
-    let new = network.operator().certify(Grant::Prover).unwrap();
-    let folder = network.folder(Peer::prover(0)).unwrap();
-    (folder.save_secret(SecretName::Signing, &new.secret)).unwrap();
-    NodeFolder::write_credential(folder.path(), &new.credential).unwrap();
-    let revoked = credential(copy.path(), "revoke prover-0").await;
-    assert!(!revoked.0.status.success(), "it is called revoked");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_prover_that_a_resume_has_revoked_can_be_revoked_by_name() {
     let network = Network::start().await;
     let credential_of = |it| network.folder(it).unwrap().credential().unwrap();
@@ -198,22 +141,10 @@ async fn a_prover_that_a_resume_has_revoked_can_be_revoked_by_name() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_resume_does_not_take_another_copys_revocation_for_its_own() {
-    let (network, copy) = copy_that_missed(&["revoke prover-1"]).await;
-    let key = network.folder(Peer::prover(1)).unwrap().credential();
-    let (key, dir) = (key.unwrap().key.to_string(), text(copy.path()));
-    let resume = ["backup", "resume", "--unnoticed", "--also-revoke", &key];
-    run(resume.into_iter().chain(["--dir", dir]))
-        .await
-        .success();
-    (credential(copy.path(), "revoke prover-1").await).fails_with("may have given it another");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_copy_hands_out_no_folder_with_a_key_that_has_been_replaced() {
     let network = Network::start().await;
     let copy = copy_of_operator(network.dir());
-    for node in ["replica-0", "dispatcher-0"] {
+    for node in ["replica-0", "dispatcher-0", "prover-0"] {
         let secrets = |dir: &Path| dir.join(node).join("secrets");
         fs::create_dir(copy.path().join(node)).unwrap();
         copy_folder(&secrets(network.dir()), &secrets(copy.path()));
@@ -230,8 +161,8 @@ async fn a_copy_hands_out_no_folder_with_a_key_that_has_been_replaced() {
         ),
         ("renew dispatcher-0", "ticket.key is not the key in force"),
         (&issue("dispatcher"), "lacks the newest ticket key"),
-        ("renew prover-0", "has given prover-0 the key"),
-        ("replace pool", "has given prover-0 the key"),
+        ("renew prover-0", "signing.key is not the key in force"),
+        ("replace pool", "signing.key is not the key in force"),
     ] {
         credential(copy.path(), command).await.fails_with(why);
     }
@@ -240,93 +171,11 @@ async fn a_copy_hands_out_no_folder_with_a_key_that_has_been_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_revocation_that_reached_no_replica_is_not_taken_for_another_copys() {
-    let network = Network::start().await;
-    let cutter = Cutter::new(&network).await;
-    let replicas = network.nodes_of(Role::Replica);
-    replicas.iter().for_each(|it| network.kill(*it));
-    let revoke = ["credential", "revoke", "prover-1"];
-    let mut revoke = cutter.spawn(&revoke, Signal::KILL, "", u32::MAX);
-    let key = network.folder(Peer::prover(1)).unwrap().credential();
-    let key = key.unwrap().key.to_string();
-    let is_recorded = async || {
-        let record = fs::read_to_string(network.dir().join("operator/directives.json"));
-        record.ok()?.contains(&key).then_some(())
-    };
-    eventually("it is recorded", is_recorded).await;
-    revoke.child.kill().await.unwrap();
-    credential(network.dir(), "renew").await.success();
-}
-
-/// Renews every node after a `revoke prover-1` of 71001ba that reached no replica.
-async fn renew_after_a_cut_off_revocation_of_71001ba(network: &Network) -> Ran {
-    let key = network.folder(Peer::prover(1)).unwrap().credential();
-    let record = serde_json::json!({ "revoked": [key.unwrap().key], "restored_ms": 0 });
-    let path = network.dir().join("operator/directives.json");
-    fs::write(path, record.to_string()).unwrap();
-    credential(network.dir(), "renew").await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_is_one_of_71001ba() {
-    let network = Network::start().await;
-    (renew_after_a_cut_off_revocation_of_71001ba(&network).await).success();
-}
-
-/// A known issue, locks-2: 71001ba left the same record when it saw another copy's revocation.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "may have given it another")]
-async fn nor_is_one_of_71001ba_while_the_ledger_is_down() {
-    let network = Network::start().await;
-    network.stop_all().await.unwrap();
-    (renew_after_a_cut_off_revocation_of_71001ba(&network).await).success();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_copy_that_missed_a_provers_new_key_advises_no_revocation_that_stops_the_pool() {
-    let (_network, copy) = copy_that_missed(&["replace prover-0"]).await;
-    (credential(copy.path(), "renew").await).fails_with("issue and start another prover first");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_new_ticket_key_reaches_a_dispatcher_that_another_copy_issued() {
     let (_network, copy) = copy_that_missed(&[&issue("dispatcher")]).await;
     credential(copy.path(), "replace ticket").await.success();
     let key = |of: &str| fs::read(copy.path().join(of).join("secrets/ticket.key")).ok();
     assert_eq!(key("dispatcher-2"), key("operator"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_copy_leaves_no_added_node_without_a_certificate_unasked() {
-    let (network, copy) = copy_that_missed(&[&issue("gateway")]).await;
-    let port = free_ports().to_string();
-    let add = ["replicas", "add", "127.0.0.1", "--first-port", &port];
-    network.tally(&add).await.success();
-    network.operator().rules(&[]).await.unwrap();
-    let gateway = network.operator().keyring().keys().added_gateways[0].clone();
-    Operator::open(copy.path())
-        .unwrap()
-        .rules(&[])
-        .await
-        .unwrap();
-
-    (credential(copy.path(), "renew").await).fails_with("has added replica-3");
-    let mut replace = "replace tls-authority".to_owned();
-    for node in ["replica-3", &gateway.address] {
-        (credential(copy.path(), &replace).await).fails_with(&format!("has added {node}"));
-        replace += &format!(" --without {node}");
-    }
-    credential(copy.path(), &replace).await.success();
-    (credential(copy.path(), "replace tls-authority --finish").await).fails_with("has added");
-}
-
-/// A known issue, steward-3: no charter lists the provers.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is left out")]
-async fn nor_an_added_prover() {
-    let (_network, copy) = copy_that_missed(&[&issue("prover")]).await;
-    let replaced = credential(copy.path(), "replace tls-authority").await;
-    assert!(!replaced.0.status.success(), "it is left out");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -371,17 +220,6 @@ async fn nor_two_dispatchers() {
     assert_eq!(all[..4], first_four);
 }
 
-/// A known issue, seal-5: with no ledger, nothing passes between the copies.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the name is taken")]
-async fn nor_while_the_ledger_is_down() {
-    let (network, copy) = copy_that_missed(&[]).await;
-    network.stop_all().await.unwrap();
-    credential(network.dir(), &issue("gateway")).await.success();
-    let said = credential(copy.path(), &issue("gateway")).await.stdout();
-    assert!(!said.contains("Issued gateway-2."), "the name is taken");
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_folder_that_sees_a_block_keeps_no_leave_to_begin_the_network() {
     let (_network, copy) = copy_that_missed(&[]).await;
@@ -402,11 +240,10 @@ async fn a_copy_whose_numbers_are_damaged_is_refused() {
     let nodes = fs::read_to_string(network.dir().join("operator/nodes.json")).unwrap();
     let nodes = nodes.replace("gateway-1", "gateway-4000000000");
     let loss = format!(r#"{{"revoked": [], "restored_ms": {}}}"#, u64::MAX);
-    let control = format!(r#"{{"signed_control": {}}}"#, u64::MAX);
     for (file, damaged, command) in [
         ("nodes.json", &*nodes, "status"),
         ("keys.json", r#"{"serial": 4000000000}"#, "credential renew"),
-        ("keys.json", &control, "control ceiling 5"),
+        ("amendments", "damaged", "control ceiling 5"),
         ("directives.json", &loss, "backup resume --unnoticed"),
     ] {
         let copy = copy_of_operator(network.dir());

@@ -4,9 +4,10 @@ mod blind;
 mod copies;
 mod moves;
 mod reach;
+mod register;
 mod repeats;
 mod serials;
-mod stalls;
+mod upgrades;
 
 use std::{
     fs::{self, File},
@@ -23,7 +24,7 @@ use tally_api::pb::{
 };
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape, accounts_in};
 use tally_node::{InternalServer, NodeStatus, Peer, Role};
-use tally_protocol::{Charter, Directive};
+use tally_protocol::Charter;
 use tempfile::TempDir;
 use tokio::{
     process::{Child, Command},
@@ -273,7 +274,7 @@ async fn adding_and_removing_a_replica_can_be_killed_at_any_step_and_repeated() 
 }
 
 /// A replica that was cut off at these rules.
-struct Stale(Rules, Arc<Notify>);
+struct Stale(Rules, Arc<Notify>, RegisterHistory);
 
 #[tonic::async_trait]
 impl Authority for Stale {
@@ -281,7 +282,7 @@ impl Authority for Stale {
         &self,
         _: Request<GetRegisterRequest>,
     ) -> tonic::Result<Response<RegisterHistory>> {
-        Ok(Response::new(RegisterHistory::default()))
+        Ok(Response::new(self.2.clone()))
     }
 
     async fn get_rules(&self, _: Request<GetRulesRequest>) -> tonic::Result<Response<Rules>> {
@@ -305,6 +306,18 @@ async fn a_replica_that_is_behind_cannot_confirm_a_control() {
     network.tally(&["control", "freeze", &name]).await.success();
     let frozen = async || operator.rules(&[]).await.ok().filter(|it| it.serial > 0);
     let old = eventually("it is frozen", frozen).await;
+    let register = operator.known_register().unwrap();
+    let history = RegisterHistory {
+        amendments: Vec::from_iter(
+            register
+                .history()
+                .iter()
+                .map(|it| tally_protocol::encode(it).into()),
+        ),
+        revision: register.revision().number,
+        is_serving: true,
+        ..RegisterHistory::default()
+    };
     network
         .tally(&["control", "unfreeze", &name])
         .await
@@ -312,7 +325,7 @@ async fn a_replica_that_is_behind_cannot_confirm_a_control() {
 
     network.stop(stale).await.unwrap();
     let (folder, asked) = (network.folder(stale).unwrap(), Arc::new(Notify::new()));
-    let service = AuthorityServer::new(Stale(old, asked.clone()));
+    let service = AuthorityServer::new(Stale(old, asked.clone(), history));
     let server = InternalServer::new(&folder.tls).service(service, &[Role::Operator]);
     let stop = CancellationToken::new();
     let server = tokio::spawn(server.serve(folder.bind().unwrap(), stop.clone()));
@@ -343,7 +356,6 @@ async fn a_replica_that_was_just_shut_out_is_not_counted_on() {
     let (network, first) = (Network::start().await, Peer::replica(0));
     let status = NodeStatus {
         ready: true,
-        directives: Directive::KINDS,
         ..NodeStatus::default()
     };
     let _still_ready = pose_as(&network, first, status).await;
@@ -354,25 +366,6 @@ async fn a_replica_that_was_just_shut_out_is_not_counted_on() {
     let replace = async |node| network.tally(&["credential", "replace", node]).await;
     replace("replica-0").await.success();
     (replace("replica-1").await).fails_with("only 1 of the 3 replicas would serve");
-    network.finish().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn no_key_is_replaced_while_a_prover_runs_an_older_program() {
-    let network = Network::start().await;
-    let replace = ["credential", "replace", "prover-0"];
-    network.tally(&replace).await.success();
-    let _old = pose_as(&network, Peer::prover(0), NodeStatus::default()).await;
-    for command in [
-        &["replace", "prover-0", "--finish"][..],
-        &["replace", "prover-0"],
-        &["replace", "pool"],
-        &["replace", "ticket"],
-        &["renew"],
-    ] {
-        let refused = network.tally(&[&["credential"], command].concat()).await;
-        refused.fails_with("prover-0 runs an older program");
-    }
     network.finish().await;
 }
 

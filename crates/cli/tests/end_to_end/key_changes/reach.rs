@@ -3,13 +3,11 @@
 use std::path::Path;
 
 use futures::FutureExt;
-use serde_json::Value;
 use tally_api::{Call, ReplyBody};
 use tally_cluster::Operator;
 use tally_dispatch::{PoolAdmin, dial::Dialer, frames::exchange};
-use tally_node::{ClientFile, InternalServer, NodeFolder, Peer, Role, files};
-use tally_pool_link::wire::{FromProver, Hello, ToProver, from_prover::Message, to_prover};
-use tally_protocol::encode;
+use tally_node::{ClientFile, InternalServer, NodeFolder, Peer, Role};
+use tally_pool_link::wire::{FromProver, ToProver};
 use tally_timing::RESTART;
 use tokio::{
     net::TcpStream,
@@ -223,35 +221,6 @@ async fn whoever_reads_the_pools_figures_learns_each_charter() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn gateways_that_447d41e_issued_or_revoked_are_published() {
-    let network = Network::start().await;
-    let (mut operator, revoked) = (network.operator().clone(), Peer::gateway(0));
-    let added = operator.issue_node(Role::Gateway, "127.0.0.1", 7000, None, None);
-    let added = operator
-        .layout()
-        .place(added.unwrap().peer())
-        .unwrap()
-        .address();
-    let line = operator.issued().unwrap().remove(0);
-    operator.revoke(line.key).await.unwrap();
-    operator.forget(revoked).unwrap();
-    network.kill(revoked);
-    // That release registered no address.
-    let register = operator.folder().path().join("issued.json");
-    let mut lines: Vec<Value> = files::read_json(&register).unwrap();
-    lines.iter_mut().for_each(|it| it["address"] = Value::Null);
-    files::write_json(&register, &lines).unwrap();
-
-    network.tally(&["credential", "publish"]).await.success();
-    let charter = Operator::open(network.dir()).unwrap().keyring().keys();
-    let addresses = charter.added_gateways.iter().map(|it| it.address.clone());
-    assert_eq!(Vec::from_iter(addresses), [added.unwrap()]);
-    assert!(charter.has_retired("gateway-0", 0));
-    assert_eq!(charter.former_gateways[0].datagram_key, line.datagram_key);
-    network.finish().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_change_of_keys_leaves_the_public_host_in_the_client_file() {
     let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
     let up = Up::start_with(dir.path(), &["--public-host", "localhost"]).await;
@@ -300,81 +269,4 @@ async fn a_gateway_that_is_issued_after_a_revocation_gets_a_standby() {
         network.kill(added);
     }
     network.finish().await;
-}
-
-/// Joins the first dispatcher from the folder of prover-0, as 447d41e would, if it is welcome.
-async fn older_prover(network: &Network, name: &str) -> Option<AbortOnDropHandle<()>> {
-    let folder = network.folder(Peer::prover(0)).unwrap();
-    let dialer = Dialer::new(&folder.tls).unwrap();
-    let link = dialer.dial(0, &folder.config.dispatchers[0]).await.unwrap();
-    let hello = Hello {
-        name: name.to_owned(),
-        slots: 1,
-        credential: encode(&folder.credential().unwrap()).into(),
-        follows_keys: false,
-    };
-    let (greet, mut greeted) = unbounded_channel();
-    let link = AbortOnDropHandle::new(tokio::spawn(async move {
-        let (sender, mut outbox) = unbounded_channel::<FromProver>();
-        sender.send(Message::Hello(hello).into()).unwrap();
-        _ = exchange(link, &mut outbox, |messages: &mut Vec<ToProver>| {
-            let is_echo = |it: &ToProver| matches!(it.message, Some(to_prover::Message::Echo(_)));
-            if messages.iter().any(is_echo) {
-                _ = greet.send(());
-            }
-            Ok(())
-        })
-        .await;
-    }));
-    greeted.recv().await.map(|()| link)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_pools_old_key_is_not_ended_while_an_unlisted_prover_runs_an_older_program() {
-    let (network, dispatcher) = (Network::start().await, Peer::dispatcher(0));
-    let replace = ["credential", "replace", "pool"];
-    let finish = [&replace[..], &["--finish"]].concat();
-    network.tally(&replace).await.success();
-    let older = older_prover(&network, "unlisted").await.unwrap();
-    (network.tally(&finish).await).fails_with("the prover unlisted runs an older program");
-    drop(older);
-    eventually("it is gone", async || {
-        let status = network.status(dispatcher).await.unwrap();
-        status.details["older_provers"]["prover-0"].as_null()
-    })
-    .await;
-    network.tally(&finish).await.success();
-    network.finish().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_older_prover_is_passed_over_once_it_is_named_and_hides_no_other() {
-    let network = Network::start().await;
-    let replace = ["credential", "replace", "pool"];
-    network.tally(&replace).await.success();
-    let finish = async |named| {
-        let command = [&replace[..], &["--finish", "--without", named]].concat();
-        network.tally(&command).await
-    };
-    let _stolen = older_prover(&network, "stolen").await.unwrap();
-    finish("stolen").await.success();
-    let _honest = older_prover(&network, "unlisted").await.unwrap();
-    for (named, other) in [("stolen", "unlisted"), ("unlisted", "stolen")] {
-        (finish(named).await).fails_with(&format!("the prover {other} runs an older program"));
-    }
-    finish("prover-0/older").await.success();
-}
-
-/// A known issue, tools-2: its hello is also that of 71001ba, whose provers have the new key.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is let in")]
-async fn a_prover_of_447d41e_is_turned_away_once_the_pools_key_has_changed() {
-    let network = Network::start_with(|shape, _| shape.dispatchers = 1).await;
-    let replace = ["credential", "replace", "pool"];
-    network.tally(&replace).await.success();
-    (network.tally(&[&replace[..], &["--finish"]].concat()).await).success();
-    assert!(
-        older_prover(&network, "late").await.is_none(),
-        "it is let in"
-    );
 }

@@ -135,13 +135,14 @@ async fn a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_ne
 
 /// Kills `issue` at each of its steps below `under` in turn.
 async fn kill_until_its_folder_is_whole(cutter: &Cutter<'_>, issue: &[&str], under: &str) {
-    let record = cutter.0.dir().join("operator/issuing.json");
-    let has_folder = |bytes: Vec<u8>| {
-        serde_json::from_slice::<serde_json::Value>(&bytes).unwrap()["has_folder"] == true
-    };
+    // The last of its keys.
+    let credential = cutter
+        .0
+        .dir()
+        .join(format!("{}-2/credential.json", issue[2]));
     for step in 1.. {
         assert!(cutter.kill(issue, under, step).await);
-        if fs::read(&record).is_ok_and(has_folder) {
+        if credential.exists() {
             return;
         }
     }
@@ -210,8 +211,9 @@ async fn an_issue_does_not_go_on_with_a_cut_off_one_that_was_revoked() {
         "--first-port",
         &port,
     ];
-    kill_until_its_folder_is_whole(&cutter, &issue, "operator").await;
-    let cut_off = network.operator().issued().unwrap().pop().unwrap().name;
+    kill_until_its_folder_is_whole(&cutter, &issue, "").await;
+    let register = network.operator().known_register().unwrap();
+    let cut_off = register.keys().last().unwrap().name.clone();
     (network.tally(&["credential", "revoke", &cut_off]).await).success();
     let said = network.tally(&issue).await.success();
     assert!(!said.contains(&cut_off), "{said}");

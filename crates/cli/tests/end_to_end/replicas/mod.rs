@@ -82,15 +82,20 @@ impl Replicas {
         };
         let cluster = LocalCluster::create(TALLY.as_ref(), dir.path(), Shape::default(), spec);
         let cluster = cluster.unwrap();
+        let keys = cluster
+            .operator()
+            .issue_keys(&[Grant::Gateway, Grant::Prover])
+            .await
+            .unwrap();
         ALL.iter().for_each(|node| cluster.start(*node).unwrap());
         cluster.wait_ready(&ALL).await.unwrap();
         let (operator, keyring) = (cluster.operator(), cluster.keyring());
-        let (folder, gateway) = (operator.folder(), operator.certify(Grant::Gateway).unwrap());
+        let (folder, gateway) = (operator.folder(), &keys[0]);
         let client = folder.tls.replica_client(&folder.config.replicas).unwrap();
         Self {
             reader: CheckedReader::new(client, keyring.clone()),
             channels: folder.replica_channels().unwrap(),
-            prover: harness::prover(keyring, &operator.certify(Grant::Prover).unwrap()),
+            prover: harness::prover(keyring, &keys[1]),
             folder: Batcher::new(keyring, gateway.secret.signing_key(), gateway.credential),
             verifier: Verifier::new(keyring.genesis().clone()),
             cluster,

@@ -5,7 +5,7 @@ use tally_node::{Peer, Role};
 use tally_protocol::{Control, Directive, Entry};
 
 use super::{Person, Town};
-use crate::harness::{Network, PATIENCE, eventually};
+use crate::harness::{PATIENCE, eventually};
 
 async fn control(town: &Town, args: &[&str]) -> String {
     let args = [&["control"], args].concat();
@@ -169,47 +169,6 @@ async fn an_account_opens_only_with_a_permit_once_they_are_required() {
     let wrong = town.network.tally(&["control", "permit", "bob"]).await;
     wrong.fails_with("\"bob\" is not an account");
     town.network.finish().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn nothing_new_is_ordered_while_a_replica_may_run_an_older_program() {
-    let (network, replica) = (Network::start().await, Peer::replica(2));
-    // The operator's folder of an older network has no record of any upgrade.
-    std::fs::remove_file(network.dir().join("operator/keys.json")).unwrap();
-    network.stop(replica).await.unwrap();
-    let ceiling = ["control", "ceiling", "5"];
-    network
-        .tally(&ceiling)
-        .await
-        .fails_with("replica-2 does not answer");
-
-    let place = network.operator().layout().place(replica).unwrap();
-    let listener = tally_node::bind(place.listen_on(place.metrics_port)).unwrap();
-    let status = axum::routing::get(async || r#"{"ready":true,"state":"follower","protocol":2}"#);
-    let old = tokio::spawn(
-        axum::serve(listener, axum::Router::new().route("/status", status)).into_future(),
-    );
-    for command in [
-        &ceiling[..],
-        &["credential", "replace", "issuer"],
-        &["credential", "replace", "replica-2"],
-        &["replicas", "add", "127.0.0.1"],
-        &["replicas", "remove", "replica-2"],
-    ] {
-        network
-            .tally(command)
-            .await
-            .fails_with("replica-2 runs an older program");
-    }
-    old.abort();
-    assert!(
-        !network
-            .tally(&["audit"])
-            .await
-            .success()
-            .contains("ordered")
-    );
-    network.finish().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -114,8 +114,10 @@ async fn a_device_with_a_key_pays_with_no_pool() {
     let key = town.path("device.key");
     town.network
         .operator()
-        .certify(Grant::Device(account))
+        .issue_keys(&[Grant::Device(account)])
+        .await
         .unwrap()
+        .remove(0)
         .write(&key)
         .unwrap();
     town.network

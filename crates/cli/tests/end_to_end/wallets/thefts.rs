@@ -531,7 +531,12 @@ async fn a_stolen_operators_folder_is_worth_nothing_on_a_new_network() {
     assert!(reaches_a_replica(network.operator().folder(), &network).await);
     assert!(!reaches_a_replica(old.operator().folder(), &network).await);
 
-    let key = old.operator().certify(Grant::Prover).unwrap();
+    let key = old
+        .operator()
+        .issue_keys(&[Grant::Prover])
+        .await
+        .unwrap()
+        .remove(0);
     let thief = prover(network.keyring(), &key);
     let payment = network
         .account()

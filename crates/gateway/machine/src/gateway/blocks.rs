@@ -61,6 +61,7 @@ impl<C: Caller> Gateway<C> {
         let chain = match &mut self.chain {
             // A stream's first summary lists every revoked key, even if its block is known.
             Some(chain) if header.height <= chain.height() => {
+                chain.require(block.requirements);
                 return chain.revoked.extend(block.revoked);
             }
             Some(chain) if header.parent == chain.tip().hash() => {
@@ -68,16 +69,17 @@ impl<C: Caller> Gateway<C> {
                 chain
             }
             chain => {
-                let revoked = chain.take().map(|old| old.revoked).unwrap_or_default();
+                let known = chain.take().map(|old| (old.revoked, old.requirements));
                 self.feed.stop_loading();
                 self.jobs.doubt_all();
                 let chain = chain.insert(Chain::new(now, header, signed));
-                chain.revoked = revoked;
+                (chain.revoked, chain.requirements) = known.unwrap_or_default();
                 chain
             }
         };
         let (height, out) = (chain.height(), &mut self.out);
         chain.revoked.extend(&block.revoked);
+        chain.require(block.requirements.take());
         let charter = self.keyring.keys();
         self.replicas.grow(now, charter.index_limit());
         self.jobs.peers.may_be_more = !self.has_gateway_list

@@ -396,7 +396,7 @@ impl<C: Caller> Gateway<C> {
                 .chain
                 .as_ref()
                 .map(|chain| (chain.height(), chain.quiet_after(&self.keyring))),
-            is_revoked: (self.chain.as_ref()).is_some_and(|it| it.revoked.contains(&self.key)),
+            is_revoked: (self.chain.as_ref()).is_some_and(|it| it.refuses(&self.key)),
             any_replica_serves: self.replicas.highest().is_some(),
             lost_its_peers: (self.chain.as_ref())
                 .is_some_and(|it| peers.most_were_lost_at(it.tip_came)),

@@ -122,7 +122,7 @@ impl<C: Caller> Jobs<C> {
             };
             match verdict {
                 Ok(proved) => {
-                    let is_revoked = chain.revoked.contains(proved.prover());
+                    let is_revoked = chain.refuses(proved.prover());
                     job.stage = Stage::Verified {
                         proof,
                         proved,
@@ -279,7 +279,7 @@ impl<C: Caller> Jobs<C> {
                 Ok(())
             }
             Rejection::StaleAccount => Err(Ending::Setback),
-            Rejection::RevokedGateway if !chain.revoked.contains(&self.key) => Ok(()),
+            Rejection::RevokedGateway if !chain.refuses(&self.key) => Ok(()),
             Rejection::RevokedGateway => {
                 job.promise = Promise::None;
                 Err(Ending::Refuse(Refusal::new(Cause::Unavailable, why)))

@@ -444,7 +444,7 @@ pub(super) fn spoiled<C>(chain: &Chain, job: &Job<C>) -> Option<Refusal> {
         return Some(Refusal::new(Cause::StaleReference, why));
     }
     let proved = job.proved()?;
-    let is_revoked = chain.revoked.contains(proved.prover());
+    let is_revoked = chain.refuses(proved.prover());
     is_revoked.then(|| Refusal::new(Cause::RevokedKey, Rejection::RevokedProver))
 }
 

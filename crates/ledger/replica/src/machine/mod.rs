@@ -170,6 +170,10 @@ impl Replica {
         (self.lead.due_at().into_iter()).fold(self.health.due_at(), Ord::min)
     }
 
+    pub fn is_leader(&self) -> bool {
+        self.log.leader == Some(self.index)
+    }
+
     pub fn leader(&self) -> Option<u32> {
         self.log.leader
     }

@@ -71,11 +71,6 @@ impl Blocks {
         self.archive.upgrade()?.read(height, list).ok()
     }
 
-    pub fn entries_without_intents(&self, height: u64) -> Option<Vec<Bytes>> {
-        let archive = self.archive.upgrade()?;
-        (archive.read(height, StoredBlock::entries_without_intents)).ok()
-    }
-
     pub fn hash(&self, height: u64) -> Option<Hash> {
         let in_tree = || self.archive.upgrade()?.hash_of(height).ok();
         self.header(height).map(|it| it.hash()).or_else(in_tree)

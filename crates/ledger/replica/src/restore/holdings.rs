@@ -1,17 +1,13 @@
 //! Tells a resume of every block on this disk. A killed replica's last ones are only in its log.
 
-use std::time::Instant;
-
 use anyhow::{Context, Result};
-use bytes::Bytes;
-use tally_api::pb::{GetBlocksRequest, HeldBlocks, LedgerAtEnd, ListedBlock};
+use tally_api::pb::{GetBlocksRequest, HeldBlocks, ListedBlock};
 use tally_consensus::{Position, read_served};
 use tally_files::is_damage;
 use tally_ledger::{Ledger, View};
 use tally_proof::Verifier;
-use tally_protocol::{Directive, Entry, Header};
+use tally_protocol::Header;
 use tally_recovery::{Contents, Report};
-use tally_timing::RESTART;
 
 use super::{Restore, blocks::listing};
 use crate::{LoggedBlocks, machine::Tip, storage::log_dir};
@@ -21,7 +17,6 @@ use crate::{LoggedBlocks, machine::Tip, storage::log_dir};
 struct Replayed {
     headers: Vec<Header>,
     listed: Vec<ListedBlock>,
-    ledger: Option<LedgerAtEnd>,
     /// If it was replayed.
     key_set_ends: Option<Vec<u64>>,
     /// Where it ends.
@@ -71,7 +66,6 @@ impl Restore {
             key_set_ends: (replayed.key_set_ends).unwrap_or_else(|| key_set_ends(&tip.view)),
             is_damaged,
             listed,
-            ledger: replayed.ledger,
             ..held.context("its newest block cannot be read")?
         })
     }
@@ -85,7 +79,7 @@ impl Restore {
             last_close: logged.last_close(),
             ..Replayed::default()
         };
-        if logged.height <= self.blocks.height() && !asked.wants_ledger && !logged.has_charter {
+        if logged.height <= self.blocks.height() && !logged.has_charter {
             return Ok(replayed);
         }
         let verifier = Verifier::new(self.folder.genesis().clone());
@@ -98,34 +92,7 @@ impl Restore {
         })?;
         let view = ledger.view();
         replayed.key_set_ends = Some(key_set_ends(view));
-        let serial = view.controls().serial;
-        replayed.ledger = asked.wants_ledger.then(|| LedgerAtEnd {
-            serial,
-            ceiling: view.controls().ceiling,
-            revoked: view.revoked().flat_map(|key| key.0).collect(),
-            controls: match asked.seen_control.is_some_and(|seen| serial > seen) {
-                true => self.last_controls(tip, &logged, &verifier),
-                false => Vec::new(),
-            },
-        });
         Ok(replayed)
-    }
-
-    /// No index lists them, and payments wait meanwhile, so it goes back only as far as time allows.
-    fn last_controls(&self, tip: &Tip, logged: &LoggedBlocks, verifier: &Verifier) -> Vec<Bytes> {
-        let deadline = Instant::now() + RESTART;
-        let heights = (1..=tip.header.height).rev();
-        let archived = (heights.take_while(|_| Instant::now() < deadline))
-            .map_while(|height| self.blocks.entries_without_intents(height))
-            .flat_map(|entries| entries.into_iter().rev());
-        let is_control = |bytes: &Bytes| {
-            matches!(Entry::directive_in(bytes), Some(Directive::Control { .. }))
-                && verifier.verify_entry_bytes(bytes.clone()).is_ok()
-        };
-        let newest_first = logged.controls.iter().rev().cloned().chain(archived);
-        let mut controls = Vec::from_iter(newest_first.filter(is_control));
-        controls.reverse();
-        controls
     }
 }
 

@@ -23,6 +23,7 @@ fn draft(chain: &Chain, changes: Vec<Change>) -> Amendment {
             time_ms: chain.view().header().time_ms,
             ..Drafted::default()
         },
+        is_replay: false,
         officer: None,
         changes,
     }

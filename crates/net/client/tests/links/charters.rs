@@ -157,11 +157,3 @@ async fn a_reply_is_passed_on_with_the_charter_that_it_names() {
 async fn a_reply_is_not_passed_on_if_its_charter_cannot_be_had() {
     assert_eq!(relay_a_new_header(1, false).await, Err(Cause::Unavailable));
 }
-
-/// A known issue: a replica of 71001ba names no charter.
-#[tokio::test]
-#[should_panic(expected = "it is passed on without its charter")]
-async fn a_reply_of_an_earlier_release_is_passed_on_with_its_charter() {
-    let relayed = relay_a_new_header(0, true).await;
-    assert!(relayed != Ok(false), "it is passed on without its charter");
-}

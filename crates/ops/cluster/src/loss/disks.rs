@@ -4,10 +4,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::{join_all, try_join_all};
 use tally_api::{
     charter_bytes,
-    pb::{
-        Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, LedgerAtEnd, Loss,
-        restore_client::RestoreClient,
-    },
+    pb::{Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss, restore_client::RestoreClient},
 };
 use tally_node::{NodeFolder, Peer};
 use tally_recovery::{Contents, Holdings, Phase, Report, Reports, disputed_heights, named_by};
@@ -165,22 +162,6 @@ pub async fn holdings(
         }
     }
     Ok(holdings)
-}
-
-/// The newest that any of these stopped replicas' logs leads to.
-pub async fn ledger(
-    folder: &NodeFolder,
-    replicas: &[u32],
-    seen_control: Option<u64>,
-) -> Result<Option<LedgerAtEnd>> {
-    let request = GetBlocksRequest {
-        wants_ledger: true,
-        seen_control,
-        ..GetBlocksRequest::default()
-    };
-    let answers = get_blocks(folder, replicas, request).await?;
-    let ledgers = answers.into_iter().filter_map(|it| it.ledger);
-    Ok(ledgers.max_by_key(|it| (it.serial, it.revoked.len(), it.controls.len())))
 }
 
 async fn get_blocks(

@@ -1,4 +1,4 @@
-//! Charters of lost blocks that only the gateways still hold. They take no other under the same
+//! Charters of lost blocks that only the notary and the gateways still hold. Gateways take no other under the same
 //! serial, so the operator must go on from theirs.
 
 use anyhow::{Result, bail, ensure};
@@ -17,7 +17,6 @@ impl Operator {
     /// Takes up the newest charter that a gateway's handshake shows. Call it once the replicas have
     /// shown theirs.
     pub(super) async fn learn_from_gateways(&self) -> Result<()> {
-        let known = self.keyring().keys();
         let Some(shown) = self.later_charter_of_gateways().await? else {
             return Ok(());
         };
@@ -28,23 +27,47 @@ impl Operator {
              that made the charter. If that is lost, rebuild the other nodes from this one first",
             shown.serial
         );
-        let own_change = self.being_shut_out_by(&shown)?;
+        self.take_up(&shown, "a gateway")
+    }
+
+    /// The same for the notary's newest. A resume that `is_forced` goes on without one whose secrets
+    /// are lost.
+    pub(super) async fn learn_from_notary(&self, is_forced: bool) -> Result<()> {
+        let remembered = self.remembered(is_forced).await?;
+        let newest = remembered.newest_charter();
+        match newest.filter(|it| it.serial > self.keyring().charter_serial()) {
+            Some(charter) => (self.take_up(charter, "the notary"))
+                .or_else(|why| is_forced.then_some(()).ok_or(why)),
+            None => Ok(()),
+        }
+    }
+
+    fn take_up(&self, shown: &SignedCharter, holder: &str) -> Result<()> {
+        let known = self.keyring().keys();
+        ensure!(
+            shown.tls_authorities.is_empty()
+                || shown.tls_authorities.contains(&self.own_authority()?),
+            "{holder} holds charter {}, which replaced this folder's TLS authority: use the \
+             operator's folder that made it",
+            shown.serial
+        );
+        let own_change = self.being_shut_out_by(shown)?;
         // A replica that lacks its new keys would stop on hearing of that charter.
         let can_run = |member: &Member| {
             let node = Peer::replica(member.index);
             let is_new = |it: &Retired| it.node == node.to_string() && !known.retired.contains(it);
             known.replicas.contains(member) && !shown.retired.iter().any(is_new)
-                || self.has_folder_for(&shown, node)
-                || own_change == Some(node) && self.folder_with_key(&shown, node).is_some()
+                || self.has_folder_for(shown, node)
+                || own_change == Some(node) && self.folder_with_key(shown, node).is_some()
         };
         ensure!(
             shown.replicas.iter().all(can_run),
-            "a gateway holds charter {}, which changed the replicas, and neither they nor this \
+            "{holder} holds charter {}, which changed the replicas, and neither they nor this \
              folder know it: use the operator's folder that made it, and the replicas' folders \
              beside that. If those are lost, rebuild the other nodes from this one first",
             shown.serial
         );
-        self.keyring().adopt(&shown)?;
+        self.keyring().adopt(shown)?;
         self.folder().save_charter()
     }
 

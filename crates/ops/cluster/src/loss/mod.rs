@@ -10,14 +10,14 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tally_api::{
-    BlockPage, Call, charter_bytes,
+    charter_bytes,
     pb::{Disk, Loss, disk},
 };
 use tally_node::Peer;
-use tally_protocol::{Directive, FIRST_VERSION, Hash, PublicKey};
+use tally_protocol::{Directive, FIRST_VERSION, PublicKey};
 use tally_recovery::{Head, Phase, Plan, Reports, named_by, plan};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub use self::disks::running_chain;
 use crate::{Operator, directives::upgrade_after, retry};
@@ -32,9 +32,6 @@ const SIGN_OF_LIFE: std::time::Duration = SLOWEST_ANSWER;
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
     revoked: BTreeSet<PublicKey>,
-    /// Those of them that this folder was told to revoke, and has not seen revoked.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    unconfirmed: BTreeSet<PublicKey>,
     restored_ms: u64,
     /// A resume has let the replicas go on, and has steps left that need them to serve.
     #[serde(default)]
@@ -48,29 +45,9 @@ pub struct Resumed {
 }
 
 impl Operator {
-    /// Adds what a chain shows to the folder's own record of revoked keys.
+    /// Remembers revocations that are in no amendment yet.
     pub(crate) fn record_revoked(&self, keys: impl IntoIterator<Item = PublicKey>) -> Result<()> {
-        self.amend(|record| {
-            for key in keys {
-                record.revoked.insert(key);
-                record.unconfirmed.remove(&key);
-            }
-        })
-        .map(drop)
-    }
-
-    /// The same for keys that are yet to be revoked.
-    pub(crate) fn record_revoking(&self, keys: &[PublicKey]) -> Result<()> {
-        self.amend(|record| {
-            let new = keys.iter().filter(|key| record.revoked.insert(**key));
-            record.unconfirmed.extend(new);
-        })
-        .map(drop)
-    }
-
-    /// Whether this folder was told to revoke `key`, and has not seen it revoked.
-    pub(crate) fn is_revoking(&self, key: &PublicKey) -> Result<bool> {
-        Ok(self.read_file::<Record>(RECORD)?.unconfirmed.contains(key))
+        self.amend(|record| record.revoked.extend(keys)).map(drop)
     }
 
     /// A replica whose folder went back to before its new keys runs, and yet cannot be asked.
@@ -93,8 +70,8 @@ impl Operator {
         asked
     }
 
-    /// Has the replicas go on to a new chain, which records the loss and revokes again every key that
-    /// this folder knows to be revoked, and `others`. Returns once they serve. Unless it
+    /// Has the replicas go on to a new chain, which records the loss, has every amendment that the
+    /// notary or this folder holds, and revokes `others`. Returns once they serve. Unless it
     /// `is_forced`, they must be waiting for this, and the notary must answer.
     pub async fn resume_after_loss(
         &self,
@@ -129,6 +106,7 @@ impl Operator {
         let disks = self.ask_every_replica().await?;
         plan(&disks::holdings(folder, &disks, Vec::new()).await?)?;
         self.learn_from_gateways().await?;
+        self.learn_from_notary(is_forced).await?;
 
         self.spend_first_start()?;
         // A log may have brought a newer list of members.
@@ -140,24 +118,10 @@ impl Operator {
             Err(_) if is_forced => None,
             head => Some(self.check_nobody_serves(head?).await?),
         };
-        let heights = Vec::from_iter(self.height_of_controls()?);
-        let holdings = disks::holdings(folder, &disks, heights).await?;
+        let remembered = self.remembered(is_forced).await?;
+        let holdings = disks::holdings(folder, &disks, Vec::new()).await?;
         let Plan { replaced, height } = plan(&holdings).context("the replicas have stopped")?;
         let kept = || holdings.iter().filter(|it| replaced & 1 << it.replica == 0);
-        let is_diverged = !self.keeps_block_of_controls(kept().flat_map(|it| &it.blocks.found))?;
-        let mut unconfirmed = self.read_file::<Record>(RECORD)?.unconfirmed;
-        let mut ledger = None;
-        if is_diverged || !unconfirmed.is_empty() {
-            let replicas: Vec<_> = kept().map(|it| it.replica).collect();
-            let seen = self.key_record(|it| it.controls.seen_if_it_may_be_lifted())?;
-            ledger = disks::ledger(folder, &replicas, seen.filter(|_| is_diverged)).await?;
-        }
-        if let Some(ledger) = &ledger {
-            unconfirmed.retain(|key| !ledger.revoked.as_chunks().0.contains(&key.0));
-            self.key_record(|it| it.revoked_here.extend(unconfirmed))?;
-        }
-        let controls = self.controls_after_loss(is_diverged.then(|| ledger.unwrap_or_default()))?;
-
         self.keep_blocks_proved(kept())?;
         let loss = Loss {
             replaced,
@@ -173,6 +137,7 @@ impl Operator {
         disks::announce(folder, &loss).await?;
 
         let (time_ms, revoked) = (loss.time_ms, self.recorded_as_revoked()?);
+        let controls = self.read_key_record()?.controls;
         let needed = async || {
             let shown = self.read_chain().await;
             if shown
@@ -196,10 +161,20 @@ impl Operator {
                         .charter()
                         .map(|it| it.to_directive().directive),
                 )
-                .chain(controls.iter().cloned());
-            Ok(all.chain([Directive::Restored { time_ms }]).collect())
+                .chain(
+                    controls
+                        .iter()
+                        .map(|&(serial, control)| Directive::Control { serial, control }),
+                );
+            let mut all: Vec<_> = all.map(|it| self.sign(it)).collect::<Result<_>>()?;
+            // The replicas serve once the loss is recorded, so that waits until nothing is lacking.
+            match &self.lost_amendments(&remembered).await?[..] {
+                [] => all.push(self.sign(Directive::Restored { time_ms })?),
+                lost => all.extend(lost.iter().map(|it| it.to_directive())),
+            }
+            Ok(all)
         };
-        self.order("loss", START_TIMEOUT, needed).await?;
+        self.order_signed("loss", START_TIMEOUT, needed).await?;
         self.finish_resume(replaced).await
     }
 
@@ -234,11 +209,12 @@ impl Operator {
     async fn finish_resume(&self, replaced: u32) -> Result<Resumed> {
         self.share_charter()?;
         self.write_client_file()?;
-        // The record of the controls is then of a block that the new chain has.
-        _ = self.read_rules(&[]).await;
         (self.end_old_keys_at_the_tip().await)
             .context("the replicas serve, but replaced keys may prove blocks: run this again")?;
-        let revoked = self.amend(|record| record.is_resuming = false)?.revoked;
+        // The notary lacks whatever this has ordered outside an amendment.
+        self.import_if_upgraded().await?;
+        self.amend(|record| record.is_resuming = false)?;
+        let revoked = self.known_register()?.revoked().clone();
         let replaced = named_by(replaced).map(Peer::replica).collect();
         Ok(Resumed { revoked, replaced })
     }
@@ -250,7 +226,7 @@ impl Operator {
             last < u64::MAX / 2,
             "{RECORD} is damaged: {last} is no date"
         );
-        self.record_revoking(others)?;
+        self.record_revoked(others.iter().copied())?;
         let record = self.amend(|record| {
             let earliest = disks.next_loss_ms(head).max(record.restored_ms + 1);
             record.restored_ms = tally_timing::unix_ms().max(earliest);
@@ -262,17 +238,6 @@ impl Operator {
             charter: charter_bytes(self.keyring()),
             ..Loss::default()
         })
-    }
-
-    pub(crate) async fn block_hash(&self, height: u64) -> Result<Hash> {
-        let folder = self.folder();
-        let replicas = folder.tls.replica_client(&folder.config.replicas)?;
-        let call = Call::Block {
-            block: height,
-            from_entry: 0,
-        };
-        let page = timeout(SLOWEST_ANSWER, replicas.ask::<BlockPage>(call.at_least(0))).await;
-        Ok(page??.header.header.hash())
     }
 
     pub(crate) fn recorded_as_revoked(&self) -> Result<BTreeSet<PublicKey>> {

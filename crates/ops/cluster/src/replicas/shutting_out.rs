@@ -167,8 +167,7 @@ impl Operator {
     }
 
     async fn check_can_spare(&self, node: Peer) -> Result<()> {
-        self.check_upgraded(&[node]).await?;
-        self.rules(&[]).await?;
+        self.prepare_to_amend().await?;
         self.check_has_newest_authority()?;
         let members = self.keyring().replicas().into_iter();
         let (named, others): (Vec<_>, Vec<_>) = members

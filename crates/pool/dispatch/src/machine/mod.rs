@@ -33,7 +33,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use tally_pool_link::wire::{self, MAX_DISPATCHERS, to_gateway, to_prover};
 use tally_proof::Verifier;
-use tally_protocol::{Genesis, PublicKey};
+use tally_protocol::{Genesis, PublicKey, Requirements};
 use tally_timing::READING_LIFE;
 
 use self::attempts::{Made, Strikes};
@@ -116,6 +116,7 @@ pub struct Dispatcher {
     /// Names that may not join, until when, and what they are told.
     barred: BTreeMap<String, (Time, &'static str)>,
     revoked: HashSet<PublicKey>,
+    requirements: Requirements,
     others: BTreeMap<u32, wire::Address>,
 
     proof_time: Duration,
@@ -199,6 +200,7 @@ impl Dispatcher {
             no_calls_until: Time::ZERO,
             barred: BTreeMap::new(),
             revoked: HashSet::default(),
+            requirements: Requirements::default(),
             others: BTreeMap::new(),
             last_idle: Time::ZERO,
             last_staffed: None,

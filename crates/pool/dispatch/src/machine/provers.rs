@@ -29,6 +29,7 @@ pub(super) struct Lease {
 pub(super) struct Prover {
     pub name: String,
     pub key: PublicKey,
+    pub release: u32,
     /// All its slots, whomever they serve.
     pub size: u32,
     /// Its last word on whom it serves.
@@ -53,10 +54,11 @@ pub(super) struct Prover {
 }
 
 impl Prover {
-    pub fn new(name: String, key: PublicKey, size: u32) -> Self {
+    pub fn new(name: String, key: PublicKey, size: u32, release: u32) -> Self {
         Self {
             name,
             key,
+            release,
             size,
             offer: wire::Offer::default(),
             called: None,

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tally_pool_link::wire::{self, from_prover::Message, to_prover};
-use tally_protocol::{Credential, Grant, Hash, Intent, PublicKey, Reference, Transaction, decode};
+use tally_protocol::{
+    Credential, Grant, Hash, Intent, PublicKey, Reference, Requirements, Transaction, decode,
+};
 use tally_timing::HICCUP;
 
 use super::attempts::Made;
@@ -19,6 +21,9 @@ const BAD_PROOF_BAR: Duration = Duration::from_secs(600);
 /// Ten times the pool that one dispatcher is sized for.
 const MAX_PROVERS: usize = 20_000;
 const REVOKED: &str = "this prover's key is revoked";
+const UNREGISTERED: &str =
+    "this prover's key is not registered: run `tally upgrade` in the folder that issued it";
+const OUTDATED: &str = "this network needs a later release: upgrade this prover";
 const ECHO_SAMPLES: usize = 16;
 /// Provers that were silent together return within this long. Sharing out the first of them would
 /// only move them twice.
@@ -159,6 +164,46 @@ impl Dispatcher {
         }
     }
 
+    pub fn handle_requirements(&mut self, now: Time, requirements: Requirements) {
+        if requirements.revision < self.requirements.revision {
+            return;
+        }
+        for link in self
+            .provers
+            .select(|prover| requirements.lacks(&prover.key))
+        {
+            self.turn_away(now, link, UNREGISTERED, Dismissal::Unwelcome);
+        }
+        for link in self
+            .provers
+            .select(|prover| prover.release < requirements.least_release.into())
+        {
+            self.turn_away(now, link, OUTDATED, Dismissal::Unwelcome);
+        }
+        self.proofs.retain(|_, made| !requirements.lacks(&made.key));
+        self.requirements = requirements;
+        self.fill_slots(now);
+    }
+
+    /// A prover that the end of an upgrade would turn away for its program.
+    pub fn older_prover(&self) -> Option<String> {
+        let older = self
+            .provers
+            .all()
+            .values()
+            .filter(|it| it.release < tally_protocol::RELEASE.into());
+        older.map(|it| it.name.to_string()).min()
+    }
+
+    /// The provers' keys, for as long as they need not be registered.
+    pub fn unchecked_keys(&self) -> std::collections::BTreeSet<PublicKey> {
+        let provers = self.provers.all().values();
+        provers
+            .filter(|_| self.requirements.registered.is_none())
+            .map(|it| it.key)
+            .collect()
+    }
+
     /// A proof of this prover's has turned out not to verify.
     pub fn handle_bad_proof(&mut self, now: Time, link: LinkId) {
         self.counters.bad_proofs += 1;
@@ -237,6 +282,7 @@ impl Dispatcher {
             name,
             slots,
             credential,
+            release,
             ..
         } = hello;
         check_name(&name).map_err(|error| error.to_string())?;
@@ -248,6 +294,10 @@ impl Dispatcher {
             "this network's authority did not certify this key for proving"
         } else if self.revoked.contains(&credential.key) {
             REVOKED
+        } else if self.requirements.lacks(&credential.key) {
+            UNREGISTERED
+        } else if release < self.requirements.least_release.into() {
+            OUTDATED
         } else if let Some((_, why)) = self.barred.get(&name) {
             why
         } else if self.is_stopping {
@@ -255,7 +305,7 @@ impl Dispatcher {
         } else if self.provers.all().len() >= MAX_PROVERS {
             &format!("this dispatcher has {MAX_PROVERS} provers")
         } else {
-            return Ok(Prover::new(name, credential.key, slots));
+            return Ok(Prover::new(name, credential.key, slots, release));
         };
         Err(why.to_owned())
     }

@@ -25,6 +25,7 @@ pub fn dispatcher(index: u32, config: Config) -> Dispatcher {
 
 pub fn hello(prover: LinkId, slots: u32) -> wire::FromProver {
     let hello = wire::Hello {
+        release: tally_protocol::RELEASE.into(),
         name: format!("node-{prover}"),
         slots,
         credential: encode(&NETWORK.certify(Grant::Prover, &key(1))).into(),

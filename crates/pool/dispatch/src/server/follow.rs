@@ -65,6 +65,7 @@ impl Follower<'_> {
 
     async fn follow(&self, replica: Channel) -> Result<()> {
         let request = FollowRequest {
+            release: tally_protocol::RELEASE.into(),
             from_height: self.shared.with(|machine, _| machine.height()),
             headers_only: true,
             ..Default::default()
@@ -80,8 +81,15 @@ impl Follower<'_> {
                 self.shared.pass_on_charter(keyring);
             }
             let BlockSummary {
-                header, revoked, ..
+                header,
+                revoked,
+                requirements,
+                ..
             } = summary.try_into()?;
+            if let Some(requirements) = requirements {
+                self.shared
+                    .with(|machine, now| machine.handle_requirements(now, requirements));
+            }
             for key in revoked {
                 self.tls.refuse_key(key);
                 self.shared

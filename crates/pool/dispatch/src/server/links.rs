@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use tally_node::{Connection, Peer, Role, Tls};
-use tally_pool_link::wire::{Address, FromProver, from_prover::Message};
+use tally_pool_link::wire::{Address, FromProver};
 use tally_timing::RESTART;
 use tokio::sync::mpsc::{Receiver, unbounded_channel};
 use tokio::task::JoinSet;
@@ -56,12 +56,6 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
             let (sender, mut outbox) = unbounded_channel();
             shared.add_prover(link, sender);
             let handle = |messages: &mut Vec<FromProver>| {
-                if let Some(Message::Hello(hello)) = &messages[0].message
-                    && !hello.follows_keys
-                {
-                    let name = format!("{:.128}", hello.name);
-                    shared.0.lock().older_provers.insert(link, (peer, name));
-                }
                 shared.with(|machine, now| {
                     messages
                         .drain(..)
@@ -97,7 +91,6 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
     let mut state = shared.0.lock();
     state.gateways.remove(&link);
     state.provers.remove(&link);
-    state.older_provers.remove(&link);
 }
 
 /// Keeps the other dispatchers told of this one's address, as they keep nothing over a restart.

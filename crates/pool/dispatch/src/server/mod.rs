@@ -15,7 +15,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tally_node::metrics::Stage;
-use tally_node::{InternalServer, NodeFolder, Peer, Role, Tls, threads};
+use tally_node::{InternalServer, NodeFolder, Role, Tls, threads};
 use tally_pool_link::wire;
 use tally_pool_link::wire::to_prover::Message;
 use tally_protocol::Keyring;
@@ -69,8 +69,6 @@ struct State {
     last_link: LinkId,
     gateways: HashMap<LinkId, UnboundedSender<wire::ToGateway>>,
     provers: HashMap<LinkId, UnboundedSender<wire::ToProver>>,
-    /// The names of those that may not take up a new key. The operator's list lacks a scaler's provers.
-    older_provers: HashMap<LinkId, (Peer, String)>,
     wanted_paths: UnboundedSender<u64>,
     /// The newest, if there is one, for provers and the scaler, which do not follow the replicas.
     charter: Bytes,
@@ -137,7 +135,6 @@ impl Server {
             gateways: HashMap::default(),
             provers: HashMap::default(),
             wanted_paths: wanted,
-            older_provers: HashMap::default(),
             charter: Bytes::new(),
         };
         Self {

@@ -1,6 +1,5 @@
 //! The dispatcher's metrics and status.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tally_node::metrics::{counter_with, gauge_with, show, show_total};
@@ -60,18 +59,6 @@ pub(super) fn show_figures(figures: &Figures) {
     }
 }
 
-/// The first and the last name among each folder's provers that run an older program. A pool can
-/// have thousands, and two names show whether there is more than one.
-fn older_provers(shared: &Shared) -> BTreeMap<String, [String; 2]> {
-    let (state, mut names) = (shared.0.lock(), BTreeMap::new());
-    for (folder, name) in state.older_provers.values() {
-        let [first, last] = names.entry(folder).or_insert([name, name]);
-        (*first, *last) = (name.min(first), name.max(last));
-    }
-    let names = names.into_iter();
-    (names.map(|(folder, names)| (folder.to_string(), names.map(String::clone)))).collect()
-}
-
 pub(super) fn publish_status(shared: Shared) {
     status::publish(move || {
         let (figures, stopping, height) = shared.with(|machine, now| {
@@ -86,14 +73,16 @@ pub(super) fn publish_status(shared: Shared) {
             (false, None) => "waiting for a block",
             (false, Some(_)) => "serving",
         };
-        let older_provers = older_provers(&shared);
+        let older_prover = shared.with(|machine, _| machine.older_prover());
+        let prover_keys = shared.with(|machine, _| machine.unchecked_keys());
         NodeStatus {
             ready: !stopping && height.is_some(),
             state: state.to_owned(),
             details: serde_json::json!({
                 "reference_height": height,
                 "provers_serving": figures.provers_serving,
-                "older_provers": older_provers,
+                "older_prover": older_prover,
+                "prover_keys": prover_keys,
                 "slots_serving": figures.slots_serving,
                 "slots_busy": figures.slots_busy,
                 "queued": figures.queued.total(),

@@ -80,6 +80,7 @@ impl HandMadeProver {
         let ((outgoing, mut outbox), (inbox, incoming)) =
             (unbounded_channel(), unbounded_channel());
         let hello = wire::Hello {
+            release: tally_protocol::RELEASE.into(),
             name: "hand-made".to_owned(),
             slots: 1,
             credential: encode(&network.chain.certify(grant, &key(PROVER_KEY))).into(),

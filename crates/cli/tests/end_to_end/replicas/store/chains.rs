@@ -1,6 +1,6 @@
 //! Drills, and disks that go back in time.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use tally_node::NodeFolder;
 
@@ -133,21 +133,16 @@ async fn a_lost_restriction_yields_to_another_folders_later_lifting() {
 }
 
 #[tokio::test]
-async fn a_resume_keeps_a_lost_control_whose_block_an_earlier_release_did_not_record() {
+async fn a_lost_control_that_only_one_folder_saw_returns_with_its_next_order() {
     let mut replicas = Replicas::start_with(settings(None)).await;
     let (first, second) = (replicas.dir().to_owned(), copy_of_operator(replicas.dir()));
     let cap = async || _ = control(&first, ["ceiling", "5"]).await.success();
     roll_all_back(&replicas, cap).await;
-    let path = first.join("operator/keys.json");
-    let mut record: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    record.as_object_mut().unwrap().remove("seen_in").unwrap();
-    fs::write(path, record.to_string()).unwrap();
     replicas.restart_all().await;
     replicas.forget_heights();
     control(second.path(), ["permits", "on"]).await.success();
 
-    let resume = ["backup", "resume", "--force", "--dir", text(&first)];
-    run(resume).await.success();
+    control(&first, ["permits", "off"]).await.success();
     let rules = control(&first, ["show", "--json"]).await.json();
     assert_eq!(rules["ceiling"], 5);
 }

@@ -1,0 +1,237 @@
+//! A network of release 0.4.0, whose keys and nodes are only in the copies of its operator's folder.
+
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tally_cluster::Operator;
+use tally_dispatch::{dial::Dialer, frames::exchange};
+use tally_node::{CertifiedKey, Peer, files};
+use tally_pool_link::wire::{FromProver, Hello, ToProver, from_prover::Message, to_prover};
+use tally_protocol::{Credential, Grant, RELEASE, encode};
+use tokio::sync::mpsc::unbounded_channel;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{
+    copies::{credential, issue},
+    pose_as,
+    register::{lose, proves, tally},
+};
+use crate::harness::{Network, copy_of_operator, eventually};
+
+/// Writes a key into this copy's own list, as release 0.4.0 did.
+fn issue_unregistered(folder: &Path, name: &str, grant: Grant) -> CertifiedKey {
+    let key = Operator::open(folder).unwrap().certify(grant).unwrap();
+    let path = folder.join("operator/issued.json");
+    let mut lines: Vec<Value> = files::read_json(&path).unwrap();
+    lines.push(json!({ "name": name, "grant": grant, "key": key.credential.key }));
+    files::write_json(&path, &lines).unwrap();
+    key
+}
+
+/// Joins the first dispatcher, if it is welcome. The task ends with the link.
+async fn join(
+    network: &Network,
+    credential: Credential,
+    release: u16,
+) -> Option<AbortOnDropHandle<()>> {
+    let folder = network.folder(Peer::prover(0)).unwrap();
+    let dialer = Dialer::new(&folder.tls).unwrap();
+    let link = dialer.dial(0, &folder.config.dispatchers[0]).await.unwrap();
+    let hello = Hello {
+        name: "unlisted".to_owned(),
+        slots: 1,
+        credential: encode(&credential).into(),
+        follows_keys: true,
+        release: release.into(),
+    };
+    let (greet, mut greeted) = unbounded_channel();
+    let link = AbortOnDropHandle::new(tokio::spawn(async move {
+        let (sender, mut outbox) = unbounded_channel::<FromProver>();
+        sender.send(Message::Hello(hello).into()).unwrap();
+        _ = exchange(link, &mut outbox, |messages: &mut Vec<ToProver>| {
+            let is_echo = |it: &ToProver| matches!(it.message, Some(to_prover::Message::Echo(_)));
+            if messages.iter().any(is_echo) {
+                _ = greet.send(());
+            }
+            Ok(())
+        })
+        .await;
+    }));
+    greeted.recv().await.map(|()| link)
+}
+
+async fn is_open(network: &Network) -> bool {
+    network
+        .operator()
+        .snapshot()
+        .await
+        .unwrap()
+        .register
+        .is_open()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_copy_is_imported_and_a_name_then_covers_the_keys_of_all() {
+    let network = Network::start_unopened().await;
+    let [second, late] = [(); 2].map(|()| copy_of_operator(network.dir()));
+    let folders = [network.dir(), second.path(), late.path()];
+    let twins = folders.map(|it| issue_unregistered(it, "prover-2", Grant::Prover));
+    let forgotten = issue_unregistered(late.path(), "prover-3", Grant::Prover);
+    for folder in &folders[..2] {
+        issue_unregistered(folder, "device-0", Grant::Device(network.account().id()));
+    }
+
+    tally(network.dir(), "upgrade").await.success();
+    assert!(proves(&network, &twins[1]).await, "nothing is enforced yet");
+    let serving = join(&network, twins[1].credential, RELEASE).await.unwrap();
+    tally(network.dir(), "upgrade --finish")
+        .await
+        .fails_with("which is not registered");
+    tally(second.path(), "upgrade").await.success();
+    tally(network.dir(), "upgrade --finish").await.success();
+    assert!(proves(&network, &twins[1]).await);
+    assert!(!proves(&network, &forgotten).await);
+    drop(serving);
+    assert!(
+        join(&network, forgotten.credential, RELEASE)
+            .await
+            .is_none()
+    );
+
+    credential(network.dir(), "revoke device-0")
+        .await
+        .fails_with("several accounts");
+    credential(network.dir(), "revoke prover-2").await.success();
+    tally(late.path(), "upgrade").await.success();
+    assert!(proves(&network, &forgotten).await);
+    for key in &twins {
+        assert!(!proves(&network, key).await);
+    }
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn while_a_replica_may_be_older_orders_take_the_form_that_it_reads() {
+    let (network, replica) = (Network::start_unopened().await, Peer::replica(2));
+    let mut status = network.status(replica).await.unwrap();
+    status.release = 0;
+    let older = pose_as(&network, replica, status).await;
+    let account = network.account().id();
+    for command in [
+        &format!("control freeze {account}"),
+        &format!("credential {}", issue("gateway")),
+        "credential revoke gateway-0",
+        "credential replace monitor",
+    ] {
+        tally(network.dir(), command).await.success();
+    }
+    for command in ["upgrade", "upgrade --without replica-2"] {
+        tally(network.dir(), command)
+            .await
+            .fails_with("replica-2 runs an older program");
+    }
+    drop(older);
+    eventually("it is gone", async || network.status(replica).await.err()).await;
+    tally(network.dir(), "upgrade")
+        .await
+        .fails_with("replica-2 does not answer");
+    assert!(!is_open(&network).await);
+
+    tally(network.dir(), "upgrade --without replica-2")
+        .await
+        .success();
+    let register = network.operator().snapshot().await.unwrap().register;
+    assert!(register.is_dismissed("gateway-0") && register.nodes().contains_key("gateway-2"));
+    assert!(register.controls().frozen.contains(&account));
+    let charter = register.charter().unwrap();
+    assert!(charter.has_retired("gateway-0", 0) && charter.has_retired("monitor-0", 0));
+    assert_eq!(
+        [charter.added_gateways.len(), charter.former_gateways.len()],
+        [1, 1]
+    );
+    assert!(!charter.former_gateways[0].address.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_older_prover_holds_up_the_upgrade_and_is_turned_away_after_it() {
+    let network = Network::start_unopened().await;
+    let credential = network
+        .folder(Peer::prover(0))
+        .unwrap()
+        .credential()
+        .unwrap();
+    let older = join(&network, credential, 0).await.unwrap();
+    tally(network.dir(), "upgrade")
+        .await
+        .fails_with("at dispatcher-0 runs an older program");
+    drop(older);
+    let upgrade = async || {
+        tally(network.dir(), "upgrade")
+            .await
+            .0
+            .status
+            .success()
+            .then_some(())
+    };
+    eventually("it is gone", upgrade).await;
+    let is_refused = async || join(&network, credential, 0).await.is_none().then_some(());
+    eventually("the dispatcher has heard", is_refused).await;
+    assert!(join(&network, credential, RELEASE).await.is_some());
+
+    let gateway = network.folder(Peer::gateway(0)).unwrap();
+    let mut replica = tally_api::pb::replica_client::ReplicaClient::new(
+        gateway.replica_channels().unwrap().remove(0),
+    );
+    let refusal = replica
+        .follow(tally_api::pb::FollowRequest::default())
+        .await
+        .unwrap_err();
+    assert!(
+        refusal.message().contains("needs release 0.5.0"),
+        "{refusal}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_from_before_the_upgrade_keeps_what_was_ordered_on_both_sides_of_it() {
+    let network = Network::start_unopened().await;
+    let old = copy_of_operator(network.dir());
+    let orders = async || {
+        for command in [
+            "credential revoke prover-0",
+            "control ceiling 5",
+            "upgrade --finish",
+            "control permits on",
+        ] {
+            tally(network.dir(), command).await.success();
+        }
+    };
+    lose(&network, orders).await;
+    tally(old.path(), "backup resume").await.success();
+    let shown = tally(old.path(), "control show --json").await.json();
+    assert_eq!(
+        (&shown["ceiling"], &shown["requires_permits"]),
+        (&5.into(), &true.into())
+    );
+    let list = credential(old.path(), "list").await.success();
+    assert!(
+        list.lines()
+            .any(|it| it.starts_with("prover-0") && it.contains("revoked")),
+        "{list}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn before_the_upgrade_a_resume_orders_again_what_its_own_folder_has_ordered() {
+    let network = Network::start_unopened().await;
+    let orders = async || {
+        for command in ["credential revoke prover-0", "control ceiling 5"] {
+            tally(network.dir(), command).await.success();
+        }
+    };
+    lose(&network, orders).await;
+    tally(network.dir(), "backup resume").await.success();
+    let register = network.operator().snapshot().await.unwrap().register;
+    assert_eq!(register.controls().ceiling, Some(5));
+    assert!(register.is_dismissed("prover-0"));
+}

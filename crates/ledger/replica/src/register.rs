@@ -1,0 +1,156 @@
+//! A replica's part in amending the register: it tells the notary of each amendment before ordering
+//! it, and again once the ledger has taken it.
+
+use std::{
+    future::pending,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::Result;
+use tally_api::{Cause, Refusal};
+use tally_history::NotaryStore;
+use tally_protocol::{AmendmentError, Entry, Register, SignedAmendment, SignedDirective, encode};
+use tally_register::notary::{Record, cannot_wait};
+use tally_timing::{HICCUP, SLOWEST_ANSWER, STALL};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+use crate::offers::Offers;
+
+type Notary = tally_recovery::Notary<NotaryStore>;
+
+/// A notary that takes longer counts as down.
+const NOTARY_PATIENCE: Duration = SLOWEST_ANSWER;
+
+pub struct Registrar {
+    offers: Offers,
+    notary: Notary,
+    /// How many amendments the notary is known to hold as settled.
+    notarized: AtomicU64,
+}
+
+impl Registrar {
+    pub fn new(offers: Offers, notary: Notary) -> Arc<Self> {
+        Arc::new(Self {
+            offers,
+            notary,
+            notarized: 0.into(),
+        })
+    }
+
+    pub fn notarized(&self) -> u64 {
+        self.notarized.load(Relaxed)
+    }
+
+    fn register(&self) -> Arc<Register> {
+        self.offers.driver.tip.borrow().view.register().clone()
+    }
+
+    /// Orders an amendment, or an officer's permit.
+    pub async fn order(&self, signed: SignedDirective) -> Result<(), Refusal> {
+        let entry = self
+            .offers
+            .verifier
+            .verify_entry(Entry::Directive(signed.clone()))?;
+        let register = self.register();
+        if let Some(officer) = signed.directive.officer()
+            && register.is_revoked(&officer.key)
+        {
+            return Err(Refusal::new(
+                Cause::RevokedKey,
+                AmendmentError::NotAnOfficer,
+            ));
+        }
+        if let Some(amendment) = signed.to_amendment() {
+            if !amendment.is_within_powers() {
+                return Err(Refusal::new(
+                    Cause::Malformed,
+                    AmendmentError::BeyondAnOfficer,
+                ));
+            }
+            // It has been taken or has lost its race, which its sender will see.
+            if amendment.expects.number < register.revision().number {
+                return Ok(());
+            }
+            self.propose(amendment).await?;
+        }
+        self.offers.order(entry.to_bytes()).await
+    }
+
+    async fn propose(&self, amendment: SignedAmendment) -> Result<(), Refusal> {
+        if !self.offers.driver.tell(|machine, _| machine.is_leader()) {
+            return Err(Refusal::new(Cause::NotLeader, "this replica does not lead"));
+        }
+        let (notary, may_pass) = (self.notary.clone(), cannot_wait(&amendment));
+        let written = spawn_blocking(move || write(&notary, Record::Proposed, &amendment));
+        if may_pass | matches!(timeout(NOTARY_PATIENCE, written).await, Ok(Ok(Ok(())))) {
+            return Ok(());
+        }
+        let why = "the notary does not answer, so only revocations, freezes and other restrictions are taken";
+        Err(Refusal::new(Cause::Overloaded, why))
+    }
+
+    /// Orders a new network's first amendment, which `tally init` has signed into each replica's
+    /// folder. It never ends by itself.
+    pub async fn open(self: Arc<Self>, opening: SignedAmendment) -> Result<()> {
+        let mut tip = self.offers.driver.tip.subscribe();
+        while !self.register().is_open() {
+            if self.order(opening.to_directive()).await.is_ok() {
+                _ = timeout(STALL, tip.wait_for(|tip| tip.view.register().is_open())).await;
+            }
+            sleep(HICCUP).await;
+        }
+        pending().await
+    }
+
+    /// Tells the notary of every amendment that the ledger takes. It never ends by itself.
+    pub async fn settle(self: Arc<Self>) -> Result<()> {
+        let mut tip = self.offers.driver.tip.subscribe();
+        loop {
+            let notarized = self.notarized();
+            tip.wait_for(|tip| tip.view.register().history().len() as u64 > notarized)
+                .await?;
+            let registrar = self.clone();
+            if let Err(error) = spawn_blocking(move || registrar.settle_all()).await? {
+                tracing::debug!(%error, "the notary lacks an amendment");
+                sleep(5 * HICCUP).await;
+            }
+        }
+    }
+
+    fn settle_all(&self) -> io::Result<()> {
+        let register = self.register();
+        let history = register.history();
+        // Records are written in order, so a restart finds its place with a few reads.
+        let is_held = |amendment: &SignedAmendment| {
+            let name = Record::Settled.name(amendment);
+            self.notary
+                .notarized(&name, 1)
+                .is_ok_and(|found| found.iter().any(|it| it.0 == name))
+        };
+        if self.notarized() == 0 {
+            self.notarized
+                .store(history.partition_point(is_held) as u64, Relaxed);
+        }
+        for amendment in &history[self.notarized() as usize..] {
+            write(&self.notary, Record::Settled, amendment)?;
+            self.notarized.fetch_add(1, Relaxed);
+        }
+        Ok(())
+    }
+}
+
+fn write(notary: &Notary, record: Record, amendment: &SignedAmendment) -> io::Result<()> {
+    let bytes = encode(amendment);
+    match notary.notarize(&record.name(amendment), &bytes)? == bytes {
+        true => Ok(()),
+        false => Err(io::Error::other("it holds something else under that name")),
+    }
+}

@@ -1,0 +1,222 @@
+//! Reading and amending the ledger's register, and the folder's cache of it.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use tally_api::pb::{GetRegisterRequest, RegisterHistory, authority_client::AuthorityClient};
+use tally_node::{Role, amendments};
+use tally_protocol::{Change, Register, SignedAmendment, decode, encode};
+use tally_register::{Clerk, Remembered, Snapshot, Step, notary};
+use tally_timing::{HICCUP, STALL};
+use tonic::Code;
+
+use crate::{
+    Operator,
+    directives::{ORDER_TIMEOUT, READ_TIMEOUT},
+    retry,
+};
+
+impl Operator {
+    fn cache_path(&self) -> PathBuf {
+        self.folder().path().join(amendments::SEEN)
+    }
+
+    fn cached_amendments(&self) -> Result<Vec<SignedAmendment>> {
+        amendments::read(&self.cache_path())
+    }
+
+    /// The register as this folder last saw it.
+    pub(crate) fn cached_register(&self) -> Result<Register> {
+        let mut register = Register::default();
+        for amendment in self.cached_amendments()? {
+            // The last may be of lost blocks.
+            _ = register.amend(self.genesis(), &amendment, 0);
+        }
+        Ok(register)
+    }
+
+    /// The same, with what this folder has yet to import. It is all that a command has to go by while
+    /// the ledger is down.
+    pub fn known_register(&self) -> Result<Register> {
+        self.with_imports(self.cached_register()?)
+    }
+
+    /// Asks the ledger, and waits out an election.
+    pub async fn snapshot(&self) -> Result<Snapshot> {
+        self.keep_trying(READ_TIMEOUT, async || self.read_snapshot().await)
+            .await
+    }
+
+    /// For an order that must not fail because the ledger is down for a moment.
+    pub(crate) async fn wait_for_ledger(&self, what: &str) -> Result<()> {
+        let serves = async || {
+            self.read_rules(&[]).await?;
+            self.read_snapshot().await.map(drop)
+        };
+        let served = self.keep_trying(ORDER_TIMEOUT, serves).await;
+        served.with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))
+    }
+
+    pub async fn read_snapshot(&self) -> Result<Snapshot> {
+        let cached = self.cached_register()?;
+        let ask = async |channel| {
+            let known = encode(&cached.revision()).into();
+            let mut replica = AuthorityClient::new(channel).max_decoding_message_size(usize::MAX);
+            match replica.get_register(GetRegisterRequest { known }).await {
+                // A replica of release 0.4.0.
+                Err(status) if status.code() == Code::Unimplemented => Ok(Snapshot::default()),
+                history => self.check_history(&cached, history?.into_inner()),
+            }
+        };
+        let snapshot = self.ask_replicas(ask, |it| (it.chain, it.height)).await?;
+        if snapshot.height > 0 {
+            // `--never-ran` may have been a mistake. A folder that cannot be written reads on.
+            _ = self.spend_first_start();
+        }
+        if snapshot.register.revision() != cached.revision() {
+            self.remember(&snapshot.register)?;
+        }
+        Ok(snapshot)
+    }
+
+    /// Each amendment is signed and names the one before it, so a replica can only leave out the last.
+    fn check_history(&self, cached: &Register, history: RegisterHistory) -> Result<Snapshot> {
+        let mut register = match history.revision == history.amendments.len() as u64 {
+            true => Register::default(),
+            false => cached.clone(),
+        };
+        for bytes in &history.amendments {
+            let amendment: SignedAmendment = decode("amendment", bytes)?;
+            let is_genuine = amendment.to_directive().is_issued_by(self.genesis());
+            ensure!(
+                is_genuine,
+                "a replica shows an amendment that is not signed"
+            );
+            register.amend(self.genesis(), &amendment, 0)?;
+        }
+        Ok(Snapshot {
+            register,
+            notarized: history.notarized,
+            is_serving: history.is_serving,
+            height: history.height,
+            chain: history.restored_ms,
+            time_ms: history.time_ms,
+        })
+    }
+
+    /// The list of nodes comes first, so that a command which is cut off reads the news again.
+    fn remember(&self, register: &Register) -> Result<()> {
+        if let Some(charter) = register.charter() {
+            self.keyring().adopt(charter)?;
+            self.folder().save_charter()?;
+        }
+        let _lock = self.lock()?;
+        let cached = self.cached_amendments()?;
+        let shared = (register.history().iter().zip(&cached)).take_while(|(a, b)| a == b);
+        if let news @ [_, ..] = &register.history()[shared.count()..] {
+            self.save_layout(|layout| {
+                news.iter()
+                    .for_each(|it| layout.follow_changes(&it.changes))
+            })?;
+            amendments::write(
+                &self.cache_path(),
+                &Remembered::after_seeing(register, &cached),
+            )?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn clerk(&self) -> Result<Clerk> {
+        let (key, officer) = match self.folder().config.role {
+            Role::Officer => (
+                self.folder().signing_key()?,
+                Some(self.folder().credential()?),
+            ),
+            _ => (self.authority()?, None),
+        };
+        Ok(Clerk::new(self.genesis().clone(), key, officer))
+    }
+
+    /// Whether the register is open, or was before a loss of blocks. Call it after a snapshot.
+    pub(crate) fn has_register(&self) -> Result<bool> {
+        Ok(self.cache_path().try_exists()?)
+    }
+
+    /// Makes the changes that `draft` decides, and returns a height at which they hold. `draft` runs
+    /// again whenever another command gets there first.
+    pub(crate) async fn amend_register(
+        &self,
+        what: &str,
+        draft: impl Fn(&Register) -> Result<Vec<Change>>,
+    ) -> Result<u64> {
+        let (clerk, height, refusal) = (Mutex::new(self.clerk()?), Mutex::new(0), Mutex::new(None));
+        let needed = async || {
+            let snapshot = self.read_snapshot().await?;
+            *height.lock() = snapshot.height;
+            let remembered = Remembered {
+                settled: self.cached_amendments()?,
+                proposed: Vec::new(),
+            };
+            let mut clerk = clerk.lock();
+            let amendments = match clerk.next_step(&snapshot, &remembered) {
+                Step::Wait => bail!("the replicas do not serve"),
+                Step::Order(amendments) => amendments,
+                Step::Done => Vec::new(),
+                Step::Draft => match draft(&snapshot.register) {
+                    Ok(changes) if !changes.is_empty() => {
+                        vec![clerk.draft(&snapshot, changes, rand::random())]
+                    }
+                    nothing => {
+                        *refusal.lock() = nothing.err();
+                        Vec::new()
+                    }
+                },
+            };
+            Ok(Vec::from_iter(
+                amendments.iter().map(SignedAmendment::to_directive),
+            ))
+        };
+        self.order_signed(what, ORDER_TIMEOUT, needed).await?;
+        refusal.into_inner().map_or(Ok(()), Err)?;
+        self.wait_for_notary().await;
+        Ok(height.into_inner())
+    }
+
+    /// What the ledger holds is in force either way, so this only says if the notary lacks it.
+    pub(crate) async fn wait_for_notary(&self) {
+        let is_notarized = async || {
+            let snapshot = self.read_snapshot().await?;
+            let is_newest = snapshot.register.revision() == self.cached_register()?.revision();
+            ensure!(is_newest && snapshot.is_notarized());
+            Ok(())
+        };
+        if retry(2 * STALL, HICCUP, is_notarized).await.is_err() {
+            anstream::eprintln!(
+                "This is in force, but not yet witnessed by the notary, so a loss of blocks could \
+                 undo it. The replicas tell the notary as soon as it answers."
+            );
+        }
+    }
+
+    /// Every amendment that the notary or this folder holds. If it `is_forced`, the notary may be down.
+    pub(crate) async fn remembered(&self, is_forced: bool) -> Result<Remembered> {
+        let records = match self.notarized("").await {
+            Err(_) if is_forced => Vec::new(),
+            records => records.context("cannot read the register from the notary")?,
+        };
+        let records = records.iter().map(|(name, bytes)| (&**name, &**bytes));
+        let mut remembered = notary::read(self.genesis(), records);
+        remembered.settled.extend(self.cached_amendments()?);
+        Ok(remembered)
+    }
+
+    /// Those of `remembered` that the ledger lacks, in the order in which it takes them.
+    pub(crate) async fn lost_amendments(
+        &self,
+        remembered: &Remembered,
+    ) -> Result<Vec<SignedAmendment>> {
+        let register = self.read_snapshot().await?.register;
+        Ok(remembered.replay(self.genesis(), &self.authority()?, &register))
+    }
+}
