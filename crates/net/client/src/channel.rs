@@ -87,7 +87,8 @@ impl Endpoint {
 }
 
 async fn connect(dialer: Dialer, silence: Duration) -> io::Result<TokioIo<Wire>> {
-    let stream = timeout(silence, dialer.connect()).await??;
+    dialer.resolve().await?;
+    let stream = timeout(silence, dialer.connect(dialer.packets.usual)).await??;
     let start = Instant::now();
     let wire = timeout(silence, dialer.secure(stream, HTTP2_FILLER, Vec::new())).await??;
     Ok(TokioIo::new(

@@ -14,7 +14,7 @@ use tonic::codegen::http::uri::Authority;
 
 use crate::{
     Trust,
-    sockets::{Sockets, Stream, System},
+    sockets::{PacketSize, PacketSizes, Sockets, Stream, System},
     traffic::TrafficCounter,
     wire::{Socket, Wire},
 };
@@ -30,6 +30,9 @@ pub struct Dialer {
     pub(crate) sockets: Arc<dyn Sockets>,
     pub(crate) trust: Trust,
     pub(crate) traffic: Arc<TrafficCounter>,
+    pub(crate) packets: PacketSizes,
+    /// Its client has no other address to turn to.
+    pub(crate) is_alone: bool,
     name: ServerName<'static>,
     tls: Arc<ClientConfig>,
 }
@@ -45,6 +48,8 @@ impl Dialer {
             sockets: Arc::new(System),
             name: ServerName::try_from(name)?.to_owned(),
             tls,
+            packets: PacketSizes::SERVER,
+            is_alone: false,
             traffic: Arc::default(),
             trust: trust.clone(),
         })
@@ -55,8 +60,13 @@ impl Dialer {
         Self { sockets, ..self }
     }
 
-    pub(crate) async fn connect(&self) -> io::Result<Box<dyn Stream>> {
-        self.sockets.connect(&self.address).await
+    /// No time-out should cover this, since it has its own.
+    pub(crate) async fn resolve(&self) -> io::Result<()> {
+        self.sockets.resolve(&self.address).await
+    }
+
+    pub(crate) async fn connect(&self, packets: PacketSize) -> io::Result<Box<dyn Stream>> {
+        self.sockets.connect_with(&self.address, packets).await
     }
 
     /// Returns as soon as the client's last flight is written, so that a call can follow it. The

@@ -8,7 +8,10 @@ use tally_api::frames::SESSION_PROTOCOL;
 use tally_config::ClientFile;
 use tally_protocol::{ListedGateway, SealingKey};
 
-use crate::{Dialer, GATEWAY_NAME, Traffic, Trust, dial::public_tls, traffic::TrafficCounter};
+use crate::{
+    Dialer, GATEWAY_NAME, Traffic, Trust, dial::public_tls, sockets::PacketSizes,
+    traffic::TrafficCounter,
+};
 
 /// Clones share it, so any number of clients cost one reading of the certificate.
 #[derive(Clone)]
@@ -48,7 +51,8 @@ impl Gateways {
         let gateway = |(index, address): (usize, &String)| {
             Ok((gateways.dialer(address)?, keys.get(index).copied()))
         };
-        gateways.list = (addresses.iter().enumerate().map(gateway)).collect::<Result<_>>()?;
+        let list = addresses.iter().enumerate().map(gateway);
+        gateways.list = shared(list.collect::<Result<_>>()?);
         Ok(gateways)
     }
 
@@ -91,7 +95,7 @@ impl Gateways {
         let is_changed = is_changed && !list.is_empty();
         Self {
             list: if is_changed {
-                list.into()
+                shared(list)
             } else {
                 self.list.clone()
             },
@@ -114,6 +118,13 @@ impl Gateways {
     fn dialer(&self, address: &str) -> Result<Dialer> {
         let mut dialer = Dialer::new(address, GATEWAY_NAME, self.tls.clone(), &self.trust)?;
         dialer.traffic = self.traffic.clone();
+        dialer.packets = PacketSizes::BACK_END;
         Ok(dialer)
     }
+}
+
+fn shared(mut list: Vec<(Dialer, Option<SealingKey>)>) -> Arc<[(Dialer, Option<SealingKey>)]> {
+    let is_alone = list.len() == 1;
+    list.iter_mut().for_each(|it| it.0.is_alone = is_alone);
+    list.into()
 }

@@ -1,6 +1,7 @@
 //! Calls to gateways or replicas. A [`Link`] carries them to one server, by datagram or on a
 //! session, and a [`Client`] moves between several.
 
+mod black_hole;
 mod budget;
 pub mod channel;
 mod client;
@@ -9,6 +10,7 @@ mod dial;
 mod gateways;
 mod link;
 mod memory;
+pub mod names;
 mod ranking;
 mod reads;
 mod renewal;

@@ -1,6 +1,6 @@
 //! What a client knows of its own network and of the gateways, and the part that a phone stores.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tally_api::{
@@ -12,7 +12,7 @@ use tally_protocol::{SealingKey, SignedCharter};
 use tally_timing::{RoundTrip, SLOWEST_ROUND_TRIP};
 use tokio::time::Instant;
 
-use crate::Gateways;
+use crate::{Gateways, black_hole::BlackHole, names};
 
 /// Below this, a change of round trip is not worth a write.
 const NOTICEABLE: Duration = Duration::from_millis(20);
@@ -37,6 +37,9 @@ pub struct Learned {
     clock_offset_ms: i64,
     /// By address: the keys that gateways gave over TLS, where they differ from those listed.
     keys: BTreeMap<String, SealingKey>,
+    /// By address: where its name last led, for when no name server answers.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    hosts: BTreeMap<String, Vec<SocketAddr>>,
     /// By address.
     zones: BTreeMap<String, String>,
     /// When the zones were learned, in Unix seconds.
@@ -62,6 +65,7 @@ pub(crate) struct Memory {
     gateways: Option<Gateways>,
     /// When a gateway was first late, if none has been heard since.
     pub silent_since: Option<Instant>,
+    pub black_hole: BlackHole,
     /// From any gateway.
     pub datagram_heard_at: Option<Instant>,
     /// What a gateway last said, and when.
@@ -76,11 +80,15 @@ impl Memory {
             .round_trip_ms
             .map(|ms| Duration::from_millis(ms.into()));
         let round_trip = stored.unwrap_or(guess).min(2 * SLOWEST_ROUND_TRIP);
+        for (address, earlier) in &learned.hosts {
+            names::remember(address, earlier);
+        }
         Self {
             learned,
             changed: false,
             gateways,
             silent_since: None,
+            black_hole: BlackHole::default(),
             datagram_heard_at: None,
             shared_delay: None,
             least_round_trip: None,
@@ -249,6 +257,14 @@ impl Memory {
         if let Some(charter) = keyring.and_then(|it| it.charter()) {
             self.set(|it| &mut it.charter, Some(charter));
         }
+        let host = |address: &str| {
+            let mut found = names::known(address);
+            // A name server that only rotates its answers must not cost a write.
+            found.sort_unstable();
+            (!found.is_empty()).then(|| (address.to_owned(), found))
+        };
+        let hosts = self.addresses().filter_map(host).collect();
+        self.set(|it| &mut it.hosts, hosts);
         mem::take(&mut self.changed).then(|| self.learned.clone())
     }
 }

@@ -4,6 +4,7 @@
 use std::{io, pin::Pin, sync::Arc};
 
 use anyhow::Result;
+use futures::future::err;
 use parking_lot::Mutex;
 use tally_api::frames::SESSION_PROTOCOL;
 use tally_client::{
@@ -82,22 +83,35 @@ struct ToReplica {
     address: Mutex<String>,
 }
 
-type Opening<T> = Pin<Box<dyn Future<Output = io::Result<Box<T>>> + Send>>;
+type Opening<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;
 
-impl Sockets for ToReplica {
-    fn connect(&self, _: &str) -> Opening<dyn Stream> {
+impl ToReplica {
+    fn at_its_address<T: Send + 'static>(
+        &self,
+        open: impl FnOnce(&str) -> Opening<T>,
+    ) -> Opening<T> {
         let (charter, mut address) = (self.keyring.keys(), self.address.lock());
         let mut listed = charter.replicas.iter().chain(&charter.leaving);
         if let Some(member) = listed.find(|it| it.index == self.index && !it.address.is_empty()) {
             address.clone_from(&member.address);
         }
         if address.is_empty() {
-            return Box::pin(async { Err(io::Error::other("the network has no such replica")) });
+            return Box::pin(err(io::Error::other("the network has no such replica")));
         }
-        System.connect(&address)
+        open(&address)
+    }
+}
+
+impl Sockets for ToReplica {
+    fn resolve(&self, _: &str) -> Opening<()> {
+        self.at_its_address(|address| System.resolve(address))
     }
 
-    fn datagrams(&self, address: &str) -> Opening<dyn Datagrams> {
+    fn connect(&self, _: &str) -> Opening<Box<dyn Stream>> {
+        self.at_its_address(|address| System.connect(address))
+    }
+
+    fn datagrams(&self, address: &str) -> Opening<Box<dyn Datagrams>> {
         System.datagrams(address)
     }
 }

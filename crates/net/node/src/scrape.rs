@@ -6,10 +6,11 @@ use anyhow::{Context, Result, ensure};
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::{Request, body::Bytes, header::HOST};
 use hyper_util::rt::TokioIo;
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
+use tally_client::{
+    names,
+    sockets::{self, PacketSize},
 };
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 
 use crate::{NodeStatus, Peer, Tls};
@@ -34,8 +35,9 @@ impl Scraper {
     }
 
     pub async fn get(&self, node: Peer, address: &str, plain: bool, path: &str) -> Result<String> {
+        names::resolve(address).await?;
         let exchange = async {
-            let socket = TcpStream::connect(address).await?;
+            let socket = sockets::connect(address, PacketSize::Largest).await?;
             if plain {
                 return get(socket, address, path).await;
             }

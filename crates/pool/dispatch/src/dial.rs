@@ -6,13 +6,13 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use smart_default::SmartDefault;
 use tally_client::{
-    Trust,
+    Trust, names,
+    sockets::{self, PacketSize},
     wire::{Socket, Wire},
 };
 use tally_node::{NodeConfig, Peer, Tls};
 use tally_pool_link::wire::{Address, MAX_DISPATCHERS};
 use tally_timing::{HICCUP, RETRY_PAUSE, backoff};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -99,9 +99,9 @@ impl Dialer {
     /// The link ends once a charter retires the dispatcher's certificate.
     pub async fn dial(&self, dispatcher: u32, address: &str) -> Result<Wire> {
         let name = Peer::dispatcher(dispatcher).server_name().try_into()?;
+        names::resolve(address).await?;
         let dialing = async {
-            let socket = TcpStream::connect(address).await?;
-            socket.set_nodelay(true)?;
+            let socket = sockets::connect(address, PacketSize::Largest).await?;
             self.0.connect(name, Socket::new(Box::new(socket))).await
         };
         // Its frames have their own beat, and need no filler.

@@ -12,8 +12,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::hmac;
 use base64::{Engine, prelude::BASE64_STANDARD};
-use reqwest::{Client, Url, header::CONTENT_TYPE, redirect::Policy};
+use reqwest::{Client, Url, dns, header::CONTENT_TYPE, redirect::Policy};
 use serde_json::{Value, json};
+use tally_client::names;
 use tally_node::{
     Secret,
     metrics::{counter_with, gauge},
@@ -35,6 +36,16 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
+struct Names;
+
+impl dns::Resolve for Names {
+    fn resolve(&self, host: dns::Name) -> dns::Resolving {
+        Box::pin(async move {
+            Ok(Box::new(names::of_host(host.as_str()).await?.into_iter()) as dns::Addrs)
+        })
+    }
+}
+
 pub struct Webhook {
     url: Url,
     client: Client,
@@ -47,6 +58,7 @@ impl Webhook {
         let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
         let is_local = host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback());
         let client = Client::builder()
+            .dns_resolver(Names)
             .redirect(Policy::none())
             .timeout(ANSWER_WITHIN);
         let client = match url.scheme() {

@@ -21,8 +21,8 @@ impl Town {
         layout.place(GATEWAY).unwrap().port.unwrap()
     }
 
-    /// Pays through one gateway, whose name has these addresses.
-    async fn pay_by_name(&self, payer: &Person, addresses: &[&str]) {
+    /// Pays through one gateway, once for each list of addresses that its name has.
+    async fn pay_by_name(&self, payer: &Person, answers: &[&[&str]]) {
         let (mut file, path) = (self.network.client_file(), self.path("named.json"));
         file.gateways = vec![format!("{NAME}:{}", self.gateways_port())];
         file.gateway_keys.truncate(1);
@@ -33,19 +33,24 @@ impl Town {
         let (mut gcc, resolver) = (Command::new("gcc"), self.path("resolver.so"));
         gcc.args(["-shared", "-fPIC", &source, "-ldl", "-o", text(&resolver)]);
         Ran(gcc.output().await.unwrap()).success();
-        let mut pay = Command::new(TALLY);
-        pay.args([
-            "wallet",
-            "-w",
-            text(&payer.file),
-            "pay",
-            &payee.address,
-            "5",
-        ])
-        .env("LD_PRELOAD", resolver)
-        .envs(["FIRST_ADDRESS", "SECOND_ADDRESS"].iter().zip(addresses));
-        Ran(pay.kill_on_drop(true).output().await.unwrap()).success();
-        assert_eq!(payee.money().await, [0, 5, 0]);
+        for (count, addresses) in (1..).zip(answers) {
+            let key = format!("payment-{count}");
+            let mut pay = Command::new(TALLY);
+            pay.args([
+                "wallet",
+                "-w",
+                text(&payer.file),
+                "pay",
+                &payee.address,
+                "5",
+                "--key",
+                &key,
+            ])
+            .env("LD_PRELOAD", &resolver)
+            .envs(["FIRST_ADDRESS", "SECOND_ADDRESS"].iter().zip(*addresses));
+            Ran(pay.kill_on_drop(true).output().await.unwrap()).success();
+            assert_eq!(payee.money().await, [0, 5 * count, 0]);
+        }
     }
 }
 
@@ -61,7 +66,8 @@ async fn a_name_whose_first_address_is_silent_is_paid_through() {
     while let Ok(stream) = timeout(Duration::from_millis(300), TcpStream::connect(first)).await {
         queue.push(stream.unwrap());
     }
-    town.pay_by_name(&issuer, &["127.0.0.2", "127.0.0.1"]).await;
+    town.pay_by_name(&issuer, &[&["127.0.0.2", "127.0.0.1"]])
+        .await;
     datagrams.try_recv(&mut [0]).expect("it was tried");
     town.network.finish().await;
 }
@@ -79,6 +85,13 @@ async fn a_name_whose_only_address_is_of_ipv6_is_paid_through() {
     folder.config.listen = Some(named.listen_on(town.gateways_port()));
     folder.save_config().unwrap();
     network.restart(GATEWAY).await.unwrap();
-    town.pay_by_name(&issuer, &["::1"]).await;
+    town.pay_by_name(&issuer, &[&["::1"]]).await;
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_wallet_that_has_paid_before_pays_while_no_name_server_answers() {
+    let (town, issuer) = Town::start().await;
+    town.pay_by_name(&issuer, &[&["127.0.0.1"], &[]]).await;
     town.network.finish().await;
 }

@@ -4,6 +4,7 @@
 mod exchange;
 mod liveness;
 mod probe;
+mod redial;
 mod relay;
 mod session;
 mod state;
@@ -39,7 +40,12 @@ pub(crate) use self::{
     probe::Scout,
     state::{Caller, Wait},
 };
-use crate::{Dialer, Learned, Sent, memory::Memory, sockets::Segments, wire::TrustEnded};
+use crate::{
+    Dialer, Learned, Sent,
+    memory::Memory,
+    sockets::{PacketSizes, Segments},
+    wire::TrustEnded,
+};
 
 const FIRST_RETRY: Duration = HICCUP.checked_div(2).unwrap();
 /// A refused caller waits for the next dial and then adds a pause of its own, so this one is short.
@@ -84,10 +90,11 @@ impl Link {
     }
 
     pub(crate) fn on_demand(
-        dialer: Dialer,
+        mut dialer: Dialer,
         memory: Arc<Mutex<Memory>>,
         key: Option<SealingKey>,
     ) -> Self {
+        dialer.packets = PacketSizes::PHONE;
         Self::build(dialer, Patience::PHONE, true, memory, key)
     }
 
@@ -127,6 +134,12 @@ impl Link {
     pub fn is_overdue(&self) -> bool {
         let state = self.shared().state.lock();
         state.is_open && state.liveness.is_late
+    }
+
+    /// For how long sessions have opened and then fallen silent, one after another. That is the mark
+    /// of a path that drops large packets.
+    pub fn black_hole_age(&self) -> Option<Duration> {
+        self.shared().memory.lock().black_hole.age(Instant::now())
     }
 
     /// The server's last word was that a long call is still coming in.

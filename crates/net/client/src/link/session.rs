@@ -5,7 +5,7 @@ use std::{
     future::poll_fn,
     io,
     mem::MaybeUninit,
-    pin::Pin,
+    pin::{Pin, pin},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -23,8 +23,9 @@ use tokio::{
 };
 
 use super::{
-    Shared, Wait,
+    SILENT, Shared, Wait, fail,
     liveness::Heard,
+    redial,
     state::{LINGER, State},
 };
 use crate::{dial::NO_ROOM, wire::Wire};
@@ -39,8 +40,25 @@ const SPARE_PAUSE: Duration = IDLE_CONNECTION.checked_div(5).unwrap();
 
 /// Returns why the session ended, or could not be opened.
 pub(super) async fn run(link: &Shared) -> io::Error {
-    // Boxed, so that an open link does not keep the handshake's memory.
-    let wire = match Box::pin(open(link)).await {
+    let mut successor = None;
+    loop {
+        tokio::select! {
+            biased;
+            error = run_one(link, successor.take()) => return error,
+            wire = redial::overtake(link), if link.dialer.is_alone => successor = Some(wire),
+        }
+        fail(link.change(State::start_over), SILENT);
+        mark_open(link);
+    }
+}
+
+async fn run_one(link: &Shared, opened: Option<Box<Wire>>) -> io::Error {
+    let opened = match opened {
+        Some(wire) => Ok(wire),
+        // Boxed, so that an open link does not keep the handshake's memory.
+        None => Box::pin(open(link)).await.map(Box::new),
+    };
+    let wire = match opened {
         Ok(wire) => wire,
         Err(error) => {
             if error.kind() == NO_ROOM {
@@ -70,8 +88,13 @@ async fn open(link: &Shared) -> io::Result<Wire> {
     loop {
         link.state.lock().connected_in = None;
         link.until(|state| is_needed(state).then_some(())).await;
+        resolve(link).await?;
+        let packets = match link.state.lock().has_met_silence {
+            true => link.dialer.packets.after_silence,
+            false => link.dialer.packets.usual,
+        };
         let start = Instant::now();
-        let stream = link.dialer.connect().await?;
+        let stream = link.dialer.connect(packets).await?;
         let acknowledged_by = start + time_for_a_datagram(link, start.elapsed());
         if link.state.lock().has_datagrams && !link.memory.lock().doubts_datagrams() {
             tokio::select! {
@@ -95,15 +118,34 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         if !udp_works() && is_unanswered(&link.state.lock()) {
             link.memory.lock().set_udp_blocked(true);
         }
-        link.change(|state| {
-            (state.is_open, state.failure) = (true, None);
-            state.wants_directory = link.on_demand;
-            state.liveness.open(Instant::now());
-        });
-        link.end_silence();
-        link.progress();
+        mark_open(link);
         return Ok(wire);
     }
+}
+
+/// Meanwhile the link may be late, so that its calls try other servers, but it is not given up.
+async fn resolve(link: &Shared) -> io::Result<()> {
+    let mut resolving = pin!(link.dialer.resolve());
+    if let Poll::Ready(resolved) = futures::poll!(&mut resolving) {
+        return resolved;
+    }
+    link.state.lock().is_resolving = true;
+    resolving.await?;
+    let mut state = link.state.lock();
+    state.is_resolving = false;
+    state.liveness.stir();
+    Ok(())
+}
+
+fn mark_open(link: &Shared) {
+    link.change(|state| {
+        let now = Instant::now();
+        (state.is_open, state.opened_at, state.failure) = (true, Some(now), None);
+        state.wants_directory = link.on_demand;
+        state.liveness.open(now);
+    });
+    link.end_silence();
+    link.progress();
 }
 
 /// What the TLS hello carries beside the protocol's name.
@@ -160,7 +202,7 @@ fn time_for_a_datagram(link: &Shared, connecting: Duration) -> Duration {
 
 struct Session<'a> {
     link: &'a Shared,
-    wire: Wire,
+    wire: Box<Wire>,
     /// What the wire had received when the link was last told.
     heard: u64,
     counted_at: Instant,

@@ -123,7 +123,14 @@ pub(super) struct State {
     pub driver: Option<AbortHandle>,
     pub waker: Option<Waker>,
     pub liveness: Liveness,
+    /// It waits for a name server, so the silence is not the server's.
+    pub is_resolving: bool,
     pub is_open: bool,
+    pub opened_at: Option<Instant>,
+    /// When a newer connection last took the place of an open session.
+    pub overtaken_at: Option<Instant>,
+    /// A connection was given up as silent, perhaps because its packets were too large.
+    pub has_met_silence: bool,
     /// Part of a message is still to be written.
     pub is_writing: bool,
     pub failure: Option<String>,
@@ -172,7 +179,11 @@ impl State {
             driver: None,
             waker: None,
             liveness: Liveness::new(patience),
+            is_resolving: false,
             is_open: false,
+            opened_at: None,
+            overtaken_at: None,
+            has_met_silence: false,
             is_writing: false,
             failure: None,
             segments: Segments::default(),
@@ -387,6 +398,10 @@ impl State {
         ids.into_iter().filter_map(delivery).collect()
     }
 
+    pub fn oldest_delivery(&self) -> Option<Carried> {
+        self.flights.values().find_map(|it| it.caller.delivery())
+    }
+
     /// All of them, which are then racing. Payments come first, as the budget may not reach to all.
     pub fn deliveries(&mut self) -> Vec<Carried> {
         let ids = |are_payments| {
@@ -528,6 +543,8 @@ impl State {
     /// Forgets the session. After a failure, it returns every caller.
     pub fn close(&mut self, failure: Option<&str>) -> Vec<Caller> {
         (self.is_open, self.is_writing, self.has_datagrams) = (false, false, false);
+        let was_resolving = mem::take(&mut self.is_resolving);
+        self.has_met_silence |= self.liveness.is_late && !was_resolving;
         self.liveness = Liveness::new(self.patience);
         self.cancels.clear();
         let Some(failure) = failure else {

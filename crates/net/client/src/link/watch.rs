@@ -28,6 +28,7 @@ impl Shared {
     pub fn woke(&self) {
         self.change(|state| {
             (state.heard_at, state.datagram_heard_at) = (None, None);
+            state.has_met_silence = false;
             if self.on_demand && !state.is_open {
                 (state.failure, state.failures, state.retry_at) = (None, 0, Instant::now());
             }
@@ -153,7 +154,11 @@ impl Shared {
         let (now, round_trip) = (Instant::now(), self.memory.lock().round_trip());
         let mut state = self.state.lock();
         let owed = state.owed(self.on_demand);
-        let verdict = state.liveness.check(now, owed, round_trip);
+        let verdict = match state.liveness.check(now, owed, round_trip) {
+            Verdict::Dead if state.is_resolving => Verdict::Late,
+            verdict => verdict,
+        };
+        let opened_at = state.opened_at.filter(|_| state.is_open);
         self.publish(&state);
         // Waking polls the whole link again, and most checks give it nothing to do.
         if state.liveness.wants_ping() {
@@ -161,7 +166,7 @@ impl Shared {
         }
         drop(state);
         match verdict {
-            Verdict::Late => self.report_silence(now),
+            Verdict::Late => self.report_silence(now, opened_at),
             Verdict::Waiting => {
                 self.report_overdue(now);
                 self.move_reads();
@@ -171,7 +176,10 @@ impl Shared {
         verdict
     }
 
-    fn report_silence(&self, now: Instant) {
+    fn report_silence(&self, now: Instant, opened_at: Option<Instant>) {
+        if let Some(opened_at) = opened_at {
+            (self.memory.lock().black_hole).handle_late_session(now, opened_at);
+        }
         let (silent, failed) =
             self.change(|state| (state.deliveries(), state.give_up_direct_calls()));
         if self.on_demand {

@@ -12,11 +12,11 @@ use std::{
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::{
     io::ReadBuf,
-    net::{TcpStream, UdpSocket},
+    net::{TcpSocket, TcpStream, UdpSocket},
     time::{Instant, Sleep, sleep},
 };
 
-use super::Datagrams;
+use super::{Datagrams, PacketSize};
 
 /// The least that the RFC advises.
 const STAGGER: Duration = Duration::from_millis(100);
@@ -37,11 +37,14 @@ pub(super) fn interleave(addresses: impl IntoIterator<Item = SocketAddr>) -> Vec
     turns.iter().map(|it| it.1).take(MAX_ADDRESSES).collect()
 }
 
-pub(super) async fn connect(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+pub(super) async fn connect(
+    addresses: Vec<SocketAddr>,
+    packets: PacketSize,
+) -> io::Result<TcpStream> {
     let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     loop {
-        attempts.extend(untried.next().map(TcpStream::connect));
+        attempts.extend(untried.next().map(|it| stream_to(it, packets)));
         tokio::select! {
             attempt = attempts.next() => match attempt {
                 Some(Ok(stream)) => return Ok(stream),
@@ -51,6 +54,16 @@ pub(super) async fn connect(addresses: Vec<SocketAddr>) -> io::Result<TcpStream>
             () = sleep(STAGGER), if untried.len() > 0 => {}
         }
     }
+}
+
+async fn stream_to(server: SocketAddr, packets: PacketSize) -> io::Result<TcpStream> {
+    let socket = match server {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    // Not every system takes a limit, and most paths need none.
+    _ = packets.limit(&socket);
+    socket.connect(server).await
 }
 
 pub(super) async fn datagrams(addresses: Vec<SocketAddr>) -> io::Result<Box<dyn Datagrams>> {
@@ -132,7 +145,8 @@ mod tests {
     use std::future::poll_fn;
 
     use tokio::{
-        net::{TcpListener, TcpSocket},
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
         time::timeout,
     };
 
@@ -160,8 +174,21 @@ mod tests {
         }
         let live = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let second = live.local_addr().unwrap();
-        let stream = timeout(PATIENCE, connect(vec![first, second])).await;
+        let stream = timeout(PATIENCE, connect(vec![first, second], PacketSize::Largest)).await;
         assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), second);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn the_callers_limit_on_packets_binds_the_server() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (packets, least) in [(PacketSize::Safe, 10), (PacketSize::Smallest, 23)] {
+            let caller = stream_to(listener.local_addr().unwrap(), packets).await;
+            let (mut server, mut reply) = (listener.accept().await.unwrap().0, [0; 12_000]);
+            server.write_all(&reply).await.unwrap();
+            caller.unwrap().read_exact(&mut reply).await.unwrap();
+            assert!(crate::sockets::Segments::of(&server).unwrap().sent >= least);
+        }
     }
 
     #[tokio::test]

@@ -8,5 +8,6 @@ mod failover;
 mod hang_ups;
 mod listening;
 mod one_failure;
+mod paths;
 mod servers;
 mod slow;

@@ -27,6 +27,8 @@ pub(super) const SHORTEST_PATIENCE: Duration = SLOWEST_ANSWER.saturating_add(LON
 /// For which a full batch, of about a megabyte, may keep that read off the slowest link.
 const LONGEST_TRANSFER: Duration = Duration::from_secs((1 << 20) / SLOWEST_BYTES_PER_SECOND);
 
+const BLACK_HOLE: &str = "connections to the gateways open and then fall silent, as on a path that drops large packets: try another network, or leave the VPN";
+
 #[derive(Default)]
 pub(super) struct Pulse {
     /// Since when callers have waited with no word from the ledger.
@@ -41,6 +43,8 @@ pub(super) struct Pulse {
     answers: u64,
     /// The client's count for the replies that are coming in, at the last look.
     bytes_arriving: u64,
+    /// Since when callers have waited at this count of answers. A short probe does not end that.
+    unanswered_since: Option<(Time, u64)>,
 }
 
 impl Pulse {
@@ -82,6 +86,19 @@ impl Pulse {
         (self.quiet_since, self.owed_since, self.probe) = (None, None, None);
     }
 
+    /// Whether a black hole of this `age` has swallowed the wallet's calls for all of `patience`.
+    fn is_swallowed(
+        &mut self,
+        now: Time,
+        patience: Duration,
+        age: impl FnOnce() -> Option<Duration>,
+    ) -> bool {
+        let patience = patience.max(SHORTEST_PATIENCE);
+        self.unanswered_since.take_if(|it| it.1 != self.answers);
+        let (since, _) = *self.unanswered_since.get_or_insert((now, self.answers));
+        now - since >= patience && age() >= Some(patience)
+    }
+
     /// Whether the ledger has owed a word for all of `patience`. `ask` starts the probe.
     fn has_stopped(
         &mut self,
@@ -108,8 +125,24 @@ impl Pulse {
 }
 
 impl Driver {
+    /// Neither the ledger nor the pool is to blame for calls that the path swallows.
+    fn stop_at_a_black_hole(&mut self, now: Time) {
+        let (pulse, client) = (&mut self.outputs.pulse, &self.handles.client);
+        let age = || client.links().iter().filter_map(Link::black_hole_age).min();
+        if pulse.is_swallowed(now, self.patience, age) {
+            self.waiters.fail(|key| match key {
+                Some(key) => Error::Unknown(key, BLACK_HOLE.to_owned()),
+                None => Error::Unreachable(BLACK_HOLE.to_owned()),
+            });
+        }
+        if self.waiters.is_empty() {
+            pulse.unanswered_since = None;
+        }
+    }
+
     /// Whether callers have waited out their patience with no word from the ledger.
     pub(super) fn ledger_is_away(&mut self, now: Time) -> bool {
+        self.stop_at_a_black_hole(now);
         let pulse = &mut self.outputs.pulse;
         pulse.calls.retain(|call, _| self.wallet.awaits(*call));
         if pulse.note_arriving(self.handles.client.bytes_arriving()) {
@@ -217,4 +250,21 @@ fn a_read_that_may_be_long_is_waited_for_only_while_its_reply_comes_in() {
         })
     };
     assert_eq!([0, 200].map(gives_up_at), [30, 230].map(Some));
+}
+
+#[test]
+fn a_black_hole_ends_the_wait_though_short_probes_are_answered() {
+    let at = Duration::from_secs;
+    let gives_up_at = |hole_from: u64, answers_until: u64| {
+        let mut pulse = Pulse::default();
+        (0..1000).find(|&now: &u64| {
+            pulse.reset();
+            pulse.answers = now.min(answers_until);
+            pulse.is_swallowed(at(now), at(30), || now.checked_sub(hole_from).map(at))
+        })
+    };
+    assert_eq!(gives_up_at(0, 0), Some(30));
+    assert_eq!(gives_up_at(100, 0), Some(130));
+    assert_eq!(gives_up_at(0, 200), Some(230));
+    assert_eq!(gives_up_at(1000, 0), None);
 }

@@ -1,0 +1,57 @@
+//! Tells a path that drops large packets from an outage. On such a path, one session after another
+//! shakes hands, and falls silent at its first long message. It does no I/O.
+
+use std::time::Duration;
+
+use tally_timing::SLOWEST_ROUND_TRIP;
+use tokio::time::Instant;
+
+/// A session that is sending a long call is late only after about this much silence.
+const TIME_TO_NOTICE: Duration = Duration::from_secs(5);
+/// The next session has opened and fallen silent by then, or else the trouble is over.
+const LONGEST_GAP: Duration = TIME_TO_NOTICE.saturating_add(SLOWEST_ROUND_TRIP);
+
+#[derive(Default)]
+pub(crate) struct BlackHole(Option<Streak>);
+
+struct Streak {
+    first: Instant,
+    last: Instant,
+    /// A session that opened after the first silence has fallen silent too.
+    has_recurred: bool,
+}
+
+impl BlackHole {
+    pub fn handle_late_session(&mut self, now: Instant, opened_at: Instant) {
+        self.0.take_if(|it| now > it.last + LONGEST_GAP);
+        let streak = self.0.get_or_insert(Streak {
+            first: now,
+            last: now,
+            has_recurred: false,
+        });
+        streak.last = now;
+        streak.has_recurred |= opened_at > streak.first;
+    }
+
+    /// For how long the path has been one, if it is.
+    pub fn age(&self, now: Instant) -> Option<Duration> {
+        let streak = self.0.as_ref()?;
+        (streak.has_recurred && now <= streak.last + LONGEST_GAP)
+            .then(|| now - streak.first + TIME_TO_NOTICE)
+    }
+}
+
+#[test]
+fn only_sessions_that_open_and_fall_silent_in_turn_show_a_black_hole() {
+    let start = Instant::now();
+    let at = |seconds| start + Duration::from_secs(seconds);
+    let age_at = |now, late_and_opened: &[(u64, u64)]| {
+        let mut hole = BlackHole::default();
+        (late_and_opened.iter()).for_each(|it| hole.handle_late_session(at(it.0), at(it.1)));
+        hole.age(at(now)).map(|it| it.as_secs())
+    };
+    assert_eq!(age_at(20, &[(10, 9), (15, 11), (20, 16)]), Some(15));
+    assert_eq!(age_at(20, &[(10, 1), (11, 2), (19, 2)]), None, "an outage");
+    assert_eq!(age_at(30, &[(10, 9), (15, 11)]), None, "it is over");
+    assert_eq!(age_at(60, &[(10, 9), (60, 11)]), None, "two hiccups");
+}
