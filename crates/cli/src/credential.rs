@@ -262,10 +262,7 @@ async fn check_unregistered(
     key: PublicKey,
     issued_elsewhere: bool,
 ) -> Result<()> {
-    let (authority, charter) = (
-        operator.genesis().parameters().authority,
-        operator.keyring().keys(),
-    );
+    let (authority, charter) = (operator.genesis().authority(), operator.keyring().keys());
     ensure!(
         ![authority, charter.issuer].contains(&key) && !charter.replica_keys.contains(&key),
         "that key is in genesis or the charter, and revoking would not stop it: see `tally credential replace`"

@@ -111,6 +111,8 @@ enum Command {
     Control(control::Args),
     /// Save, check and restore backups of a replica's data.
     Backup(tally_backup::Args),
+    /// Rehearse a restore on this machine, under new keys that the real network does not trust.
+    Drill(tally_backup::drill::Args),
 }
 
 impl Command {
@@ -130,6 +132,7 @@ impl Command {
 async fn run(command: Command) -> Result<()> {
     match command {
         Command::Demo => demo::run().await,
+        Command::Drill(args) => tally_backup::drill::run(args).await,
         Command::Up(args) => up::run(args).await,
         Command::Init(args) => init::run(args),
         Command::Replica(args) => serve::run(Role::Replica, args, tally_replica::run).await,

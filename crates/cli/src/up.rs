@@ -184,9 +184,14 @@ fn expose_gateways(cluster: &LocalCluster, public_host: Option<&str>) -> Result<
 async fn start_pool(args: &Args, cluster: &LocalCluster) -> Result<LocalPool> {
     let delay = Duration::from_secs(args.join_delay.into());
     let scaler = cluster.nodes_of(Role::Scaler).pop();
+    // A drill's first prover has a higher number if the real network had dismissed some.
+    let mut folders = (0..=u16::MAX).map(|it| cluster.folder_path(Peer::prover(it.into())));
+    let prover_dir = folders
+        .find(|it| it.exists())
+        .context("the network has no prover's folder")?;
     LocalPool::start(LocalPoolSpec {
         program: std::env::current_exe()?,
-        prover_dir: cluster.folder_path(POOL),
+        prover_dir,
         log: pool_log(cluster),
         scaler_dir: scaler.map(|scaler| cluster.folder_path(scaler)),
         min: args.provers,

@@ -64,10 +64,7 @@ impl Credential {
     /// Says nothing of revocation, which only the ledger's order decides.
     pub fn is_issued_by(&self, genesis: &Genesis) -> bool {
         let digest = digest(&genesis.network(), &self.grant, &self.key);
-        genesis
-            .parameters()
-            .authority
-            .signed(&digest, &self.signature)
+        genesis.authority_signed(&digest, &self.signature)
     }
 }
 

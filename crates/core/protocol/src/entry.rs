@@ -235,11 +235,14 @@ impl SignedDirective {
     /// Whether the authority signed it, or an officer whom the authority has certified. The register
     /// decides whether that officer still is one.
     pub fn is_issued_by(&self, genesis: &Genesis) -> bool {
-        let signer = match self.directive.officer() {
-            None => &genesis.parameters().authority,
-            Some(it) if it.grant == Grant::Officer && it.is_issued_by(genesis) => &it.key,
-            Some(_) => return false,
-        };
-        signer.signed(&self.directive.digest(&genesis.network()), &self.signature)
+        let digest = self.directive.digest(&genesis.network());
+        match self.directive.officer() {
+            None => genesis.authority_signed(&digest, &self.signature),
+            Some(it) => {
+                it.grant == Grant::Officer
+                    && it.is_issued_by(genesis)
+                    && it.key.signed(&digest, &self.signature)
+            }
+        }
     }
 }

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Charter, CharterError, DecodeError, FIRST_VERSION, Hash, Header, ListTree,
-    Namespace, NetworkId, PublicKey, SealingKey, SignedCharter, VERSION, entries_hash, era_leaf,
+    Namespace, NetworkId, PublicKey, SealingKey, Signature, SignedCharter, VERSION, entries_hash,
+    era_leaf,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -63,6 +64,15 @@ impl Funding {
     };
 }
 
+/// What a drill has in place of the keys in the parameters. They are no part of the network's id, so a
+/// drill can go on from the real chain, while no holder of the real genesis takes what it signs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DrillKeys {
+    pub authority: PublicKey,
+    pub pool: SealingKey,
+}
+
 /// One row of the list that `Funding::account_root` covers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
@@ -83,6 +93,8 @@ pub enum GenesisError {
     Zero(&'static str),
     #[error("the funded accounts together hold more than 2^64 - 1")]
     SupplyOverflow,
+    #[error("this client.json is a drill's: give the real network's")]
+    DrillOfADrill,
 }
 
 /// The root of trust. It never changes: later keys come in [charters](Charter).
@@ -91,6 +103,8 @@ pub enum GenesisError {
 pub struct Genesis {
     parameters: Parameters,
     funding: Funding,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    drill: Option<DrillKeys>,
     #[serde(skip)]
     network: NetworkId,
 }
@@ -100,13 +114,18 @@ pub struct Genesis {
 struct GenesisFile {
     parameters: Parameters,
     funding: Funding,
+    drill: Option<DrillKeys>,
 }
 
 impl TryFrom<GenesisFile> for Genesis {
     type Error = GenesisError;
 
     fn try_from(file: GenesisFile) -> Result<Self, GenesisError> {
-        Self::new(file.parameters, file.funding)
+        let genesis = Self::new(file.parameters, file.funding)?;
+        match file.drill {
+            Some(keys) => genesis.for_drill(keys),
+            None => Ok(genesis),
+        }
     }
 }
 
@@ -146,9 +165,42 @@ impl Genesis {
             .ok_or(GenesisError::SupplyOverflow)?;
         Ok(Self {
             network: parameters.network(),
+            drill: None,
             parameters,
             funding,
         })
+    }
+
+    /// The same network, with `keys` in charge from its next block on.
+    pub fn for_drill(&self, keys: DrillKeys) -> Result<Self, GenesisError> {
+        if self.drill.is_some() {
+            return Err(GenesisError::DrillOfADrill);
+        }
+        if !keys.authority.is_sound() {
+            return Err(GenesisError::UnsoundKey("drill's"));
+        }
+        Ok(Self {
+            drill: Some(keys),
+            ..self.clone()
+        })
+    }
+
+    /// The key that signs new directives and credentials.
+    pub fn authority(&self) -> PublicKey {
+        self.drill
+            .map_or(self.parameters.authority, |it| it.authority)
+    }
+
+    /// The oldest of the pool's keys whose secret this network holds.
+    pub fn first_pool_key(&self) -> SealingKey {
+        self.drill.map_or(self.parameters.pool, |it| it.pool)
+    }
+
+    /// A drill also takes the real authority's word, since its restored blocks rest on that.
+    pub(crate) fn authority_signed(&self, digest: &Hash, signature: &Signature) -> bool {
+        let drills = self.drill.map(|it| it.authority);
+        let mut keys = drills.into_iter().chain([self.parameters.authority]);
+        keys.any(|key| key.signed(digest, signature))
     }
 
     pub fn parameters(&self) -> &Parameters {

@@ -23,45 +23,10 @@ pub struct Keyring(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     genesis: Genesis,
-    newest: Newest,
-    /// The same, leaving out those that were only [recalled](Keyring::recall).
-    confirmed: Newest,
-}
-
-#[derive(Debug)]
-struct Newest {
     /// Charter 0 has no signature.
     signed: RwLock<(Arc<Charter>, Option<Signature>)>,
     /// Every reply and every read of a socket looks at this.
     serial: AtomicU32,
-}
-
-impl Newest {
-    fn first(genesis: &Genesis) -> Self {
-        Self {
-            signed: RwLock::new((genesis.first_charter().into(), None)),
-            serial: 0.into(),
-        }
-    }
-
-    fn signed(&self) -> Option<SignedCharter> {
-        let (charter, signature) = self.signed.read().clone();
-        signature.map(|signature| SignedCharter { charter, signature })
-    }
-
-    fn serial(&self) -> u32 {
-        self.serial.load(Ordering::Acquire)
-    }
-
-    fn raise(&self, signed: &SignedCharter) -> bool {
-        let mut newest = self.signed.write();
-        let is_newer = signed.serial > newest.0.serial;
-        if is_newer {
-            *newest = (signed.charter.clone(), Some(signed.signature));
-            self.serial.store(signed.serial, Ordering::Release);
-        }
-        is_newer
-    }
 }
 
 impl Deref for Keyring {
@@ -85,8 +50,8 @@ impl Keyring {
     /// Starts at charter 0.
     pub fn new(genesis: Genesis) -> Self {
         Self(Arc::new(Shared {
-            newest: Newest::first(&genesis),
-            confirmed: Newest::first(&genesis),
+            signed: RwLock::new((genesis.first_charter().into(), None)),
+            serial: 0.into(),
             genesis,
         }))
     }
@@ -102,45 +67,32 @@ impl Keyring {
 
     /// The newest charter known.
     pub fn keys(&self) -> Arc<Charter> {
-        self.0.newest.signed.read().0.clone()
+        self.0.signed.read().0.clone()
     }
 
     /// The same, with its signature. `None` while it is charter 0.
     pub fn charter(&self) -> Option<SignedCharter> {
-        self.0.newest.signed()
+        let (charter, signature) = self.0.signed.read().clone();
+        signature.map(|signature| SignedCharter { charter, signature })
     }
 
     pub fn charter_serial(&self) -> u32 {
-        self.0.newest.serial()
-    }
-
-    /// The charter that a server has its callers follow.
-    pub fn confirmed_charter(&self) -> Option<SignedCharter> {
-        self.0.confirmed.signed()
-    }
-
-    pub fn confirmed_serial(&self) -> u32 {
-        self.0.confirmed.serial()
+        self.0.serial.load(Ordering::Acquire)
     }
 
     /// Follows `signed` from now on, if it is newer, and says whether it was. It may come from anyone.
     pub fn adopt(&self, signed: &SignedCharter) -> Result<bool, CharterError> {
-        if signed.serial <= self.confirmed_serial() {
-            return Ok(false);
-        }
-        self.check_charter(signed)?;
-        let is_newer = self.0.newest.raise(signed);
-        self.0.confirmed.raise(signed);
-        Ok(is_newer)
-    }
-
-    /// The same for one from a folder, which may be a drill's. It is not confirmed until it is adopted.
-    pub fn recall(&self, signed: &SignedCharter) -> Result<bool, CharterError> {
         if signed.serial <= self.charter_serial() {
             return Ok(false);
         }
         self.check_charter(signed)?;
-        Ok(self.0.newest.raise(signed))
+        let mut newest = self.0.signed.write();
+        let is_newer = signed.serial > newest.0.serial;
+        if is_newer {
+            *newest = (signed.charter.clone(), Some(signed.signature));
+            self.0.serial.store(signed.serial, Ordering::Release);
+        }
+        Ok(is_newer)
     }
 
     pub fn issuer_account(&self) -> AccountId {
@@ -152,7 +104,7 @@ impl Keyring {
     }
 
     pub fn replica_count(&self) -> usize {
-        self.0.newest.signed.read().0.replicas.len()
+        self.0.signed.read().0.replicas.len()
     }
 
     pub fn majority(&self) -> usize {

@@ -44,7 +44,7 @@ pub use charter::{
 pub use control::{Control, Controls};
 pub use credential::{Credential, Grant};
 pub use entry::{Close, Directive, Entry, Pace, SignedDirective, entries_hash};
-pub use genesis::{FundedAccount, Funding, Genesis, GenesisError, Parameters};
+pub use genesis::{DrillKeys, FundedAccount, Funding, Genesis, GenesisError, Parameters};
 pub use hash::{Hash, Hasher, Namespace, hash_pair, hash_pairs};
 pub use header::{
     Attestation, CLOCK_TOLERANCE_MS, CheckedHeader, Header, HeaderChecker, HeaderError,

@@ -111,7 +111,7 @@ impl Handler for Door {
     }
 
     fn charter(&self) -> u32 {
-        self.keyring.confirmed_serial()
+        self.keyring.charter_serial()
     }
 
     fn refused(&self, refusal: &Refusal) {

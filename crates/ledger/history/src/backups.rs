@@ -21,7 +21,7 @@ const MANIFESTS: &str = "backups";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Backup {
     /// The time of the last loss of blocks, or 0. Each `tally backup resume` starts another chain,
-    /// and a greater one may be a drill's.
+    /// and a greater one may be a copy's.
     pub chain: u64,
     pub height: u64,
     pub replica: u32,

@@ -5,7 +5,7 @@
 //! before. Nothing is ever looked up by height, so the store cannot bring back a block that a
 //! restore has lost. `docs/storage.md` defines the objects.
 //!
-//! A copy of the network, such as a drill's, may use the same store. So an object's name settles
+//! A copy of the network may use the same store. So an object's name settles
 //! its bytes, and a replica deletes only what its own chain has replaced.
 
 mod alarm;

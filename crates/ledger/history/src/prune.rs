@@ -94,7 +94,7 @@ impl Writer {
             }
         }
         if !unread.is_empty() {
-            // Another writer may have pruned its own meanwhile, and an operator a drill's chain.
+            // Another writer may have pruned its own meanwhile, and an operator a whole chain.
             let listed = Backup::all(store)?;
             let is_awaited = |it: &Backup| it.chain == newest.chain && recorded.contains(it);
             unread.retain(|it| is_awaited(it) || listed.contains(it));

@@ -48,7 +48,7 @@ pub struct Keys {
 }
 
 impl Keys {
-    fn parse(text: &str) -> Result<Self> {
+    pub(crate) fn parse(text: &str) -> Result<Self> {
         // The parser's own message would quote the secret.
         toml::from_str(text).map_err(|_| {
             anyhow!("{KEYS} must set access_key_id and secret_access_key, each in quotes")

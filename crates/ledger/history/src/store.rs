@@ -15,6 +15,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use parking_lot::Mutex;
 use tally_files::{damaged, is_damage, unless_damaged};
 use tally_node::NodeFolder;
+use tally_protocol::NetworkId;
 use tally_timing::SLOWEST_ANSWER;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
@@ -24,7 +25,7 @@ use crate::{
     alarm::Trouble,
     marks::read_mark,
     reader::Cached,
-    settings::{Kind, Place},
+    settings::{Keys, Kind, Place},
 };
 
 /// A store that takes longer over a piece could not keep up with the peak either.
@@ -86,6 +87,13 @@ impl Store {
         let mut place = settings.place(folder.path(), None)?;
         place.root = place.root.join(folder.genesis().network().to_string());
         Self::new(place, mark)
+    }
+
+    /// For a reader that has no replica's folder. `keys` is the text of a file of keys.
+    pub fn in_bucket(settings: &Settings, keys: &str, network: NetworkId) -> Result<Arc<Self>> {
+        let mut place = settings.place("".as_ref(), Some(Keys::parse(keys)?))?;
+        place.root = place.root.join(network.to_string());
+        Self::new(place, None)
     }
 
     /// The objects directly in this folder, which belong to no replica.

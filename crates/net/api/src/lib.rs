@@ -18,9 +18,7 @@ pub use response::{
     AccountAnswer, Answer, BlockPage, BlockPathAnswer, CommittedTransaction, LedgerNote, NotesPage,
     NullifiersAnswer, PositionsPage, Response, TransactionsPage,
 };
-pub use summary::{
-    AccountRow, BlockSummary, adopt_charter, charter_bytes, confirmed_charter_bytes,
-};
+pub use summary::{AccountRow, BlockSummary, adopt_charter, charter_bytes};
 
 pub mod pb {
     tonic::include_proto!("tally.v1");

@@ -102,11 +102,6 @@ pub fn charter_bytes(keyring: &Keyring) -> Bytes {
     keyring.charter().as_ref().map(to_bytes).unwrap_or_default()
 }
 
-/// The same for a gateway's or a dispatcher's callers.
-pub fn confirmed_charter_bytes(keyring: &Keyring) -> Bytes {
-    (keyring.confirmed_charter().as_ref().map(to_bytes)).unwrap_or_default()
-}
-
 impl TryFrom<pb::BlockSummary> for BlockSummary {
     type Error = DecodeError;
 

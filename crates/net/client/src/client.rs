@@ -175,14 +175,6 @@ impl Client {
         Ok(Self::back_end(&Gateways::of(network)?))
     }
 
-    /// The same, but its handshakes also bring charters that no replica has confirmed to a gateway.
-    /// Such a one is of lost blocks, or a drill's.
-    pub fn to_unconfirmed_charters(network: &ClientFile) -> anyhow::Result<Self> {
-        let gateways = Gateways::of(network)?;
-        gateways.trust.ask_for_unconfirmed();
-        Ok(Self::back_end(&gateways))
-    }
-
     /// A back end's, for these gateways alone and with no regard to charters.
     pub fn to_gateways(authority_pem: &str, addresses: &[String]) -> anyhow::Result<Self> {
         Ok(Self::back_end(&Gateways::new(

@@ -2,12 +2,11 @@
 //!
 //! A client names the charter that it knows in its TLS hello. A server that has a newer one sends it
 //! after its certificate, so a client that has slept through a change of authority still connects.
-//! Both go by the [confirmed](Keyring::confirmed_charter) one.
 
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -34,7 +33,6 @@ use tally_protocol::{Keyring, SignedCharter, decode};
 pub const NAME_SUFFIX: &str = ".tally.internal";
 const SERIAL_SUFFIX: &str = ".charter.tally.internal";
 const HELLO_PREFIX: &str = "tally-charter/";
-const HELLO_FOR_UNCONFIRMED: &[u8] = b"tally-charter/unconfirmed";
 
 /// Clones share it.
 #[derive(Clone, derive_more::Debug)]
@@ -49,7 +47,6 @@ struct Shared {
     has_clock: bool,
     /// The highest serial that a server has claimed since it was last asked for.
     heard_of: AtomicU32,
-    wants_unconfirmed: AtomicBool,
 }
 
 struct Verifiers {
@@ -90,7 +87,6 @@ impl Trust {
             verifiers: Mutex::new((0, Verifiers::new([&authority[..]])?.into())),
             has_clock,
             heard_of: 0.into(),
-            wants_unconfirmed: false.into(),
         })))
     }
 
@@ -107,22 +103,14 @@ impl Trust {
         self.keyring().map_or(0, Keyring::charter_serial)
     }
 
-    fn confirmed_serial(&self) -> u32 {
-        self.keyring().map_or(0, Keyring::confirmed_serial)
-    }
-
-    pub(crate) fn ask_for_unconfirmed(&self) {
-        self.0.wants_unconfirmed.store(true, Relaxed);
-    }
-
     pub(crate) fn hear_of(&self, serial: u32) {
-        if serial > self.confirmed_serial() && self.keyring().is_some() {
+        if serial > self.serial() && self.keyring().is_some() {
             self.0.heard_of.fetch_max(serial, Relaxed);
         }
     }
 
     pub(crate) fn is_behind(&self) -> bool {
-        self.0.heard_of.load(Relaxed) > self.confirmed_serial()
+        self.0.heard_of.load(Relaxed) > self.serial()
     }
 
     /// A claim that was not made good costs one call, and is then forgotten.
@@ -132,9 +120,8 @@ impl Trust {
 
     /// ALPN names for the hello.
     pub(crate) fn hello_names(&self) -> impl Iterator<Item = Vec<u8>> {
-        let known = |it: &Keyring| format!("{HELLO_PREFIX}{}", it.confirmed_serial()).into();
-        let more = (self.0.wants_unconfirmed.load(Relaxed)).then(|| HELLO_FOR_UNCONFIRMED.into());
-        self.keyring().map(known).into_iter().chain(more)
+        let known = |it: &Keyring| format!("{HELLO_PREFIX}{}", it.charter_serial()).into();
+        self.keyring().map(known).into_iter()
     }
 
     /// The charter that a hello with these ALPN names asks for, if this side has one.
@@ -144,10 +131,7 @@ impl Trust {
             name.strip_prefix(HELLO_PREFIX)?.parse::<u32>().ok()
         };
         let known = names.iter().copied().find_map(serial)?;
-        let charter = match names.contains(&HELLO_FOR_UNCONFIRMED) {
-            true => self.keyring()?.charter(),
-            false => self.keyring()?.confirmed_charter(),
-        };
+        let charter = self.keyring()?.charter();
         charter.filter(|it| it.serial > known)
     }
 

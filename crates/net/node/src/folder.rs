@@ -163,11 +163,7 @@ impl NodeFolder {
 
     pub(crate) fn read_charter(&self) -> Result<()> {
         if let Some(charter) = stored_charter(&self.path)? {
-            let taken = match self.config.role {
-                // These pass a charter on, so a replica must show it first: the folder may be a drill's.
-                Role::Gateway | Role::Dispatcher => self.keyring.recall(&charter),
-                _ => self.keyring.adopt(&charter),
-            };
+            let taken = self.keyring.adopt(&charter);
             taken.with_context(|| self.path.join(CHARTER).display().to_string())?;
         }
         Ok(())
@@ -256,7 +252,7 @@ impl NodeFolder {
     pub fn pool_secrets(&self) -> Result<Vec<Secret>> {
         let first = self.secret(SecretName::Pool)?;
         ensure!(
-            SealingKey::from_secret(&first) == self.keyring.parameters().pool,
+            SealingKey::from_secret(&first) == self.keyring.first_pool_key(),
             "the pool key in {} is not this network's",
             self.path.display()
         );

@@ -41,3 +41,19 @@ pub fn read(path: &Path, genesis: &Genesis) -> Result<Vec<FundedAccount>> {
     );
     Ok(accounts.to_vec())
 }
+
+/// Reads the file that is `named`, or else the one near `network`: a client.json, or its folder.
+pub fn find(named: Option<&Path>, network: &Path, genesis: &Genesis) -> Result<Vec<FundedAccount>> {
+    if genesis.funding().accounts == 0 {
+        return Ok(Vec::new());
+    }
+    let dir = match network.is_dir() {
+        true => network,
+        false => files::folder_of(network),
+    };
+    let usual = [dir.join(FILE_NAME), dir.join("operator").join(FILE_NAME)];
+    let path = named.or_else(|| usual.iter().map(|it| &**it).find(|path| path.exists()));
+    let unnamed =
+        || format!("genesis funds accounts: name the operator's {FILE_NAME} with --funded");
+    read(path.with_context(unnamed)?, genesis)
+}

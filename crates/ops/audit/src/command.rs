@@ -7,7 +7,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tally_client::CheckedReader;
 use tally_node::{ClientFile, funded};
-use tally_protocol::{FundedAccount, Genesis};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,7 +23,7 @@ pub struct Args {
 /// Audits up to the present tip, and fails if it finds a violation.
 pub async fn run(args: Args) -> Result<()> {
     let network = ClientFile::read(&args.dir)?;
-    let funded = read_funded(&args, &network.keyring)?;
+    let funded = funded::find(args.funded.as_deref(), &args.dir, &network.keyring)?;
 
     let reader = Arc::new(CheckedReader::to_network(&network)?);
     let tip = reader
@@ -49,29 +48,4 @@ pub async fn run(args: Args) -> Result<()> {
     writeln!(std::io::stdout(), "{text}")?;
     ensure!(report.is_clean(), "the chain breaks its rules");
     Ok(())
-}
-
-fn read_funded(args: &Args, genesis: &Genesis) -> Result<Vec<FundedAccount>> {
-    if genesis.funding().accounts == 0 {
-        return Ok(Vec::new());
-    }
-    let dir = match args.dir.is_dir() {
-        true => &args.dir,
-        false => tally_node::files::folder_of(&args.dir),
-    };
-    let usual = [
-        dir.join(funded::FILE_NAME),
-        dir.join("operator").join(funded::FILE_NAME),
-    ];
-    let path = args
-        .funded
-        .clone()
-        .or_else(|| usual.into_iter().find(|path| path.exists()));
-    let path = path.with_context(|| {
-        format!(
-            "genesis funds accounts: name the operator's {} with --funded",
-            funded::FILE_NAME
-        )
-    })?;
-    funded::read(&path, genesis)
 }

@@ -6,6 +6,7 @@
 extern crate anstream;
 
 mod command;
+pub mod drill;
 mod fetch;
 mod first_format;
 mod order;

@@ -18,15 +18,21 @@ pub struct Args {
     /// [default: in the store]
     #[arg(long, value_name = "LOCATION")]
     notary: Option<String>,
+    #[command(flatten)]
+    bucket: BucketArgs,
+}
+
+#[derive(clap::Args)]
+pub struct BucketArgs {
     /// A file that sets access_key_id and secret_access_key.
     #[arg(long, value_name = "FILE")]
-    keys: Option<PathBuf>,
+    pub keys: Option<PathBuf>,
     /// The bucket's region [default: us-east-1]
     #[arg(long)]
-    region: Option<String>,
+    pub region: Option<String>,
     /// The URL of an S3 server other than Amazon's.
     #[arg(long, value_name = "URL")]
-    endpoint: Option<String>,
+    pub endpoint: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -34,10 +40,15 @@ pub fn run(args: Args) -> Result<()> {
     let values = [
         ("location", Some(args.location)),
         ("notary", args.notary),
-        ("region", args.region),
-        ("endpoint", args.endpoint),
+        ("region", args.bucket.region),
+        ("endpoint", args.bucket.endpoint),
     ];
-    let keys = args.keys.as_deref().map(files::read_text).transpose()?;
+    let keys = args
+        .bucket
+        .keys
+        .as_deref()
+        .map(files::read_text)
+        .transpose()?;
     let mut folders = Vec::new();
     for place in operator.layout().of(Role::Replica) {
         let mut folder = NodeFolder::inspect(args.dir.join(place.node.to_string()))?;

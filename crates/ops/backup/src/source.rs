@@ -70,11 +70,15 @@ impl BackupSource {
         let store = Store::of(folder, &Settings::of(folder)?)?.context(
             "this node has no object store: name a folder of saved backups with --store",
         )?;
-        Ok(Self {
+        Ok(Self::in_store(store))
+    }
+
+    pub fn in_store(store: Arc<Store>) -> Self {
+        Self {
             store: Some(store),
             saved: None,
             network: None,
-        })
+        }
     }
 
     pub fn create(dir: &Path, network: NetworkId) -> Result<Self> {
@@ -161,7 +165,7 @@ impl BackupSource {
         ensure!(
             fitting.len() <= 1,
             "{self} holds backups of several chains, and no running replica says which is this \
-             network's. Each `tally backup resume` starts one, a drill's too. Choose with \
+             network's. Each `tally backup resume` starts one. Choose with \
              --chain:\n{}",
             self.describe_chains(&all)
         );

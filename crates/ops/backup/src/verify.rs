@@ -13,9 +13,11 @@ use rayon::prelude::*;
 use tally_archive::Blocks;
 use tally_files::{ARCHIVE, BODIES, Bodies, LEDGER, Remote, damaged, is_damage, with_remote_reads};
 use tally_history::{MARK, MARK_COPY, Reader, SEGMENT_LIST, stored_segments};
-use tally_ledger::{Checkpoint, Checkpoints, StorageError};
-use tally_protocol::Header;
+use tally_ledger::{Checkpoint, Checkpoints, Ledger, StorageError};
+use tally_proof::Verifier;
+use tally_protocol::{FundedAccount, Genesis, Header, Register};
 use tally_replica::LoggedBlocks;
+use tempfile::TempDir;
 
 use crate::{fetch::scratch_folder, source::OpenBackup};
 
@@ -60,6 +62,33 @@ impl OpenBackup {
     /// Verifies it in a temporary folder. With a `limit`, it reads as many blocks as there is time
     /// for, spread over the chain.
     pub fn check(&mut self, limit: Option<Duration>) -> Result<Verdict> {
+        let (scratch, segments) = self.fetch_to_read()?;
+        let verdict = self.verify(scratch.path(), segments, limit)?;
+        self.chain = self.chain.max(verdict.restored_ms);
+        Ok(verdict)
+    }
+
+    /// The register after its last block.
+    pub fn register(&mut self, genesis: &Genesis, funded: &[FundedAccount]) -> Result<Register> {
+        let (scratch, segments) = self.fetch_to_read()?;
+        let (data, checkpoint) = (scratch.path(), sound_checkpoint(scratch.path())?);
+        let mut ledger = match &checkpoint {
+            Some(checkpoint) => Ledger::from_checkpoint(genesis.clone(), checkpoint)?,
+            None => Ledger::from_genesis(genesis.clone(), funded.to_vec())?,
+        };
+        if self.manifest.has_log {
+            let bodies = Bodies::open(&data.join(BODIES))?.backed_by(segments);
+            let verifier = Verifier::new(genesis.clone());
+            with_remote_reads(|| {
+                let logged = LoggedBlocks::read(data, &bodies, checkpoint.as_ref())?;
+                logged.replay(&bodies, &mut ledger, &verifier, drop)
+            })?;
+        }
+        Ok(Register::clone(ledger.view().register()))
+    }
+
+    /// Fetches all but the blocks into a temporary folder, and returns that with a reader of those.
+    fn fetch_to_read(&mut self) -> Result<(TempDir, Arc<Reader>)> {
         let scratch = scratch_folder()?;
         self.fetch(scratch.path(), |name| {
             (Blocks::FILES.iter()).any(|file| name == Path::new(ARCHIVE).join(file))
@@ -73,9 +102,7 @@ impl OpenBackup {
             .map(|it| self.store.segments_meant_by(it))
             .transpose()?;
         let segments = Arc::new(Reader::new(self.store.clone(), &self.manifest, listed));
-        let verdict = self.verify(scratch.path(), segments, limit)?;
-        self.chain = self.chain.max(verdict.restored_ms);
-        Ok(verdict)
+        Ok((scratch, segments))
     }
 
     /// `data` holds at least the files that [`Self::check`] fetches, and the segments that it lacks

@@ -1,6 +1,6 @@
 //! Makes a new network: genesis, the operator's keys, and a folder for each node.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use smart_default::SmartDefault;
@@ -8,7 +8,9 @@ use tally_node::{
     CertificateAuthority, FirstStart, NodeConfig, NodeFolder, Peer, ProveMode, ProverConfig, Role,
     Secret, SecretName, files, funded,
 };
-use tally_protocol::{Funding, Genesis, Keyring, Parameters, PublicKey, SealingKey, VERSION};
+use tally_protocol::{
+    FundedAccount, Funding, Genesis, Keyring, Parameters, PublicKey, SealingKey, VERSION,
+};
 use tally_timing::unix_ms;
 
 use crate::{Funded, Layout, Operator, operator::CA_KEY};
@@ -38,24 +40,20 @@ pub struct NetworkSpec {
 }
 
 /// Writes `client.json`, `operator/` and a folder such as `replica-0/` for each node into `dir`.
-pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operator> {
+pub fn init(dir: &Path, layout: Layout, spec: NetworkSpec) -> Result<Operator> {
     check(dir, &layout, &spec)?;
-    let (authority, pool) = (Secret::generate(), Secret::generate());
-    let issuer = Secret::generate();
-    let attesters: Vec<_> = layout
-        .of(Role::Replica)
-        .map(|_| Secret::generate())
-        .collect();
+    let secrets = RootSecrets::generate(&layout);
     let parameters = Parameters {
         version: VERSION,
         time_ms: unix_ms(),
-        authority: authority.signing_key().public(),
-        issuer: spec
-            .issuer
-            .unwrap_or_else(|| tally_wallet_machine::Seed::from_bytes(*issuer).first_owner()),
-        pool: SealingKey::from_secret(&pool),
-        replicas: attesters
-            .iter()
+        authority: secrets.authority.signing_key().public(),
+        issuer: spec.issuer.unwrap_or_else(|| {
+            tally_wallet_machine::Seed::from_bytes(*secrets.issuer).first_owner()
+        }),
+        pool: SealingKey::from_secret(&secrets.pool),
+        replicas: secrets
+            .attesters
+            .values()
             .map(|secret| secret.signing_key().public())
             .collect(),
         block_interval_ms: spec.block_interval_ms,
@@ -67,8 +65,47 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
         Some(funded) => funded.build(&parameters.network())?,
         None => (Funding::NONE, Vec::new()),
     };
-    let genesis = Genesis::new(parameters, funding)?;
+    let keyring = Keyring::new(Genesis::new(parameters, funding)?);
 
+    let operator = write_folders(dir, layout, spec, keyring, &secrets, &rows)?;
+    for place in operator.layout().of(Role::Replica) {
+        FirstStart::of(operator.folder()).grant(place.node)?;
+    }
+    operator.write_opening()?;
+    // Last, so that its presence means that the whole network was written.
+    operator.write_client_file()?;
+    Ok(operator)
+}
+
+/// The secrets whose public keys a charter names, and that of the authority which signs it.
+pub(crate) struct RootSecrets {
+    pub authority: Secret,
+    pub pool: Secret,
+    pub issuer: Secret,
+    pub attesters: BTreeMap<Peer, Secret>,
+}
+
+impl RootSecrets {
+    pub fn generate(layout: &Layout) -> Self {
+        let replicas = layout.of(Role::Replica);
+        Self {
+            authority: Secret::generate(),
+            pool: Secret::generate(),
+            issuer: Secret::generate(),
+            attesters: replicas.map(|it| (it.node, Secret::generate())).collect(),
+        }
+    }
+}
+
+/// Writes the operator's folder and each node's, under a new TLS authority.
+pub(crate) fn write_folders(
+    dir: &Path,
+    layout: Layout,
+    mut spec: NetworkSpec,
+    keyring: Keyring,
+    secrets: &RootSecrets,
+    rows: &[FundedAccount],
+) -> Result<Operator> {
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let ca = CertificateAuthority::generate()?;
     let peer = Peer::new(Role::Operator, 0);
@@ -77,16 +114,16 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
         &path,
         NodeConfig::new(peer),
         ca.issue(peer, &Default::default())?,
-        Keyring::new(genesis),
+        keyring,
     )?;
     files::write_secret(&folder.secret_path(CA_KEY), ca.key_pem().as_bytes())?;
-    folder.save_secret(SecretName::Authority, &authority)?;
-    folder.save_secret(SecretName::Pool, &pool)?;
+    folder.save_secret(SecretName::Authority, &secrets.authority)?;
+    folder.save_secret(SecretName::Pool, &secrets.pool)?;
     folder.save_secret(SecretName::Ticket, &Secret::generate())?;
     if spec.issuer.is_none() {
-        folder.save_secret(SecretName::Issuer, &issuer)?;
+        folder.save_secret(SecretName::Issuer, &secrets.issuer)?;
     }
-    funded::write(&path.join(funded::FILE_NAME), &rows)?;
+    funded::write(&path.join(funded::FILE_NAME), rows)?;
 
     let operator = Operator::create(folder, layout)?;
     for place in &operator.layout().0 {
@@ -100,20 +137,15 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
             .settings
             .extend(settings.flat_map(|(_, table)| table.clone()));
         let node = operator.issue_folder(&dir.join(place.node.to_string()), config)?;
-        if place.node.role == Role::Replica {
-            let key = &attesters[place.node.index as usize];
+        if let Some(key) = secrets.attesters.get(&place.node) {
             node.save_secret(SecretName::Signing, key)?;
-            FirstStart::of(operator.folder()).grant(place.node)?;
         }
     }
     operator.save()?;
-    operator.write_opening()?;
-    // Last, so that its presence means that the whole network was written.
-    operator.write_client_file()?;
     Ok(operator)
 }
 
-fn check(dir: &Path, layout: &Layout, spec: &NetworkSpec) -> Result<()> {
+pub(crate) fn check(dir: &Path, layout: &Layout, spec: &NetworkSpec) -> Result<()> {
     let mut folders = layout.0.iter().map(|place| place.node.to_string());
     let taken = dir.join(Operator::FOLDER).exists() || folders.any(|name| dir.join(name).exists());
     ensure!(

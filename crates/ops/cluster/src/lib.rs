@@ -6,6 +6,7 @@ mod controls;
 mod credentials;
 mod date;
 mod directives;
+mod drill;
 mod funding;
 mod imports;
 mod init;

@@ -70,7 +70,7 @@ impl LocalCluster {
         Self::new(program, operator, ports)
     }
 
-    fn new(program: &Path, operator: Operator, ports: Reservations) -> Result<Self> {
+    pub(crate) fn new(program: &Path, operator: Operator, ports: Reservations) -> Result<Self> {
         fs::create_dir_all(operator.network_dir().join("logs"))?;
         let (processes, exits) = Default::default();
         Ok(Self {

@@ -145,7 +145,7 @@ impl Operator {
 
     pub fn authority(&self) -> Result<SigningKey> {
         let key = self.folder.secret(SecretName::Authority)?.signing_key();
-        let genuine = key.public() == self.genesis().parameters().authority;
+        let genuine = key.public() == self.genesis().authority();
         ensure!(
             genuine,
             "the authority key in {} is not this network's",

@@ -94,7 +94,7 @@ impl Survey {
         if (self.ready(Role::Replica)).all(|it| self.retirements.shut_out(it)) {
             return Some(Reason::new(
                 "the replicas serve with retired certificates",
-                ". Unless this folder is a drill's, they were rolled back: give them their newest \
+                ". They were rolled back: give them their newest \
                  keys and certificates again, and run `tally backup resume`",
             ));
         }

@@ -48,3 +48,29 @@ async fn up_names_the_step_that_begins_a_network_that_the_third_release_never_ra
     let (_turn, release) = (turn().await, Release::unpack_folders(3, "unstarted"));
     follow_first_advice(release.path("net").as_ref(), "backup resume").await;
 }
+
+#[tokio::test]
+async fn a_drill_restores_both_kinds_of_backup_of_the_third_release() {
+    let (_turn, release) = (turn().await, Release::unpack_folders(3, "network"));
+    for (name, store) in [
+        ("saved", "backups"),
+        ("stored", "net/replica-0/object-store"),
+    ] {
+        let [dir, network, store] = [name, "net", store].map(|it| release.path(it));
+        let drill = [
+            "drill",
+            "--dir",
+            &dir,
+            "--network",
+            &network,
+            "--store",
+            &store,
+        ];
+        run(drill).await.success();
+        let up = Up::start(dir.as_ref()).await;
+        let shown = run(["control", "show", "--json", "--dir", &dir]).await;
+        assert_eq!(shown.json()["ceiling"], 10_000);
+        run(["audit", "--dir", &dir]).await.success();
+        up.ctrl_c().await;
+    }
+}

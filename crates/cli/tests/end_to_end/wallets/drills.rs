@@ -1,157 +1,147 @@
-//! A drill signs with production's authority, so its charters are valid there too.
+//! `tally drill` restores a backup under keys that the real network does not trust.
 
-use tally_api::Call;
-use tally_client::Client;
+use std::{collections::BTreeSet, fs, path::Path};
+
 use tally_cluster::Operator;
-use tally_dispatch::PoolAdmin;
-use tally_node::{ClientFile, NodeFolder, Peer, Secret};
-use tally_protocol::{Charter, Directive, Keyring, Retired};
-use tokio::time::timeout;
+use tally_node::{NodeFolder, Peer};
 
-use super::Town;
-use crate::harness::{Network, PATIENCE, Ran, eventually, text};
+use super::{Person, Town};
+use crate::{
+    getting_started::Up,
+    harness::{Ran, run, text},
+};
 
-/// A keyring with the charter of a drill that was resumed a minute ago, and then made `change`.
-fn after_a_drill(network: &Network, change: impl FnOnce(&mut Charter)) -> Keyring {
-    let keyring = network.keyring().afresh();
-    let mut charter = keyring.first_charter();
-    charter.serial = (tally_timing::unix_ms() / 1000 - 60) as u32;
-    change(&mut charter);
-    let signed = network.operator().sign(Directive::Charter(charter.into()));
-    assert!(
-        keyring
-            .adopt(&signed.unwrap().to_charter().unwrap())
-            .unwrap()
-    );
-    keyring
-}
+impl Town {
+    async fn save_a_backup(&self) {
+        let (network, replica) = (&self.network, Peer::replica(2));
+        let height = network.tip().await.height;
+        let has_all = async || {
+            let status = network.operator().status(replica).await.ok()?;
+            (status.height >= Some(height)).then_some(())
+        };
+        crate::harness::eventually("the replica has every block", has_all).await;
+        network.stop(replica).await.unwrap();
+        let (folder, store) = (network.folder_path(replica), self.path("saved"));
+        let save = [
+            "backup",
+            "save",
+            "--dir",
+            text(&folder),
+            "--store",
+            text(&store),
+        ];
+        run(save).await.success();
+        network.start(replica).unwrap();
+    }
 
-/// Starts `node` with the drill's charter, which must leave it able to serve.
-async fn stray(network: &Network, node: Peer, drill: &Keyring) {
-    network.kill(node);
-    NodeFolder::write_charter(&network.folder_path(node), drill).unwrap();
-    network.start(node).unwrap();
-    network.wait_ready(&[node]).await.unwrap();
-    let shown = network.status(node).await.unwrap().charter;
-    assert_eq!(shown, drill.charter_serial());
-}
+    /// It is given only copies of the two public files.
+    async fn drill(&self) -> Ran {
+        let public = self.path("public");
+        fs::create_dir_all(&public).unwrap();
+        let funded = Path::new("operator").join(tally_node::funded::FILE_NAME);
+        for file in [Path::new("client.json"), &funded] {
+            let copy = public.join(file.file_name().unwrap());
+            fs::copy(self.network.dir().join(file), copy).unwrap();
+        }
+        let (dir, store) = (self.path("drill"), self.path("saved"));
+        run([
+            "drill",
+            "--dir",
+            text(&dir),
+            "--network",
+            text(&public),
+            "--store",
+            text(&store),
+        ])
+        .await
+    }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_drills_gateway_passes_on_productions_charter_and_not_its_own() {
-    let (network, node) = (Network::start().await, Peer::gateway(1));
-    network.tally(&["credential", "publish"]).await.success();
-    let in_force = Operator::open(network.dir()).unwrap().keyring().keys();
-    stray(&network, node, &after_a_drill(&network, |_| {})).await;
-
-    let place = network.operator().layout().place(node).unwrap();
-    let file = ClientFile {
-        keyring: network.keyring().afresh(),
-        gateways: vec![place.address().unwrap()],
-        ..network.client_file()
-    };
-    let client = Client::to_network(&file).unwrap();
-    let ask = async || client.call(Call::Genesis.at_least(0)).await.ok();
-    let tally_api::Answer::Genesis(told) = eventually("it answers", ask).await.answer else {
-        panic!("that is no genesis");
-    };
-    assert_eq!(
-        (file.keyring.keys(), told.keys()),
-        (in_force.clone(), in_force.clone())
-    );
-    let peer = network.status(Peer::gateway(0)).await.unwrap();
-    assert!(peer.charter <= in_force.serial);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_change_of_keys_takes_no_charter_from_a_drills_gateway() {
-    let (network, node) = (Network::start().await, Peer::gateway(1));
-    stray(&network, node, &after_a_drill(&network, |_| {})).await;
-    let refused = network.tally(&["credential", "publish"]).await;
-    let operator = Operator::open(network.dir()).unwrap();
-    assert_eq!(operator.keyring().charter_serial(), 0);
-    refused.fails_with("If the gateway is a drill's, stop it");
-
-    network.kill(node);
-    network.tally(&["credential", "publish"]).await.success();
-}
-
-/// Resumes beside a gateway of a drill that has retired the monitor, and then made `change`.
-async fn resume_beside_a_drill(network: &Network, change: impl FnOnce(&mut Charter)) -> Ran {
-    let drill = after_a_drill(network, |charter| {
-        change(charter);
-        let (node, serial) = ("monitor-0".to_owned(), charter.serial);
-        charter.retired.push(Retired { node, serial });
-    });
-    stray(network, Peer::gateway(1), &drill).await;
-    let resumed = network.tally(&["backup", "resume", "--unnoticed"]).await;
-    let keys = Operator::open(network.dir()).unwrap().keyring().keys();
-    assert!(keys.retired.is_empty(), "it has taken the drill's charter");
-    resumed
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_resume_takes_no_charter_from_a_drills_gateway() {
-    let network = Network::start().await;
-    let refused = resume_beside_a_drill(&network, |_| {}).await;
-    refused.fails_with("If the gateway is a drill's, stop it");
-
-    network.kill(Peer::gateway(1));
-    (network.tally(&["backup", "resume", "--unnoticed"]).await).success();
-}
-
-/// served-2. The serials of 71001ba make no leap after a resume.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it has taken the drill's charter")]
-async fn a_resume_takes_no_charter_from_a_gateway_of_an_earlier_releases_drill() {
-    resume_beside_a_drill(&Network::start().await, |charter| charter.serial = 1).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_drills_dispatcher_passes_on_productions_charter_and_not_its_own() {
-    let (network, node) = (Network::start().await, Peer::dispatcher(1));
-    network.tally(&["credential", "publish"]).await.success();
-    let operator = Operator::open(network.dir()).unwrap();
-    let in_force = operator.keyring().keys();
-    stray(&network, node, &after_a_drill(&network, |_| {})).await;
-
-    let pool = PoolAdmin::connect(operator.folder()).unwrap();
-    eventually("it answers", async || pool.figures().await.swap_remove(1)).await;
-    assert_eq!(operator.keyring().keys(), in_force);
-    network
-        .pay(&mut network.account(), &network.issuer(), 1)
-        .await;
-    for other in network.nodes().into_iter().filter(|it| *it != node) {
-        assert!(network.status(other).await.unwrap().charter <= in_force.serial);
+    async fn person_in_the_drill(&self, name: &str, options: &[&str]) -> Person {
+        let (file, drill) = (self.path(name), self.path("drill"));
+        let new = [
+            "wallet",
+            "--json",
+            "-w",
+            text(&file),
+            "new",
+            "--network",
+            text(&drill),
+        ];
+        let made = run([&new, options].concat()).await.json();
+        Person {
+            address: made["address"].as_str().unwrap().to_owned(),
+            phrase: String::new(),
+            file,
+        }
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_wallet_that_took_a_drills_keys_comes_back_after_a_resume_and_a_charter() {
-    let (town, issuer) = Town::start().await;
-    let network = &town.network;
-    let keyring = after_a_drill(network, |charter| {
-        let mut members = charter.replicas.clone();
-        for member in &mut members {
-            let key = Secret::generate().signing_key().public();
-            member.key = charter.add_key(key).unwrap();
-        }
-        charter.set_replicas(members);
-        charter.end_broken_sets(1);
-    });
-    let (file, path) = (network.client_file(), town.path("drill.json"));
-    ClientFile { keyring, ..file }.write(&path).unwrap();
-    issuer.json(&["network", text(&path)]).await;
-    let refuses = async || {
-        let ran = timeout(PATIENCE, issuer.run(&["--timeout", "2", "balance"])).await;
-        let ran = ran.expect("it keeps its time-out");
-        String::from_utf8_lossy(&ran.0.stderr)
-            .contains("not attested")
-            .then_some(())
-    };
-    eventually("it refuses production's blocks", refuses).await;
+fn secrets_in(network: &Path) -> BTreeSet<Vec<u8>> {
+    let folders = fs::read_dir(network).unwrap();
+    let secrets = folders.filter_map(|it| fs::read_dir(it.unwrap().path().join("secrets")).ok());
+    let read = secrets
+        .flatten()
+        .map(|it| fs::read(it.unwrap().path()).unwrap());
+    read.collect()
+}
 
-    (network.tally(&["backup", "resume", "--unnoticed"]).await).success();
-    network.tally(&["credential", "publish"]).await.success();
-    assert_eq!(issuer.json(&["mint", "1"]).await["status"], "committed");
-    assert_eq!(issuer.json(&["balance"]).await["balance"], 1_000_001);
+#[tokio::test]
+async fn nothing_that_a_drill_signs_counts_in_the_real_network() {
+    let (town, issuer) = Town::start().await;
+    let (real, drill) = (town.network.dir(), town.path("drill"));
+    let bob = town.person("bob").await;
+    town.save_a_backup().await;
+    town.drill().await.success();
+    let secrets = secrets_in(&drill);
+    assert!(secrets.len() > 10 && secrets.is_disjoint(&secrets_in(real)));
+
+    let up = Up::start(&drill).await;
+    let key = drill.join("operator/secrets/issuer.key");
+    let bank = town
+        .person_in_the_drill("bank", &["--issuer-key", text(&key)])
+        .await;
+    bank.json(&["mint", "700"]).await;
+    bank.pay(&bob, 700, &["--key", "trial"]).await;
+    let receipt = town.write("receipt", bank.run(&["receipt", "trial"]).await.success());
+    let verify = async |at| run(["receipt", "verify", &receipt, "--network", text(at)]).await;
+    verify(&drill).await.success();
+    verify(real).await.fails_with("not attested");
+    let audit = run(["audit", "--json", "--dir", text(&drill)]).await.json();
+    assert_eq!(audit["supply"], town.network.tip().await.supply + 700);
+
+    let moved = bob
+        .run(&["network", text(&drill.join("client.json"))])
+        .await;
+    moved.fails_with("another network");
+    let stray = NodeFolder::inspect(drill.join("gateway-0")).unwrap();
+    let charter = stray.keyring().charter().unwrap();
+    assert!(town.network.keyring().afresh().adopt(&charter).is_err());
+    issuer.pay(&bob, 5, &[]).await;
+    up.ctrl_c().await;
+    town.drill().await.fails_with("a drill needs a new folder");
+}
+
+#[tokio::test]
+async fn a_drill_names_no_node_of_a_network_whose_keys_and_nodes_have_changed() {
+    let (town, _) = Town::start().await;
+    let (network, drill) = (&town.network, town.path("drill"));
+    for change in [
+        &["credential", "replace", "replica-1"][..],
+        &["credential", "revoke", "prover-0"],
+        &["credential", "revoke", "gateway-0"],
+    ] {
+        network.tally(change).await.success();
+    }
+    town.save_a_backup().await;
+    town.drill().await.success();
+
+    let up = Up::start(&drill).await;
+    run(["status", "--wait", "60", "--dir", text(&drill)])
+        .await
+        .success();
+    run(["audit", "--dir", text(&drill)]).await.success();
+    let (real, own) = (network.operator().layout(), Operator::open(&drill).unwrap());
+    assert_eq!(own.layout().0.len(), 5);
+    assert!(own.layout().0.iter().all(|it| !real.0.contains(it)));
+    up.ctrl_c().await;
 }

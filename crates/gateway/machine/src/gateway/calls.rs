@@ -86,7 +86,7 @@ impl<C: Caller> Gateway<C> {
                 let mut reply = self.genesis_reply.clone();
                 if let ReplyBody::Genesis(response) = &mut reply {
                     response.height = chain.height();
-                    response.charter = tally_api::confirmed_charter_bytes(&self.keyring);
+                    response.charter = tally_api::charter_bytes(&self.keyring);
                 }
                 out.reply(asker.caller, reply);
             }

@@ -7,11 +7,7 @@ use tally_node::{ClientFile, Peer};
 use tally_protocol::{Member, Retired, SignedCharter};
 use tally_timing::{HICCUP, SLOWEST_ANSWER};
 
-use super::{RECORD, Record, disks};
 use crate::{Operator, retry};
-
-/// The most charters that a folder and the replicas are taken to have lost in a row.
-const MOST_LOST: u64 = 256;
 
 impl Operator {
     /// Takes up the newest charter that a gateway's handshake shows. Call it once the replicas have
@@ -20,13 +16,6 @@ impl Operator {
         let Some(shown) = self.later_charter_of_gateways().await? else {
             return Ok(());
         };
-        ensure!(
-            self.follows_known_history(&shown).await?,
-            "a gateway holds charter {}, from after a resume that neither the replicas nor this \
-             folder know of. If the gateway is a drill's, stop it. If not, use the operator's folder \
-             that made the charter. If that is lost, rebuild the other nodes from this one first",
-            shown.serial
-        );
         self.take_up(&shown, "a gateway")
     }
 
@@ -71,19 +60,7 @@ impl Operator {
         self.folder().save_charter()
     }
 
-    /// The first change after a resume takes that resume's date in seconds for its serial. So a
-    /// drill's charters are far from the newest that is known here, and from each known resume.
-    async fn follows_known_history(&self, shown: &SignedCharter) -> Result<bool> {
-        let disks = disks::ask_members(self.folder()).await;
-        let resumes = (disks.answers()).map(|(_, it)| it.chain);
-        let resumes = resumes.chain([self.read_file::<Record>(RECORD)?.restored_ms]);
-        let mut starts =
-            (resumes.map(|ms| ms / 1000)).chain([self.keyring().charter_serial().into()]);
-        Ok(starts.any(|it| (it..=it + MOST_LOST).contains(&shown.serial.into())))
-    }
-
-    /// Only a resume takes a gateway's charter. It may be a drill's, and this folder would pass it
-    /// on to the replicas.
+    /// Only a resume takes a gateway's charter, since its block is lost.
     pub(crate) async fn check_no_gateway_is_ahead(&self) -> Result<()> {
         if self.has_unfinished_resume()? {
             return self.learn_from_gateways().await;
@@ -91,8 +68,8 @@ impl Operator {
         match self.later_charter_of_gateways().await? {
             None => Ok(()),
             Some(shown) => bail!(
-                "a gateway holds charter {}, which the ledger lacks. If the gateway is a drill's, \
-                 stop it. If that charter's block was lost, run `tally backup resume --force`",
+                "a gateway holds charter {}, which the ledger lacks. If its block was lost, \
+                 run `tally backup resume --force`",
                 shown.serial
             ),
         }
@@ -107,7 +84,7 @@ impl Operator {
             keyring,
             ..self.client_file()
         };
-        let Ok(client) = Client::to_unconfirmed_charters(&file) else {
+        let Ok(client) = Client::to_network(&file) else {
             return Ok(None);
         };
         let has_tried = |link: &Link| link.is_up() || link.failure().is_some();

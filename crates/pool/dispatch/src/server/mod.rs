@@ -77,7 +77,7 @@ struct State {
 impl Shared {
     fn pass_on_charter(&self, keyring: &Keyring) {
         let mut state = self.0.lock();
-        let charter = tally_api::confirmed_charter_bytes(keyring);
+        let charter = tally_api::charter_bytes(keyring);
         if charter == state.charter {
             return;
         }

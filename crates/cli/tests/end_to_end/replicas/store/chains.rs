@@ -1,4 +1,4 @@
-//! Drills, and disks that go back in time.
+//! Copies of a network, and disks that go back in time.
 
 use std::path::Path;
 
@@ -11,7 +11,7 @@ use crate::{
 };
 
 #[tokio::test]
-async fn a_drill_from_the_real_store_harms_no_backup_and_is_never_restored_unasked() {
+async fn a_copy_beside_the_real_store_harms_no_backup_and_is_never_restored_unasked() {
     let store = tempfile::tempdir().unwrap();
     let mut replicas = Replicas::start_with(settings(Some(text(store.path())))).await;
     let mut paid = replicas.pay_and_age().await;

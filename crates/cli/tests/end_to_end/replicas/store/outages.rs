@@ -129,3 +129,23 @@ async fn a_refused_set_store_changes_nothing() {
         assert_eq!(own_keys(), before);
     }
 }
+
+#[tokio::test]
+async fn a_drill_restores_old_blocks_from_a_bucket_that_refuses_every_write() {
+    let (bucket, replicas) = start().await;
+    replicas.pay_and_age().await;
+    replicas.kill_all();
+    bucket.lie(|call| (!call.is_read).then_some(Lie::Forbidden));
+
+    let (network, endpoint) = (replicas.dir(), format!("http://{}", bucket.address));
+    let (dir, keys) = (network.join("drill"), network.join("keys"));
+    let drill = ["drill", "--dir", text(&dir), "--network", text(network)];
+    let store = ["--store", "s3://ledger/some/prefix"];
+    let how = ["--endpoint", &endpoint, "--keys", text(&keys)];
+    run([&drill[..], &store, &how].concat()).await.success();
+    drop(bucket);
+
+    let up = crate::getting_started::Up::start(&dir).await;
+    run(["audit", "--dir", text(&dir)]).await.success();
+    up.ctrl_c().await;
+}
