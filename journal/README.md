@@ -11,6 +11,8 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Nullifiers: memory against disk](nullifier-split.md)
 - [The block interval](block-interval.md)
 - [One signed document for every key](charters.md)
+- [An immutable genesis](keyring.md)
+- [A drill under keys of its own](drills.md)
 - [One register of nodes, keys and controls](register.md)
 
 ## Wallets
