@@ -144,7 +144,10 @@ async fn a_revoked_gateway_commits_nothing_and_a_new_one_takes_over() {
     eventually("every replica refuses its certificate", async || {
         let follow = async |channel| {
             ReplicaClient::new(channel)
-                .follow(FollowRequest::default())
+                .follow(FollowRequest {
+                    release: tally_protocol::RELEASE.into(),
+                    ..Default::default()
+                })
                 .await
                 .is_ok()
         };

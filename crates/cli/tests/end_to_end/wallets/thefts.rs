@@ -66,7 +66,10 @@ async fn reaches_a_replica(folder: &NodeFolder, network: &Network) -> bool {
     let addresses = &network.operator().folder().config.replicas;
     for channel in folder.tls.channels(Role::Replica, addresses).unwrap() {
         if ReplicaClient::new(channel)
-            .follow(tally_api::pb::FollowRequest::default())
+            .follow(tally_api::pb::FollowRequest {
+                release: tally_protocol::RELEASE.into(),
+                ..Default::default()
+            })
             .await
             .is_ok()
         {
