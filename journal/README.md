@@ -72,6 +72,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [An overload that outlived its cause](batch-collapse.md)
 - [Outcomes that came late](late-verdicts.md)
 - [An overload in which every proof came late](late-proofs.md)
+- [A lease for each gateway's batches](gateway-lease.md)
 
 ## The pool
 

@@ -31,10 +31,10 @@ That left a gateway which is cut off from the promising one, but not from the le
 The replicas can tell the two apart, as every gateway calls their roster. They now say how long ago each did, and nobody hears `accepted` while a gateway that has called within 1.5 s does not answer.
 One that was cut off from the ledger too sends no claim until a second after its blocks resume. Having the cut-off gateway hold its claims back for as long as the cut lasts would have stopped claims wherever gateways cannot reach each other, so it is the word that is withheld.
 
-## What remains
+## The claim that had already left
 
-A claim that had left for the log as its gateway was cut off from everything can still land when the cut heals, and take the nonce of a payment that was accepted meanwhile. The wallet's own wait of three blocks remains.
-`a_claim_that_was_leaving_for_the_log_as_a_cut_began_yields_to_a_payment` shows it, and is expected to fail. One fix was built and taken out again.
+A claim that had left for the log as its gateway was cut off from everything could still land when the cut healed, and take the nonce of a payment that was accepted meanwhile.
+[A lease](../gateway-lease.md) closed that after 675d7b9a. Before it, one fix was built and taken out again.
 
 A stray claim is stale 60 blocks after its gateway vanished, so nobody heard `accepted` until then. That closed the test's race. But no gateway can tell which accounts have one, so every caller in the network
 stayed for 7.5 s after any gateway was lost, for up to a minute in a surge, when blocks stretch, and through the whole of an outage. Seven of the gateway's tests failed, each because it expects the word within about 2 s of such a loss.

@@ -33,6 +33,9 @@ pub const READING_LIFE: Duration = Duration::from_secs(1);
 /// The most that a gateway's copy of a batch comes after the batch has reached the leader. A
 /// follower waits this long for it, and a gateway sends none while its copies take longer.
 pub const LATEST_COPY: Duration = HICCUP.saturating_mul(5);
+/// A gateway's lease on the log lasts this long from each of its calls to a replica's roster. The replica
+/// takes no batch that has been on its way since before the lease lapsed.
+pub const GATEWAY_LEASE: Duration = Duration::from_millis(1250);
 /// How long a carrier's network remembers an idle TCP connection.
 pub const IDLE_CONNECTION: Duration = Duration::from_secs(300);
 

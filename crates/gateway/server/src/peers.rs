@@ -116,10 +116,12 @@ impl Peers {
 async fn keep_asking(replica: Channel, own: RosterEntry, inbox: Inbox) {
     let mut client = RosterClient::new(replica);
     loop {
+        // Timed from the call's start, so that a long round trip does not let the lease lapse.
+        let next_call = sleep(ROSTER_PERIOD);
         if let Ok(Ok(answer)) = timeout(SLOWEST_ANSWER, client.exchange(own.clone())).await {
             _ = inbox.send(Input::Roster(answer.into_inner().entries));
         }
-        sleep(ROSTER_PERIOD).await;
+        next_call.await;
     }
 }
 

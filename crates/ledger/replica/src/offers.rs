@@ -1,15 +1,20 @@
 //! Carries offers from a gRPC stream to the machine or the leader, and grants back.
 
-use std::{future::ready, sync::Arc};
+use std::{
+    future::ready,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream, stream::BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tally_api::{
     Cause, Refusal,
     pb::{Grant, Offered, replica_client::ReplicaClient},
 };
 use tally_consensus::ReplicaSet;
-use tally_node::metrics;
+use tally_node::{Peer, Role, metrics, roster::Roster};
 use tally_proof::Verifier;
 use tokio::sync::watch;
 use tonic::{Status, Streaming};
@@ -28,11 +33,21 @@ pub struct Offers {
     pub driver: Arc<Driver>,
     pub verifier: Arc<Verifier>,
     pub links: Links,
+    pub roster: Arc<Roster>,
 }
 
 impl Offers {
-    pub async fn serve(&self, offers: Streaming<Offered>, by: Sender) -> Result<Grants, Status> {
-        let mut open = self.open(by);
+    pub async fn serve(&self, offers: Streaming<Offered>, by: Peer) -> Result<Grants, Status> {
+        let sender = match by.role {
+            Role::Replica => Sender::Direct,
+            _ => Sender::Gateway,
+        };
+        let offers = Offerings {
+            stream: offers,
+            roster: self.roster.clone(),
+            lease: (by.role == Role::Gateway).then(|| (by.index, self.roster.lapses(by.index))),
+        };
+        let mut open = self.open(sender);
         let routed = open.wait_for(|news| news.grant.is_some() || news.relay_to.is_some());
         if let Some(leader) = routed.await?.relay_to {
             return self.relay(open, leader, offers).await;
@@ -71,7 +86,7 @@ impl Offers {
         &self,
         mut open: Open,
         leader: u32,
-        offers: Streaming<Offered>,
+        offers: Offerings,
     ) -> Result<Grants, Status> {
         let mut ended = Box::pin(async move {
             let ended = open.wait_for(|_| false).await;
@@ -80,12 +95,41 @@ impl Offers {
         let channel = self.links.to(leader);
         let mut client =
             ReplicaClient::new(channel.map_err(|it| Status::unavailable(it.to_string()))?);
-        let offers = offers.scan((), |(), offered| ready(offered.ok()));
+        let (fail, failure) = futures::channel::mpsc::unbounded();
+        let offers = offers.scan(fail, |fail, offered| {
+            ready(offered.map_err(|status| fail.unbounded_send(status)).ok())
+        });
         let grants = tokio::select! {
             opened = client.offer(offers) => opened?.into_inner(),
             refusal = &mut ended => return Err(refusal),
         };
-        Ok(stream::select(grants, stream::once(ended).map(Err)).boxed())
+        let ends = stream::select(stream::once(ended), failure);
+        Ok(stream::select(grants, ends.map(Err)).boxed())
+    }
+}
+
+/// Fails at the first batch that comes after its gateway's lease has lapsed. The gateway then offers
+/// again those that it still stands by.
+struct Offerings {
+    stream: Streaming<Offered>,
+    roster: Arc<Roster>,
+    /// The gateway, and how often its lease had lapsed when the stream was opened.
+    lease: Option<(u32, u64)>,
+}
+
+impl Stream for Offerings {
+    type Item = Result<Offered, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        let next = self.stream.poll_next_unpin(context);
+        if let (Poll::Ready(Some(Ok(offered))), Some((gateway, lapses))) = (&next, self.lease)
+            && !offered.entries.is_empty()
+            && self.roster.lapses(gateway) != lapses
+        {
+            let why = "this gateway was silent for too long, so its batches may be out of date";
+            return Poll::Ready(Some(Err(Refusal::new(Cause::Unavailable, why).into())));
+        }
+        next
     }
 }
 
@@ -131,12 +175,9 @@ impl Open {
     }
 
     /// Takes offers until there is a grant to send.
-    async fn next_grant(
-        &mut self,
-        offers: &mut Option<Streaming<Offered>>,
-    ) -> Result<Grant, Refusal> {
+    async fn next_grant(&mut self, offers: &mut Option<Offerings>) -> Result<Grant, Refusal> {
         loop {
-            let offered = async { Some(offers.as_mut()?.message().await) };
+            let offered = async { Some(offers.as_mut()?.try_next().await) };
             tokio::select! {
                 biased;
                 changed = self.news.changed() => {

@@ -272,12 +272,14 @@ async fn start(
     });
     publish_status(&driver, &archive, &restore);
 
+    let roster = Arc::new(tally_node::roster::Roster::default());
     let for_relays = new_links();
     stages.task(for_relays.clone().keep_open());
     let offers = Offers {
         driver: driver.clone(),
         verifier,
         links: for_relays,
+        roster: roster.clone(),
     };
     let registrar = Registrar::new(offers.clone(), storage.notary.clone());
     stages.task(registrar.clone().settle());
@@ -298,7 +300,7 @@ async fn start(
         .service(peers::server(archive, driver), &[Role::Replica])
         .service(service.into_server(), service::CALLERS)
         .service(restore.service(), restore::CALLERS)
-        .service(tally_node::roster::service(), tally_node::roster::CALLERS)
+        .service(roster.service(), tally_node::roster::CALLERS)
         .calls(reads, service::READERS);
     (stages.running).spawn(server.serve(listener, stages.stop.clone()));
     Ok(Some(consensus))

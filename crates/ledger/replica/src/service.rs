@@ -22,7 +22,6 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::{
     authority,
     driver::Driver,
-    machine::Sender,
     offers::{Grants, Offers},
     register::Registrar,
 };
@@ -86,10 +85,7 @@ impl Replica for Service {
         &self,
         request: Request<Streaming<Offered>>,
     ) -> Result<Response<Grants>, Status> {
-        let sender = match Peer::require(&request, SENDERS)?.role {
-            Role::Replica => Sender::Direct,
-            _ => Sender::Gateway,
-        };
+        let sender = Peer::require(&request, SENDERS)?;
         let grants = self.offers.serve(request.into_inner(), sender).await?;
         Ok(grants.into())
     }

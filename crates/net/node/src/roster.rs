@@ -1,9 +1,13 @@
 //! The gateways that have called this server lately, which is how they find each other, and tell one
 //! that has stopped from one that they cannot reach.
+//!
+//! Each call renews its gateway's lease. The others stop waiting for one whose lease has lapsed, and may
+//! promise a nonce that a claim in its last batches would take. So the replica refuses those batches.
 
 use std::{
     collections::BTreeMap,
     net::SocketAddr,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -12,7 +16,7 @@ use tally_api::pb::{
     RosterEntries, RosterEntry,
     roster_server::{self, RosterServer},
 };
-use tally_timing::RESTART;
+use tally_timing::{GATEWAY_LEASE, RESTART};
 use tonic::{Request, Response, Status};
 
 use crate::{Caller, Peer, Role};
@@ -22,10 +26,36 @@ const ENTRY_LIFE: Duration = RESTART.saturating_mul(2);
 const MAX_ENTRY_BYTES: usize = 1024;
 
 #[derive(Default)]
-pub struct Roster(Mutex<BTreeMap<u32, (RosterEntry, Instant)>>);
+pub struct Roster {
+    entries: Mutex<BTreeMap<u32, (RosterEntry, Instant)>>,
+    leases: Mutex<BTreeMap<u32, Lease>>,
+}
 
-pub fn service() -> RosterServer<Roster> {
-    RosterServer::new(Roster::default()).max_decoding_message_size(MAX_ENTRY_BYTES)
+struct Lease {
+    renewed: Instant,
+    /// How often it had lapsed by then.
+    lapsed: u64,
+}
+
+impl Lease {
+    fn lapses(&self, now: Instant) -> u64 {
+        self.lapsed + u64::from(now > self.renewed + GATEWAY_LEASE)
+    }
+
+    fn renew(&mut self, now: Instant) {
+        (self.lapsed, self.renewed) = (self.lapses(now), now);
+    }
+}
+
+impl Roster {
+    pub fn service(self: Arc<Self>) -> RosterServer<Self> {
+        RosterServer::from_arc(self).max_decoding_message_size(MAX_ENTRY_BYTES)
+    }
+
+    /// How often the gateway's lease has lapsed so far. It has held throughout while this stays the same.
+    pub fn lapses(&self, gateway: u32) -> u64 {
+        (self.leases.lock().get(&gateway)).map_or(0, |it| it.lapses(Instant::now()))
+    }
 }
 
 #[tonic::async_trait]
@@ -45,7 +75,16 @@ impl roster_server::Roster for Roster {
         {
             entry.address = SocketAddr::new(from.ip().to_canonical(), own.port()).to_string();
         }
-        let mut known = self.0.lock();
+        let first = Lease {
+            renewed: now,
+            lapsed: 0,
+        };
+        self.leases
+            .lock()
+            .entry(gateway)
+            .or_insert(first)
+            .renew(now);
+        let mut known = self.entries.lock();
         known.insert(gateway, (entry, now));
         known.retain(|_, (_, heard)| now < *heard + ENTRY_LIFE);
         let entries = known.values().map(|(entry, heard)| RosterEntry {

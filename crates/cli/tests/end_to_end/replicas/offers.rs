@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{TryStreamExt, channel::mpsc};
+use tally_api::pb::{replica_client::ReplicaClient, roster_client::RosterClient};
 use tally_api::{AccountRow, BlockSummary, Cause, Refusal, pb};
 use tally_node::Peer;
 use tally_protocol::{Hash, Intent, IntentFields, Outcome};
 use tokio::time::timeout;
-use tonic::Streaming;
+use tonic::{Streaming, transport::Channel};
 
 use super::{ALL, INTERVAL_MS, Replicas, final_outcome};
 use crate::harness::{PATIENCE, eventually};
@@ -20,9 +21,13 @@ pub struct Offer {
 
 impl Offer {
     pub async fn open(replicas: &Replicas, through: Peer) -> Self {
+        Self::open_with(replicas.service(through)).await
+    }
+
+    async fn open_with(replica: ReplicaClient<Channel>) -> Self {
         let open = async || {
             let (offers, offered) = mpsc::unbounded();
-            let grants = replicas.service(through).offer(offered).await.ok()?;
+            let grants = replica.clone().offer(offered).await.ok()?;
             let grants = grants.into_inner();
             Some(Self { offers, grants })
         };
@@ -94,6 +99,41 @@ async fn a_stream_through_any_replica_keeps_its_order_and_ends_when_the_leader_c
     for mut offer in streams {
         let ended = offer.until(|_| false).await.unwrap_err();
         assert!(ended.cause().is_local_to_server(), "{ended}");
+    }
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn timed_a_batch_that_comes_after_its_gateways_lease_has_lapsed_is_refused() {
+    let replicas = Replicas::start().await;
+    let [leader, follower, _] = replicas.roles().await;
+    for through in [leader, follower] {
+        let gateway = replicas.folder(Peer::gateway(0)).unwrap();
+        let channel = gateway
+            .replica_channels()
+            .unwrap()
+            .swap_remove(through.index as usize);
+        let (mut roster, replica) = (
+            RosterClient::new(channel.clone()),
+            ReplicaClient::new(channel),
+        );
+        let mut call = async || roster.exchange(pb::RosterEntry::default()).await.unwrap();
+        call().await;
+        let mut stale = Offer::open_with(replica.clone()).await;
+        stale.until(|_| true).await.unwrap();
+        call().await;
+        tokio::time::sleep(tally_timing::GATEWAY_LEASE + tally_timing::HICCUP).await;
+        call().await;
+        let (late, tip) = (chain(&replicas, 1), replicas.tip().await);
+        stale.send(vec![replicas.batch(&tip, &late)], 0);
+        let ended = stale.until(|grant| grant.stored > 0).await.unwrap_err();
+        assert!(ended.cause().is_local_to_server(), "{ended}");
+
+        let mut fresh = Offer::open_with(replica).await;
+        fresh.until(|_| true).await.unwrap();
+        call().await;
+        fresh.send(vec![replicas.batch(&tip, &chain(&replicas, 1))], 0);
+        fresh.until(|grant| grant.stored == 1).await.unwrap();
     }
     replicas.finish().await;
 }

@@ -298,6 +298,11 @@ impl<C: Caller> Gateway<C> {
             return Some(output);
         }
         self.run_lanes();
+        if self.jobs.recall(now, self.offers.unstored_batches()) {
+            self.offers.drop_unstored(now);
+            self.steer();
+            self.advance();
+        }
         if let (Some(chain), room @ 1..) = (&self.chain, self.offers.room())
             && let room = [room, self.offers.spare_room(now)]
             && let Some(batch) = (self.jobs).next_batch(chain, &mut self.out, room, &self.batcher)

@@ -12,6 +12,7 @@ mod job;
 mod junk;
 mod margin;
 mod promises;
+mod recalls;
 mod reviews;
 mod rivals;
 mod rules;
@@ -80,6 +81,8 @@ pub(crate) struct Jobs<C> {
     last_tick: Instant,
     /// Until then peers may have holds that this gateway has not heard of.
     catching_up_until: Instant,
+    /// The batches from before that time began have been looked at.
+    has_recalled: bool,
     blocks: Blocks,
     pub admission: Admission,
     /// The jobs that [`Job::is_being_proved`].
@@ -120,6 +123,7 @@ impl<C: Caller> Jobs<C> {
             unheeded: VecDeque::new(),
             last_tick: now,
             catching_up_until: now + PEER_SILENCE,
+            has_recalled: false,
             blocks: Blocks::Coming,
             table: Table::default(),
             marked: VecDeque::new(),

@@ -56,6 +56,7 @@ impl<C: Caller> Jobs<C> {
     /// When it is back, they get as long to tell it what it has missed.
     pub(super) fn note_tick(&mut self, now: Instant) {
         if self.has_stood_still(now)
+            || self.peers.may_take_this_one_for_gone(now)
             || (self.blocks != Blocks::Coming && self.peers.any_is_silent())
         {
             self.catching_up_until = now + PEER_SILENCE;

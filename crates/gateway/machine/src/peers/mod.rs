@@ -14,6 +14,7 @@ use tally_api::{
     pb::{Bulletin, JobCopy, Promised, RosterEntry, bulletin::State},
 };
 use tally_health::Silence;
+use tally_timing::{GATEWAY_LEASE, STALL};
 
 use self::holds::{Announcements, Holds};
 pub(crate) use self::{
@@ -91,9 +92,16 @@ impl Peer {
         self.word.as_ref().filter(|it| it.your_run == run)
     }
 
-    /// It may be sending claims to the log, and heeds no hold of this gateway's.
-    fn is_cut_off(&self, now: Instant, run: u64) -> bool {
-        self.answer(run).is_none() && self.called_at.is_some_and(|at| now < at + ROSTER_MEMORY)
+    /// It heeds no hold of this gateway's, and may be sending claims to the log. Those that a replica
+    /// took while its lease lasted show in the second block after that, unless the ledger stalls for
+    /// longer than one fault explains.
+    fn is_cut_off(&self, now: Instant, run: u64, block_before_last: Option<Instant>) -> bool {
+        let may_be_sending = |called_at: Instant| {
+            let lapsed = called_at + GATEWAY_LEASE;
+            now < called_at + ROSTER_MEMORY
+                || (block_before_last < Some(lapsed) && now < lapsed + STALL)
+        };
+        self.answer(run).is_none() && self.called_at.is_some_and(may_be_sending)
     }
 
     /// Whether the copies that it has are safe there.
@@ -177,6 +185,8 @@ pub(crate) struct Peers {
     renewed: (u64, Option<Instant>),
     /// When a replica last said who has called it.
     roster_at: Option<Instant>,
+    /// When the last block but one came, and the last.
+    blocks_came: [Option<Instant>; 2],
     /// The charter lists another gateway, met or not, or nothing says which there are.
     pub may_be_more: bool,
 }
@@ -194,6 +204,7 @@ impl Peers {
             announced: 0,
             renewed: (0, None),
             roster_at: None,
+            blocks_came: [None; 2],
             may_be_more: false,
         }
     }
@@ -458,8 +469,23 @@ impl Peers {
         self.all.values().any(|it| it.word.is_none())
     }
 
+    pub fn note_block_at(&mut self, now: Instant) {
+        self.blocks_came = [self.blocks_came[1], Some(now)];
+    }
+
+    /// This gateway's own lease has lapsed, and some peer may not be hearing it.
+    pub fn may_take_this_one_for_gone(&self, now: Instant) -> bool {
+        let hears = |it: &Peer| {
+            it.answer(self.run).is_some()
+                && it.heard_at.is_some_and(|at| now < at + PEER_SILENCE / 2)
+        };
+        self.roster_at.is_some_and(|at| now > at + GATEWAY_LEASE) && !self.all.values().all(hears)
+    }
+
     pub fn any_is_cut_off(&self, now: Instant) -> bool {
-        self.all.values().any(|it| it.is_cut_off(now, self.run))
+        self.all
+            .values()
+            .any(|it| it.is_cut_off(now, self.run, self.blocks_came[0]))
     }
 
     /// Every peer that is running has heeded the holds up to this number.

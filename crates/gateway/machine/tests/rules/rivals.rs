@@ -455,29 +455,73 @@ fn a_submitted_copy_does_not_make_up_for_an_ancestors_witness_that_may_be_too_la
     assert!(phone.reply().is_err_and(|it| it.is_queued));
 }
 
-/// A known issue: a batch that has left is offered until it is stored, whatever was promised since.
+fn set_cut(network: &mut Network, is_cut: bool) {
+    network.cuts = [(0, 2), (2, 0), (1, 2), (2, 1)].repeat(is_cut.into());
+    (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = is_cut);
+}
+
 #[test]
-#[should_panic(expected = "the claim took an accepted payment's nonce")]
 fn a_claim_that_was_leaving_for_the_log_as_a_cut_began_yields_to_a_payment() {
+    let mut accepted = 0;
+    // The cut falls at each point between two calls to the roster, and lasts about as long as peers wait.
+    for (begins_ms, lasts_ms) in (1000..1500)
+        .step_by(90)
+        .flat_map(|it| [1000, 1200, 1400, 1600, 2000].map(|lasts| (it, lasts)))
+    {
+        let mut network = Network::new(&[0, 1, 2]);
+        network.run(begins_ms);
+        let (payment, world) = (network.payments(1), &mut network.worlds[2]);
+        let claim = [claiming(world, &payment[0], 1)];
+        world.stores_nothing = true;
+        world.submit(&claim[0]);
+        network.run(20);
+        set_cut(&mut network, true);
+        network.run(lasts_ms);
+        let phone = network.worlds[0].prove(&payment[0]);
+        network.run(100);
+        let was_accepted = !phone.waits() && phone.is_accepted();
+        accepted += usize::from(was_accepted);
+        set_cut(&mut network, false);
+        network.worlds[2].stores_nothing = false;
+        network.run(3000);
+        assert!(
+            !was_accepted || network.committed(2, &claim) == 0,
+            "the claim took an accepted payment's nonce: {begins_ms} and {lasts_ms} ms"
+        );
+    }
+    assert!(accepted >= 6, "only {accepted} were accepted");
+}
+
+#[test]
+fn the_jobs_of_batches_that_were_taken_back_commit_once_the_cut_has_healed() {
     let mut network = Network::new(&[0, 1, 2]);
     network.run(1000);
-    let (payment, world) = (network.payments(1), &mut network.worlds[2]);
-    let claim = [claiming(world, &payment[0], 1)];
+    let world = &mut network.worlds[2];
+    let mut intents = world.chain(1, 3);
+    intents.push(claiming(world, &world.first(2), 1));
     world.stores_nothing = true;
-    world.submit(&claim[0]);
+    intents.iter().for_each(|it| _ = world.submit(it));
     network.run(20);
-    network.cuts = vec![(0, 2), (2, 0), (1, 2), (2, 1)];
-    (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    set_cut(&mut network, true);
     network.run(2000);
-    let phone = network.worlds[0].prove(&payment[0]);
-    network.run(100);
-    let was_accepted = !phone.waits() && phone.is_accepted();
-    network.cuts.clear();
-    (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = false);
+    set_cut(&mut network, false);
     network.worlds[2].stores_nothing = false;
-    network.run(3000);
-    assert!(
-        !was_accepted || network.committed(2, &claim) == 0,
-        "the claim took an accepted payment's nonce"
-    );
+    network.run(4000);
+    assert_eq!(network.committed(2, &intents), 4);
+}
+
+#[test]
+fn nobody_is_promised_a_nonce_until_the_blocks_show_what_a_lost_gateway_had_sent() {
+    for feed_is_frozen in [false, true] {
+        let mut network = Network::new(&[0, 1, 2]);
+        network.run(1000);
+        network.stopped = vec![2];
+        network.run(900);
+        network.worlds[0].feed_is_frozen = feed_is_frozen;
+        network.run(800);
+        let payment = network.payments(1);
+        let phone = network.worlds[0].prove(&payment[0]);
+        network.run(100);
+        assert_eq!(!phone.waits() && phone.is_accepted(), !feed_is_frozen);
+    }
 }
