@@ -101,6 +101,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Elections: random time-outs against taking turns](elections.md)
 - [Sealing blocks and attesting them](sealing-and-attesting.md)
 - [The chain clock, and blocks that stretch](closing-blocks.md)
+- [A chain clock that leaps, and trusts no date](leaps.md)
 - [One flow control](credits.md)
 - [How much the leader takes](ledger-admission.md)
 - [Leaving a slow leader](slow-replicas.md)

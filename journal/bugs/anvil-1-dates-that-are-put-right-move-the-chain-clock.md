@@ -1,5 +1,7 @@
 # anvil-1: dates that come back right at a reboot move the chain clock by their old error
 
+This describes 675d7b9a. [Leaps](../leaps.md) have since replaced its rule and its tests, and closed what remained.
+
 **Found by** a model that tested the core. It is a gap in the fix of [ledger-2](ledger-2-dates-ahead-at-a-restart.md), and 71001ba has it too.
 
 **How it showed.** The replicas ran three days behind, and rebooted with the right date. The operator's right date bore out an outage of three days, and a note with a window of two was taken back after 7 s. With dates that stayed ahead, a real outage counted as none.

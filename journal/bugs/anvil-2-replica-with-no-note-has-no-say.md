@@ -1,5 +1,7 @@
 # anvil-2: a replica with no recent note has no say in an outage
 
+This describes 675d7b9a. [Leaps](../leaps.md) have since replaced its rule and its tests, and closed what remained.
+
 **Found by** a model that tested the core. It is a gap in the fix of [ledger-2](ledger-2-dates-ahead-at-a-restart.md), and 71001ba has it too.
 
 **How it showed.** One replica had been stopped for over five minutes, and its date was right. The other two rebooted 200 s ahead. The chain clock counted that, and a note was taken back 6 s into a window of 150 s.

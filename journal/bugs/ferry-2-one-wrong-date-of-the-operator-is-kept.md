@@ -1,5 +1,7 @@
 # ferry-2: one wrong date of the operator's, long put right, ends reclaim windows early at a later reboot
 
+This describes 675d7b9a. [Leaps](../leaps.md) have since replaced its rule and its tests, and closed what remained.
+
 **Found by** a model that tested the latest fixes to the pool and the chain clock. The fix of [anvil-1](anvil-1-dates-that-are-put-right-move-the-chain-clock.md) caused it.
 
 **How it showed.** One `tally status` ran with a date three days behind. Later every replica rebooted three days ahead. The operator's right date then bore out an outage of three days, and a note with a window of two was taken back after 11 s.

@@ -1,5 +1,7 @@
 # One restart while most dates were wrong moved the chain clock by the whole error
 
+This describes 675d7b9a. [Leaps](../leaps.md) have since replaced its rule and its tests, and closed what remained.
+
 ## Found by
 
 A model that followed up other tests' leads and the journal, on real processes with shifted dates.

@@ -30,13 +30,13 @@ pub async fn run(args: Args) -> Result<()> {
     _ = Operator::open(&args.dir)?.read_snapshot().await;
     let operator = Operator::open(&args.dir)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
-    let mut survey = survey_and_tell_date(&operator).await;
+    let mut survey = survey_and_allow_leap(&operator).await;
     while check(&operator, &survey).is_err() && Instant::now() < deadline {
         if operator.begin_if_new().await? {
             eprintln!("The network is new, and its replicas have begun the chain.");
         }
         tokio::time::sleep(POLL).await;
-        survey = survey_and_tell_date(&operator).await;
+        survey = survey_and_allow_leap(&operator).await;
     }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&survey.reports)?);
@@ -47,10 +47,11 @@ pub async fn run(args: Args) -> Result<()> {
     check(&operator, &survey)
 }
 
-async fn survey_and_tell_date(operator: &Operator) -> Survey {
+async fn survey_and_allow_leap(operator: &Operator) -> Survey {
     let survey = operator.survey().await;
-    let answered = survey.reports.iter().filter(|it| it.has_answered());
-    operator.tell_date(answered.map(|it| it.node)).await;
+    for report in &survey.reports {
+        operator.allow_awaited_leap(&report.status).await;
+    }
     survey
 }
 

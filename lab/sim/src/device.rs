@@ -190,6 +190,7 @@ impl World {
         let stored = saved.orders.iter().map(|it| it.order.clone());
         let orders = Vec::from_iter(stored.filter(|order| !it.open.contains(order)));
         it.open.extend(orders);
+        saved.orders.iter().for_each(|it| self.oracle.loaded(it));
         it.wallet = Wallet::load(self.setting.genesis(), saved);
         it.wallet.set_proving(it.proving);
         it.wallet.set_watching(it.is_watching);

@@ -59,7 +59,11 @@ impl World {
                     }
                 }
             }
-            // Only a minority's clocks are ever wrong.
+            20 if rng.random_bool(0.5) => {
+                let spared = pick(rng, &[0, 0, 1]);
+                self.cut_power(spared..replicas, lasts);
+            }
+            // While machines run, only a minority's dates go wrong.
             17 | 18 => {
                 let node = Node::Replica(rng.random_range(0..replicas / 2));
                 self.set_clock(node, &[0, 900, 20_000, 86_400_000]);
@@ -107,6 +111,21 @@ impl World {
             self.net.crash(node);
             let lasts = lasts + millis(&mut self.net.rng, 0..1000);
             self.repair_after(lasts, move |world| world.restart(node));
+        }
+    }
+
+    /// The replicas' machines come back with any date, and often all with the same wrong one.
+    fn cut_power(&mut self, replicas: std::ops::Range<usize>, lasts: Duration) {
+        const ERRORS_MS: [i64; 4] = [0, 200_000, -259_200_000, 259_200_000];
+        let shared_ms = pick(&mut self.net.rng, &ERRORS_MS);
+        self.oracle.were_most_dates_wrong = true;
+        for node in replicas.map(Node::Replica) {
+            self.net.note(node, "power cuts");
+            let own_ms = pick(&mut self.net.rng, &ERRORS_MS);
+            let skew_ms = pick(&mut self.net.rng, &[shared_ms, shared_ms, own_ms]);
+            let machine = self.net.machine(node);
+            (machine.has_lost_power, machine.skew_ms) = (true, skew_ms);
+            self.crash(node, lasts);
         }
     }
 
@@ -217,6 +236,7 @@ impl World {
         let (disk, node, mut staging) = (&self.disks[index], Node::Replica(index), None);
         // What a crash would leave of the archive depends on its threads, which no seed controls.
         // So it is synced, and losses come from rolling the disk back.
+        let noted = self.replicas[index].note_clock(self.net.now);
         self.replicas.remove(index).archive.sync()?;
         match self.net.rng.random_range(0..6) {
             0 => {
@@ -235,13 +255,17 @@ impl World {
             2 | 3 => disk.back_up()?,
             _ => {}
         }
-        let replica = Replica::open(
+        let mut replica = Replica::open(
             self.net.now,
             index,
             &disk.data(),
             staging.as_deref(),
             &self.setting,
         )?;
+        let has_rebooted = std::mem::take(&mut self.net.machine(node).has_lost_power);
+        if !replica.recall_clock(self.net.now, noted, has_rebooted) {
+            self.oracle.clock.reboots += 1;
+        }
         self.log.members[index] = Member::after(replica.tip_taken);
         self.replicas.insert(index, replica);
         if self.log.leader == Some(index) {

@@ -9,6 +9,7 @@
 
 mod accepted;
 mod backlog;
+mod clock;
 mod device;
 mod disk;
 mod faults;

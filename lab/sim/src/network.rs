@@ -61,6 +61,8 @@ pub struct Machine {
     pub disk_delay: Duration,
     /// How far its date is ahead.
     pub skew_ms: i64,
+    /// Its next start is in a new boot.
+    pub has_lost_power: bool,
     alarm: Option<Time>,
 }
 

@@ -8,11 +8,12 @@ use tally_api::{Answer, Call, Refusal, Response};
 use tally_audit::{Auditor, Report};
 use tally_ledger::Applied;
 use tally_protocol::{
-    Block, CLOCK_TOLERANCE_MS, Entry, Genesis, Header, Intent, IntentId, Outcome, PublicKey,
-    Rejection, Tag,
+    Block, CLOCK_TOLERANCE_MS, ChainTime, Entry, Genesis, Header, Intent, IntentId, Outcome,
+    PublicKey, Rejection, Tag,
 };
-use tally_wallet_machine::{Failure, Key};
+use tally_wallet_machine::{Failure, Key, Limit, OpenOrder};
 
+use crate::clock::TrueClock;
 use crate::device::Question;
 use crate::network::{LinkId, Network, Node};
 use crate::promised::Promised;
@@ -22,7 +23,7 @@ use crate::setting::{Setting, Time};
 const LIFETIME: u64 = 60;
 /// The most that a tip may be out of date: a replica's allowance, and a gateway's on top.
 const STALEST: Duration = Duration::from_millis(2500);
-/// How far the chain clock may run ahead of true time. Only a restart's use of the date moves it.
+/// How far a block's date may be ahead of true time while most replicas' dates are right.
 const CLOCK_SLACK_MS: u64 = 2 * CLOCK_TOLERANCE_MS;
 
 /// A device, for as long as it forgets nothing. Its "never" binds only its own attempts.
@@ -47,12 +48,16 @@ pub struct Oracle {
     orders: BTreeMap<Key, Fate>,
     /// The furthest that the chain clock has been ahead of true time.
     lead_ms: u64,
+    pub clock: TrueClock,
+    pub were_most_dates_wrong: bool,
 }
 
 #[derive(Default)]
 struct Fate {
     give_up_at: Time,
     must_commit: bool,
+    /// A restarted wallet knows only this give-up time on the chain clock, which a leap passes.
+    saved_deadline: Option<ChainTime>,
     /// The account, if it is a rotation.
     rotates: Option<usize>,
     failed_on: Vec<Holder>,
@@ -76,6 +81,8 @@ impl Oracle {
             rejected: HashMap::new(),
             orders: BTreeMap::new(),
             lead_ms: 0,
+            clock: TrueClock::default(),
+            were_most_dates_wrong: false,
         })
     }
 
@@ -120,6 +127,13 @@ impl Oracle {
         self.fate(key).must_commit = false;
     }
 
+    pub fn loaded(&mut self, open: &OpenOrder) {
+        if let Limit::Deadline(deadline_ms) = open.limit {
+            let saved = &mut self.fate(&open.order.key).saved_deadline;
+            *saved = saved.iter().copied().chain([deadline_ms.into()]).min();
+        }
+    }
+
     pub fn has_another_rotated(&self, account: usize, holder: Holder) -> bool {
         let rotations = self
             .orders
@@ -139,7 +153,8 @@ impl Oracle {
     ) -> Result<()> {
         for key in &keys {
             let latest_ms = self.fate(key).give_up_at.as_millis() as u64 + self.lead_ms + 1;
-            let is_late = intent.deadline() > latest_ms && !has_clock_jumped;
+            let deadline = ChainTime::from(intent.deadline()).measured();
+            let is_late = deadline.as_millis() as u64 > latest_ms && !has_clock_jumped;
             ensure!(
                 !is_late,
                 "P5: order {key} could commit after its give-up time"
@@ -190,6 +205,7 @@ impl Oracle {
         replica: Node,
         block: Block,
         applied: &Applied,
+        close_index: u64,
     ) -> Result<()> {
         let header = &block.signed.header;
         let height = header.height;
@@ -203,8 +219,11 @@ impl Oracle {
             header.clock_ms, header.transaction_count
         ));
         self.check_times(net.now, header)?;
-        self.lead_ms =
-            (self.lead_ms).max(header.clock_ms.saturating_sub(net.now.as_millis() as u64));
+        if self.clock.check(header, close_index)? {
+            net.note(replica, "leaps of the chain clock");
+        }
+        let lead = header.clock().measured().saturating_sub(net.now);
+        self.lead_ms = self.lead_ms.max(lead.as_micros().div_ceil(1000) as u64);
         if header.interval_ms > self.genesis.parameters().block_interval_ms {
             net.note(replica, "blocks that promise a longer interval");
         }
@@ -269,16 +288,10 @@ impl Oracle {
             !is_soon,
             "P5: block {height} was closed sooner than promised"
         );
-        let is_ahead = header.clock_ms > now_ms + CLOCK_SLACK_MS;
-        ensure!(
-            !is_ahead,
-            "P5: the chain clock has run ahead to {} ms",
-            header.clock_ms
-        );
         let is_misdated =
             header.time_ms > self.genesis.parameters().time_ms + now_ms + CLOCK_SLACK_MS;
         ensure!(
-            !is_misdated,
+            !is_misdated || self.were_most_dates_wrong,
             "a minority's clocks have misdated block {height}"
         );
         Ok(())
@@ -362,9 +375,11 @@ impl Oracle {
     }
 
     pub fn reported_failed(&mut self, on: Holder, key: &Key, failure: Failure) -> Result<()> {
-        let fate = self.fate(key);
+        let (leaps, fate) = (self.clock.leaps, self.fate(key));
+        let has_leapt = fate.saved_deadline.is_some_and(|it| it.leaps() < leaps);
         ensure!(
-            !fate.must_commit,
+            !fate.must_commit
+                || (has_leapt && matches!(failure, Failure::GaveUp | Failure::Voided)),
             "P8: order {key} had no reason to fail: {failure}"
         );
         let is_paid = fate.committed.is_some_and(|(_, by)| by == on);

@@ -26,6 +26,7 @@ fn the_promises_hold_through_a_storm_and_everything_settles_after_it() {
         "rejections: note spent",
         "leaders deposed",
         "leaders that went on in their term",
+        "leaps of the chain clock",
         "replicas rolled back",
         "checkpoints taken from a peer",
         "wallets rolled back",

@@ -80,9 +80,9 @@ class Faults:
         wrong = self._hit(start, end, "clock")
         return any(2 * len(wrong & voters) > len(voters) for voters in self._voters(start))
 
-    def hides_time(self, start: float, end: float) -> bool:
-        """A leader that has just restarted takes the time that has passed from the date."""
-        return self.most_clocks_wrong(start, end) and bool(self._hit(start, end, "restart"))
+    def may_leap(self, start: float, end: float) -> bool:
+        """Only a leader that has just restarted can fail to measure the time since a block."""
+        return bool(self._hit(start, end, "restart"))
 
     def enough_well(self, gateway: str = "") -> list[Period]:
         """When most replicas, a dispatcher, a prover and this gateway, or any, had no fault."""

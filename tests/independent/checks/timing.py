@@ -14,6 +14,7 @@ STALEST_SECONDS = {"replica": 1.5, "gateway": 1.5 + 1}
 """A gateway may rely for 1 s on what a replica told it."""
 CHAIN_CLOCK_SECONDS = 2
 """How far the chain clock may stray over a run. The docs give no figure."""
+LEAP_MS = 1 << 40
 CLOCK_RATE_TOLERANCE = 0.01
 BLOCK_TIME_SECONDS = 60 + 2
 """The docs' minute, and what the client's clock may differ from a right one."""
@@ -81,12 +82,20 @@ def check_pace(
 def check_chain_clock(
     chain: Chain, faults: Faults, closed_after: list[float], seen: list[float], findings: Findings
 ) -> None:
-    """Each block bounds the chain clock's offset from the client's. One offset must fit all."""
-    least, most, worst = -math.inf, math.inf, 0.0
+    """Each block bounds the chain clock's offset from the client's. One offset must fit all.
+
+    A leap leaves an outage out, so the offset may fall there. It may never rise.
+    """
+    least, most, worst, leaps_before = -math.inf, math.inf, 0.0, 0
     for header, after, by in zip(chain.headers, accumulate(closed_after, max), seen, strict=False):
-        clock = header.clock_ms / 1000
+        leaps, measured_ms = divmod(header.clock_ms, LEAP_MS)
+        clock = measured_ms / 1000
+        if leaps > leaps_before:
+            least, leaps_before = -math.inf, leaps
+            if not faults.may_leap(after, by):
+                findings.add(Check.CHAIN_CLOCK, f"block {header.height} leaps with no restart")
         least, most = max(least, clock - by), min(most, clock - after)
-        if header.version == 1 or not header.height or faults.hides_time(after, by):
+        if header.version == 1 or not header.height:
             least, most = -math.inf, math.inf
         worst = max(worst, least - most)
         if least - most > CHAIN_CLOCK_SECONDS:

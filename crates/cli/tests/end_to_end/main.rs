@@ -13,6 +13,7 @@ mod getting_started;
 mod harness;
 mod key_changes;
 mod layering;
+mod leaps;
 mod links;
 #[cfg(feature = "lab")]
 mod live_page;

@@ -10,7 +10,7 @@ use foldhash::HashSet;
 use tally_api::{BlockPathAnswer, pb};
 use tally_protocol::{
     BlockPath, CheckedHeader, Genesis, LIFETIME_BLOCKS, PublicKey, RecentChain, Reference,
-    Requirements, Tag, encode,
+    Requirements, Rulebook, RulebookId, Tag, encode,
 };
 
 use crate::{
@@ -37,6 +37,8 @@ pub(crate) struct Chain {
     pub accounts: Accounts,
     pub revoked: HashSet<PublicKey>,
     pub requirements: Requirements,
+    /// The one that proofs must name, if any.
+    rulebook: Option<RulebookId>,
 }
 
 impl Chain {
@@ -52,6 +54,7 @@ impl Chain {
             paths: None,
             revoked: HashSet::default(),
             requirements: Requirements::default(),
+            rulebook: None,
         }
     }
 
@@ -62,12 +65,6 @@ impl Chain {
     /// Whether the ledger would reject what this key has proved or folded.
     pub fn refuses(&self, key: &PublicKey) -> bool {
         self.revoked.contains(key) || self.requirements.lacks(key)
-    }
-
-    pub fn require(&mut self, news: Option<Requirements>) {
-        if let Some(news) = news.filter(|it| it.revision >= self.requirements.revision) {
-            self.requirements = news;
-        }
     }
 
     pub fn height(&self) -> u64 {
@@ -103,6 +100,20 @@ impl Chain {
         if older >= RECENT_BLOCKS {
             self.recent.pop_front();
         }
+    }
+
+    /// Call it with each summary, once the chain has its block.
+    pub fn require(&mut self, told: Option<Requirements>) {
+        if let Some(newer) = told.filter(|it| it.revision >= self.requirements.revision) {
+            self.requirements = newer;
+        }
+        // A leader that was waiting for the first rulebook leaps in the block before the one that holds it.
+        let implied = (self.tip().clock().leaps() > 0).then_some(&Rulebook::FIRST);
+        self.rulebook = (self.requirements.rulebook.as_ref().or(implied)).map(Rulebook::id);
+    }
+
+    pub fn admits_rulebook(&self, named: RulebookId) -> bool {
+        self.rulebook.is_none_or(|in_force| in_force == named)
     }
 
     pub fn compare(&mut self, now: Instant, replicas: &Replicas) {

@@ -1,11 +1,10 @@
-//! The `Authority` service, by which the operator sees what its directives have come to, and gives
-//! its date.
+//! The `Authority` service, by which the operator sees what its directives have come to.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tally_api::pb::{
-    GetRegisterRequest, GetRulesRequest, RegisterHistory, Rules, TellDateRequest, TellDateResponse,
+    GetRegisterRequest, GetRulesRequest, RegisterHistory, Rules,
     authority_server::{Authority, AuthorityServer},
 };
 use tally_node::Role;
@@ -62,15 +61,6 @@ impl Authority for Service {
             frozen: pack(controls.frozen.iter().copied()),
             without_permit: pack(asked.filter(lacks_permit)),
         }))
-    }
-
-    async fn tell_date(
-        &self,
-        request: Request<TellDateRequest>,
-    ) -> Result<Response<TellDateResponse>, Status> {
-        let date_ms = request.into_inner().date_ms;
-        (self.0).tell(|machine, now| machine.handle_operators_date(now, date_ms));
-        Ok(Response::new(TellDateResponse {}))
     }
 }
 

@@ -11,6 +11,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
+use rustix::time::{ClockId, clock_gettime};
 use tally_api::{Refusal, pb::Grant};
 use tally_archive::Archive;
 use tally_consensus::Stash;
@@ -47,7 +48,8 @@ pub struct Driver {
     progressed: Notify,
     state: Mutex<State>,
     permit: RwLock<Permit>,
-    started: Instant,
+    /// The time since the boot.
+    started: Duration,
     close_to_feed: Histogram,
 }
 
@@ -94,7 +96,7 @@ impl Driver {
             sooner: Notify::new(),
             progressed: Notify::new(),
             permit: RwLock::default(),
-            started: Instant::now(),
+            started: time_since_boot(),
             close_to_feed: metrics::histogram("close_to_feed_seconds", help),
         };
         let work = Work {
@@ -186,11 +188,12 @@ impl Driver {
 
     /// The machine's clock.
     pub fn now(&self) -> Duration {
-        self.started.elapsed()
+        time_since_boot() - self.started
     }
 
     pub fn due_at(&self) -> Instant {
-        self.started + self.ask(Replica::poll_timeout)
+        let wait = self.ask(Replica::poll_timeout).saturating_sub(self.now());
+        Instant::now() + wait
     }
 
     pub fn height(&self) -> u64 {
@@ -215,4 +218,13 @@ impl Driver {
         status.details["mailbox_runs"] = serde_json::json!(archive.mailbox_runs());
         status
     }
+}
+
+/// It counts the time for which the machine was suspended, as the chain clock must and `Instant` does not.
+pub fn time_since_boot() -> Duration {
+    #[cfg(target_os = "linux")]
+    const UPTIME: ClockId = ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    const UPTIME: ClockId = ClockId::Monotonic;
+    Duration::try_from(clock_gettime(UPTIME)).expect("no uptime is negative")
 }

@@ -64,6 +64,7 @@ impl Offers {
     /// flood keeps a revocation out.
     pub async fn order(&self, directive: Bytes) -> Result<(), Refusal> {
         let offer = Offer::directive(&self.verifier, directive)?;
+        self.driver.tell(|machine, _| machine.handle_coming(&offer));
         let mut open = self.open(Sender::Direct);
         (open.wait_for(|news| news.grant.is_some_and(|it| it.credit_bytes > 0))).await?;
         open.give(offer);

@@ -25,10 +25,8 @@ pub struct Settings {
     /// While blocks bring this much, gateways send their batches straight to the followers too.
     #[default(crate::rules::Copying::FROM_BYTES_PER_SECOND)]
     pub copy_bytes_per_second: u64,
-    /// The longest outage that the chain clock counts on the word of the replicas' dates alone, once
-    /// all their machines have restarted. A longer one waits for the operator's date.
-    #[default(crate::rules::TRUSTED_OUTAGE.as_secs())]
-    pub trusted_outage_seconds: u64,
+    /// A setting of release 0.4.0, which must not keep an upgraded replica from starting.
+    pub trusted_outage_seconds: serde::de::IgnoredAny,
     /// Where old blocks and backups go.
     pub store: tally_history::Settings,
 }

@@ -6,8 +6,8 @@ use std::{mem, slice};
 
 use rayon::prelude::*;
 use tally_protocol::{
-    AccountLeaf, Close, Entry, FIRST_VERSION, FundedAccount, Funding, Genesis, Header, ListTree,
-    RELEASE, VERSION, entries_hash,
+    AccountLeaf, ChainTime, Close, Entry, FIRST_VERSION, FundedAccount, Funding, Genesis, Header,
+    ListTree, RELEASE, VERSION, entries_hash,
 };
 
 use crate::judge::{Judge, Verdict};
@@ -301,7 +301,13 @@ fn next_block(
         transaction_root: transactions.root(),
         chain_root: parent.summary.chain.root(),
         entries_hash: entries_hash(&previous.network, entries),
-        clock_ms: times.clock_ms,
+        // Only a block without batches raises the least, so nothing was judged by the earlier reading.
+        clock_ms: match version {
+            FIRST_VERSION => 0,
+            _ => ChainTime::from(times.clock_ms)
+                .with_least_leaps(judge.directives.register.least_leaps())
+                .into(),
+        },
         interval_ms: times.interval_ms,
         restored_ms: match version {
             FIRST_VERSION => 0,

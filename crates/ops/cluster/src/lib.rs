@@ -11,6 +11,7 @@ mod funding;
 mod imports;
 mod init;
 mod layout;
+mod leaps;
 mod local;
 mod loss;
 mod node_folders;

@@ -159,7 +159,9 @@ impl LocalCluster {
             loop {
                 let status = self.status(node).await;
                 self.ensure_running(nodes)?;
-                (self.operator.tell_date(status.is_ok().then_some(node))).await;
+                if let Ok(status) = &status {
+                    self.operator.allow_awaited_leap(status).await;
+                }
                 if status.as_ref().is_ok_and(|it| it.ready) {
                     break;
                 }

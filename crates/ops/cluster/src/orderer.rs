@@ -13,8 +13,6 @@ use tally_timing::HICCUP;
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
-use crate::date::tell_date;
-
 pub struct Orderer(Vec<Channel>);
 
 impl Orderer {
@@ -43,8 +41,7 @@ impl Orderer {
                 Err(refusal) if refusal.cause() == Cause::Overloaded => *why.lock() = refusal,
                 Err(_) => {}
             }
-            // The leader may be waiting for it.
-            tokio::join!(tell_date([channel.clone()]), sleep(HICCUP));
+            sleep(HICCUP).await;
         };
         let asked = select_all(self.0.iter().cloned().map(&keep_asking).map(Box::pin));
         timeout(patience, asked)

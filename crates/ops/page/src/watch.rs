@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tally_client::CheckedReader;
 use tally_cluster::{NodeReport, Operator, Reason, Verdict};
+use tally_protocol::ChainTime;
 use tally_protocol::Hash;
 use tally_timing::unix_ms;
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -46,7 +47,10 @@ impl Seen {
     /// A header's own interval would not do: earlier ones' promises still bind.
     fn interval_ms(&self) -> Option<u64> {
         let pairs = self.blocks.iter().zip(self.blocks.iter().skip(1)).take(4);
-        (pairs.map(|(block, before)| block.clock_ms.saturating_sub(before.clock_ms))).min()
+        let gaps = pairs.map(|(block, before)| {
+            ChainTime::from(block.clock_ms).measured_since(before.clock_ms.into())
+        });
+        gaps.min().map(|it| it.as_millis() as u64)
     }
 }
 

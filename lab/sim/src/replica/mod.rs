@@ -13,10 +13,13 @@ use anyhow::{Result, bail, ensure};
 use tally_archive::{Archive, Limits};
 use tally_consensus::{Bodies, BodyWriter};
 use tally_ledger::{Checkpoint, Checkpoints, Ledger};
-use tally_protocol::{Block, CheckedHeader, JudgedEntry, Tag, decode, encode};
+use tally_protocol::{
+    Amendment, Block, CheckedHeader, Directive, Entry, JudgedEntry, Tag, decode, encode,
+};
 use tally_replica::machine::{
     self, Attestations, AttestedBlock, ClosedBlock, EARLY_BLOCKS, Output, Permit,
 };
+use tally_replica::rules::{ClockNote, Uptime};
 use tally_replica::{Feed, Tip, recall_headers, summarize};
 use tally_timing::HICCUP;
 
@@ -43,6 +46,10 @@ pub struct Replica {
     pub tip: Arc<Tip>,
     /// The number of entries in the log up to the tip's close.
     pub tip_taken: usize,
+    /// From before its start.
+    clock_note: Option<ClockNote>,
+    /// Counts its machine's starts.
+    boot: u128,
     permit: Permit,
     feed: Feed,
     subscribers: BTreeMap<LinkId, serving::Subscriber>,
@@ -89,6 +96,8 @@ impl Replica {
             unapplied: VecDeque::new(),
             archive: Archive::open(&dir.join("archive"), bodies.clone(), genesis, limits)?,
             bodies: bodies.writer(),
+            clock_note: None,
+            boot: 1,
             permit: Permit::default(),
             feed: Feed::default(),
             subscribers: BTreeMap::new(),
@@ -105,6 +114,38 @@ impl Replica {
 
     pub fn height(&self) -> u64 {
         self.tip.header.height
+    }
+
+    /// Takes over the note of the chain clock from the process before. Returns whether that is of use.
+    pub fn recall_clock(
+        &mut self,
+        now: Time,
+        (note, boot): (Option<ClockNote>, u128),
+        has_rebooted: bool,
+    ) -> bool {
+        (self.clock_note, self.boot) = (note, boot + u128::from(has_rebooted));
+        let reckoning = note.and_then(|it| it.reckon(self.uptime(now)));
+        reckoning
+            .inspect(|it| self.machine.handle_reckoning(now, *it))
+            .is_some()
+    }
+
+    /// Its last note, and the boot in which it runs.
+    pub fn note_clock(&self, now: Time) -> (Option<ClockNote>, u128) {
+        let own = self
+            .machine
+            .chain_clock(now)
+            .map(|it| ClockNote::new(it, self.uptime(now)));
+        (own.or(self.clock_note), self.boot)
+    }
+
+    /// The uptimes of two boots say nothing of each other.
+    fn uptime(&self, now: Time) -> Uptime {
+        let ms = now.as_millis() + self.boot * 1_000_000;
+        Uptime {
+            boot: self.boot,
+            ms: ms as u64,
+        }
     }
 
     pub fn checkpoint_files(&self) -> Option<Vec<PathBuf>> {
@@ -197,9 +238,14 @@ impl World {
         match output {
             Output::Propose { term, entries } => {
                 if self.log.is_led_by(index, term) {
+                    // A new network's register opens with its first block.
+                    if !self.log.entries.iter().any(|it| Entry::is_close(it)) {
+                        self.direct(Directive::Amend(Amendment::opening(Vec::new()).into()));
+                    }
                     for entry in entries {
                         self.slip_in_before(index, &entry)?;
                         self.log.entries.push(entry);
+                        (self.oracle.clock).proposed(self.net.now, self.log.entries.len() as u64);
                     }
                     self.replicate(index);
                 }
@@ -275,7 +321,8 @@ impl World {
             signed: attested.signed.clone(),
             entries: entries.collect(),
         };
-        (self.oracle).published(&mut self.net, Node::Replica(index), whole, &block.applied)?;
+        let (node, close_index) = (Node::Replica(index), block.closed.position.index);
+        (self.oracle).published(&mut self.net, node, whole, &block.applied, close_index)?;
         it.tip_taken = block.closed.position.index as usize;
         it.tip = attested.archive(&it.archive, &it.tip.keyring)?;
         it.machine.handle_published(it.tip.header.height);

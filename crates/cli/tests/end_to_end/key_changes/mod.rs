@@ -19,7 +19,7 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use tally_api::pb::{
-    GetRegisterRequest, GetRulesRequest, RegisterHistory, Rules, TellDateRequest, TellDateResponse,
+    GetRegisterRequest, GetRulesRequest, RegisterHistory, Rules,
     authority_server::{Authority, AuthorityServer},
 };
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape, accounts_in};
@@ -288,13 +288,6 @@ impl Authority for Stale {
     async fn get_rules(&self, _: Request<GetRulesRequest>) -> tonic::Result<Response<Rules>> {
         self.1.notify_one();
         Ok(Response::new(self.0.clone()))
-    }
-
-    async fn tell_date(
-        &self,
-        _: Request<TellDateRequest>,
-    ) -> tonic::Result<Response<TellDateResponse>> {
-        Ok(Response::new(TellDateResponse {}))
     }
 }
 

@@ -10,9 +10,8 @@ use std::{
 };
 
 use rustix::io::Errno;
-use tally_node::{Peer, files};
-use tally_protocol::{CheckedHeader, decode, encode};
-use tally_replica::rules::{ClockNote, OperatorsNote};
+use tally_node::Peer;
+use tally_protocol::CheckedHeader;
 use tempfile::TempDir;
 use tokio::{
     process::{Child, Command},
@@ -20,7 +19,7 @@ use tokio::{
 };
 
 use super::{ALL, Replicas};
-use crate::harness::{PATIENCE, Ran, TALLY, eventually, run, text};
+use crate::harness::{PATIENCE, Ran, TALLY, eventually, text};
 
 /// Starts replicas with `faults.c` preloaded.
 pub struct Faults(TempDir);
@@ -258,74 +257,32 @@ async fn a_restart_while_most_dates_are_wrong_moves_the_chain_clock_by_the_outag
 }
 
 #[tokio::test]
-async fn dates_that_are_all_ahead_on_new_machines_wait_for_the_operators_and_are_not_counted() {
+async fn on_new_machines_the_chain_clock_leaps_by_itself_and_counts_no_wrong_date() {
     let (replicas, faults) = (Replicas::start().await, Faults::new().await);
-    replicas.pass_blocks(2).await;
-    let first = replicas.tip().await;
-    for replica in ALL {
-        replicas
-            .assert_keeps(replica, &[replicas.pay(1).await])
-            .await;
-    }
+    replicas.pass_blocks(20).await;
+    let (began, first) = (Instant::now(), replicas.tip().await);
+    let mut last = first.clone();
     replicas.kill_all();
-    for replica in ALL {
-        _ = fs::remove_file(replicas.folder_path(replica).join("chain-clock"));
+    for off_by_s in [200, -3 * 86_400, 0] {
+        for replica in ALL {
+            _ = fs::remove_file(replicas.folder_path(replica).join("chain-clock"));
+        }
+        let mut running = ALL.map(|it| faults.with_date(&replicas, it, off_by_s));
+        let has_leapt = |tip: &CheckedHeader| tip.clock().leaps() > last.clock().leaps();
+        let leapt = async || replicas.reader.tip().await.ok().filter(has_leapt);
+        eventually("the clock leaps", leapt).await;
+        replicas.pay(1).await;
+        last = replicas.tip().await;
+        // The first tip may have been as old as a fresh one can be.
+        let counted = last.clock().measured_since(first.clock());
+        assert!(
+            counted < began.elapsed() + tally_timing::STALL * 2,
+            "{counted:?}"
+        );
+        for replica in &mut running {
+            replica.kill().await.unwrap();
+        }
     }
-    let _running = ALL.map(|it| faults.with_date(&replicas, it, 3 * 86_400));
-    let waits = async || {
-        let reports = replicas.operator().reports().await;
-        let mut alarms = reports.into_iter().filter_map(|it| it.status.alarm);
-        alarms.find(|it| it.contains("until another date bears that out"))
-    };
-    eventually("the leader waits for the operator's date", waits).await;
-    // The leader may change meanwhile.
-    let goes_on = async || {
-        run(["status", "--dir", text(replicas.dir())]).await;
-        let tip = replicas.reader.tip().await.ok()?;
-        (tip.time_ms > first.time_ms + 86_400_000).then_some(tip.clock_ms)
-    };
-    let clock_ms = eventually("blocks go on", goes_on).await;
-    let passed_ms = tally_timing::unix_ms() - first.time_ms;
-    assert!(clock_ms - first.clock_ms <= passed_ms + tally_protocol::CLOCK_TOLERANCE_MS);
-}
-
-#[tokio::test]
-async fn dates_that_are_put_right_as_every_machine_restarts_do_not_move_the_chain_clock() {
-    type Noted = ([u8; 32], ClockNote, Option<OperatorsNote>);
-    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
-    replicas.pass_blocks(2).await;
-    let first = replicas.tip().await;
-    let path = |replica| replicas.folder_path(replica).join("chain-clock");
-    let noted = |replica| -> Option<Noted> {
-        decode("note", files::checked(&fs::read(path(replica)).ok()?)?).ok()
-    };
-    let is_misdated = |tip: &CheckedHeader| tip.time_ms < first.time_ms - 86_400_000;
-    replicas.kill_all();
-    let running = ALL.map(|it| faults.with_date(&replicas, it, -3 * 86_400));
-    let misdated = async || replicas.reader.tip().await.ok().filter(is_misdated);
-    let misdated = eventually("a block has the wrong date", misdated).await;
-    let have_noted = async || {
-        replicas.operator().tell_date(ALL).await;
-        let is_whole = |it: &Noted| it.1.since_ms >= misdated.clock_ms && it.2.is_some();
-        let notes = ALL.map(|it| noted(it).filter(is_whole));
-        notes.into_iter().collect::<Option<Vec<_>>>()
-    };
-    let notes = eventually("each notes the operator's date", have_noted).await;
-    for ((replica, mut running), mut note) in ALL.into_iter().zip(running).zip(notes) {
-        running.kill().await.unwrap();
-        note.1.system.boot ^= 1;
-        fs::write(path(replica), files::with_checksum(encode(&note))).unwrap();
-    }
-
-    ALL.iter().for_each(|it| replicas.start(*it).unwrap());
-    let goes_on = async || {
-        replicas.operator().tell_date(ALL).await;
-        let tip = replicas.reader.tip().await.ok()?;
-        (!is_misdated(&tip)).then_some(tip.clock_ms)
-    };
-    let counted_ms = eventually("blocks go on", goes_on).await - first.clock_ms;
-    let passed_ms = tally_timing::unix_ms() - first.time_ms;
-    assert!(counted_ms <= passed_ms + tally_protocol::CLOCK_TOLERANCE_MS);
 }
 
 #[tokio::test]

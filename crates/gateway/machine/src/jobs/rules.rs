@@ -444,6 +444,10 @@ pub(super) fn spoiled<C>(chain: &Chain, job: &Job<C>) -> Option<Refusal> {
         return Some(Refusal::new(Cause::StaleReference, why));
     }
     let proved = job.proved()?;
+    if !chain.admits_rulebook(proved.rulebook()) {
+        let why = "the proof follows an outdated rulebook: use the pool, or update the prover";
+        return Some(Refusal::new(Cause::BadProof, why));
+    }
     let is_revoked = chain.refuses(proved.prover());
     is_revoked.then(|| Refusal::new(Cause::RevokedKey, Rejection::RevokedProver))
 }

@@ -1,89 +1,83 @@
-//! Keeps a [`ClockNote`] beside the data folder, by which the next start reckons the outage.
+//! Keeps a [`ClockNote`] beside the data folder, by which the next start measures the outage.
 
 use std::{fs, io, os::unix::fs::FileExt, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use rustix::time::{ClockId, clock_gettime};
+use borsh::BorshDeserialize;
 use tally_files::read_unless_damaged;
 use tally_node::{NodeFolder, files};
 use tally_protocol::encode;
-use tally_timing::READING_LIFE;
+use tally_timing::HICCUP;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
-    Settings,
-    driver::Driver,
-    rules::{ClockNote, OperatorsNote, SystemClocks},
+    driver::{Driver, time_since_boot},
+    rules::{ClockNote, Uptime},
 };
 
 const FILE: &str = "chain-clock";
-/// The uptime that counts sleep.
-#[cfg(target_os = "linux")]
-const UPTIME: ClockId = ClockId::Boottime;
-#[cfg(not(target_os = "linux"))]
-const UPTIME: ClockId = ClockId::Monotonic;
+/// An older note says the same, but for drift.
+const RENEWED_AFTER_MS: u64 = Duration::from_secs(10).as_millis() as u64;
 
 /// Call it before the log is opened. A note that is missing or damaged counts as none.
 pub fn recall_clock(folder: &NodeFolder, driver: &Driver) -> io::Result<()> {
-    if let Ok(Settings {
-        trusted_outage_seconds,
-        ..
-    }) = folder.settings()
-    {
-        let trusted = Duration::from_secs(trusted_outage_seconds);
-        driver.tell(|machine, _| machine.trust_outages_up_to(trusted));
-    }
     let bytes = read_unless_damaged(&folder.path().join(FILE))?;
-    if let Some((note, operators)) = bytes.and_then(|it| parse(&it, folder)) {
-        let reckoning = note.reckon(system_clocks());
+    if let Some(reckoning) = bytes.and_then(|it| parse(&it, folder)?.reckon(uptime())) {
         driver.tell(|machine, now| machine.handle_reckoning(now, reckoning));
-        driver.tell(|machine, _| machine.recall_operators_date(operators));
     }
     Ok(())
 }
 
 /// It never ends by itself.
 pub async fn note_clock(folder: NodeFolder, driver: Arc<Driver>) -> Result<()> {
+    // On the chain clock, so that a leap is noted at once.
+    let mut due_ms = 0;
     loop {
-        let (folder, driver) = (folder.clone(), driver.clone());
-        if let Err(error) = spawn_blocking(move || write(&folder, &driver)).await? {
-            tracing::debug!(%error, "cannot note the chain clock");
+        // In this order, a delay between the two readings can only make an outage seem shorter.
+        let reckoning = driver.ask(|machine| machine.chain_clock(driver.now()));
+        if let Some(reckoning) = reckoning.filter(|it| it.now_ms >= due_ms) {
+            due_ms = reckoning.now_ms + RENEWED_AFTER_MS;
+            let (folder, note) = (folder.clone(), ClockNote::new(reckoning, uptime()));
+            if let Err(error) = spawn_blocking(move || write(&folder, note)).await? {
+                tracing::debug!(%error, "cannot note the chain clock");
+            }
         }
-        sleep(READING_LIFE).await;
+        sleep(HICCUP).await;
     }
 }
 
-/// It is not synced: an older note says the same.
-fn write(folder: &NodeFolder, driver: &Driver) -> io::Result<()> {
-    // In this order, a delay between the two can only make an outage seem shorter.
-    let Some((chain, operators)) = driver.tell(|machine, now| machine.chain_clock(now)) else {
-        return Ok(());
-    };
-    let note = ClockNote {
-        since_ms: chain.since_ms,
-        chain_ms: chain.now_ms,
-        system: system_clocks(),
-    };
-    let bytes = files::with_checksum(encode(&(folder.genesis().network(), note, operators)));
+/// In place, since the file may be a link to a volume.
+fn write(folder: &NodeFolder, note: ClockNote) -> io::Result<()> {
+    let bytes = files::with_checksum(encode(&(folder.genesis().network(), note)));
     let mut options = fs::File::options();
     let options = options.write(true).create(true).truncate(false);
     let file = options.open(folder.path().join(FILE))?;
     file.write_all_at(&bytes, 0)?;
-    file.set_len(bytes.len() as u64)
+    file.set_len(bytes.len() as u64)?;
+    file.sync_data()
 }
 
-fn parse(bytes: &[u8], folder: &NodeFolder) -> Option<(ClockNote, Option<OperatorsNote>)> {
+fn parse(bytes: &[u8], folder: &NodeFolder) -> Option<ClockNote> {
     // A volume may have served another network.
     let network = encode(&folder.genesis().network());
-    borsh::from_slice(files::checked(bytes)?.strip_prefix(&network[..])?).ok()
+    let note = files::checked(bytes)?.strip_prefix(&network[..])?;
+    borsh::from_slice(note).ok().or_else(|| parse_dated(note))
 }
 
-fn system_clocks() -> SystemClocks {
+/// The note of release 0.4.0, which has dates in it.
+fn parse_dated(mut bytes: &[u8]) -> Option<ClockNote> {
+    let (since_ms, chain_ms, _date_ms, uptime) = <(_, _, u64, _)>::deserialize(&mut bytes).ok()?;
+    Some(ClockNote {
+        since_ms,
+        chain_ms,
+        uptime,
+    })
+}
+
+fn uptime() -> Uptime {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    let uptime = Duration::try_from(clock_gettime(UPTIME));
-    SystemClocks {
-        date_ms: tally_timing::unix_ms(),
+    Uptime {
         boot: u128::from_str_radix(&boot.trim().replace('-', ""), 16).unwrap_or(0),
-        uptime_ms: uptime.unwrap_or_default().as_millis() as u64,
+        ms: time_since_boot().as_millis() as u64,
     }
 }

@@ -117,6 +117,7 @@ impl Replica {
         self.follow_members(now, &block.view);
         let (header, from) = (block.view.header().clone(), paced_from(&block.view));
         let Signed { hash, own, .. } = self.attesting.own[&header.height];
+        self.may_leap |= block.view.register().rulebook().is_some();
         let is_prompt = now < self.health.permit.fresh_until;
         (self.timeline).handle_block(block.closed.seen_at, header, from, is_prompt);
         if let Some(sequencer) = &mut self.lead.sequencer {

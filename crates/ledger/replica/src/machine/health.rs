@@ -9,8 +9,8 @@ use tally_timing::{HICCUP, SLOWEST_ANSWER};
 use super::{Output, Permit, Replica};
 use crate::{
     rules::{
-        Behind, Clocks, Delays, Freshness, LOOK_EVERY, OperatorsNote, PeerReport, Reading,
-        STALLED_AFTER, Slowness, Stall,
+        Behind, Clocks, Delays, Freshness, LOOK_EVERY, PeerReport, Reading, STALLED_AFTER,
+        Slowness, Stall,
     },
     wire::{ProgressResponse, Reckoning},
 };
@@ -18,6 +18,9 @@ use crate::{
 const PROBE_EVERY: Duration = HICCUP;
 /// A probe that takes longer has failed.
 pub const PROBE_TIMEOUT: Duration = SLOWEST_ANSWER;
+const AWAITS_UPGRADE: &str = "every replica's machine has restarted, so nothing shows how long the \
+    outage was. No block is made until the upgrade is finished: run this release on every server, \
+    and then `tally upgrade`";
 
 pub struct Health {
     pub clocks: Clocks,
@@ -126,22 +129,9 @@ impl Replica {
         self.health.clocks.handle_reckoning(now, reckoning);
     }
 
-    pub fn recall_operators_date(&mut self, note: Option<OperatorsNote>) {
-        self.health.clocks.recalled_operators = note;
-    }
-
-    pub fn trust_outages_up_to(&mut self, length: Duration) {
-        self.health.clocks.trusted_outage = length;
-    }
-
-    pub fn handle_operators_date(&mut self, now: Duration, date_ms: u64) {
-        self.health.clocks.handle_operators_date(now, date_ms);
-    }
-
     /// What to note for the next start, once this process has followed the chain clock.
-    pub fn chain_clock(&self, now: Duration) -> Option<(Reckoning, Option<OperatorsNote>)> {
-        let chain = self.timeline.reckoning(now)?;
-        Some((chain, self.health.clocks.operators_note(now, chain.now_ms)))
+    pub fn chain_clock(&self, now: Duration) -> Option<Reckoning> {
+        self.timeline.reckoning(now)
     }
 
     /// `None` if the probe failed.
@@ -207,7 +197,7 @@ impl Replica {
 
     /// What `tally status` shows. The archive lacks `missing` blocks, and the stores have `alarms`.
     pub fn status(&mut self, now: Duration, missing: u64, alarms: Vec<String>) -> NodeStatus {
-        let doubt = self.lead.doubted_outage_ms.map(doubted_outage);
+        let doubt = self.lead.awaits_upgrade.then(|| AWAITS_UPGRADE.to_owned());
         let ready = self.serves(now) && self.log.leader.is_some() && doubt.is_none();
         let stall = self.stall(now, ready, missing);
         let stall = doubt.or(stall);
@@ -245,6 +235,8 @@ impl Replica {
             "voters": voters,
             "members": members,
                 "slow": slow,
+                "clock_leaps": self.timeline.last().clock().leaps(),
+                "awaits_upgrade": self.lead.awaits_upgrade,
                 "blocks_missing": missing,
             }),
             ..NodeStatus::default()
@@ -305,15 +297,6 @@ impl Replica {
         };
         Some(stalled(&what))
     }
-}
-
-fn doubted_outage(length_ms: u64) -> String {
-    format!(
-        "the replicas' machines have restarted, and their dates say that the last block is {} s old. \
-         No block is made until another date bears that out: check the date of the operator's \
-         machine, and run `tally status --wait 60` there",
-        length_ms / 1000
-    )
 }
 
 /// The alarm of a replica that `what`, and gets nowhere.

@@ -4,10 +4,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use tally_consensus::Position;
-use tally_protocol::{Entry, FIRST_VERSION, Header};
+use tally_protocol::{Change, Entry, Header};
 
-use super::{Output, Replica};
-use crate::rules::{Age, Closer, LOOK_EVERY, NoCredit, Sequencer, StreamId};
+use super::{Offer, Output, Replica};
+use crate::rules::{Closer, LOOK_EVERY, NoCredit, Outage, Sequencer, StreamId};
 
 /// The last term that this replica was elected in. It may lose the lead and regain it in that term.
 #[derive(Default)]
@@ -24,8 +24,8 @@ pub struct Lead {
     stored: Option<Position>,
     /// Keeps a log that says it leads and takes nothing from being asked in a tight loop.
     resume_at: Duration,
-    /// The outage that the dates show, while it waits for the operator's.
-    pub doubted_outage_ms: Option<u64>,
+    /// The chain clock has to leap, and some server may not know what a leap is.
+    pub awaits_upgrade: bool,
 }
 
 impl Lead {
@@ -73,14 +73,27 @@ impl Replica {
         }
     }
 
+    /// Call it before the stream for a directive is opened: a leader that waits for the first rulebook
+    /// takes no stream until it has seen that.
+    pub fn handle_coming(&mut self, offer: &Offer) {
+        let amendment = |entry: &Entry| match entry {
+            Entry::Directive(signed) => signed.to_amendment(),
+            Entry::Batch(_) | Entry::Close(_) => None,
+        };
+        let is_rulebook = |change: &Change| matches!(change, Change::Rulebook(_));
+        let mut amendments = offer.entries().iter().filter_map(amendment);
+        self.may_leap |=
+            amendments.any(|it| it.officer.is_none() && it.changes.iter().any(is_rulebook));
+    }
+
     /// The log's next entry, if this replica has checked it as leader.
     pub fn take_checked(&mut self, payload: &Bytes) -> Option<Entry> {
         let is_same = |own: Bytes| std::ptr::eq(&*own, &**payload) || own == payload;
         (self.lead.checked).pop_front_if(|next| is_same(next.to_bytes()))
     }
 
-    pub(super) fn start_leading(&mut self, now: Duration, date_ms: u64) {
-        self.lead.doubted_outage_ms = None;
+    pub(super) fn start_leading(&mut self, now: Duration) {
+        self.lead.awaits_upgrade = false;
         if !self.log.leading || self.lead.sequencer.is_some() {
             return;
         }
@@ -103,18 +116,18 @@ impl Replica {
         if lead.is_recalling || !knows_its_closes || now < lead.resume_at {
             return;
         }
-        let last = self.timeline.last_block();
-        let (clocks, header) = (&self.health.clocks, self.timeline.last());
-        let age = clocks.age(now, date_ms, last, lead.elected_at);
-        // No note is older than the first block, and version 1 counts windows in blocks.
-        let has_windows = header.height > 0 && header.version != FIRST_VERSION;
-        let age_ms = age.and_then(|age| match has_windows {
-            true => clocks.counted_ms(now, last, age),
-            false => Some(age.ms()),
-        });
-        self.lead.sequencer = Closer::new(now, &self.timeline, age_ms)
+        let outage =
+            (self.health.clocks).outage(now, self.timeline.last().clock(), lead.elected_at);
+        let must_leap = self.timeline.needs_outage() && outage == Some(Outage::Unmeasured);
+        self.lead.awaits_upgrade = must_leap && !self.may_leap;
+        if self.lead.awaits_upgrade {
+            return;
+        }
+        if must_leap {
+            tracing::warn!("no replica could measure the outage, so the chain clock leaps");
+        }
+        self.lead.sequencer = Closer::new(now, &self.timeline, outage)
             .map(|closer| Sequencer::new(self.index, &self.timeline, closer));
-        self.lead.doubted_outage_ms = age.filter(|_| self.lead.sequencer.is_none()).map(Age::ms);
     }
 
     pub(super) fn stop_leading(&mut self, now: Duration) {

@@ -91,6 +91,8 @@ pub struct Replica {
     is_caught_up: bool,
     /// Of the blocks that the ledger has applied.
     timeline: Timeline,
+    /// The authority has signed a rulebook, which it does only once every server can follow one.
+    may_leap: bool,
     streams: Streams,
     lead: Lead,
     copying: Copying,
@@ -113,6 +115,7 @@ impl Replica {
             log: Status::default(),
             is_caught_up: false,
             timeline: timeline(now, tip),
+            may_leap: tip.register().rulebook().is_some(),
             streams: Streams::default(),
             lead: Lead::default(),
             copying: Copying::new(now),
@@ -146,6 +149,7 @@ impl Replica {
     /// awaited their proofs are dropped, and fetched later like the rest of the gap.
     pub fn handle_installed(&mut self, now: Duration, view: &View) {
         self.timeline = timeline(now, view);
+        self.may_leap |= view.register().rulebook().is_some();
         self.follow_members(now, view);
         self.intake = Intake::new(view.height());
         self.attesting
@@ -155,7 +159,7 @@ impl Replica {
     /// `date_ms` is this machine's date, in ms since 1970.
     pub fn poll_output(&mut self, now: Duration, date_ms: u64) -> Option<Output> {
         if self.outputs.is_empty() {
-            self.start_leading(now, date_ms);
+            self.start_leading(now);
             self.route_streams(now);
             self.sequence(now, date_ms);
             self.hand_out_blocks();

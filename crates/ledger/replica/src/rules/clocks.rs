@@ -1,20 +1,28 @@
-//! The date that goes into a close. It strays from the tip's only as far as a majority of all the
-//! replicas' clocks says, so no minority of wrong ones misdates a block.
+//! What the replicas' clocks say together: the date of a close, and the length of an outage.
+//!
+//! The date strays from the tip's only as far as a majority of all the replicas' clocks says, so no
+//! minority of wrong ones misdates a block. It has no bearing on the chain clock.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use smart_default::SmartDefault;
 use tally_consensus::ReplicaSet;
-use tally_protocol::CLOCK_TOLERANCE_MS;
+use tally_protocol::{CLOCK_TOLERANCE_MS, ChainTime};
 use tally_timing::READING_LIFE;
 
-use super::{Age, LastBlock, OperatorsNote, Reading, TRUSTED_OUTAGE};
+use super::Outage;
 use crate::wire::Reckoning;
 
 /// An older reading may be of a clock that has been put right since.
 const READING_LASTS: Duration = READING_LIFE.saturating_mul(2);
 
-#[derive(Debug, SmartDefault)]
+/// One replica's word on the time.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub date_ms: u64,
+    pub reckoning: Option<Reckoning>,
+}
+
+#[derive(Debug, Default)]
 pub struct Clocks {
     members: usize,
     majority: usize,
@@ -22,12 +30,6 @@ pub struct Clocks {
     readings: BTreeMap<u32, (Reading, [Duration; 2])>,
     /// From this replica's note, as of some time after its start.
     recalled: Option<(Reckoning, Duration)>,
-    #[default(TRUSTED_OUTAGE)]
-    pub trusted_outage: Duration,
-    /// The date that the operator last gave, and when.
-    operators: Option<(u64, Duration)>,
-    /// The one that it last gave before the start.
-    pub recalled_operators: Option<OperatorsNote>,
 }
 
 impl Clocks {
@@ -45,28 +47,6 @@ impl Clocks {
         self.readings.insert(peer, (said, [asked_at, now]));
     }
 
-    pub fn handle_operators_date(&mut self, now: Duration, date_ms: u64) {
-        self.operators = Some((date_ms, now));
-    }
-
-    /// What the chain clock is to count of `age`, or `None` until the operator's date is known.
-    pub fn counted_ms(&self, now: Duration, last: LastBlock, age: Age) -> Option<u64> {
-        let by_now = |(date_ms, at): (u64, _)| {
-            date_ms.saturating_add(now.saturating_sub(at).as_millis() as u64)
-        };
-        let last = self.recalled_operators.map_or(last, |it| last.dated_by(it));
-        last.counted_ms(age, self.trusted_outage, self.operators.map(by_now))
-    }
-
-    /// For the next start. The chain clock reads `chain_ms` now.
-    pub fn operators_note(&self, now: Duration, chain_ms: u64) -> Option<OperatorsNote> {
-        let note = |(date_ms, at)| OperatorsNote {
-            date_ms,
-            chain_ms: chain_ms.saturating_sub(now.saturating_sub(at).as_millis() as u64),
-        };
-        self.operators.map(note).or(self.recalled_operators)
-    }
-
     /// By the note from before the start.
     pub fn recalled(&self, now: Duration) -> Option<Reckoning> {
         (self.recalled).map(|(reckoning, at)| reckoning.after(now - at))
@@ -78,25 +58,17 @@ impl Clocks {
         agree(own_ms, dates.collect(), self.majority, tip_ms)
     }
 
-    /// The time since `last` was closed, or `None` while too few clocks are heard. Any one right
-    /// date can overrule the others, so all get some time from `elected_at` to answer.
-    pub fn age(
-        &self,
-        now: Duration,
-        own_ms: u64,
-        last: LastBlock,
-        elected_at: Duration,
-    ) -> Option<Age> {
-        let own = Reading {
-            date_ms: own_ms,
-            reckoning: self.recalled(now),
-        };
-        let peers = (self.recent(now)).map(|(reading, came_at)| reading.after(now - came_at));
+    /// The time since the block whose clock read `last`, or `None` while a replica that could measure it
+    /// may yet answer. All get some time from `elected_at`, and then a majority will do.
+    pub fn outage(&self, now: Duration, last: ChainTime, elected_at: Duration) -> Option<Outage> {
+        let peers =
+            (self.recent(now)).filter_map(|(it, came_at)| Some(it.reckoning?.after(now - came_at)));
+        let outage = Outage::since(last, peers.chain(self.recalled(now)));
         let quorum = match now < elected_at + READING_LIFE {
             true => self.members,
             false => self.majority,
         };
-        last.age(&Vec::from_iter(peers.chain([own])), self.majority, quorum)
+        (outage != Outage::Unmeasured || self.recent(now).count() + 1 >= quorum).then_some(outage)
     }
 
     fn recent(&self, now: Duration) -> impl Iterator<Item = (Reading, Duration)> {

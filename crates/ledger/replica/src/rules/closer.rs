@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tally_protocol::{Close, FIRST_VERSION, LIFETIME_BLOCKS, Pace};
 use tally_timing::{HICCUP, READING_LIFE, ZONE_ROUND_TRIP};
 
-use super::{Timeline, timeline::binding};
+use super::{Outage, Timeline, timeline::binding};
 
 /// A lifetime of blocks lasts this many times the pool's wait.
 const MARGIN: f64 = 1.2;
@@ -49,8 +49,8 @@ pub struct Closer {
 
 impl Closer {
     /// Every close that was ever proposed is in `timeline`, or will never commit. `None` if the
-    /// chain clock needs `age_ms`, the time since the last block by the replicas' clocks.
-    pub fn new(now: Duration, timeline: &Timeline, age_ms: Option<u64>) -> Option<Self> {
+    /// chain clock needs the `outage`, and that is not known yet.
+    pub fn new(now: Duration, timeline: &Timeline, outage: Option<Outage>) -> Option<Self> {
         let since_seen = (now.as_millis() - timeline.seen_at.as_millis()) as u64;
         let mut promises = timeline.promises.clone();
         let longest = timeline.genesis.longest_interval();
@@ -61,7 +61,7 @@ impl Closer {
             height: timeline.height(),
             closed_at: timeline.seen_at,
             ready_at: now + FIRST_BATCH_WAIT,
-            carried_ms: timeline.elapsed_ms(now, age_ms)? - since_seen,
+            carried_ms: timeline.elapsed_ms(now, outage)? - since_seen,
             promises,
             behind_since: None,
             timeline: timeline.clone(),

@@ -13,11 +13,11 @@ mod stall;
 mod timeline;
 
 pub use admission::{Admission, MAX_UNPROVED_BLOCKS, NoCredit, StreamId};
-pub use clocks::Clocks;
+pub use clocks::{Clocks, Reading};
 pub use closer::{Closer, PoolWait};
 pub use copying::Copying;
 pub use freshness::{FRESH_FOR, Freshness};
-pub use outage::{Age, ClockNote, LastBlock, OperatorsNote, Reading, SystemClocks, TRUSTED_OUTAGE};
+pub use outage::{ClockNote, Outage, Uptime};
 pub use quorum::{Dissent, Quorum};
 pub use sequencer::{GATHER_FOR, Sequencer};
 pub use slowness::{Delay, Delays, LOOK_EVERY, PeerReport, Slowness};

@@ -3,9 +3,9 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use tally_protocol::{FIRST_VERSION, Genesis, Header, LIFETIME_BLOCKS};
+use tally_protocol::{ChainTime, FIRST_VERSION, Genesis, Header, LIFETIME_BLOCKS};
 
-use super::LastBlock;
+use super::Outage;
 use crate::wire::Reckoning;
 
 /// Taken off the reckoned chain clock with each block, so that a fast crystal does not add up.
@@ -87,13 +87,6 @@ impl Timeline {
         self.promises.insert(header.height, interval);
     }
 
-    pub fn last_block(&self) -> LastBlock {
-        LastBlock {
-            date_ms: self.last.time_ms,
-            chain_ms: self.genesis.clock_at(&self.last),
-        }
-    }
-
     /// `None` until this process has followed a chain clock that keeps time.
     pub fn reckoning(&self, now: Duration) -> Option<Reckoning> {
         (self.is_live && self.last.version != FIRST_VERSION).then(|| Reckoning {
@@ -103,14 +96,22 @@ impl Timeline {
         })
     }
 
-    /// The time since the last block was closed. Only across a restart does that take `age_ms`,
-    /// which is what the replicas' other clocks say. `None` if it is needed and absent.
-    pub(super) fn elapsed_ms(&self, now: Duration, age_ms: Option<u64>) -> Option<u64> {
-        let monotonic = self.reckon(now) - self.genesis.clock_at(&self.last);
-        match self.is_live {
-            true => Some(monotonic),
-            false => Some(monotonic.max(age_ms?)),
-        }
+    /// How far the chain clock has moved since the last block. Only across a restart does that take
+    /// the `outage`, which is what the replicas' uptimes say. `None` if it is needed and absent.
+    pub(super) fn elapsed_ms(&self, now: Duration, outage: Option<Outage>) -> Option<u64> {
+        let (last_ms, reckoned_ms) = (self.genesis.clock_at(&self.last), self.reckon(now));
+        let now_ms = match outage {
+            _ if !self.needs_outage() => reckoned_ms,
+            None => return None,
+            Some(Outage::Measured(length)) => reckoned_ms.max(last_ms + length.as_millis() as u64),
+            Some(Outage::Unmeasured) => ChainTime::from(reckoned_ms).after_a_leap().into(),
+        };
+        Some(now_ms - last_ms)
+    }
+
+    /// No deadline or window is older than the first block, and version 1 counts both in blocks.
+    pub fn needs_outage(&self) -> bool {
+        !self.is_live && self.last.height > 0 && self.last.version != FIRST_VERSION
     }
 
     fn reckon(&self, now: Duration) -> u64 {

@@ -3,7 +3,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tally_protocol::{Close, Genesis, Header, VERSION, testing::TestNetwork};
-use tally_replica::rules::{Closer, PoolWait, Timeline};
+use tally_replica::rules::{Closer, Outage, PoolWait, Timeline};
 
 use crate::ms;
 
@@ -44,7 +44,12 @@ impl Chain {
         let (now, date_ms) = (ms(0), tip.time_ms.strict_add_signed(later_ms));
         let timeline = Timeline::new(now, genesis.clone(), tip.clone(), paced_from);
         Self {
-            closer: Closer::new(now, &timeline, Some(later_ms.max(0) as u64)).unwrap(),
+            closer: Closer::new(
+                now,
+                &timeline,
+                Some(Outage::Measured(ms(later_ms.max(0) as u64))),
+            )
+            .unwrap(),
             genesis,
             tip,
             timeline,
@@ -115,7 +120,7 @@ fn every_promise_is_kept_and_the_clock_keeps_time_across_stalls_and_leaders() {
     let offsets = [ms(0), Duration::from_micros(77_777_777), ms(123)];
     let mut tip = genesis.header();
     let mut timelines = offsets.map(|at| Timeline::new(at, genesis.clone(), tip.clone(), Some(0)));
-    let mut closer = Closer::new(ms(0), &timelines[0], Some(0)).unwrap();
+    let mut closer = Closer::new(ms(0), &timelines[0], None).unwrap();
     let (mut leader, mut now, mut closed_at, mut elections) = (0, ms(0), ms(0), 0);
     let mut promises = vec![ms(125)];
     for _ in 0..10_000 {
@@ -186,7 +191,7 @@ fn a_promise_from_before_a_restart_counts_as_the_longest_until_it_is_recalled() 
     for height in Vec::from_iter(chain.timeline.unknown_promises()) {
         chain.timeline.handle_promise(&headers[height as usize - 1]);
     }
-    chain.closer = Closer::new(ms(0), &chain.timeline, Some(0)).unwrap();
+    chain.closer = Closer::new(ms(0), &chain.timeline, Some(Outage::Measured(ms(0)))).unwrap();
     assert_eq!(
         chain.gaps(22, CALM),
         [&[ms(300); 21][..], &[ms(125)]].concat()

@@ -24,7 +24,7 @@ impl Leader {
         let genesis = TestNetwork::default().genesis;
         let header = genesis.header();
         let timeline = Timeline::new(ms(0), genesis, header.clone(), Some(0));
-        let closer = Closer::new(ms(0), &timeline, Some(0)).unwrap();
+        let closer = Closer::new(ms(0), &timeline, None).unwrap();
         let mut sequencer = Sequencer::new(0, &timeline, closer);
         (0..gateways).for_each(|id| sequencer.handle_opened(id));
         Self {

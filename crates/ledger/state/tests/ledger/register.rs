@@ -174,3 +174,15 @@ fn a_block_with_a_batch_leaves_out_only_what_old_wallets_cannot_parse() {
     assert!(Entry::left_out_of(&[new.clone(), old.clone()]).is_empty());
     assert_eq!(Entry::left_out_of(&[new.clone(), old, batch, new]), [3, 0]);
 }
+
+#[test]
+fn the_chain_clock_takes_the_least_leaps_in_the_block_that_orders_them_and_only_once() {
+    let mut chain = opened(Vec::new());
+    for (least, leaps) in [(3, 3), (3, 3), (1, 3), (4, 4)] {
+        let before = chain.view().header().clock();
+        chain.close(&[amendment(&chain, Change::LeastLeaps(least))]);
+        let after = chain.view().header().clock();
+        assert_eq!(after.leaps(), leaps);
+        assert!(after > before && after.measured_since(before).as_secs() == 0);
+    }
+}

@@ -1,0 +1,92 @@
+//! What a leap of the chain clock does to deadlines and reclaim windows, and the rulebook that it needs.
+
+use std::fs;
+
+use tally_api::{Call, Cause};
+use tally_kernel::{Draft, Moment, Note, Reclaim};
+use tally_node::Peer;
+use tally_proof::Effort;
+use tally_protocol::{ChainTime, Grant, Hash, Namespace, NeverReason, encode};
+
+use crate::harness::{Network, eventually, never, settle};
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// As on new machines, where no uptime says how long they were down.
+async fn restart_with_no_uptimes(network: &Network) {
+    let before = network.tip().await.clock();
+    let replicas = [0, 1, 2].map(Peer::replica);
+    replicas.iter().for_each(|it| network.kill(*it));
+    for replica in replicas {
+        _ = fs::remove_file(network.folder_path(replica).join("chain-clock"));
+        network.start(replica).unwrap();
+    }
+    let leapt = async || (network.tip().await.clock().leaps() > before.leaps()).then_some(());
+    eventually("the clock leaps", leapt).await;
+}
+
+#[tokio::test]
+async fn a_leap_ends_every_deadline_and_no_reclaim_window() {
+    let network = Network::start().await;
+    let (mut sender, mut recipient, other) =
+        (network.account(), network.account(), network.account());
+    let tip = network.tip().await;
+    let from = ChainTime::from(tip.clock_ms + HOUR_MS);
+    let reclaim = Some(Reclaim {
+        sender: sender.id(),
+        from: Moment::Clock(from.into()),
+    });
+    let note = Note {
+        reclaim,
+        ..recipient.note(7)
+    };
+    let paid = network.send(&mut sender, note, &recipient).await;
+    let withheld = other.sign(Draft {
+        deadline: tip.clock_ms + 24 * HOUR_MS,
+        ..other.draft(&tip)
+    });
+
+    restart_with_no_uptimes(&network).await;
+    let (gateway, now) = (network.gateway(0), network.tip().await.clock());
+    let outcome = settle(&gateway, network.prove(&withheld)).await.unwrap();
+    assert_eq!(never(&outcome), Some(NeverReason::Expired));
+    let early = sender.sign(Draft {
+        deadline: from.postponed(tip.clock(), now).into(),
+        ..network.consuming(&sender, &[&paid]).await
+    });
+    let refusal = settle(&gateway, network.prove(&early)).await.unwrap_err();
+    assert_eq!(refusal.cause(), Cause::BadWitness, "{refusal}");
+    let claim = recipient.sign(network.consuming(&recipient, &[&paid]).await);
+    network.commit(&claim).await;
+    recipient.state = claim.witness.new;
+    network.pay(&mut recipient, &sender, 7).await;
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_proof_that_names_no_rulebook_is_refused_and_the_pool_proves_its_intent() {
+    let network = Network::start().await;
+    let (mut payer, payee) = (network.account(), network.account());
+    let keys = network
+        .operator()
+        .issue_keys(&[Grant::Device(payer.id())])
+        .await
+        .unwrap();
+    network.pay(&mut payer, &payee, 1).await;
+    let payment = payer.payment(&network.tip().await, &payee, 1);
+    let transaction = network.bind(&payment.intent);
+    // As release 0.4.0 makes it.
+    let body = (Effort::Work, Hash([7; 32]));
+    let digest = Namespace::Proof.hash(&(transaction.id(), body));
+    let signature = keys[0].secret.signing_key().sign(&digest);
+    let call = Call::Submit {
+        intent: payment.intent.bytes().clone(),
+        reference: transaction.reference,
+        proof: encode(&(keys[0].credential, body, signature)).into(),
+    };
+    let refusal = settle(&network.gateway(0), call).await.unwrap_err();
+    assert_eq!(refusal.cause(), Cause::BadProof);
+    assert!(refusal.message.contains("rulebook"), "{refusal}");
+    network.commit(&payment).await;
+    network.finish().await;
+}
