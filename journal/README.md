@@ -319,6 +319,7 @@ See also [the fresh tests of the fixes](fresh-tests/README.md), [what the fixes 
 - latch-2: [Removing three named replicas of 447d41e out of five splits the chain](bugs/latch-2-removing-named-older-replicas-splits-the-chain.md)
 - latest-1: [A note that is read from its marks is listed twice, or only after `watch`](bugs/latest-1-notes-from-marks.md)
 - latest-3: [A memo such as `401k` needs quotation marks](bugs/latest-3-memo-of-three-digits-and-a-word.md)
+- leap-1: [A standby that puts a job back keeps its nonce held](bugs/leap-1-standby-keeps-a-hold-that-it-put-back.md)
 - ledger-1: [Replicas that were rolled back to snapshots went on with no alarm and no record](bugs/ledger-1-rollback-goes-unrecorded.md)
 - ledger-2: [One restart while most dates were wrong moved the chain clock by the whole error](bugs/ledger-2-dates-ahead-at-a-restart.md)
 - ledger-3: [Two lost disks of five began a second chain](bugs/ledger-3-minority-starts-a-second-chain.md)

@@ -105,13 +105,14 @@ impl<C: Caller> Jobs<C> {
             std::mem::replace(&mut self.peers, Peers::new(0)),
             TAKEN_UP_AT_ONCE,
         );
+        let mut spare = Vec::new();
         for (dormant, duty) in peers.dormant() {
             while left > 0
                 && duty == Duty::PutBack
                 && let Some(sleeper) = dormant.put_back()
             {
                 left -= 1;
-                sleeper.job.take().inspect(|id| self.put_back(out, *id));
+                spare.extend(sleeper.job.take());
             }
             while left > 0
                 && let Some(sleeper) = dormant.wake(duty == Duty::TakeUp)
@@ -121,6 +122,8 @@ impl<C: Caller> Jobs<C> {
             }
         }
         self.peers = peers;
+        // Only now can the peers be told that these jobs' holds are over.
+        spare.into_iter().for_each(|id| self.put_back(out, id));
         (left == 0).then_some(out.now + TAKE_UP_PERIOD)
     }
 

@@ -455,6 +455,31 @@ fn a_submitted_copy_does_not_make_up_for_an_ancestors_witness_that_may_be_too_la
     assert!(phone.reply().is_err_and(|it| it.is_queued));
 }
 
+#[test]
+fn a_standby_that_puts_a_job_back_holds_its_nonce_no_longer() {
+    let mut network = Network::new(&[0, 1, 2]);
+    network.run(1000);
+    let payment = network.payments(1);
+    network.accept(&payment);
+    network.stopped = vec![0];
+    network.run(1500);
+    network.stopped.clear();
+    network.run(1000);
+    while network.worlds[0].figures().unfit.is_some() {
+        network.run(100);
+    }
+    // The payment is cancelled in gateway 0's ledger, and its nonce stays free in the others.
+    let world = &mut network.worlds[0];
+    world.submit(&world.rival(&payment[0], 0));
+    network.run(1000);
+    for gateway in [1, 2] {
+        let claim = [claiming(&network.worlds[gateway], &payment[0], 1)];
+        network.worlds[gateway].submit(&claim[0]);
+        network.run(1000);
+        assert_eq!(network.committed(gateway, &claim), 1);
+    }
+}
+
 fn set_cut(network: &mut Network, is_cut: bool) {
     network.cuts = [(0, 2), (2, 0), (1, 2), (2, 1)].repeat(is_cut.into());
     (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = is_cut);
