@@ -8,19 +8,27 @@ use tally_node::Peer;
 use tally_proof::Effort;
 use tally_protocol::{ChainTime, Grant, Hash, Namespace, NeverReason, encode};
 
-use crate::harness::{Network, eventually, never, settle};
+use crate::{
+    harness::{Network, eventually, never, settle},
+    replicas::rollbacks::{Snapshot, wait_until_notarized},
+};
 
 const HOUR_MS: u64 = 3_600_000;
 
 /// As on new machines, where no uptime says how long they were down.
-async fn restart_with_no_uptimes(network: &Network) {
-    let before = network.tip().await.clock();
+fn restart_with_no_uptimes(network: &Network) {
     let replicas = [0, 1, 2].map(Peer::replica);
     replicas.iter().for_each(|it| network.kill(*it));
     for replica in replicas {
         _ = fs::remove_file(network.folder_path(replica).join("chain-clock"));
         network.start(replica).unwrap();
     }
+}
+
+async fn leap(network: &Network) {
+    let shown = async || network.operator().reader().ok()?.tip().await.ok();
+    let before = eventually("a replica serves", shown).await.clock();
+    restart_with_no_uptimes(network);
     let leapt = async || (network.tip().await.clock().leaps() > before.leaps()).then_some(());
     eventually("the clock leaps", leapt).await;
 }
@@ -46,7 +54,7 @@ async fn a_leap_ends_every_deadline_and_no_reclaim_window() {
         ..other.draft(&tip)
     });
 
-    restart_with_no_uptimes(&network).await;
+    leap(&network).await;
     let (gateway, now) = (network.gateway(0), network.tip().await.clock());
     let outcome = settle(&gateway, network.prove(&withheld)).await.unwrap();
     assert_eq!(never(&outcome), Some(NeverReason::Expired));
@@ -61,6 +69,57 @@ async fn a_leap_ends_every_deadline_and_no_reclaim_window() {
     recipient.state = claim.witness.new;
     network.pay(&mut recipient, &sender, 7).await;
     network.finish().await;
+}
+
+#[tokio::test]
+async fn an_unfinished_upgrade_makes_no_block_after_an_unmeasured_outage_until_it_is_finished() {
+    let network = Network::start_unopened().await;
+    let (mut payer, payee) = (network.account(), network.account());
+    network.pay(&mut payer, &payee, 1).await;
+    restart_with_no_uptimes(&network);
+    let waits = async || {
+        let mut reports = network.operator().reports().await.into_iter();
+        reports.find(|it| (it.status.alarm.as_ref()).is_some_and(|it| it.contains("tally upgrade")))
+    };
+    let leader = eventually("the leader waits for the upgrade", waits).await;
+    assert_eq!(leader.status.details["clock_leaps"], 0);
+    network.tally(&["status", "--wait", "60"]).await.success();
+    let leapt = async || (network.tip().await.clock().leaps() > 0).then_some(());
+    eventually("the clock leaps", leapt).await;
+    network.pay(&mut payer, &payee, 1).await;
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_resume_leaps_past_every_deadline_of_the_lost_chain() {
+    let network = Network::start().await;
+    let (mut payer, payee) = (network.account(), network.account());
+    network.pay(&mut payer, &payee, 1).await;
+    let snapshot = Snapshot::of(&network);
+    network.start_all().await.unwrap();
+    // The lost chain leaps further than one resume does, and only the notary knows.
+    network
+        .tally(&["backup", "resume", "--force"])
+        .await
+        .success();
+    leap(&network).await;
+    fs::remove_file(network.operator().folder().path().join("leaps.json")).unwrap();
+    let lost = network.tip().await;
+    let withheld = payer.payment(&lost, &payee, 1);
+    wait_until_notarized(&network, &lost).await;
+
+    network.kill_all();
+    snapshot.roll_back("");
+    [0, 1, 2]
+        .into_iter()
+        .for_each(|it| network.start(Peer::replica(it)).unwrap());
+    let resumed = async || network.operator().resume_after_loss(&[], false).await.ok();
+    eventually("the replicas are resumed", resumed).await;
+    network.start(Peer::gateway(0)).unwrap();
+    let outcome = settle(&network.gateway(0), network.prove(&withheld))
+        .await
+        .unwrap();
+    assert_eq!(never(&outcome), Some(NeverReason::Expired));
 }
 
 #[tokio::test]

@@ -18,6 +18,7 @@ pub struct Snapshot {
     pub height: u64,
     pub chain: u64,
     pub time_ms: u64,
+    pub clock_ms: u64,
 }
 
 #[derive(Debug, PartialEq, Eq)]

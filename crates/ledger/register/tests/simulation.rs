@@ -265,6 +265,7 @@ impl World {
     fn snapshot(&mut self) -> Snapshot {
         let lag = *[0, 0, 0, 1, 2].choose(&mut self.random).unwrap();
         Snapshot {
+            clock_ms: 0,
             register: self.states[self.states.len().saturating_sub(1 + lag)].clone(),
             is_serving: self.is_serving,
             chain: self.chain,

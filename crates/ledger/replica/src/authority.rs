@@ -38,6 +38,7 @@ impl Authority for Service {
             is_serving: self.0.serving_tip().is_ok(),
             height: header.height,
             restored_ms: header.restored_ms,
+            clock_ms: header.clock_ms,
             time_ms: header.time_ms,
         }))
     }

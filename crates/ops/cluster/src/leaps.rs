@@ -1,10 +1,60 @@
 //! The operator's part in the leaps of the chain clock.
 
+use std::sync::OnceLock;
+
+use anyhow::Result;
 use tally_node::NodeStatus;
+use tally_protocol::{Amendment, ChainTime, Change, SignedAmendment};
+use tally_recovery::Head;
 use tally_timing::RESTART;
 use tokio::time::timeout;
 
 use crate::Operator;
+
+/// The most leaps that a resume from this folder has asked for.
+const RECORD: &str = "leaps.json";
+/// A lost chain may have leapt while the notary was down. Leaps are plentiful, so a resume allows for that.
+const LEAPS_OF_A_RESUME: u32 = 16;
+
+/// Takes the chain clock past every deadline that was signed on the chain whose blocks are lost.
+pub(crate) struct ResumesLeap {
+    notarized: ChainTime,
+    least: OnceLock<u32>,
+}
+
+impl ResumesLeap {
+    pub fn past(head: Option<Head>) -> Self {
+        let tip = head.and_then(|it| it.tip);
+        Self {
+            notarized: tip.map_or(0, |it| it.clock_ms).into(),
+            least: OnceLock::new(),
+        }
+    }
+
+    /// The amendment that orders it, until the ledger has that. It opens the register if need be.
+    pub async fn lacking(&self, operator: &Operator) -> Result<Option<SignedAmendment>> {
+        let shown = operator.read_snapshot().await?;
+        let known = self.notarized.max(shown.clock_ms.into()).leaps();
+        let least = operator.amend_file(RECORD, |recorded: &mut u32| {
+            *recorded = *self
+                .least
+                .get_or_init(|| known.max(*recorded) + LEAPS_OF_A_RESUME);
+            *recorded
+        })?;
+        if shown.register.least_leaps() >= least {
+            return Ok(None);
+        }
+        let mut changes = vec![Change::LeastLeaps(least)];
+        if !shown.register.is_open() {
+            changes = Amendment::opening(changes).changes;
+        }
+        Ok(Some(operator.clerk()?.draft(
+            &shown,
+            changes,
+            rand::random(),
+        )))
+    }
+}
 
 impl Operator {
     /// Opens the register if this node is a leader that makes no block without its first rulebook.

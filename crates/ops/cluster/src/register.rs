@@ -102,6 +102,7 @@ impl Operator {
             height: history.height,
             chain: history.restored_ms,
             time_ms: history.time_ms,
+            clock_ms: history.clock_ms,
         })
     }
 

@@ -20,7 +20,7 @@ use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::sleep;
 
 pub use self::disks::running_chain;
-use crate::{Operator, directives::upgrade_after, retry};
+use crate::{Operator, directives::upgrade_after, leaps::ResumesLeap, retry};
 
 const RECORD: &str = "directives.json";
 /// Outlasts the loading of a large checkpoint, the replay of the log after it, and an election.
@@ -138,12 +138,21 @@ impl Operator {
 
         let (time_ms, revoked) = (loss.time_ms, self.recorded_as_revoked()?);
         let controls = self.read_key_record()?.controls;
+        let leap = ResumesLeap::past(notary.flatten());
         let needed = async || {
             let shown = self.read_chain().await;
             if shown
                 .is_ok_and(|it| it.tip.restored_ms >= time_ms && it.revoked.is_superset(&revoked))
             {
                 return Ok(Vec::new());
+            }
+            // A leader that waits for its first rulebook takes nothing before that.
+            let lost = self.lost_amendments(&remembered).await?;
+            if !lost.is_empty() {
+                return Ok(lost.iter().map(|it| it.to_directive()).collect());
+            }
+            if let Some(leap) = leap.lacking(self).await? {
+                return Ok(vec![leap.to_directive()]);
             }
             // A header of version 1 has no place for the loss.
             let disks = disks::describe_members(folder).await.into_iter();
@@ -166,13 +175,9 @@ impl Operator {
                         .iter()
                         .map(|&(serial, control)| Directive::Control { serial, control }),
                 );
-            let mut all: Vec<_> = all.map(|it| self.sign(it)).collect::<Result<_>>()?;
-            // The replicas serve once the loss is recorded, so that waits until nothing is lacking.
-            match &self.lost_amendments(&remembered).await?[..] {
-                [] => all.push(self.sign(Directive::Restored { time_ms })?),
-                lost => all.extend(lost.iter().map(|it| it.to_directive())),
-            }
-            Ok(all)
+            // The replicas serve once the loss is recorded, so that comes last.
+            let all = all.chain([Directive::Restored { time_ms }]);
+            all.map(|it| self.sign(it)).collect()
         };
         self.order_signed("loss", START_TIMEOUT, needed).await?;
         self.finish_resume(replaced).await
