@@ -24,10 +24,10 @@ impl Record {
     }
 }
 
-/// Whether it is ordered although the notary is down. These answer a theft, or start a network.
+/// Whether it is ordered although the notary is down. These answer a theft, or start or resume a network.
 pub fn cannot_wait(amendment: &Amendment) -> bool {
     let is_urgent = |change: &Change| match change {
-        Change::Revoke(_) | Change::Dismiss(_) | Change::Charter(_) => true,
+        Change::Revoke(_) | Change::Dismiss(_) | Change::Charter(_) | Change::LeastLeaps(_) => true,
         Change::Control(control) => control.restricts(),
         _ => false,
     };
