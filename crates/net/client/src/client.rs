@@ -184,8 +184,14 @@ impl Client {
         )?))
     }
 
-    pub fn back_end(gateways: &Gateways) -> Self {
-        let link = |(dialer, _): &(Dialer, _)| Link::new(dialer.clone(), Patience::BACK_END);
+    fn back_end(gateways: &Gateways) -> Self {
+        Self::back_end_over(gateways, Arc::new(System))
+    }
+
+    pub fn back_end_over(gateways: &Gateways, sockets: Arc<dyn Sockets>) -> Self {
+        let link = |(dialer, _): &(Dialer, _)| {
+            Link::new(dialer.clone().over(sockets.clone()), Patience::BACK_END)
+        };
         let links = gateways.list.iter().map(link).collect();
         Self::build(links, rand::random(), None, Some((gateways, None)))
     }

@@ -25,8 +25,8 @@ use crate::{
 
 /// Leaves room for a rush, and keeps a process to a part of one core.
 const MAX_SOCKETS_A_PROCESS: u64 = 10_000;
-/// On average. A listener holds up to two, and a cold phone more only while a call is under way.
-const SOCKETS_A_PHONE: f64 = 2.0;
+/// An open app holds one at most, but for the moments in which a call is under way.
+const SOCKETS_A_LISTENER: f64 = 2.0;
 /// Listeners of one shard that connect at once during the set-up.
 const DIALLING_AT_ONCE: usize = 200;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -47,9 +47,10 @@ impl OwnConnections {
         // Each tap may open its payer's app and its payee's.
         let apps = 2.0 * workload.rate.peak() * f64::from(APP_CLOSES_AFTER_MS / 1000)
             + workload.burst_taps();
-        let clients = apps * workload.cold_share.0 + f64::from(workload.listening.0);
+        let sockets =
+            apps * workload.cold_share.0 + SOCKETS_A_LISTENER * f64::from(workload.listening.0);
         let shards = f64::from(world.placement.phone_shards * world.part.of);
-        let sockets = clients / shards * SOCKETS_A_PHONE;
+        let sockets = sockets / shards;
         let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let room = (allowed / 2).min(MAX_SOCKETS_A_PROCESS) as f64;
         let processes = match world.placement.holds_phones(shard) {

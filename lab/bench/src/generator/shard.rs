@@ -27,6 +27,7 @@ use super::{
 use crate::{
     clock::Clock,
     draws::{Arrivals, Purpose, Stream, stream},
+    own_address::OwnAddress,
     phones::{Connection, News},
     plan::{Kind, PaymentId},
     record::{Belief, Evidence, GeneratorPart},
@@ -37,6 +38,8 @@ use crate::{
 const LONGEST_TURN_MS: Ms = 3;
 /// An idle shard still reports what its client has sent.
 const LONGEST_SLEEP_MS: Ms = 20;
+/// Shards take their addresses from the top, and phones from the bottom.
+const LAST_ADDRESS: u64 = (254 << 16) - 1;
 const CONNECT_TIMEOUT: Duration = tally_timing::RESTART;
 
 pub(super) enum Task {
@@ -128,7 +131,16 @@ impl<'a> Shard<'a> {
     pub async fn connect(world: &'a World, index: u32, mail: Mail) -> Result<Self> {
         let (workload, network) = (&*world.workload, &world.network);
         let gateways = Gateways::of(network)?;
-        let shared = Client::back_end(&gateways);
+        let connect = |number: u32| {
+            Client::back_end_over(
+                &gateways,
+                Arc::new(OwnAddress(LAST_ADDRESS - u64::from(number))),
+            )
+        };
+        let (shared, flooding) = (
+            connect(2 * index),
+            workload.flood.map(|_| connect(2 * index + 1)),
+        );
         let all_up = join_all(shared.links().iter().map(Link::wait_until_up));
         _ = tokio::time::timeout(CONNECT_TIMEOUT, all_up).await;
         ensure!(shared.is_up(), "no gateway answers");
@@ -167,7 +179,7 @@ impl<'a> Shard<'a> {
             shared,
             shared_calls: HashMap::default(),
             last_ticket: 0,
-            flooding: workload.flood.map(|_| Client::back_end(&gateways)),
+            flooding,
             gateways,
             own: OwnConnections::start(world, index)?,
             dialling: 0,
