@@ -18,7 +18,7 @@ use tokio::{
 
 use super::{
     Shared, Wait,
-    state::{NewDatagram, State},
+    state::{Carrier, NewDatagram, State},
 };
 use crate::sockets::Datagrams;
 
@@ -26,7 +26,11 @@ use crate::sockets::Datagrams;
 const MAX_UNANSWERED: u32 = 2;
 /// `Received` is not authenticated, so no number of them keeps a call from the session.
 const MAX_SENDS: usize = 6;
-/// Nor is `Wait`, and one more than this counts as a refusal for overload.
+/// The same in a long wait, where they are a second apart. A gateway answers within 10 s.
+const MAX_SENDS_IN_A_LONG_WAIT: usize = MAX_SENDS + 10;
+/// A call is in a long wait if all gateways share this much delay. A session would not be quicker.
+const LONG_DELAY: Duration = HICCUP.saturating_mul(5);
+/// `Wait` is not authenticated either, and one more than this counts as a refusal for overload.
 const MAX_WAITS: u32 = 3;
 /// A gateway of an earlier release answers each repeat anew, and with its own nonce.
 const MAX_PARTIAL_REPLIES: usize = MAX_SENDS;
@@ -56,7 +60,10 @@ async fn run(link: &Shared, call: NewDatagram) {
         () = has_ended => {}
         reply = ask(link, &call) => match reply {
             Ok(Some(reply)) => link.hear(vec![(call.id, reply)]),
-            Ok(None) | Err(_) => _ = link.change(|state| offer_to_session(state, &call)),
+            Ok(None) | Err(_) => link.change(|state| {
+                state.set_carrier(call.id, Carrier::Session);
+                offer_to_session(state, &call);
+            }),
         }
     }
 }
@@ -183,10 +190,10 @@ impl Exchange<'_> {
         let mut replies = BTreeMap::<u16, Parts>::new();
         let mut space = vec![0; MAX_PACKET_BYTES];
         let mut next_step = sleep(Duration::ZERO).boxed();
-        let (mut is_due, mut is_spent) = (true, false);
+        let (mut is_due, mut is_spent, mut most_sends) = (true, false, MAX_SENDS);
         loop {
             if mem::take(&mut is_due) {
-                let may_send = !is_spent && self.may_send(sent_at.len(), unanswered);
+                let may_send = !is_spent && self.may_send(sent_at.len() < most_sends, unanswered);
                 if !may_send && (is_spent || self.link.state.lock().is_open) {
                     return Ok(Outcome::UseSession);
                 }
@@ -221,7 +228,17 @@ impl Exchange<'_> {
                 Kind::Received if unanswered > 0 && sent.is_some() => {
                     (unanswered, has_arrived, is_spent) = (0, true, false);
                     self.spare_the_session();
-                    next_step = sleep(self.time_to_probe(sent_at[sent_at.len() - 1])).boxed();
+                    let sent = sent_at[sent_at.len() - 1];
+                    let is_delayed = packet
+                        .condition()
+                        .is_some_and(|it| it.shared_delay >= LONG_DELAY);
+                    next_step = if most_sends > MAX_SENDS || self.is_long_wait(is_delayed) {
+                        most_sends = MAX_SENDS_IN_A_LONG_WAIT;
+                        (self.link.state.lock()).set_carrier(self.call.id, Carrier::HeldDatagram);
+                        sleep_until(sent + self.link.patience.quiet_in_a_long_wait).boxed()
+                    } else {
+                        sleep(self.time_to_probe(sent)).boxed()
+                    };
                 }
                 Kind::Reply
                     if replies.len() < MAX_PARTIAL_REPLIES
@@ -244,6 +261,15 @@ impl Exchange<'_> {
         }
     }
 
+    fn is_long_wait(&self, is_delayed: bool) -> bool {
+        match Wait::of(&self.call.body) {
+            // It hears "accepted" within a second.
+            Wait::SmallPayment => false,
+            Wait::Read => is_delayed,
+            Wait::Outcome | Wait::Subscription => true,
+        }
+    }
+
     /// Datagrams get through, so the call needs no handshake.
     fn spare_the_session(&self) {
         if !self.link.memory.lock().doubts_datagrams() {
@@ -252,13 +278,13 @@ impl Exchange<'_> {
     }
 
     /// Offers the call to the session as well, once a packet is missing or too many have been sent.
-    fn may_send(&self, sends: usize, unanswered: u32) -> bool {
-        if unanswered == 0 && sends < MAX_SENDS {
+    fn may_send(&self, has_sends_left: bool, unanswered: u32) -> bool {
+        if unanswered == 0 && has_sends_left {
             return true;
         }
         let is_of_use = self.link.change(|state| offer_to_session(state, self.call));
         let is_blocked = self.link.memory.lock().is_udp_blocked();
-        is_of_use && !is_blocked && unanswered < MAX_UNANSWERED && sends < MAX_SENDS
+        is_of_use && !is_blocked && unanswered < MAX_UNANSWERED && has_sends_left
     }
 
     fn send(&self, socket: &mut dyn Datagrams, copy: u16, has_arrived: bool) -> io::Result<()> {

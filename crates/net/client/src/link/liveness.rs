@@ -44,7 +44,7 @@ pub struct Patience {
     /// A server that owes an answer is pinged after this much silence.
     pub(super) quiet: Duration,
     /// The same in a long wait, when every phone has a call under way.
-    quiet_in_a_long_wait: Duration,
+    pub(super) quiet_in_a_long_wait: Duration,
     pub(super) check_period: Duration,
     slowest_bytes_per_second: u64,
     /// No stutter excuses a longer silence.
@@ -157,6 +157,8 @@ pub(super) struct Liveness {
     pub is_late: bool,
     /// The handshake is done, or a datagram acknowledged. Until then an answer is due at once.
     pub is_greeted: bool,
+    /// All its calls are datagrams in a long wait.
+    pub probes_rarely: bool,
     last_heard: Heard,
     /// What has come since a read last ended with a whole frame.
     unfinished_bytes: u64,
@@ -184,6 +186,7 @@ impl Liveness {
             patience,
             is_late: false,
             is_greeted: false,
+            probes_rarely: false,
             last_heard: Heard::Message,
             unfinished_bytes: 0,
             silence: Silence::default(),
@@ -331,7 +334,7 @@ impl Liveness {
 
     fn quiet(&self) -> Duration {
         match self.pongs_since_call {
-            ..PONGS_OF_A_LONG_WAIT => self.patience.quiet,
+            ..PONGS_OF_A_LONG_WAIT if !self.probes_rarely => self.patience.quiet,
             _ => self.patience.quiet_in_a_long_wait,
         }
     }

@@ -26,7 +26,7 @@ use super::{
     SILENT, Shared, Wait, fail,
     liveness::Heard,
     redial,
-    state::{LINGER, State},
+    state::{Carrier, LINGER, State},
 };
 use crate::{dial::NO_ROOM, wire::Wire};
 
@@ -64,6 +64,13 @@ async fn run_one(link: &Shared, opened: Option<Box<Wire>>) -> io::Error {
             if error.kind() == NO_ROOM {
                 let pause = backoff(SPARE_PAUSE, SPARE_PAUSE, 1, rand::random());
                 link.state.lock().spare_at = Some(Instant::now() + pause);
+            }
+            // A gateway with no room for a connection still answers the datagrams that it has.
+            if (link.state.lock().datagram_heard_at).is_some_and(|at| at.elapsed() < LINGER) {
+                link.state.lock().was_full_at = Some(Instant::now());
+                let is_missed =
+                    |state: &State| state.has_call_by(Carrier::Session) || state.liveness.is_late;
+                link.until(|state| is_missed(state).then_some(())).await;
             }
             return error;
         }

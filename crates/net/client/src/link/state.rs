@@ -86,7 +86,17 @@ impl Wait {
     }
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Carrier {
+    Session,
+    /// The session may take it over.
+    Datagram,
+    /// Its gateway has it, and will keep it for long.
+    HeldDatagram,
+}
+
 pub(super) struct Flight {
+    carrier: Carrier,
     caller: Caller,
     wait: Wait,
     /// Its time counts from then.
@@ -139,6 +149,8 @@ pub(super) struct State {
     pub retry_at: Instant,
     /// No connection is opened for a spare subscription before then.
     pub spare_at: Option<Instant>,
+    /// When a gateway that answered datagrams last refused a session.
+    pub was_full_at: Option<Instant>,
 
     last_id: u64,
     pub flights: BTreeMap<u64, Flight>,
@@ -190,6 +202,7 @@ impl State {
             failures: 0,
             retry_at: Instant::now(),
             spare_at: None,
+            was_full_at: None,
             last_id: 0,
             flights: BTreeMap::new(),
             waiting: [0; 4],
@@ -255,6 +268,7 @@ impl State {
         }
         self.waiting[wait as usize] += 1;
         let flight = Flight {
+            carrier: Carrier::Session,
             caller,
             wait,
             since: now,
@@ -272,15 +286,16 @@ impl State {
         if !heard_within(READING_LIFE) {
             self.datagrams_in_a_row = 0;
         }
-        let is_far = outlook.round_trip > FAR;
+        let shuns_session =
+            outlook.round_trip > FAR || self.was_full_at.is_some_and(|at| now - at < LINGER);
         if let CallBody::GetOutcome(call) = &mut body
-            && is_far
+            && shuns_session
             && !self.is_open
         {
             call.wait_ms = call.wait_ms.min(datagram::MAX_OUTCOME_WAIT_MS);
         }
         let by_datagram = !self.is_open
-            && (wait != Wait::Outcome || is_far)
+            && (wait != Wait::Outcome || shuns_session)
             && self.key.is_some()
             && self.datagrams_in_a_row < MAX_DATAGRAMS_IN_A_ROW
             && self.flights.len() <= MAX_DATAGRAMS_AT_ONCE
@@ -290,6 +305,7 @@ impl State {
         let probes_first = is_racing && !outlook.has_just_answered;
         if by_datagram {
             self.datagrams_in_a_row += 1;
+            self.set_carrier(id, Carrier::Datagram);
             self.new_datagrams.push(NewDatagram {
                 id,
                 body: body.clone(),
@@ -304,6 +320,18 @@ impl State {
             self.liveness.want_ping();
         }
         id
+    }
+
+    pub fn set_carrier(&mut self, id: u64, carrier: Carrier) {
+        self.flights.entry(id).and_modify(|it| it.carrier = carrier);
+    }
+
+    pub fn has_call_by(&self, carrier: Carrier) -> bool {
+        self.flights.values().any(|it| it.carrier == carrier)
+    }
+
+    pub fn has_only_held_datagrams(&self) -> bool {
+        !self.is_open && (self.flights.values()).all(|it| it.carrier == Carrier::HeldDatagram)
     }
 
     fn is_fresh(&self, now: Instant) -> bool {

@@ -154,6 +154,7 @@ impl Shared {
         let (now, round_trip) = (Instant::now(), self.memory.lock().round_trip());
         let mut state = self.state.lock();
         let owed = state.owed(self.on_demand);
+        state.liveness.probes_rarely = state.has_only_held_datagrams();
         let verdict = match state.liveness.check(now, owed, round_trip) {
             Verdict::Dead if state.is_resolving => Verdict::Late,
             verdict => verdict,

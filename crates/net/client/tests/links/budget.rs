@@ -1,13 +1,19 @@
 //! Trouble at every gateway adds few calls, and trouble at some still lets every call through.
 
-use std::time::Duration;
+use std::{io, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
 use tally_api::{
     Call, Cause,
     datagram::{Condition, Kind, MAX_PACKET_BYTES, Packet},
 };
-use tally_client::{Client, Gateways, Learned};
+use tally_client::{
+    Client, Gateways, Learned,
+    sockets::{Datagrams, Sockets, Stream, System},
+};
 use tally_node::testing::{Conditions, Proxy, loopback_listener};
 use tokio::{
     net::UdpSocket,
@@ -133,4 +139,54 @@ async fn a_phone_whose_read_is_held_pings_about_once_a_second() {
     sleep(Duration::from_secs(5)).await;
     let pings = (proxy.traffic().tcp_bytes - before) / PING_BYTES;
     assert!((4..=5).contains(&pings), "{pings}");
+}
+
+/// Every connection is closed at once, as by a gateway that has no room.
+struct NoRoom;
+
+impl Sockets for NoRoom {
+    fn connect(&self, _: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        async { Ok(Box::new(tokio::io::empty()) as _) }.boxed()
+    }
+
+    fn datagrams(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Datagrams>>> {
+        System.datagrams(address)
+    }
+}
+
+fn nearby_phone(network: &Network, sockets: Arc<dyn Sockets>) -> (Client, Gateways) {
+    let gateways = Gateways::new(&network.authority, &network.addresses, &network.keys).unwrap();
+    let learned = serde_json::from_value(serde_json::json!({ "round_trip_ms": 300 }));
+    (
+        Client::phone_over(&gateways, learned.unwrap(), sockets),
+        gateways,
+    )
+}
+
+#[tokio::test]
+async fn a_read_that_waits_out_an_outage_costs_one_datagram_and_no_handshake() {
+    let waits = [(); 2].map(|()| Script::AnswersAfter(Duration::from_secs(8)));
+    let network = Network::serve(waits).await;
+    for server in &network.servers {
+        server.condition.lock().shared_delay = Duration::from_secs(3);
+    }
+    let (phone, gateways) = nearby_phone(&network, Arc::new(System));
+    phone.call(Call::TIP.at_least(0)).await.unwrap();
+    let traffic = gateways.take_traffic();
+    assert_eq!((traffic.calls, traffic.handshakes), (1, 0));
+}
+
+#[tokio::test]
+async fn a_phone_that_gets_no_session_waits_for_its_outcome_by_datagram() {
+    let network = Network::serve([Script::AnswersAfter(Duration::from_secs(1))]).await;
+    let (phone, gateways) = nearby_phone(&network, Arc::new(NoRoom));
+    crate::servers::send(&phone, payment(900)).await;
+    let outcome = Call::Outcome {
+        intent: vec![1; 400].into(),
+        wait_ms: 60_000,
+    };
+    let refusal = phone.call(outcome.clone().at_least(0)).await.unwrap_err();
+    sleep(refusal.retry_after()).await;
+    phone.call(outcome.at_least(0)).await.unwrap();
+    assert_eq!(gateways.take_traffic().handshakes, 1);
 }

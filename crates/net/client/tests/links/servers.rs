@@ -46,6 +46,7 @@ pub struct Server {
     pub directory: Mutex<Vec<pb::Gateway>>,
     /// The serial that its replies name.
     pub charter: Mutex<u32>,
+    pub condition: Mutex<datagram::Condition>,
 }
 
 impl Server {
@@ -57,6 +58,7 @@ impl Server {
             gone: Mutex::default(),
             directory: Mutex::default(),
             charter: Mutex::default(),
+            condition: Mutex::default(),
         })
     }
 
@@ -134,6 +136,10 @@ impl Handler for Server {
 
     fn charter(&self) -> u32 {
         *self.charter.lock()
+    }
+
+    fn condition(&self) -> datagram::Condition {
+        *self.condition.lock()
     }
 
     fn gateways(&self) -> Vec<pb::Gateway> {
