@@ -50,7 +50,8 @@ A new leader's first block may hold its predecessor's batches, so the rulebook g
 
 ## Resumes
 
-A resume leaps 16 past the most that the notary, the restored replicas and the operator's folder know. One would do if the notary had every block, but the lost chain may have leapt while it was down.
+A resume leaps twice past the most that the notary, the restored replicas and the operator's folder know, since the notary can lack the last second. With no notary it leaps 64 times.
+At first it always leapt 16 times. But from the fourth leap a counter in wallets of 675d7b9a saturates, which ends one of their checks for a restore that nobody announced.
 The first version ordered revocations before that amendment. On a backup of an earlier release the leader was waiting for its rulebook and took none of them, so the resume timed out.
 
 ## What else changed

@@ -87,6 +87,11 @@ def an_intent_commits_a_millisecond_late(run: Run) -> None:
 
 
 @flagged_as(Check.CHAIN_CLOCK)
+def the_chain_clock_leaps_with_no_restart(run: Run) -> None:
+    run.change_header(clock_ms=run.chain.headers[-1].clock_ms + (1 << 40))
+
+
+@flagged_as(Check.CHAIN_CLOCK)
 def the_chain_clock_stands_still(run: Run) -> None:
     run.change_header(clock_ms=run.chain.headers[-2].clock_ms)
 

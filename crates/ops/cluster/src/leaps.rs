@@ -13,12 +13,15 @@ use crate::Operator;
 
 /// The most leaps that a resume from this folder has asked for.
 const RECORD: &str = "leaps.json";
-/// A lost chain may have leapt while the notary was down. Leaps are plentiful, so a resume allows for that.
-const LEAPS_OF_A_RESUME: u32 = 16;
+/// The lost chain may have leapt once more since the notary's last tip.
+const LEAPS_PAST_THE_NOTARY: u32 = 2;
+/// Without a notary nothing says how often it has. So many are not the rule, since a wallet of release
+/// 0.4.0 loses one of its checks for unannounced restores from the fourth leap on.
+const LEAPS_PAST_THE_UNKNOWN: u32 = 64;
 
 /// Takes the chain clock past every deadline that was signed on the chain whose blocks are lost.
 pub(crate) struct ResumesLeap {
-    notarized: ChainTime,
+    notarized: Option<ChainTime>,
     least: OnceLock<u32>,
 }
 
@@ -26,7 +29,7 @@ impl ResumesLeap {
     pub fn past(head: Option<Head>) -> Self {
         let tip = head.and_then(|it| it.tip);
         Self {
-            notarized: tip.map_or(0, |it| it.clock_ms).into(),
+            notarized: tip.map(|it| it.clock_ms.into()),
             least: OnceLock::new(),
         }
     }
@@ -34,11 +37,13 @@ impl ResumesLeap {
     /// The amendment that orders it, until the ledger has that. It opens the register if need be.
     pub async fn lacking(&self, operator: &Operator) -> Result<Option<SignedAmendment>> {
         let shown = operator.read_snapshot().await?;
-        let known = self.notarized.max(shown.clock_ms.into()).leaps();
+        let (lost, margin) = match self.notarized {
+            Some(clock) => (clock, LEAPS_PAST_THE_NOTARY),
+            None => (ChainTime::default(), LEAPS_PAST_THE_UNKNOWN),
+        };
+        let known = lost.max(shown.clock_ms.into()).leaps();
         let least = operator.amend_file(RECORD, |recorded: &mut u32| {
-            *recorded = *self
-                .least
-                .get_or_init(|| known.max(*recorded) + LEAPS_OF_A_RESUME);
+            *recorded = *self.least.get_or_init(|| known.max(*recorded) + margin);
             *recorded
         })?;
         if shown.register.least_leaps() >= least {
