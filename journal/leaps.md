@@ -25,6 +25,7 @@ When every replica's machine has restarted, only dates say how long the outage w
 
 A leap is a second clock in the high bits of the first. Comparing two readings, and adding a duration to one, stay right, so the ledger, the gateways, the pool and the audit needed no change for it.
 Only differences did: the kernel's reclaim rule, the wallet's copy of that, its test for gaps in the chain, the live page's interval, and the two checkers.
+A second reading found one more. A new try dates its start by counting back from the newest header, and so would have passed over a cancel that committed just before a leap. Wallets of 675d7b9a still do.
 
 ## Shutting out old kernels
 

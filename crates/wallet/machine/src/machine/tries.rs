@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use tally_protocol::ChainTime;
 use tally_timing::SLOWEST_ANSWER;
 
 use super::{Core, Settled, Wallet, clock::to_ms, expiry::VoidTime};
@@ -59,7 +60,15 @@ impl Wallet {
         let start = self.core.watched.as_mut()?.tries.open.remove(&id)?.start;
         let since_ms = to_ms(now.saturating_sub(start.at + SLOWEST_ANSWER));
         let seen_ms = self.core.progress.seen_clock_ms;
-        let began_ms = seen_ms.saturating_sub(since_ms).max(start.seen_ms);
+        // Counting back from the newest header never crosses a leap, so it would miss a void just before one.
+        let (seen, void) = (ChainTime::from(seen_ms), ChainTime::from(start.other_ms));
+        let began_ms = match void.leaps() < seen.leaps()
+            && start.other_ms > start.seen_ms
+            && to_ms(seen.measured_since(void)) < since_ms
+        {
+            true => start.seen_ms,
+            false => seen_ms.saturating_sub(since_ms).max(start.seen_ms),
+        };
         Some(match start.other_ms <= began_ms {
             true => began_ms.max(start.owed_ms),
             false => began_ms,

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tally_wallet_machine::{Event, Failure};
+use tally_wallet_machine::{Event, Failure, TryStart};
 
 use crate::{
     chain::OPENING_BALANCE,
-    world::{BLOCK, Fate, SECOND, World},
+    world::{BLOCK, Fate, SECOND, World, key},
 };
 
 fn leap(world: &mut World, outage: Duration) {
@@ -82,4 +82,25 @@ fn an_order_that_an_earlier_run_saved_ends_at_a_leap() {
     world.finish(&mut [&mut payer]);
     assert_eq!(payer.outcome("k"), Some(Err(Failure::GaveUp)));
     assert_eq!(world.notes_made(), 0);
+}
+
+#[test]
+fn a_new_try_passes_over_no_cancel_that_came_between_its_start_and_a_leap() {
+    for (cancelled_after_s, is_passed_over) in [(50, true), (70, false)] {
+        let mut world = World::new();
+        let (mut payer, first_ms) = (world.device(0), world.chain.tip().clock_ms);
+        world.pass(60 * SECOND);
+        let start = TryStart {
+            at: world.now,
+            other_ms: first_ms + cancelled_after_s * 1000,
+            ..TryStart::default()
+        };
+        let new_try = payer.begin_try([key("k")].into(), start);
+        world.pass(20 * SECOND);
+        leap(&mut world, 5 * SECOND);
+        payer.sync();
+        world.finish(&mut [&mut payer]);
+        let passes_up_to = payer.end_try(world.now, new_try).unwrap();
+        assert_eq!(start.other_ms <= passes_up_to, is_passed_over);
+    }
 }
