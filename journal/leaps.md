@@ -64,7 +64,7 @@ The first version ordered revocations before that amendment. On a backup of an e
 
 **The simulation** cuts the replicas' power and brings them back with dates that are 200 s or three days off. It holds each block against true time: the clock never counts time that has not passed, and leaves none out without a leap.
 Its first 60 seeds had 26 leaps, and three seeds failed. Two showed an order that gave up at a leap after its wallet had restarted, which is the design, so the oracle now allows exactly that.
-The third was [an older bug in standbys](bugs/leap-1-standby-keeps-a-hold-that-it-put-back.md).
+The third was [an older bug in standbys](bugs/leap-1-standby-keeps-a-hold-that-it-put-back.md). With the leap taken out, seed 7 fails on 7.5 s that were left out.
 
 **The program of 675d7b9a** made a network, in one run by hand on real processes. Removing the replicas' notes stood in for reboots.
 

@@ -461,9 +461,11 @@ fn a_standby_that_puts_a_job_back_holds_its_nonce_no_longer() {
     network.run(1000);
     let payment = network.payments(1);
     network.accept(&payment);
-    network.stopped = vec![0];
-    network.run(1500);
-    network.stopped.clear();
+    // It misses no bulletin, which would have the standby announce all its holds afresh.
+    (network.worlds[0].replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    network.run(4000);
+    assert!(network.worlds.iter().any(|it| it.figures().taken_up == 1));
+    (network.worlds[0].replicas.iter_mut()).for_each(|it| it.is_cut = false);
     network.run(1000);
     while network.worlds[0].figures().unfit.is_some() {
         network.run(100);
