@@ -18,8 +18,6 @@ const LOST: &str = "lost";
 const MARKS: &str = "marks";
 const CONTENTS: &[u8] = b"tally store v1\n";
 const DIGITS: usize = 32;
-/// Marks are random, so two that are this alike are one, with damage.
-const WRONG_DIGITS: usize = 2;
 
 impl Store {
     pub(crate) fn mark(&self) -> Option<String> {
@@ -69,16 +67,11 @@ impl Store {
             !self.has(&name_of("none"))?,
             "it answers for objects that nobody wrote, so something else answers in its place"
         );
-        if self.has(&name)? {
-            return Ok(());
-        }
-        // 71001ba kept the mark with no checksum.
-        let mut marks = self.list(MARKS)?.objects.into_keys();
-        let meant = marks.find(|it| are_alike(it, &mark)).context(
+        ensure!(
+            self.has(&name)?,
             "it is not the one that holds this replica's old blocks: mount that one, correct \
-             [settings.store], or copy that one's objects here",
-        )?;
-        *self.mark.lock() = Some(meant);
+             [settings.store], or copy that one's objects here"
+        );
         Ok(())
     }
 }
@@ -116,25 +109,9 @@ fn read_both(data: &Path) -> io::Result<[Option<String>; 2]> {
     Ok([read(MARK_COPY, files::checked)?, read(MARK, |it| Some(it))?])
 }
 
-/// A byte that is no digit any more reads as a wrong digit.
 fn parse(bytes: &[u8]) -> Option<String> {
-    let bytes = Some(bytes)
-        .filter(|it| it.len() == DIGITS)
-        .unwrap_or(bytes.trim_ascii());
-    let digit = |it: &u8| {
-        if it.is_ascii_hexdigit() {
-            char::from(*it)
-        } else {
-            'x'
-        }
-    };
-    let mark: String = bytes.iter().map(digit).collect();
-    (mark.len() == DIGITS && mark.matches('x').count() <= WRONG_DIGITS).then_some(mark)
-}
-
-fn are_alike(one: &str, other: &str) -> bool {
-    let wrong = one.bytes().zip(other.bytes()).filter(|(a, b)| a != b);
-    one.len() == other.len() && wrong.count() <= WRONG_DIGITS
+    let mark = str::from_utf8(bytes).ok()?.trim_ascii();
+    (mark.len() == DIGITS && mark.bytes().all(|it| it.is_ascii_hexdigit())).then(|| mark.to_owned())
 }
 
 fn name_of(mark: &str) -> String {

@@ -122,10 +122,7 @@ impl Recovery {
 
     /// The reading must have begun after this process did.
     pub fn handle_notary(&mut self, reading: Result<Option<Head>, String>) {
-        let place = |it: &Result<Option<Head>, _>| {
-            let head = it.as_ref().ok().copied().flatten()?;
-            Some((head.chain, head.tip.map(|tip| (tip.chain, tip.height))))
-        };
+        let place = |it: &Result<Option<Head>, _>| Some((*it.as_ref().ok()?)?.progress());
         let reading = reading.and_then(|head| self.credit(head));
         if place(&reading) >= place(&self.reading) {
             self.reading = reading;

@@ -66,6 +66,13 @@ pub struct Head {
     pub tip: Option<Tip>,
 }
 
+impl Head {
+    /// It is greater for a later one.
+    pub fn progress(&self) -> impl Ord + use<> {
+        (self.chain, self.tip.map(|tip| (tip.chain, tip.height)))
+    }
+}
+
 #[derive(Clone)]
 pub struct Notary<S>(pub S);
 
@@ -122,15 +129,18 @@ impl<S: Objects> Notary<S> {
         self.read_sound(&name)
     }
 
-    /// The first `limit` orders whose names are `from` or later, by name.
-    pub fn notarized(&self, from: &str, limit: usize) -> io::Result<Vec<(String, Vec<u8>)>> {
+    /// The orders whose names are `from` or later, by name. Each is read as it is taken.
+    pub fn notarized(
+        &self,
+        from: &str,
+    ) -> io::Result<impl Iterator<Item = io::Result<(String, Vec<u8>)>>> {
         self.0.check_identity()?;
         let names = self.newest_first(REGISTER)?.into_iter().rev();
         let read = |name| {
             let order = self.read_sound(&format!("{REGISTER}/{name}"))?;
             Ok((name, order))
         };
-        (names.filter(|it| **it >= *from).take(limit).map(read)).collect()
+        Ok(names.filter(move |it| **it >= *from).map(read))
     }
 
     /// How many there are, and the chain of the last unless that is damaged.

@@ -1,4 +1,4 @@
-//! Finds lost blocks in the archive, and replaces them. Up to 71001ba, a disk from before a resume
+//! Finds lost blocks in the archive, and replaces them. Up to 0.3.0, a disk from before a resume
 //! could join the new chain and keep them, with their rows in the mailbox index and the chain tree.
 //!
 //! Each disk follows the links from the last resume down to block 0, once.

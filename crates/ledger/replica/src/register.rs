@@ -131,9 +131,9 @@ impl Registrar {
         // Records are written in order, so a restart finds its place with a few reads.
         let is_held = |amendment: &SignedAmendment| {
             let name = Record::Settled.name(amendment);
-            self.notary
-                .notarized(&name, 1)
-                .is_ok_and(|found| found.iter().any(|it| it.0 == name))
+            self.notary.notarized(&name).is_ok_and(
+                |mut found| matches!(found.next(), Some(Ok((first, _))) if first == name),
+            )
         };
         if self.notarized() == 0 {
             self.notarized

@@ -11,6 +11,7 @@ use tally_node::{InternalServer, NodeFolder, Role, amendments, status};
 use tally_proof::Verifier;
 use tally_timing::RETRY_PAUSE;
 use tokio::{
+    net::TcpListener,
     sync::{mpsc, oneshot},
     task::{JoinSet, spawn_blocking},
     time::sleep,
@@ -98,6 +99,8 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
 struct Stages {
     running: JoinSet<Result<()>>,
     stop: CancellationToken,
+    /// Kept between tries at a start, since the server of the last may not have let go of the port.
+    listener: Option<std::net::TcpListener>,
 }
 
 impl Stages {
@@ -131,15 +134,14 @@ async fn start(
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
     let tip = storage.restored.tip(folder.keyring());
-    let joining = Restore::wait_to_join(folder, &storage, &tip, log);
+    let bind = || anyhow::Ok(folder.bind()?.into_std()?);
+    let listener = stages.listener.take().map_or_else(bind, Ok)?;
+    stages.listener = Some(listener.try_clone()?);
+    let joining = Restore::wait_to_join(folder, &storage, &tip, log, &listener);
     let Some(joined) = shutdown.run_until_cancelled(joining).await else {
         return Ok(None);
     };
-    let Joined {
-        restore,
-        floor,
-        listener,
-    } = joined?;
+    let Joined { restore, floor } = joined?;
     // The charter that names its key may have come only now.
     let signer = folder.keep_reading(apply::read_signer)?;
     let new_links = || Links::new(folder, restore.chain());
@@ -302,7 +304,8 @@ async fn start(
         .service(restore.service(), restore::CALLERS)
         .service(roster.service(), tally_node::roster::CALLERS)
         .calls(reads, service::READERS);
-    (stages.running).spawn(server.serve(listener, stages.stop.clone()));
+    stages.listener = None;
+    (stages.running).spawn(server.serve(TcpListener::from_std(listener)?, stages.stop.clone()));
     Ok(Some(consensus))
 }
 

@@ -20,7 +20,7 @@ impl Chain {
         endpoint.with_user_agent(format!("{PRODUCT}{self}"))
     }
 
-    /// Refuses a call that names another chain. Only replicas name any, and not in every release.
+    /// Refuses a call that names another chain. Only replicas name any.
     pub(crate) fn admit<T>(self, request: &Request<T>) -> Result<(), Status> {
         match Self::of(request) {
             Some(other) if other != self => Err(Status::failed_precondition(format!(

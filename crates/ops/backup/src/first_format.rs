@@ -1,4 +1,4 @@
-//! The backups that `tally backup save` wrote up to commit 447d41e: `N.backup`, and `chunks/`.
+//! The backups that `tally backup save` wrote up to release 0.2.0: `N.backup`, and `chunks/`.
 
 use std::{collections::BTreeMap, fs, path::Path};
 

@@ -1,18 +1,19 @@
 //! The notary, through the replicas. Only they know where it is, and hold its keys.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use futures::future::select_ok;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tally_api::pb::{
-    ClaimChainRequest, NotarizedOrder, NotarizedRequest, NotaryHead, ReadNotaryRequest,
-    restore_client::RestoreClient,
+    ClaimChainRequest, NotarizedRequest, ReadNotaryRequest, restore_client::RestoreClient,
 };
 use tally_protocol::decode;
 use tally_recovery::Head;
-use tally_timing::RESTART;
-use tokio::time::timeout;
-use tonic::{Response, transport::Channel};
+use tally_timing::{RESTART, SLOWEST_ANSWER};
+use tokio::time::{Instant, timeout, timeout_at};
+use tonic::{Status, transport::Channel};
 
-use crate::Operator;
+use crate::{Operator, loss::restore_client};
 
 /// No replica could use the notary. It says why.
 #[derive(Debug, derive_more::Display)]
@@ -21,71 +22,108 @@ pub struct NotaryDown(String);
 
 impl std::error::Error for NotaryDown {}
 
-impl Operator {
-    /// Stores an order for good unless its name is taken, and returns what the name holds.
-    pub async fn notarize(&self, name: &str, order: Bytes) -> Result<Bytes, NotaryDown> {
-        let name = name.to_owned();
-        let store = |mut it: RestoreClient<_>, request| async move { it.notarize(request).await };
-        let held = self.ask_notary(NotarizedOrder { name, order }, store);
-        Ok(held.await?.order)
+impl NotaryDown {
+    fn silent() -> Self {
+        Self(format!("no answer in {RESTART:?}"))
     }
+}
 
-    /// The orders whose names are `from` or later, by name.
+impl From<Status> for NotaryDown {
+    fn from(status: Status) -> Self {
+        Self(status.message().to_owned())
+    }
+}
+
+impl Operator {
+    /// The orders whose names are `from` or later, by name. They are all that any replica finds, so
+    /// no one replica can hide any.
     pub async fn notarized(&self, from: &str) -> Result<Vec<(String, Bytes)>, NotaryDown> {
-        let read = |mut it: RestoreClient<_>, request| async move { it.notarized(request).await };
-        let (mut orders, mut from) = (Vec::new(), from.to_owned());
-        loop {
-            let page = self.ask_notary(NotarizedRequest { from }, read).await?;
-            let Some(last) = page.orders.last() else {
-                return Ok(orders);
-            };
-            from = format!("{}\0", last.name);
-            orders.extend(page.orders.into_iter().map(|it| (it.name, it.order)));
+        let read = async |mut replica: RestoreClient<Channel>| {
+            let (mut orders, mut from) = (Vec::new(), from.to_owned());
+            loop {
+                let page = timeout(RESTART, replica.notarized(NotarizedRequest { from })).await;
+                let page = page.map_err(|_| NotaryDown::silent())??.into_inner();
+                let Some(last) = page.orders.last() else {
+                    return Ok::<_, NotaryDown>(orders);
+                };
+                from = format!("{}\0", last.name);
+                orders.extend(page.orders.into_iter().map(|it| (it.name, it.order)));
+            }
+        };
+        let mut answers = join_all(self.restore_clients()?.map(read)).await;
+        if answers.iter().all(Result::is_err) && self.notary_head().await?.is_some() {
+            answers.pop().transpose()?;
         }
+        Ok(Vec::from_iter(BTreeSet::from_iter(
+            answers.into_iter().flatten().flatten(),
+        )))
     }
 
     /// `None` if the notary knows nothing of the network.
     pub async fn notary_head(&self) -> Result<Option<Head>, NotaryDown> {
-        let read = self.read_notary().await?;
-        decode("notary's head", &read.head).map_err(|error| NotaryDown(error.to_string()))
+        Ok(self.read_notary().await?.head)
     }
 
-    pub(crate) async fn read_notary(&self) -> Result<NotaryHead, NotaryDown> {
-        let read = |mut it: RestoreClient<_>, request| async move { it.read_notary(request).await };
-        self.ask_notary(ReadNotaryRequest {}, read).await
-    }
-
-    /// Makes `chain` the next after `head`, unless another resume has been quicker.
-    pub(crate) async fn claim_chain(
-        &self,
-        head: Option<Head>,
-        chain: u64,
-    ) -> Result<(), NotaryDown> {
-        let claims = head.map_or(0, |it| it.claims);
-        let claim =
-            |mut it: RestoreClient<_>, request| async move { it.claim_chain(request).await };
-        (self
-            .ask_notary(ClaimChainRequest { claims, chain }, claim)
-            .await)
-            .map(drop)
-    }
-
-    /// Asks every replica at once, and takes the first answer.
-    async fn ask_notary<Q: Clone, A, F: Future<Output = tonic::Result<Response<A>>>>(
-        &self,
-        request: Q,
-        call: impl Fn(RestoreClient<Channel>, Q) -> F,
-    ) -> Result<A, NotaryDown> {
-        let channels = self.folder().replica_channels();
-        let channels = channels.map_err(|error| NotaryDown(format!("{error:#}")))?;
-        let calls = channels.into_iter().map(|channel| {
-            let client = RestoreClient::new(channel).max_decoding_message_size(usize::MAX);
-            Box::pin(call(client, request.clone()))
-        });
-        match timeout(RESTART, select_ok(calls)).await {
-            Ok(Ok((answer, _))) => Ok(answer.into_inner()),
-            Ok(Err(status)) => Err(NotaryDown(status.message().to_owned())),
-            Err(_) => Err(NotaryDown(format!("no answer in {RESTART:?}"))),
+    /// The newest reading of any replica. One with an empty disk cannot tell a bare mount point from
+    /// a new notary, so an empty reading counts only if no other replica fails.
+    pub(crate) async fn read_notary(&self) -> Result<Reading, NotaryDown> {
+        let read = async |mut replica: RestoreClient<Channel>| {
+            let answer = replica
+                .read_notary(ReadNotaryRequest {})
+                .await?
+                .into_inner();
+            let head = decode("notary's head", &answer.head);
+            Ok::<_, Status>(Reading {
+                head: head.map_err(|error| Status::internal(error.to_string()))?,
+                is_makeshift: answer.is_makeshift,
+                replica,
+            })
+        };
+        let mut asked = FuturesUnordered::from_iter(self.restore_clients()?.map(read));
+        let (mut readings, mut failure) = (Vec::new(), None);
+        let mut deadline = Instant::now() + RESTART;
+        while let Ok(Some(answer)) = timeout_at(deadline, asked.next()).await {
+            match answer {
+                Ok(reading) => readings.push(reading),
+                Err(status) => failure = Some(status.into()),
+            }
+            if readings.iter().any(|it| it.head.is_some()) {
+                deadline = deadline.min(Instant::now() + SLOWEST_ANSWER);
+            }
         }
+        let is_unanimous = failure.is_none() && asked.is_empty();
+        let newest = (readings.into_iter()).max_by_key(|it| it.head.map(|head| head.progress()));
+        let newest = newest.filter(|it| it.head.is_some() || is_unanimous);
+        newest.ok_or_else(|| failure.unwrap_or_else(NotaryDown::silent))
+    }
+
+    fn restore_clients(&self) -> Result<impl Iterator<Item = RestoreClient<Channel>>, NotaryDown> {
+        let members = self.keyring().keys();
+        let clients = (members.replicas.iter()).map(|it| restore_client(self.folder(), it.index));
+        let clients: anyhow::Result<Vec<_>> = clients.collect();
+        Ok(clients
+            .map_err(|error| NotaryDown(format!("{error:#}")))?
+            .into_iter())
+    }
+}
+
+/// What one replica has just read.
+pub(crate) struct Reading {
+    pub head: Option<Head>,
+    pub is_makeshift: bool,
+    replica: RestoreClient<Channel>,
+}
+
+impl Reading {
+    /// Makes `chain` the next, unless another resume has been quicker.
+    pub async fn claim(mut self, chain: u64) -> Result<(), NotaryDown> {
+        let claims = self.head.map_or(0, |it| it.claims);
+        let claimed = self
+            .replica
+            .claim_chain(ClaimChainRequest { claims, chain });
+        timeout(RESTART, claimed)
+            .await
+            .map_err(|_| NotaryDown::silent())??;
+        Ok(())
     }
 }

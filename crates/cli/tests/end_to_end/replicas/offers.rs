@@ -211,7 +211,7 @@ async fn a_follower_of_the_feed_can_come_back_for_what_it_missed_and_copy_the_ac
         notes: true,
         ..Default::default()
     };
-    let whole = first(wanted.clone()).await;
+    let whole = first(wanted).await;
     assert_eq!(whole.changes, intents.iter().map(row).collect::<Vec<_>>());
     let outputs = intents.iter().flat_map(Intent::outputs);
     assert!(whole.outputs().map(Result::unwrap).eq(outputs));

@@ -3,8 +3,6 @@
 mod naming;
 mod receive;
 mod send;
-#[cfg(test)]
-mod tests;
 
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::future::ready;
@@ -13,13 +11,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
-use futures::channel::oneshot;
 use futures::future::BoxFuture;
-use futures::stream::{self, BoxStream};
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tonic::transport::Channel;
-use tonic::{Code, Request, Response, Status, Streaming};
+use tonic::{Request, Response, Status, Streaming};
 
 use self::naming::Namer;
 pub use self::receive::clear_staging;
@@ -109,24 +106,16 @@ impl Transport for Peers {
         async move {
             let mut client = client?;
             if traffic == Traffic::Entries {
-                // The appends are held back, since a follower of an earlier release refuses this call.
-                let (release, held) = oneshot::channel::<BoxStream<'static, _>>();
-                let held = stream::once(held).filter_map(|it| ready(it.ok())).flatten();
-                match client.append_naming(Appends(held.boxed())).await {
-                    Ok(replies) => {
-                        let naming = namer.clone();
-                        let named = requests.map(move |mut append| {
-                            naming.name(&stash, peer, &mut append);
-                            append
-                        });
-                        _ = release.send(named.boxed());
-                        let replies =
-                            (replies.into_inner()).inspect_err(move |it| namer.handle_failure(it));
-                        return Ok(replies.map_err(brief).boxed());
-                    }
-                    Err(status) if status.code() == Code::Unimplemented => {}
-                    Err(status) => return Err(brief(status)),
-                }
+                let naming = namer.clone();
+                let named = requests.map(move |mut append| {
+                    naming.name(&stash, peer, &mut append);
+                    append
+                });
+                let replies =
+                    (client.append_naming(Appends(named.boxed())).await).map_err(brief)?;
+                let replies =
+                    (replies.into_inner()).inspect_err(move |it| namer.handle_failure(it));
+                return Ok(replies.map_err(brief).boxed());
             }
             let replies = client.append(Appends(requests)).await.map_err(brief)?;
             Ok(replies.into_inner().map_err(brief).boxed())

@@ -94,10 +94,10 @@ fn the_first_order_keeps_a_name_and_a_damaged_one_is_never_left_out() {
         let found = notary.notarize(name, order.as_bytes()).unwrap();
         assert_eq!(found, held.as_bytes());
     }
-    let read = |from, limit| notary.notarized(from, limit).unwrap();
-    assert_eq!(read("", 1), [("01".into(), b"a".into())]);
-    assert_eq!(read("02", 9), [("02".into(), b"b".into())]);
+    let read = |from| notary.notarized(from)?.collect::<std::io::Result<Vec<_>>>();
+    assert_eq!(read("").unwrap()[..1], [("01".into(), b"a".into())]);
+    assert_eq!(read("02").unwrap(), [("02".into(), b"b".into())]);
     assert!(notary.notarize("../chains/0", b"").is_err());
     flip_a_bit_of_the_last(&notary, "register");
-    assert!(notary.notarized("", 9).is_err());
+    assert!(read("").is_err());
 }

@@ -94,18 +94,17 @@ enum Step {
 pub struct Joined {
     pub restore: Arc<Restore>,
     pub floor: Option<Position>,
-    /// To serve on.
-    pub listener: TcpListener,
 }
 
 impl Restore {
+    /// Meanwhile it answers its peers and the operator on `listener`.
     pub async fn wait_to_join(
         folder: &NodeFolder,
         storage: &Storage,
         tip: &Arc<Tip>,
         log: LogFault,
+        listener: &std::net::TcpListener,
     ) -> Result<Joined> {
-        let listener = folder.bind()?.into_std()?;
         let blocks = Blocks::new(storage);
         let found = data::examine(&folder.data_dir(), storage, &blocks, tip, log)?;
         let machine = Recovery::new(folder.config.index, found);
@@ -146,11 +145,7 @@ impl Restore {
             () = sleep(RESTART), if may_heal => Err(StartOver.into()),
         }?;
         FirstStart::of(folder).spend(folder.peer())?;
-        Ok(Joined {
-            restore,
-            floor,
-            listener: TcpListener::from_std(listener)?,
-        })
+        Ok(Joined { restore, floor })
     }
 
     /// From now on the machine says whether `driver` serves. Call it before the log is opened.

@@ -1,6 +1,6 @@
 //! The `Restore` service, which the other replicas and the operator call.
 
-use std::{fmt::Display, sync::Arc};
+use std::{fmt::Display, io, sync::Arc, time::Instant};
 
 use anyhow::{Error, Result, ensure};
 use tally_api::{
@@ -17,13 +17,13 @@ use tally_files::with_remote_reads;
 use tally_node::{Peer, Role};
 use tally_protocol::encode;
 use tally_recovery::{Leave, Notary};
+use tally_timing::SLOWEST_ANSWER;
 use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 
 use super::Restore;
 
-/// A store that takes 100 ms over each is still done before the operator gives up.
-const ORDERS_PER_PAGE: usize = 32;
+const ORDERS_PER_PAGE: usize = 1024;
 
 pub struct Service(Arc<Restore>);
 
@@ -115,26 +115,23 @@ impl restore_server::Restore for Service {
         )
     }
 
-    async fn notarize(&self, request: Request<NotarizedOrder>) -> Served<NotarizedOrder> {
-        let NotarizedOrder { name, order } = from_operator(request)?;
-        let held = self.0.ask_notary(move |notary| {
-            let order = notary.notarize(&name, &order)?.into();
-            Ok(NotarizedOrder { name, order })
-        });
-        respond(held.await)
-    }
-
     async fn notarized(&self, request: Request<NotarizedRequest>) -> Served<NotarizedOrders> {
         let NotarizedRequest { from } = from_operator(request)?;
         let page = self.0.ask_notary(move |notary| {
-            let found = notary.notarized(&from, ORDERS_PER_PAGE)?.into_iter();
-            let orders = found.map(|(name, order)| NotarizedOrder {
-                name,
-                order: order.into(),
-            });
-            Ok(NotarizedOrders {
-                orders: orders.collect(),
-            })
+            // It may be a bare mount point, and another replica may reach the real one.
+            (notary.head()?).ok_or_else(|| io::Error::other("it is empty"))?;
+            let (began, mut orders) = (Instant::now(), Vec::new());
+            for found in notary.notarized(&from)?.take(ORDERS_PER_PAGE) {
+                let (name, order) = found?;
+                orders.push(NotarizedOrder {
+                    name,
+                    order: order.into(),
+                });
+                if began.elapsed() > SLOWEST_ANSWER {
+                    break;
+                }
+            }
+            Ok(NotarizedOrders { orders })
         });
         respond(page.await)
     }

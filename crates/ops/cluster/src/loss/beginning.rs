@@ -21,15 +21,14 @@ impl Operator {
         let disks = disks::ask_members(folder).await;
         let mut has_run = disks.have_run() || self.keyring().charter().is_some();
         if !has_run {
-            let (true, Ok(head)) = (disks.all(|_| true), self.notary_head().await) else {
+            if !disks.all(|_| true) {
+                return Ok(false);
+            }
+            let Ok(notary) = self.read_notary().await else {
                 return Ok(false);
             };
-            ensure!(
-                !self.read_notary().await?.is_makeshift,
-                "{}",
-                Problem::NoNotary
-            );
-            has_run = head.is_some();
+            ensure!(!notary.is_makeshift, "{}", Problem::NoNotary);
+            has_run = notary.head.is_some();
         }
         self.spend_first_start()?;
         if has_run {

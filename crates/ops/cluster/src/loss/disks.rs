@@ -18,7 +18,7 @@ use crate::retry;
 /// Outlasts a search of blocks that have moved to a slow store.
 const CALL_TIMEOUT: std::time::Duration = RESTART.saturating_mul(6);
 
-fn client(folder: &NodeFolder, replica: u32) -> Result<RestoreClient<Channel>> {
+pub fn restore_client(folder: &NodeFolder, replica: u32) -> Result<RestoreClient<Channel>> {
     let address = folder.config.replicas.get(replica as usize);
     let channel = (folder.tls).channel(Peer::replica(replica), address.map_or("", String::as_str));
     // A full block's list of transactions is over the usual limit.
@@ -38,7 +38,7 @@ pub async fn ask_members(folder: &NodeFolder) -> Reports {
 pub async fn describe_members(folder: &NodeFolder) -> Vec<(u32, Option<Disk>)> {
     let ask = async |replica| {
         let (mut client, charter) = (
-            client(folder, replica).ok()?,
+            restore_client(folder, replica).ok()?,
             charter_bytes(folder.keyring()),
         );
         let disk = timeout(SLOWEST_ANSWER, client.get_disk(GetDiskRequest { charter })).await;
@@ -102,7 +102,8 @@ pub async fn call<T>(
     replica: u32,
     call: impl AsyncFn(RestoreClient<Channel>) -> tonic::Result<tonic::Response<T>>,
 ) -> Result<T> {
-    let attempt = async || match timeout(CALL_TIMEOUT, call(client(folder, replica)?)).await {
+    let attempt = async || match timeout(CALL_TIMEOUT, call(restore_client(folder, replica)?)).await
+    {
         Ok(Ok(answer)) => Ok(Ok(answer.into_inner())),
         Ok(Err(status)) if status.code() == Code::FailedPrecondition => Ok(Err(status)),
         _ => Err(silence_of(replica)),
@@ -117,12 +118,8 @@ fn silence_of(replica: u32) -> anyhow::Error {
     )
 }
 
-/// Of each disk that has history, with its blocks at the `also` heights too.
-pub async fn holdings(
-    folder: &NodeFolder,
-    disks: &Reports,
-    also: Vec<u64>,
-) -> Result<Vec<Holdings>> {
+/// Of each disk that has history.
+pub async fn holdings(folder: &NodeFolder, disks: &Reports) -> Result<Vec<Holdings>> {
     let used = || {
         disks
             .answers()
@@ -138,7 +135,7 @@ pub async fn holdings(
     };
     let ends = blocks_at(Vec::new()).await?;
     let marks = ends.iter().flat_map(|it| [&it.newest, &it.last_paid]);
-    let found = blocks_at(marks.flatten().map(|it| it.height).chain(also).collect()).await?;
+    let found = blocks_at(marks.flatten().map(|it| it.height).collect()).await?;
     // A held replica goes on making empty blocks, so its ends are those that were asked about.
     let blocks = (ends.into_iter().zip(found)).map(|(ends, it)| HeldBlocks {
         found: it.found,

@@ -19,8 +19,9 @@ use tally_recovery::{Head, Phase, Plan, Reports, named_by, plan};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::sleep;
 
+pub(crate) use self::disks::restore_client;
 pub use self::disks::running_chain;
-use crate::{Operator, directives::upgrade_after, leaps::ResumesLeap, retry};
+use crate::{Operator, directives::upgrade_after, leaps::ResumesLeap, notary::Reading, retry};
 
 const RECORD: &str = "directives.json";
 /// Outlasts the loading of a large checkpoint, the replay of the log after it, and an election.
@@ -104,7 +105,7 @@ impl Operator {
         }
         // Disks that do not fit together are refused before any replica is stopped.
         let disks = self.ask_every_replica().await?;
-        plan(&disks::holdings(folder, &disks, Vec::new()).await?)?;
+        plan(&disks::holdings(folder, &disks).await?)?;
         self.learn_from_gateways().await?;
         self.learn_from_notary(is_forced).await?;
 
@@ -114,12 +115,13 @@ impl Operator {
         let stop = self.next_loss(&disks, None, others)?;
         let stopped_ms = stop.time_ms;
         let disks = disks::stop(folder, stop).await?;
-        let notary = match self.notary_head().await {
+        let notary = match self.read_notary().await {
             Err(_) if is_forced => None,
-            head => Some(self.check_nobody_serves(head?).await?),
+            first => Some(self.check_nobody_serves(first?.head).await?),
         };
+        let head = notary.as_ref().and_then(|it| it.head);
         let remembered = self.remembered(is_forced).await?;
-        let holdings = disks::holdings(folder, &disks, Vec::new()).await?;
+        let holdings = disks::holdings(folder, &disks).await?;
         let Plan { replaced, height } = plan(&holdings).context("the replicas have stopped")?;
         let kept = || holdings.iter().filter(|it| replaced & 1 << it.replica == 0);
         self.keep_blocks_proved(kept())?;
@@ -128,17 +130,17 @@ impl Operator {
             stopped_ms,
             height,
             is_forced: notary.is_none(),
-            ..self.next_loss(&disks, notary.flatten(), others)?
+            ..self.next_loss(&disks, head, others)?
         };
-        if let Some(head) = notary {
-            (self.claim_chain(head, loss.time_ms).await).context("the replicas have stopped")?;
+        if let Some(notary) = notary {
+            (notary.claim(loss.time_ms).await).context("the replicas have stopped")?;
         }
         self.amend(|record| record.is_resuming = true)?;
         disks::announce(folder, &loss).await?;
 
         let (time_ms, revoked) = (loss.time_ms, self.recorded_as_revoked()?);
         let controls = self.read_key_record()?.controls;
-        let leap = ResumesLeap::past(notary.flatten());
+        let leap = ResumesLeap::past(head);
         let needed = async || {
             let shown = self.read_chain().await;
             if shown
@@ -196,14 +198,15 @@ impl Operator {
 
     /// These replicas have stopped, so a newer tip than that of `head` is from a copy of them. The
     /// claim of the next chain would stop that copy, which may be the real network.
-    async fn check_nobody_serves(&self, head: Option<Head>) -> Result<Option<Head>> {
+    async fn check_nobody_serves(&self, head: Option<Head>) -> Result<Reading> {
         sleep(SIGN_OF_LIFE).await;
+        let again = self.read_notary().await?;
         ensure!(
-            self.notary_head().await? == head,
+            again.head == head,
             "another copy of this network is serving, and uses the same notary, so these replicas \
              stay stopped. Stop that copy, or give these a notary of their own, and run this again"
         );
-        Ok(head)
+        Ok(again)
     }
 
     /// Until it is finished, keys that were replaced in lost blocks may prove new ones.

@@ -57,25 +57,6 @@ async fn a_damaged_mark_or_list_of_segments_stops_no_start_and_no_backup() {
 }
 
 #[tokio::test]
-async fn a_mark_that_was_damaged_before_it_had_a_copy_is_mended() {
-    let replicas = Replicas::start_with(settings(None)).await;
-    replicas.pay_and_back_up().await;
-    replicas.kill_all();
-    let marks = ALL.map(|it| replicas.data(it).join("store-mark"));
-    let whole = marks.each_ref().map(|it| fs::read(it).unwrap());
-    for mark in &marks {
-        fs::remove_file(mark.with_file_name("store-mark-copy")).unwrap();
-    }
-    change_digit(&marks[0], 0);
-    fs::write(&marks[1], [&whole[1][..31], b" "].concat()).unwrap();
-    fs::write(&marks[2], [b"\xff", &whole[2][1..]].concat()).unwrap();
-    replicas.restart_all().await;
-    replicas.pay_and_back_up().await;
-    assert_eq!(marks.map(|it| fs::read(it).unwrap()), whole);
-    replicas.finish().await;
-}
-
-#[tokio::test]
 async fn the_chart_keeps_the_notes_that_a_replica_writes_beside_its_data() {
     let pod = include_str!("../../../../../../ops/helm/tally/templates/_pod.tpl");
     let kept = pod

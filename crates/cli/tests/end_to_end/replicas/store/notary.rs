@@ -2,13 +2,14 @@
 
 use std::{fs, time::Duration};
 
-use tally_cluster::Operator;
+use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
+use tally_history::{NotaryStore, Settings};
 use tally_node::{FirstStart, NodeFolder};
 use tokio::time::sleep;
 
 use super::{ALL, Paid, Replicas, files_under, settings};
 use crate::{
-    harness::{Ran, run, text},
+    harness::{Ran, TALLY, run, text, turn},
     replicas::rollbacks::Snapshot,
 };
 
@@ -79,9 +80,11 @@ impl Replicas {
 
     pub async fn assert_the_first_order_keeps_a_name(&self) {
         let (operator, name) = (self.operator(), |it: u8| format!("0-test-{it:03}"));
+        let folder = self.folder(ALL[0]).unwrap();
+        let notary = NotaryStore::open(&folder, &Settings::of(&folder).unwrap(), None).unwrap();
         for number in 0..40 {
             for order in [vec![number], vec![]] {
-                let held = operator.notarize(&name(number), order.into()).await;
+                let held = notary.notarize(&name(number), &order);
                 assert_eq!(held.unwrap(), [number][..]);
             }
         }
@@ -94,7 +97,8 @@ impl Replicas {
 #[tokio::test]
 async fn the_operator_reaches_the_notary_through_any_replica() {
     let replicas = Replicas::start().await;
-    replicas.pause(ALL[0]).unwrap();
+    replicas.notarize_the_tip().await;
+    replicas.kill(ALL[0]);
     replicas.assert_the_first_order_keeps_a_name().await;
     assert!(replicas.dir().join("notary").is_dir());
 }
@@ -247,4 +251,81 @@ async fn disks_of_a_history_that_was_given_up_unnoticed_serve_nobody_whatever_th
         }
         (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
     }
+}
+
+#[tokio::test]
+async fn a_resume_claims_no_chain_while_another_copy_of_the_network_is_serving() {
+    let replicas = Replicas::start().await;
+    replicas.notarize_the_tip().await;
+    let folder = replicas.folder(ALL[0]).unwrap();
+    let notary = NotaryStore::open(&folder, &Settings::default(), None).unwrap();
+    let mut tip = notary.head().unwrap().unwrap().tip.unwrap();
+    let other_copy = async {
+        loop {
+            tip.height += 1000;
+            notary.add_tip(&tip).unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = other_copy => {}
+        ran = run(["backup", "resume", "--force", "--dir", text(replicas.dir())]) => {
+            ran.fails_with("another copy of this network is serving");
+        }
+    }
+    assert_eq!(notary.head().unwrap().unwrap().chain, 0);
+}
+
+#[tokio::test]
+async fn an_empty_disk_does_not_make_a_resume_take_a_lost_notary_for_a_new_one() {
+    let replicas = Replicas::start().await;
+    replicas.notarize_the_tip().await;
+    replicas.restart_all().await;
+    replicas.kill_all();
+    fs::remove_dir_all(replicas.dir().join("notary")).unwrap();
+    ALL[1..].iter().for_each(|it| replicas.wipe(*it).unwrap());
+    ALL.iter().for_each(|it| replicas.start_node(*it));
+    replicas.try_resume().await.fails_with("it is empty");
+}
+
+/// A replica never dials its own address.
+fn pretend_to_be_on_several_machines(cluster: &LocalCluster) {
+    for replica in ALL {
+        let mut folder = cluster.folder(replica).unwrap();
+        folder.config.replicas[replica.index as usize] = format!("{replica}.invalid:7400");
+        folder.save_config().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_network_on_several_machines_begins_only_with_a_shared_store() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    let spec = NetworkSpec {
+        work_rounds: Some(1),
+        ..NetworkSpec::default()
+    };
+    let [net, store] = ["net", "store"].map(|it| dir.path().join(it));
+    let cluster = LocalCluster::create(TALLY.as_ref(), &net, Shape::default(), spec).unwrap();
+    pretend_to_be_on_several_machines(&cluster);
+    let start_and_wait = async || {
+        cluster.kill_all();
+        (cluster.nodes().into_iter()).for_each(|node| cluster.start(node).unwrap());
+        run(["status", "--dir", text(&net), "--wait", "120"]).await
+    };
+    start_and_wait().await.fails_with("tally backup set-store");
+    (run(["backup", "set-store", "--dir", text(&net), text(&store)]).await).success();
+    start_and_wait().await.success();
+}
+
+#[tokio::test]
+async fn an_older_network_with_no_shared_store_says_so_and_notices_a_rollback_of_its_data() {
+    let mut replicas = Replicas::start().await;
+    pretend_to_be_on_several_machines(&replicas);
+    replicas.restart_all().await;
+    let kept = [replicas.pay(1).await];
+    replicas.alarm_with(ALL[0], "share no notary").await;
+    replicas.lose_a_payment("data").await;
+    (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
+    replicas.try_resume().await.success();
+    replicas.assert_all_keep(&kept).await;
 }
