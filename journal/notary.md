@@ -47,7 +47,7 @@ It closes [backup-20](bugs/backup-20-resume-takes-a-damaged-block-for-agreement.
 The old model restated the replica's steps around a few shared rules. The new one runs the product's machine, notary and plan. Consensus and the operator's command are still models.
 A rule is taken out by falsifying one input or ignoring one output, and the search must then fail in the way that the rule is there to prevent.
 
-It found four waits with no alarm, or no advice, in our first version. None gave a wrong answer.
+It found five waits with no alarm, or no advice that helped. None gave a wrong answer.
 
 | Wait | Fix |
 |---|---|
@@ -55,13 +55,25 @@ It found four waits with no alarm, or no advice, in our first version. None gave
 | Peers vouched for a replica, and were then rolled back. It never said that it was behind | It goes on reading the notary until it has caught up |
 | An empty disk from a snapshot of an earlier resume stayed stopped for good | It leaves a resume that the others have passed |
 | A disk of an earlier chain, which the notary did not know to be over | Its alarm says to empty it |
+| A tip of a lost history arrived late, so every emptied disk diverged again as it caught up | The alarm says to force a resume if it comes back |
 
 ## Wrong guesses
 
 - Our first search passed "each rule is needed" for several rules by one unrelated failure. Each rule now names the failure that it expects.
 - Single random steps almost never made two histories and then mixed their disks: 3,000 seeds missed three rules. With a step that forks the chain, they show by seeds 80, 160 and 1,703.
 - An excluded disk was first told to empty itself at once. A test on real processes showed that advice on the only disk that had a payment, before its peers had answered. It is now given only beside a sound majority.
+- The operator first took whichever replica answered first about the notary. An empty disk beside a bare mount point says "empty" at once, and a resume would then have missed every order. It now takes the newest reading, and an empty one only if all agree.
+- We took a notary with chains and no tip for one that had never served. A model that tested real processes deleted only `tips/`, as a wrong expiry rule would, and a rollback was served. A disk now remembers having seen a tip, and the simulation has that fault.
+- The same test found that the loser of two resumes at once waited five minutes for a stop that the winner had replaced. It now fails at once.
+- We meant to delete the comparison of sibling blocks. It stays for a deposed leader's last entries, which would otherwise make a forced resume refuse after it had stopped the replicas.
 - We meant to delete the store's marks. They stay, since they are what tells a bare mount point from the store. Without them a replica would move old blocks, and a second notary, onto the mount point.
+
+## On real processes
+
+The five cases in [test_rollbacks.py](../tests/known-issues/test_rollbacks.py) fail on 675d7b9a, and pass. One test takes a folder, and then MinIO, through a rollback with the notary down, a rolling restart with it down, and a forced resume.
+A network that 675d7b9a had made and resumed was upgraded one replica at a time beside a loop of mints, with one old and one new replica wiped on the way. All 11 mints committed. Its folders were then rolled back to before the upgrade, and served nobody.
+A script then took three networks through 59 rounds of random rollbacks and wipes, killed about half of the resumes part-way along with some replicas, and otherwise did only what the alarms said.
+Every round ended with a clean audit. No mint was lost where any disk had it, or without a recorded loss.
 
 ## What no design removes
 

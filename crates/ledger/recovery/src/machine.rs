@@ -11,7 +11,7 @@ use crate::{
     named_by,
 };
 
-const EMPTIED: &str = "it is empty, though this replica has used it";
+const EMPTIED: &str = "it is empty of tips, though this replica has used it";
 
 /// What a start finds.
 pub struct Found {
@@ -237,14 +237,13 @@ impl Recovery {
         }
     }
 
-    /// How a serving replica's writes to the notary have ended: with its newest chain, or why not.
-    pub fn handle_written(&mut self, newest_chain: Result<u64, String>) {
+    /// How a serving replica's write of `tip` has ended: with the notary's newest chain, or why not.
+    pub fn handle_written(&mut self, tip: Tip, newest_chain: Result<u64, String>) {
         self.write_failure = newest_chain.clone().err();
-        let Ok(chain) = newest_chain else {
-            return;
-        };
-        let (claims, tip) = Default::default();
-        self.handle_notary(Ok(Some(Head { claims, chain, tip })));
+        if let Ok(chain) = newest_chain {
+            let (claims, tip) = (self.head().map_or(1, |it| it.claims), Some(tip));
+            self.handle_notary(Ok(Some(Head { claims, chain, tip })));
+        }
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -292,11 +291,11 @@ impl Recovery {
         }
     }
 
-    /// An empty notary is believed only in a place where this disk has never seen one.
+    /// A notary with no tip is believed only in a place where this disk has never seen one.
     pub fn credit(&self, head: Option<Head>) -> Result<Option<Head>, String> {
-        match head {
-            None if self.record.notary.as_ref() == Some(&self.notary) => Err(EMPTIED.to_owned()),
-            head => Ok(head),
+        match head.and_then(|it| it.tip) {
+            None if self.has_seen_a_tip() => Err(EMPTIED.to_owned()),
+            _ => Ok(head),
         }
     }
 
@@ -348,7 +347,7 @@ impl Recovery {
     }
 
     fn advance(&mut self) {
-        if self.head().is_some() && self.record.notary.as_ref() != Some(&self.notary) {
+        if self.head().is_some_and(|it| it.tip.is_some()) && !self.has_seen_a_tip() {
             self.record.notary = Some(self.notary.clone());
             self.save();
         }
@@ -493,6 +492,10 @@ impl Recovery {
     /// An empty disk is on none until it is admitted.
     fn has_chain(&self) -> bool {
         self.contents != Contents::Nothing || self.record.origin != Origin::Lost
+    }
+
+    fn has_seen_a_tip(&self) -> bool {
+        self.record.notary.as_ref() == Some(&self.notary)
     }
 
     fn head(&self) -> Option<Head> {

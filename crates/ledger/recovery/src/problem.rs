@@ -15,7 +15,8 @@ pub enum Problem {
     Superseded { own: u64, newest: u64 },
     #[display(
         "this replica has other blocks than those that the network has served, and can never join: \
-         restore a backup on it, or empty its data folder"
+         restore a backup on it, or empty its data folder. If it then says this again, its peers \
+         have those blocks too, and need a resume with --force"
     )]
     Diverged,
     #[display(

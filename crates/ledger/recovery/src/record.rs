@@ -11,7 +11,7 @@ pub struct Record {
     pub chain: u64,
     pub origin: Origin,
     pub stage: Stage,
-    /// Where the replica has seen the network's notary. If that place is empty, the notary is lost.
+    /// Where the replica has seen a tip at the notary. If that place has none, the notary is lost.
     pub notary: Option<String>,
     pub terms: Terms,
 }

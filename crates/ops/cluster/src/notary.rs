@@ -65,7 +65,7 @@ impl Operator {
     }
 
     /// The newest reading of any replica. One with an empty disk cannot tell a bare mount point from
-    /// a new notary, so an empty reading counts only if no other replica fails.
+    /// a new notary, so a reading with no tip counts only if no other replica fails.
     pub(crate) async fn read_notary(&self) -> Result<Reading, NotaryDown> {
         let read = async |mut replica: RestoreClient<Channel>| {
             let answer = replica
@@ -87,13 +87,13 @@ impl Operator {
                 Ok(reading) => readings.push(reading),
                 Err(status) => failure = Some(status.into()),
             }
-            if readings.iter().any(|it| it.head.is_some()) {
+            if readings.iter().any(Reading::has_tip) {
                 deadline = deadline.min(Instant::now() + SLOWEST_ANSWER);
             }
         }
         let is_unanimous = failure.is_none() && asked.is_empty();
         let newest = (readings.into_iter()).max_by_key(|it| it.head.map(|head| head.progress()));
-        let newest = newest.filter(|it| it.head.is_some() || is_unanimous);
+        let newest = newest.filter(|it| it.has_tip() || is_unanimous);
         newest.ok_or_else(|| failure.unwrap_or_else(NotaryDown::silent))
     }
 
@@ -115,6 +115,10 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
+    fn has_tip(&self) -> bool {
+        self.head.is_some_and(|it| it.tip.is_some())
+    }
+
     /// Makes `chain` the next, unless another resume has been quicker.
     pub async fn claim(mut self, chain: u64) -> Result<(), NotaryDown> {
         let claims = self.head.map_or(0, |it| it.claims);

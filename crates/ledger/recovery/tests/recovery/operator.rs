@@ -3,7 +3,7 @@
 
 use rand::RngExt;
 use tally_api::pb::{BlockId, HeldBlocks};
-use tally_recovery::{Contents, Decision, Holdings, Phase, Problem, Reports, Term, Terms, plan};
+use tally_recovery::{Decision, Holdings, Phase, Problem, Reports, Term, Terms, plan};
 
 use crate::{
     search::{Faults, Without},
@@ -96,7 +96,8 @@ impl World {
             .all(|it| it.phase == Phase::Stopped { at: after })
             .then_some(())?;
         let read = |it: &usize| self.machine(*it)?.credit(self.notary.head().ok()?).ok();
-        let notary = self.members().iter().find_map(read);
+        let readings: Option<Vec<_>> = self.members().iter().map(read).collect();
+        let notary = readings.map(|it| it[0]);
         if notary.is_none() && !may_force {
             return Some(Resume::NoNotary);
         }
@@ -144,7 +145,7 @@ impl World {
     fn holdings(&self, reports: &Reports) -> Vec<Holdings> {
         let used = reports
             .answers()
-            .filter(|(_, it)| it.contents != Contents::Nothing);
+            .filter(|(replica, _)| !self.disks[*replica as usize].blocks.is_empty());
         let holdings = used.map(|(replica, report)| {
             let disk = &self.disks[replica as usize];
             let id = |height: usize| BlockId {
@@ -226,6 +227,7 @@ impl World {
     pub fn heal(&mut self) -> Checked {
         self.kill_chance = 0.0;
         self.notary.0.fails_from.set(None);
+        let mut emptied = Vec::new();
         for _ in 0..16 {
             if self.settle()? {
                 return Ok(());
@@ -253,10 +255,11 @@ impl World {
                 self.resume = Resume::Idle;
             } else if needs_resume.or(needs_force).is_some() {
                 self.begin_resume(needs_force.is_some() || self.resume == Resume::NoNotary);
-            } else if let Some(replica) = excluded {
+            } else if let Some(replica) = excluded.filter(|it| !emptied.contains(it)) {
+                emptied.push(replica);
                 self.swap_disk(replica, Disk::default());
             } else if self.faults == Faults::UnnoticedRollbacks {
-                // Two histories have met in consensus, which has alarms of its own.
+                // Two histories have met in consensus, or an emptied disk has taken the wrong one.
                 self.begin_resume(true);
             }
         }

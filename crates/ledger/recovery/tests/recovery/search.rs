@@ -182,7 +182,7 @@ impl Run {
         world.settle().map(drop)
     }
 
-    /// Folders from before there was one would take the empty notary for new.
+    /// Or only its tips. Folders from before there was one would take the empty notary for new.
     fn lose_the_notary(&mut self) {
         let remember_it = |disks: &[Disk; 5]| {
             disks
@@ -191,7 +191,12 @@ impl Run {
         };
         if remember_it(&self.world.disks) {
             self.snapshots.retain(|it| remember_it(&it.disks));
-            self.world.notary.0.objects.take();
+            let lost = if self.world.random.random() {
+                ""
+            } else {
+                "tips"
+            };
+            (self.world.notary.0.objects.borrow_mut()).retain(|name, _| !name.starts_with(lost));
             self.world.notary.0.delayed.take();
         }
     }

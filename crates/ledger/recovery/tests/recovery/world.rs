@@ -338,16 +338,13 @@ impl World {
             position,
             term: terms.get(position.0),
         };
-        if self.notary.0.objects.borrow().is_empty() {
-            (self.claimed, self.notarized) = (0, None);
-        }
         let newest =
             (self.notary.maintain(chain)).and_then(|it| self.notary.add_tip(&tip).map(|()| it));
         if newest.is_ok() {
             (self.claimed, self.notarized) = (chain, Some(tip));
         }
         self.tell(replica, |it| {
-            it.handle_written(newest.map_err(|it| it.to_string()))
+            it.handle_written(tip, newest.map_err(|it| it.to_string()))
         });
     }
 }

@@ -115,7 +115,7 @@ impl Restore {
             });
             let newest = newest.await;
             let has_failed = newest.is_err();
-            self.tell(|it| it.handle_written(newest)).await?;
+            self.tell(move |it| it.handle_written(tip, newest)).await?;
             if has_failed {
                 maintained = None;
                 sleep(LEADER_WRITES_EVERY).await;

@@ -87,13 +87,17 @@ pub async fn stop(folder: &NodeFolder, loss: Loss) -> Result<Reports> {
     announce(folder, &loss).await?;
     let ask = async || {
         let disks = ask_members(folder).await;
+        if disks.next_loss_ms(None) > loss.time_ms + 1 {
+            return Ok(None);
+        }
         ensure!(
             disks.all(|it| it.phase == Phase::Stopped { at: loss.time_ms }),
             "not every replica has stopped for the resume: start them all, and run this again"
         );
-        Ok(disks)
+        Ok(Some(disks))
     };
-    retry(START_TIMEOUT, HICCUP, ask).await
+    (retry(START_TIMEOUT, HICCUP, ask).await?)
+        .context("another resume has taken over from this one")
 }
 
 /// Makes a call that is safe to repeat, until the replica answers or refuses it.
