@@ -85,6 +85,8 @@ pub const SMALLEST_WINDOW: usize = 256;
 /// of a payment, so with short pauses the retries would become the load.
 pub const SHED_PAUSE: Duration = part(RETRY_PAUSE, 1, 2);
 pub const LONGEST_SHED_PAUSE: Duration = part(RETRY_PAUSE, 5, 1);
+/// Claims never give up, so those that wait grow in number for as long as an overload lasts.
+pub const LONGEST_CLAIM_PAUSE: Duration = part(LONGEST_SHED_PAUSE, 3, 1);
 /// Only a payment that is `OVERLOADED` asks for its outcome meanwhile. Any other caller must be back in
 /// time to learn within 5 s that a copy has committed elsewhere.
 pub const LONGEST_UNASKED_PAUSE: Duration = part(RETRY_PAUSE, 3, 2);

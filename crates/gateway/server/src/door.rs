@@ -15,8 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use crate::metrics::Metrics;
 
-/// Calls on their way to the lanes. The table sorts them all in each turn, so this only bounds their
-/// memory while it stands still.
+/// Calls on their way to the lanes. They pile up only if the table cannot even refuse them in time.
 const UNSEEN_CALLS: usize = 128 << 10;
 
 pub(crate) struct Wallet(pub Responder);

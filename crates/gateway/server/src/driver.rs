@@ -31,6 +31,9 @@ use crate::{
 /// Work of up to about half a millisecond is done in place, which saves waking two threads.
 const PROOFS_IN_PLACE: usize = 32;
 const RECEIPTS_IN_PLACE: usize = 1024;
+/// So many calls are sorted into the lanes for each small read's work. Refusals then never take much over
+/// half of the time, and a round stays short however many calls come.
+const SORTED_PER_WORK: usize = 2;
 
 /// Everything but a wallet's call. Each kind is bounded by what the machine asked for, or by a permit.
 pub(crate) enum Input {
@@ -141,13 +144,17 @@ impl Driver {
         let mut timer = Box::pin(sleep_until(Instant::now().into()));
         let mut next_report = Instant::now();
         let mut round = pin!(Fuse::terminated());
+        let (mut sorted, most_sorted) = (0, SORTED_PER_WORK * self.work_per_round);
         loop {
             let (mut first_input, mut first_calls) = (None, None);
             tokio::select! {
                 biased;
-                () = &mut round => self.machine.allow_work(self.work_per_round),
+                () = &mut round => {
+                    self.machine.allow_work(self.work_per_round);
+                    sorted = 0;
+                }
                 Some(first) = self.inputs.recv() => first_input = Some(first),
-                Some(first) = calls.recv() => first_calls = Some(first),
+                Some(first) = calls.recv(), if sorted < most_sorted => first_calls = Some(first),
                 () = &mut timer => {}
             }
             let woke = Instant::now();
@@ -157,10 +164,11 @@ impl Driver {
                 }
             }
             let now = Instant::now();
-            for _ in 0..=calls.len() {
-                if let Some(batch) = first_calls.take().or_else(|| calls.try_recv().ok()) {
-                    self.machine.handle_calls(now, batch.calls);
-                }
+            while sorted < most_sorted
+                && let Some(batch) = first_calls.take().or_else(|| calls.try_recv().ok())
+            {
+                sorted += batch.calls.len();
+                self.machine.handle_calls(now, batch.calls);
             }
             self.machine.handle_timeout(now);
             if now >= next_report {
@@ -169,7 +177,9 @@ impl Driver {
             }
             self.flush();
             // Work that has begun goes first. So where cores are short, the queue forms in the lanes.
-            if round.is_terminated() && self.machine.work_left() <= self.work_per_round / 2 {
+            let is_half_spent =
+                self.machine.work_left() <= self.work_per_round / 2 || sorted >= most_sorted / 2;
+            if is_half_spent && round.is_terminated() {
                 round.set(threads::round().fuse());
             }
             let due = self.machine.poll_timeout().into();

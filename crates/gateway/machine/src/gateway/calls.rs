@@ -6,20 +6,12 @@ use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
 use tally_protocol::VERSION;
 
 use super::{Gateway, intake::Arrival};
-use crate::{
-    Caller, Decoded, Lane,
-    limits::{BLOCKS_AHEAD, SMALLEST_BACKLOG},
-    listeners::Listener,
-    outbox::Asker,
-};
+use crate::{Caller, Decoded, limits::BLOCKS_AHEAD, listeners::Listener, outbox::Asker};
 
 impl<C: Caller> Gateway<C> {
     pub(super) fn serve(&mut self, arrival: Arrival<C>) {
         if let Some(refusal) = self.refusal_for(&arrival.call) {
             return self.out.refuse(arrival.caller, arrival.client, refusal);
-        }
-        if self.asks_in_vain(&arrival.call) {
-            return self.shed(Lane::Outcomes, arrival);
         }
         let (
             now,
@@ -92,19 +84,6 @@ impl<C: Caller> Gateway<C> {
             }
             (call, ..) => out.forward(asker.caller, client, call.at_least(min_height)),
         }
-    }
-
-    /// Every payment that is shed asks for its outcome, and nearly none has one. The replicas are kept
-    /// for those that may.
-    fn asks_in_vain(&self, call: &Decoded) -> bool {
-        matches!(call.request.call, Call::Outcome { wait_ms: 0, .. })
-            && self.intake.sheds_jobs()
-            && self.out.reads.len() > SMALLEST_BACKLOG
-            && (self.chain.as_ref().zip(call.intent.as_ref())).is_some_and(|(chain, intent)| {
-                self.jobs.holding(intent).is_none()
-                    && chain.is_undecided(intent)
-                    && chain.can_answer(self.out.now, call.request.min_height)
-            })
     }
 
     fn refusal_for(&self, call: &Decoded) -> Option<Refusal> {

@@ -11,9 +11,13 @@ use crate::{
     accounts::{AccountKey, key_of},
     jobs,
     lanes::{Lanes, Recent},
-    limits::{LONGEST_SHED_PAUSE, LONGEST_UNASKED_PAUSE, SHED_PAUSE},
+    limits::{
+        LONGEST_CLAIM_PAUSE, LONGEST_SHED_PAUSE, LONGEST_UNASKED_PAUSE, SHED_PAUSE,
+        SMALLEST_BACKLOG,
+    },
     offers::millis,
     outbox::Asker,
+    placed::Placed,
 };
 
 pub(super) struct Arrival<C> {
@@ -60,6 +64,10 @@ impl<C> Intake<C> {
 
     pub fn sheds_jobs(&self) -> bool {
         (Lane::ALL.into_iter()).any(|it| it.makes_jobs() && self.shedding[it as usize].is_some())
+    }
+
+    fn has_shed(&self, payment: &Placed) -> bool {
+        self.shed.contains(payment.short_id())
     }
 
     pub fn payments_wait(&self, now: Instant) -> Duration {
@@ -117,6 +125,9 @@ impl<C: Caller> Gateway<C> {
                 caller,
             },
         );
+        if self.asks_in_vain(&arrival.call) {
+            return self.shed(lane, arrival);
+        }
         let is_clear = self.intake.lanes.is_empty() && self.intake.work_left > 0;
         match is_clear && (!lane.makes_jobs() || self.has_room_for_job()) {
             true => self.take_turn(lane, arrival),
@@ -144,8 +155,8 @@ impl<C: Caller> Gateway<C> {
         }
         while let Some((lane, arrival)) = self.intake.lanes.pop_overdue(self.out.now) {
             // A copy of it, its block or a payment on top of it may have come meanwhile.
-            match self.lane_of(&arrival.call) {
-                sooner if sooner < lane => self.queue(sooner, arrival),
+            match lane.makes_jobs().then(|| self.lane_of(&arrival.call)) {
+                Some(sooner) if sooner < lane => self.queue(sooner, arrival),
                 _ => self.shed(lane, arrival),
             }
         }
@@ -166,7 +177,7 @@ impl<C: Caller> Gateway<C> {
         match (&call.request.call, &call.intent, &self.chain) {
             (Call::Prove { .. } | Call::Submit { .. }, Some(intent), Some(chain)) => {
                 match self.jobs.lane_of(chain, intent) {
-                    Lane::Payments if self.intake.shed.contains(intent.short_id()) => Lane::Retries,
+                    Lane::Payments if self.intake.has_shed(intent) => Lane::Retries,
                     lane => lane,
                 }
             }
@@ -179,6 +190,20 @@ impl<C: Caller> Gateway<C> {
         }
     }
 
+    /// Every payment that is shed asks for its outcome, and nearly none has one. The replicas are kept
+    /// for those that may.
+    fn asks_in_vain(&self, call: &Decoded) -> bool {
+        let waiting = self.out.reads.len() + self.intake.lanes.len(Lane::Outcomes);
+        matches!(call.request.call, Call::Outcome { wait_ms: 0, .. })
+            && self.intake.sheds_jobs()
+            && (self.chain.as_ref().zip(call.intent.as_ref())).is_some_and(|(chain, intent)| {
+                (self.intake.has_shed(intent) || waiting > SMALLEST_BACKLOG)
+                    && self.jobs.holding(intent).is_none()
+                    && chain.is_undecided(intent)
+                    && chain.can_answer(self.out.now, call.request.min_height)
+            })
+    }
+
     fn queue(&mut self, lane: Lane, arrival: Arrival<C>) {
         let (now, client, bytes) = (self.out.now, arrival.client, arrival.call.memory());
         if let Some(arrival) = self.intake.lanes.push(now, lane, client, bytes, arrival) {
@@ -186,7 +211,7 @@ impl<C: Caller> Gateway<C> {
         }
     }
 
-    pub(super) fn shed(&mut self, lane: Lane, arrival: Arrival<C>) {
+    fn shed(&mut self, lane: Lane, arrival: Arrival<C>) {
         let Arrival {
             client,
             call,
@@ -207,9 +232,11 @@ impl<C: Caller> Gateway<C> {
         };
         let longest = match (lane, cause) {
             (Lane::Outcomes, _) => SHED_PAUSE,
+            _ if matches!(call.request.call, Call::Notes { .. }) => LONGEST_SHED_PAUSE,
             (Lane::Reads, _) | (Lane::Payments | Lane::Retries, Cause::PoolFull) => {
                 LONGEST_UNASKED_PAUSE
             }
+            (Lane::Claims, _) => LONGEST_CLAIM_PAUSE,
             _ => LONGEST_SHED_PAUSE,
         };
         let pause = self.intake.count_refusal(self.out.now, lane, longest);

@@ -12,7 +12,10 @@ use std::time::{Duration, Instant};
 
 use self::queue::Queue;
 pub(crate) use self::recent::Recent;
-use crate::Client;
+use crate::{
+    Client,
+    limits::{LANE_WAIT, LONGEST_READ_WAIT},
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
@@ -38,7 +41,16 @@ impl Lane {
     ];
 
     pub(crate) fn makes_jobs(self) -> bool {
-        JOB_LANES.contains(&self)
+        matches!(self, Self::Payments | Self::Retries | Self::Claims)
+    }
+
+    /// How long its calls wait in an overload. One who is refused an outcome is soon back, and an answer
+    /// would have cost little more and ended that.
+    fn longest_wait(self) -> Duration {
+        match self {
+            Self::Outcomes => LONGEST_READ_WAIT,
+            _ => LANE_WAIT,
+        }
     }
 
     /// What one of its calls costs the gateway from start to end, counted in small reads.
@@ -54,22 +66,30 @@ enum Turn {
     Job,
 }
 
-/// The least shares. A lane with no call passes its turn on.
-const ROUND: [Turn; 5] = [
-    Turn::Job,
-    Turn::Of(Lane::Outcomes),
-    Turn::Of(Lane::Reads),
-    Turn::Of(Lane::Outcomes),
-    Turn::Of(Lane::Reads),
-];
-/// Whose turn a job is. One that is not used goes to the first of `JOB_LANES` that has a call.
+/// The least shares. A lane with no call passes its turn on. Reads get little, since those of the payers
+/// who are shed would otherwise take the place of payments.
+const ROUND: [Turn; 7] = {
+    use {
+        Lane::{Outcomes, Reads},
+        Turn::{Job, Of},
+    };
+    [
+        Job,
+        Of(Outcomes),
+        Of(Outcomes),
+        Job,
+        Of(Outcomes),
+        Of(Outcomes),
+        Of(Reads),
+    ]
+};
+/// Whose turn a job is. New payments get those that are not used.
 const JOB_ROUND: [Lane; 8] = {
     use Lane::{Claims, Payments, Retries};
     [
         Payments, Payments, Payments, Retries, Payments, Payments, Payments, Claims,
     ]
 };
-const JOB_LANES: [Lane; 3] = [Lane::Payments, Lane::Retries, Lane::Claims];
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct LaneFigures {
@@ -124,7 +144,11 @@ impl<T> Lanes<T> {
 
     /// The call whose turn it is. Without `room_for_job`, payments and claims wait.
     pub fn pop(&mut self, room_for_job: bool) -> Option<(Lane, T)> {
-        (0..ROUND.len()).find_map(|_| {
+        let can_go = |it: Lane| self.len(it) > 0 && (room_for_job || !it.makes_jobs());
+        if !Lane::ALL.into_iter().any(can_go) {
+            return None;
+        }
+        (0..ROUND.len() * JOB_ROUND.len()).find_map(|_| {
             let turn = ROUND[self.turn];
             self.turn = (self.turn + 1) % ROUND.len();
             match turn {
@@ -137,15 +161,19 @@ impl<T> Lanes<T> {
 
     /// A call that has waited too long.
     pub fn pop_overdue(&mut self, now: Instant) -> Option<(Lane, T)> {
-        let overdue = |lane| Some((lane, self.queues[lane as usize].pop_overdue(now)?));
+        let overdue = |lane: Lane| {
+            Some((
+                lane,
+                self.queues[lane as usize].pop_overdue(now, lane.longest_wait())?,
+            ))
+        };
         Lane::ALL.into_iter().find_map(overdue)
     }
 
     fn pop_job(&mut self) -> Option<(Lane, T)> {
-        let mut lanes = [JOB_ROUND[self.job_turn]].into_iter().chain(JOB_LANES);
-        let call = lanes.find_map(|lane| self.pop_from(lane))?;
+        let lane = JOB_ROUND[self.job_turn];
         self.job_turn = (self.job_turn + 1) % JOB_ROUND.len();
-        Some(call)
+        (self.pop_from(lane)).or_else(|| self.pop_from(Lane::Payments))
     }
 
     fn pop_from(&mut self, lane: Lane) -> Option<(Lane, T)> {
@@ -162,13 +190,13 @@ mod tests {
 
     #[test]
     fn full_lanes_get_their_shares_however_seldom_there_is_room_for_a_job() {
-        for (room_every, expected) in [(1, [320, 120, 20, 20, 320]), (10, [360, 60, 10, 10, 360])] {
+        for (room_every, expected) in [(1, [640, 240, 40, 40, 160]), (14, [832, 60, 10, 10, 208])] {
             let (now, mut lanes, mut served) = (Instant::now(), Lanes::default(), [0; Lane::COUNT]);
             for lane in (0..1000).flat_map(|_| Lane::ALL) {
                 lanes.push(now, lane, Client::Connection(1), 1, ());
             }
             let mut room = 0;
-            for step in 0..800 {
+            for step in 0..1120 {
                 room += usize::from(step % room_every == 0);
                 let (lane, ()) = lanes.pop(room > 0).unwrap();
                 room -= usize::from(lane.makes_jobs());
@@ -179,14 +207,14 @@ mod tests {
     }
 
     #[test]
-    fn every_call_leaves_once_in_its_clients_order_and_within_the_time_of_a_burst() {
+    fn every_call_leaves_once_in_its_clients_order_and_in_time() {
         const STEP: Duration = Duration::from_millis(10);
         for seed in 0..20 {
             let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
             let (start, mut lanes) = (Instant::now(), Lanes::default());
             let (mut pushed, mut left) = ([[0; 8]; Lane::COUNT], [[0; 8]; Lane::COUNT]);
             let capacity = rng.random_range(1..40);
-            for step in 0..1200 {
+            for step in 0..2000 {
                 let now = start + STEP * step;
                 for _ in 0..rng.random_range(0..40) * u32::from(step < 1000) {
                     let (lane, client) = (rng.random_range(0..Lane::COUNT), rng.random_range(0..8));
@@ -202,7 +230,10 @@ mod tests {
                     Vec::from_iter((0..capacity).filter_map(|_| lanes.pop(rng.random())));
                 calls.extend(std::iter::from_fn(|| lanes.pop_overdue(now)));
                 for (lane, (client, number, came)) in calls {
-                    assert!(now <= came + LANE_BURST, "seed {seed}");
+                    assert!(
+                        now <= came + LANE_BURST.max(lane.longest_wait()),
+                        "seed {seed}"
+                    );
                     assert_eq!(number, left[lane as usize][client], "seed {seed}");
                     left[lane as usize][client] += 1;
                 }

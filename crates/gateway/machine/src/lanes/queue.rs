@@ -10,7 +10,7 @@ use smart_default::SmartDefault;
 
 use crate::{
     Client,
-    limits::{LANE_BURST, LANE_BYTES, LANE_WAIT},
+    limits::{LANE_BURST, LANE_BYTES},
     shares::Shares,
 };
 
@@ -105,9 +105,9 @@ impl<T> Queue<T> {
 
     /// A burst may wait until it has been worked off. As in CoDel, a queue that outlasts any burst is
     /// an overload, and is then kept short.
-    pub fn pop_overdue(&mut self, now: Instant) -> Option<T> {
+    pub fn pop_overdue(&mut self, now: Instant, longest_wait: Duration) -> Option<T> {
         let stands = now >= self.filled_at? + LANE_BURST;
-        (stands && self.wait(now) >= LANE_WAIT).then(|| self.take(self.first))
+        (stands && self.wait(now) >= longest_wait).then(|| self.take(self.first))
     }
 
     /// The call is its client's first.

@@ -90,7 +90,7 @@ fn a_flood_of_reads_and_resends_on_their_own_connection_delays_no_payment() {
         assert!(payments.iter().all(|intent| it.world.gateway.keeps(intent)));
     }
     let answered = reads.iter().filter(|it| !it.waits() && it.reply().is_ok());
-    assert!(answered.count() >= 300 * 15 && refused(&reads) > reads.len() / 2);
+    assert!(answered.count() >= 300 * 3 && refused(&reads) > reads.len() / 2);
 }
 
 #[test]
@@ -118,6 +118,18 @@ fn claims_keep_an_eighth_of_the_jobs_and_one_that_a_payment_waits_for_is_not_she
         it.step();
     }
     assert_eq!(served(&it)[1..4], [payments + 875, 0, claims + 125]);
+}
+
+#[test]
+fn the_claims_that_an_overload_leaves_behind_shed_no_read() {
+    let (mut it, mut reads) = (Narrow::new(), Vec::new());
+    for _ in 0..200 {
+        it.send(3, Narrow::payment);
+        it.send(20, Narrow::claim);
+        reads.extend(it.read(12));
+        it.step();
+    }
+    assert!(it.world.figures().is_shedding && refused(&reads) == 0);
 }
 
 #[test]
