@@ -5,6 +5,7 @@ mod copies;
 mod door;
 mod driver;
 mod metrics;
+mod payers;
 mod peers;
 mod streams;
 

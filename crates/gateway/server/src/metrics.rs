@@ -47,11 +47,7 @@ impl Default for Metrics {
 
 impl Metrics {
     pub fn count(&self, refusal: &Refusal) {
-        self.count_many(refusal, 1);
-    }
-
-    pub fn count_many(&self, refusal: &Refusal, calls: usize) {
-        self.refusals[refusal.cause() as usize].inc_by(calls as u64);
+        self.refusals[refusal.cause() as usize].inc();
     }
 
     pub fn observe(&self, waits: &[Waits]) {

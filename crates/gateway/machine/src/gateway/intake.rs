@@ -12,7 +12,7 @@ use crate::{
     jobs,
     lanes::{Lanes, Recent},
     limits::{
-        LONGEST_CLAIM_PAUSE, LONGEST_SHED_PAUSE, LONGEST_UNASKED_PAUSE, SHED_PAUSE,
+        LANE_WAIT, LONGEST_CLAIM_PAUSE, LONGEST_SHED_PAUSE, LONGEST_UNASKED_PAUSE, SHED_PAUSE,
         SMALLEST_BACKLOG,
     },
     offers::millis,
@@ -31,6 +31,12 @@ pub(super) struct Arrival<C> {
 struct Shedding {
     began: Instant,
     last: Instant,
+}
+
+impl Shedding {
+    fn pause(self) -> Duration {
+        SHED_PAUSE + (self.last - self.began)
+    }
 }
 
 pub(super) struct Intake<C> {
@@ -57,8 +63,10 @@ impl<C> Intake<C> {
 
     pub fn tick(&mut self, now: Instant) {
         self.shed.tick(now);
-        for shedding in &mut self.shedding {
-            shedding.take_if(|it| now >= it.last + READING_LIFE);
+        for (lane, shedding) in Lane::ALL.into_iter().zip(&mut self.shedding) {
+            // A lane that was empty for a moment sheds again only after a burst's time.
+            let has_queue = self.lanes.wait(now, lane) >= LANE_WAIT;
+            shedding.take_if(|it| now >= it.last + READING_LIFE && !has_queue);
         }
     }
 
@@ -74,9 +82,12 @@ impl<C> Intake<C> {
         self.lanes.wait(now, Lane::Payments)
     }
 
-    pub fn figures(&self) -> [LaneFigures; Lane::COUNT] {
+    pub fn figures(&self, now: Instant) -> [LaneFigures; Lane::COUNT] {
         Lane::ALL.map(|lane| LaneFigures {
             waiting: self.lanes.len(lane),
+            pause: self.shedding[lane as usize]
+                .filter(|_| self.lanes.wait(now, lane) >= LANE_WAIT / 8)
+                .map(|it| it.pause().min(LONGEST_SHED_PAUSE)),
             ..self.totals[lane as usize]
         })
     }
@@ -85,12 +96,12 @@ impl<C> Intake<C> {
     /// lasts, and differs from one to the next, so that those shed together do not return together.
     fn count_refusal(&mut self, now: Instant, lane: Lane, longest: Duration) -> Duration {
         let began = self.shedding[lane as usize].map_or(now, |it| it.began);
-        self.shedding[lane as usize] = Some(Shedding { began, last: now });
+        let shedding = *self.shedding[lane as usize].insert(Shedding { began, last: now });
         let shed = &mut self.totals[lane as usize].shed;
         *shed += 1;
         // Multiples of the golden ratio fill a range evenly.
         let draw = (*shed as u32).wrapping_mul(0x9e37_79b9);
-        let longest = (SHED_PAUSE + (now - began)).min(longest);
+        let longest = shedding.pause().min(longest);
         backoff(longest, longest, 1, draw)
     }
 }
@@ -232,11 +243,8 @@ impl<C: Caller> Gateway<C> {
         };
         let longest = match (lane, cause) {
             (Lane::Outcomes, _) => SHED_PAUSE,
-            _ if matches!(call.request.call, Call::Notes { .. }) => LONGEST_SHED_PAUSE,
-            (Lane::Reads, _) | (Lane::Payments | Lane::Retries, Cause::PoolFull) => {
-                LONGEST_UNASKED_PAUSE
-            }
             (Lane::Claims, _) => LONGEST_CLAIM_PAUSE,
+            (_, Cause::PoolFull) => LONGEST_UNASKED_PAUSE,
             _ => LONGEST_SHED_PAUSE,
         };
         let pause = self.intake.count_refusal(self.out.now, lane, longest);
