@@ -31,6 +31,9 @@ use crate::{
 /// Work of up to about half a millisecond is done in place, which saves waking two threads.
 const PROOFS_IN_PLACE: usize = 32;
 const RECEIPTS_IN_PLACE: usize = 1024;
+/// The table is one thread, and a payment waits for four of its turns. So more cores bring more rounds,
+/// and no longer ones.
+const CORES_IN_A_ROUND: usize = 3;
 /// So many calls are sorted into the lanes for each small read's work. Refusals then never take much over
 /// half of the time, and a round stays short however many calls come.
 const SORTED_PER_WORK: usize = 2;
@@ -92,7 +95,7 @@ impl Driver {
                 .collect(),
             cores: std::thread::available_parallelism()?.get(),
         };
-        let work_per_round = WORK_PER_CORE * config.cores;
+        let work_per_round = WORK_PER_CORE * config.cores.min(CORES_IN_A_ROUND);
         let mut machine = Gateway::new(Instant::now(), config);
         machine.allow_work(work_per_round);
         let (figures, watched) = watch::channel(machine.figures(Instant::now()));

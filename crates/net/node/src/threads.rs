@@ -126,13 +126,15 @@ pub fn end_nap() {
     THREADS.get().inspect(|it| it.home.thread.unpark());
 }
 
-/// For a task of the home thread: returns once the tasks that are ready, on any thread, have had a turn.
+/// For a task of the home thread: returns once the tasks that compete with it for cores have had a turn.
+/// Where there are several doors, they have cores of their own.
 pub async fn round() {
     let mut busy = Vec::from_iter(is_crowded().then(others));
-    if let Some(threads) = THREADS.get() {
-        let doors = threads.doors.lock();
-        let at_work = doors.iter().filter(|it| it.load.lock().is_in_turn());
-        busy.extend(at_work.map(|it| it.runtime.clone()));
+    if let Some(threads) = THREADS.get()
+        && let [door] = &threads.doors.lock()[..]
+        && door.load.lock().is_in_turn()
+    {
+        busy.push(door.runtime.clone());
     }
     join_all(busy.iter().map(|it| it.spawn(yield_now()))).await;
     yield_now().await;
