@@ -35,7 +35,7 @@ They serve until the operator's next command, and a rollback to after that folde
 
 `a_store_that_is_mounted_late_is_waited_for_and_shows_a_rollback` and `the_operators_folder_shows_a_rollback_that_no_replica_can_see` in [chains.rs](../../crates/cli/tests/end_to_end/replicas/store/chains.rs). Both fail on the earlier program.
 `a_gateway_shows_a_rollback_of_the_replicas_whole_folders` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs) fails when the replicas ignore a follower's block.
-For what remains, `test_replicas_serve_nobody_after_a_rollback_of_every_nodes_folder` in [test_losses.py](../../tests/known-issues/test_losses.py) is expected to fail.
+For what remains, `test_replicas_serve_nobody_after_a_rollback_of_every_nodes_folder` in `test_losses.py` is expected to fail.
 
 ## Cost
 

@@ -41,7 +41,7 @@ What differs is only in wallets, which no server calls, and in the operator's me
 `the_first_three_of_five_begin_no_second_chain_from_their_spare_folders` in [disks.rs](../../crates/cli/tests/end_to_end/membership/disks.rs). `replicas_on_other_machines_begin_at_the_operators_first_wait_and_never_again` in [histories.rs](../../crates/cli/tests/end_to_end/replicas/restores/histories.rs). Both failed against the program of 71001ba.
 `an_old_copy_of_the_operators_folder_begins_no_chain_beside_a_gateway_that_has_seen_one` shows the gateway's part, and `an_old_copy_that_is_put_over_a_folder_which_has_seen_a_block_begins_no_chain` the folder's.
 A model searches the whole family, and fails if the leave is taken out.
-For what remains, `test_an_old_copy_of_the_operators_folder_begins_no_second_chain` in [test_losses.py](../../tests/known-issues/test_losses.py) is expected to fail.
+For what remains, `test_an_old_copy_of_the_operators_folder_begins_no_second_chain` in `test_losses.py` is expected to fail.
 
 ## Cost
 

@@ -33,6 +33,6 @@ A resume also still takes a drill's charter whose serial made no leap, as under 
 `a_resume_takes_no_charter_from_a_gateway_of_an_earlier_releases_drill` is expected to fail.
 
 **Tests.** In [drills.rs](../../crates/cli/tests/end_to_end/wallets/drills.rs), the gateway's and the dispatcher's test fail without the fix. The third takes a wallet's file the way back.
-`a_resume_orders_again_a_charter_that_only_restarted_gateways_hold` keeps the resume's exception. `test_a_drills_stray_replica_changes_no_keys_of_production` in [test_losses.py](../../tests/known-issues/test_losses.py) is expected to fail.
+`a_resume_orders_again_a_charter_that_only_restarted_gateways_hold` keeps the resume's exception. `test_a_drills_stray_replica_changes_no_keys_of_production` in `test_losses.py` is expected to fail.
 
 **Cost.** The first handshakes of a restarted gateway or dispatcher carry a charter. Until it has reached a replica, a wallet that has missed a change of TLS authority cannot connect to it.

@@ -17,6 +17,6 @@ The operator's folder still calls no retired replica: it keeps no signed header 
 A monitor's folder does not know when the TLS authority changed, so it can see at most the first kind.
 
 **Tests.** `replicas_that_all_serve_with_retired_certificates_are_an_outage` fails without the first fix. `a_dispatcher_shows_a_rollback_to_before_every_replica_got_keys` and the gateway's twin of it fail without the second.
-`test_replicas_serve_nobody_after_a_rollback_to_an_old_tls_authority` in [test_losses.py](../../tests/known-issues/test_losses.py) demands both messages of real processes, and then is expected to fail on what remains.
+`test_replicas_serve_nobody_after_a_rollback_to_an_old_tls_authority` in `test_losses.py` demands both messages of real processes, and then is expected to fail on what remains.
 
 **Cost.** Each survey reads one more small file. In an outage, each gateway and dispatcher makes one more handshake every 2 s with each replica that has been moved or given new keys.
