@@ -46,3 +46,6 @@ of such a list woke only that one. It now wakes them all.
 
 `preconditions.rs` races two devices that give four kinds of debt under different keys, on bad links, through crashes and losses of blocks. In
 100 seeds each debt is paid once. With the precondition left out, the request, the invoice and the wage are each paid twice within ten seeds.
+
+`wallets/random.rs` runs two real wallet files against each other through three restores for each seed, and holds their answers against a freshly restored device.
+Nine seeds pass. With the withdrawal at a loss taken out for plain payments, seed 1 still passed and seed 2 paid a cancelled key, so both run by default.

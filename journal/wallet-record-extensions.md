@@ -30,3 +30,8 @@ Its balance is right and it goes on paying. It does not list that payment, which
 
 The payee of a wrongly sealed note needs the payer's receipt. The ledger knows no account's sealing key, so a kernel could check only that a note is sealed to a key which its payer
 names, and the witnesses of 675d7b9a name none.
+
+## Checked with the released program
+
+A till of 675d7b9a and a device of this release shared one account. The new device claimed two wrongly sealed notes, the first of which opened the account and had the longest memo, a return address
+and a reclaim. The till claimed a third, and then paid. Both showed the same balance. The new device printed all three notes, and the till printed its own and the 1 that the account had paid itself.

@@ -328,9 +328,14 @@ async fn losses_of_blocks_make_neither_of_two_devices_pay_twice_or_undo_a_cancel
 }
 
 #[tokio::test]
+async fn the_same_holds_for_a_second_seed() {
+    through_losses(2).await;
+}
+
+#[tokio::test]
 #[ignore = "it takes minutes"]
 async fn the_same_holds_for_more_seeds() {
-    for seed in 2..10 {
+    for seed in 3..10 {
         println!("seed {seed}");
         through_losses(seed).await;
     }
