@@ -42,3 +42,5 @@ In 100 seeds for each kind of outage, the expiry came within 3 s of the first bl
 The first version gave the turn to whichever call was due, and freed the others at the first answer. With ten payments chained, the wallet
 then took over 3 s after the outage: a child went first, and nobody keeps a child without its parent. The first guess was that a held call blocked the rest, so a call that has not
 failed in 400 ms now frees them. That is needed for subscriptions, and did not mend this. Now only the chain's first attempt takes turns, and its descendants follow it at once.
+
+The expiry was at first not saved. Seed 156 of the long random run then had a device tell it, restart, and pay the order after all. An expired order is saved with a deadline of 0.

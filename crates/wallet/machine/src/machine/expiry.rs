@@ -10,7 +10,7 @@ use rand::{CryptoRng, RngExt};
 use tally_timing::SLOWEST_ANSWER;
 
 use super::{
-    Event, Wallet,
+    Event, Limit, Wallet,
     calls::Lane,
     chain::{Attempt, Goal},
     work::Step,
@@ -63,11 +63,17 @@ impl Step<'_> {
             .saturating_mul(SPREAD_FACTOR);
         spread.window = Some(window.min(LONGEST_SPREAD));
         for key in keys {
-            self.work
-                .orders
-                .update(&key, |it| it.void_time = VoidTime::Spread);
+            self.work.orders.update(&key, |it| {
+                it.void_time = VoidTime::Spread;
+                // A later run's clock may find that it has time left.
+                if !it.was_stopped() {
+                    it.limit = Limit::Deadline(0);
+                }
+            });
+            self.work.orders.unsaved.push(key.clone());
             self.tell(Event::Expired { key });
         }
+        self.save_orders();
     }
 
     pub fn release_voids(&mut self, rng: &mut impl CryptoRng) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_api::{Answer, Call, Cause, Refusal, Response};
 use tally_protocol::Outcome;
-use tally_wallet_machine::{Action, Event, Failure, Payment, TryStart};
+use tally_wallet_machine::{Action, Event, Failure, Limit, Payment, TryStart};
 
 use crate::world::{BLOCK, Device, Fate, SECOND, World, is_attempt, key};
 
@@ -108,6 +108,22 @@ fn another_device_can_pay_a_key_whose_try_has_expired() {
     let note = world.pay(&mut world.device(0), "0", world.keys(1).address(), 5);
     world.finish(&mut [&mut phone]);
     assert_eq!(phone.note("0"), note);
+}
+
+#[test]
+fn an_expiry_outlasts_a_restart_with_a_clock_that_was_set_back() {
+    let mut world = World::new();
+    let mut phone = world.device(0);
+    phone.network = Box::new(|_| Fate::Swallow);
+    world.order_until(&mut phone, "0", tea(&world), 10 * SECOND);
+    world.run(90, &mut [&mut phone]);
+    phone.spoil_attempts(usize::MAX, || Fate::Swallow);
+    time_until(&mut world, &mut phone, has_expired);
+    assert_eq!(phone.store.saved().orders[0].limit, Limit::Deadline(0));
+    phone.skew_ms = -60_000;
+    let mut phone = phone.restarted();
+    world.finish(&mut [&mut phone]);
+    assert_eq!(phone.outcome("0"), Some(Err(Failure::GaveUp)));
 }
 
 #[test]

@@ -344,7 +344,7 @@ fn whatever_a_restore_loses_every_device_comes_to_agree_with_the_chain() {
 
 #[test]
 fn whatever_happens_each_key_is_paid_at_most_once_in_time_and_answered_truly() {
-    (0..40).for_each(run);
+    (0..40).chain([156]).for_each(run);
 }
 
 #[test]
