@@ -314,8 +314,11 @@ impl<'a, Q: Queue> World<'a, Q> {
                 while let Controller::Tally(scaler) = &mut self.controller
                     && let Some(action) = scaler.fleet().poll_action()
                 {
-                    if let Action::Start(nodes) = &action {
-                        scaler.fleet().handle_started(time(now), nodes);
+                    let fleet = scaler.fleet();
+                    match &action {
+                        Action::Start(nodes) => fleet.handle_started(time(now), nodes, Ok(())),
+                        Action::Stop(nodes) => fleet.handle_stopped(time(now), nodes, Ok(())),
+                        Action::Drain(_) => {}
                     }
                     self.obey(action);
                 }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use tally_node::metrics::{self, Counter, show};
 use tally_node::{NodeStatus, status};
 
-use crate::machine::{Counts, Holding, Status};
+use crate::machine::{Alarm, Counts, Holding, Status};
+use crate::store::{HISTORY, ROSTER};
 
 pub(crate) struct Monitor {
     max_nodes: u32,
@@ -13,6 +14,7 @@ pub(crate) struct Monitor {
     /// The last error of each task, until it next succeeds.
     errors: BTreeMap<&'static str, String>,
     state: &'static str,
+    alarm: Option<String>,
 }
 
 impl Monitor {
@@ -26,14 +28,19 @@ impl Monitor {
             failures,
             errors: BTreeMap::new(),
             state: "",
+            alarm: None,
         }
     }
 
-    pub fn outcome<T>(&mut self, task: &'static str, result: anyhow::Result<T>) -> Option<T> {
+    pub fn outcome<T>(
+        &mut self,
+        task: &'static str,
+        result: anyhow::Result<T>,
+    ) -> Result<T, String> {
         match result {
             Ok(value) => {
                 self.errors.remove(task);
-                Some(value)
+                Ok(value)
             }
             Err(error) => {
                 let error = format!("{error:#}");
@@ -41,12 +48,12 @@ impl Monitor {
                 if self.errors.insert(task, error.clone()).as_ref() != Some(&error) {
                     tracing::warn!(task, error, "failed");
                 }
-                None
+                Err(error)
             }
         }
     }
 
-    pub fn publish(&mut self, status: Status) {
+    pub fn publish(&mut self, status: Status, alarm: Option<Alarm>) {
         let Status {
             wanted, holding, ..
         } = status;
@@ -85,10 +92,20 @@ impl Monitor {
         if std::mem::replace(&mut self.state, state) != state {
             tracing::info!(state, "changed state");
         }
+        let unsaved = || [ROSTER, HISTORY].iter().find_map(|it| self.errors.get(it));
+        let alarm = alarm
+            .map(|it| it.to_string())
+            .or_else(|| unsaved().cloned());
+        if std::mem::replace(&mut self.alarm, alarm.clone()) != alarm {
+            match &alarm {
+                Some(alarm) => tracing::warn!(alarm, "needs an operator"),
+                None => tracing::info!("the alarm is over"),
+            }
+        }
         let status = NodeStatus {
             ready: matches!(holding, None | Some(Holding::PartialFigures)),
             state: state.to_owned(),
-            alarm: self.errors.values().next().cloned(),
+            alarm,
             details: serde_json::json!({
                 "wanted": wanted, "serving": serving, "joining": joining, "missing": missing,
                 "leaving": leaving, "offered_per_s": status.offered.round(), "needed": reasons,

@@ -1,6 +1,5 @@
 //! Connects the state machine to the dispatchers, the provider, the disk and the clock.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -16,14 +15,12 @@ use tokio_util::sync::CancellationToken;
 use crate::Settings;
 use crate::machine::{Action, NodeId, Reading, Scaler, TICK, Time};
 use crate::monitor::Monitor;
-use crate::provider::{MAX_NODES_A_REQUEST, Provider, Request};
+use crate::provider::{Provider, Request};
 use crate::store::{HISTORY, ROSTER, Store};
 
 /// A crash loses no more history than this.
 const HISTORY_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_DRAINS_AT_ONCE: usize = 64;
-/// Start and stop commands that run at once. A node is in at most one that waits for its turn.
-const MAX_COMMANDS_AT_ONCE: usize = 10;
 
 /// Time since 1970 that a change of the system's clock does not move.
 #[derive(Clone, Copy)]
@@ -39,7 +36,7 @@ enum Event {
     Listed(Time, Result<Vec<NodeId>>),
     Drained(Vec<NodeId>),
     Started(Vec<NodeId>, Result<Vec<NodeId>>),
-    Stopped(Result<Vec<NodeId>>),
+    Stopped(Vec<NodeId>, Result<Vec<NodeId>>),
 }
 
 struct Shell {
@@ -50,8 +47,6 @@ struct Shell {
     store: Store,
     monitor: Monitor,
     tasks: JoinSet<Event>,
-    waiting: VecDeque<Request>,
-    commands_running: usize,
 }
 
 /// Sizes the pool until `shutdown`, and then leaves it as it is.
@@ -74,8 +69,6 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
         store,
         monitor: Monitor::new(settings.max_nodes),
         tasks: JoinSet::new(),
-        waiting: VecDeque::new(),
-        commands_running: 0,
     };
     let (mut ticks, mut saves) = (interval(TICK), interval(HISTORY_SAVE_INTERVAL));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -85,12 +78,12 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
             biased;
             () = shutdown.cancelled() => break,
             Some(event) = shell.tasks.join_next() => shell.handle(event?),
-            _ = saves.tick() => shell.save(HISTORY, shell.scaler.history().clone()).await,
+            _ = saves.tick() => shell.save_all().await,
             _ = ticks.tick() => shell.read_dispatchers().await,
         }
         shell.act().await;
     }
-    shell.save(HISTORY, shell.scaler.history().clone()).await;
+    shell.save_all().await;
     Ok(())
 }
 
@@ -101,27 +94,28 @@ impl Shell {
         let reports = self.admin.figures().await.into_iter();
         let readings: Vec<_> = reports.map(|report| report.map(reading)).collect();
         self.scaler.handle_readings(asked, &readings);
-        self.monitor.publish(self.scaler.status());
+        self.monitor
+            .publish(self.scaler.status(), self.scaler.alarm(asked));
     }
 
     fn handle(&mut self, event: Event) {
         let now = self.clock.now();
         match event {
             Event::Listed(asked, result) => {
-                if let Some(nodes) = self.monitor.outcome("list", result) {
-                    self.scaler.handle_listing(asked, nodes);
+                match self.monitor.outcome("list", result) {
+                    Ok(nodes) => self.scaler.handle_listing(asked, nodes),
+                    Err(cause) => self.scaler.handle_no_listing(asked, cause),
                 }
                 self.list_after(self.provider.listing_interval());
             }
             Event::Drained(nodes) => self.scaler.fleet().handle_drained(now, nodes),
             Event::Started(nodes, result) => {
-                self.commands_running -= 1;
-                self.monitor.outcome("start", result);
-                self.scaler.fleet().handle_started(now, &nodes);
+                let result = self.monitor.outcome("start", result).map(drop);
+                self.scaler.fleet().handle_started(now, &nodes, result);
             }
-            Event::Stopped(result) => {
-                self.commands_running -= 1;
-                self.monitor.outcome("stop", result);
+            Event::Stopped(nodes, result) => {
+                let result = self.monitor.outcome("stop", result).map(drop);
+                self.scaler.fleet().handle_stopped(now, &nodes, result);
             }
         }
     }
@@ -135,43 +129,28 @@ impl Shell {
         }
         for action in actions {
             match action {
-                Action::Start(nodes) => self.enqueue("starting", &nodes, Request::Start),
-                Action::Stop(nodes) => self.enqueue("stopping", &nodes, Request::Stop),
+                Action::Start(nodes) => {
+                    self.command("starting", nodes, Request::Start, Event::Started)
+                }
+                Action::Stop(nodes) => {
+                    self.command("stopping", nodes, Request::Stop, Event::Stopped)
+                }
                 Action::Drain(nodes) => _ = self.tasks.spawn(drain(self.admin.clone(), nodes)),
             }
         }
-        while self.commands_running < MAX_COMMANDS_AT_ONCE
-            && let Some(request) = self.waiting.pop_front()
-        {
-            self.commands_running += 1;
-            let provider = self.provider.clone();
-            self.tasks.spawn(async move {
-                match &request {
-                    Request::Start(nodes) => {
-                        Event::Started(nodes.clone(), provider.call(request).await)
-                    }
-                    _ => Event::Stopped(provider.call(request).await),
-                }
-            });
-        }
     }
 
-    /// What a node was waiting for is dropped, so that a slow provider gets only the latest word.
-    fn enqueue(&mut self, verb: &str, nodes: &[NodeId], request: fn(Vec<NodeId>) -> Request) {
-        let wanted = self.scaler.status().wanted;
+    fn command(
+        &mut self,
+        verb: &str,
+        nodes: Vec<NodeId>,
+        request: fn(Vec<NodeId>) -> Request,
+        event: fn(Vec<NodeId>, Result<Vec<NodeId>>) -> Event,
+    ) {
+        let (wanted, provider) = (self.scaler.status().wanted, self.provider.clone());
         tracing::info!(nodes = nodes.len(), first = %nodes[0], wanted, "{verb}");
-        self.waiting.retain_mut(|waiting| match waiting {
-            Request::Start(earlier) | Request::Stop(earlier) => {
-                earlier.retain(|node| !nodes.contains(node));
-                !earlier.is_empty()
-            }
-            Request::List => true,
-        });
-        self.waiting.extend(
-            nodes
-                .chunks(MAX_NODES_A_REQUEST)
-                .map(|chunk| request(chunk.to_vec())),
-        );
+        self.tasks
+            .spawn(async move { event(nodes.clone(), provider.call(request(nodes)).await) });
     }
 
     fn list_after(&mut self, delay: Duration) {
@@ -182,10 +161,17 @@ impl Shell {
         });
     }
 
+    async fn save_all(&mut self) {
+        let roster = self.scaler.fleet().roster();
+        self.save(ROSTER, roster).await;
+        self.save(HISTORY, self.scaler.history().clone()).await;
+    }
+
     async fn save(&mut self, name: &'static str, value: impl BorshSerialize + Send + 'static) {
         let store = self.store.clone();
         let saved = tokio::task::spawn_blocking(move || store.save(name, &value)).await;
-        self.monitor
+        _ = self
+            .monitor
             .outcome(name, saved.unwrap_or_else(|error| Err(error.into())));
     }
 }

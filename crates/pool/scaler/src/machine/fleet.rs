@@ -1,74 +1,31 @@
 //! Which nodes exist, and the orders that bring their number to a wanted size.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{NodeId, Policy, Time, policy};
+use super::node::{DEAD_AFTER, Node, Stage, Verb};
+use super::{Alarm, NodeId, Policy, Time, policy};
 
-/// How long after a start command its nodes may still be absent from the provider's list.
-const LISTING_LAG: Duration = Duration::from_secs(15);
 /// A node that is away for longer is not just moving to another dispatcher: order its replacement.
 const REPLACE_AFTER: Duration = Duration::from_secs(10);
-/// A node that is away for longer is not just restarting: stop it, which frees its place.
-const DEAD_AFTER: Duration = Duration::from_secs(60);
-/// Added to twice the usual join time, before a node is given up.
-const JOIN_GRACE: Duration = Duration::from_secs(60);
-/// No witness outlives this, so a node that still has not drained holds nothing of value.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
-/// A node that is still listed this long after it was stopped is stopped again.
-const STOP_RETRY: Duration = Duration::from_secs(30);
+/// The most nodes in one command, which bounds its line.
+const MAX_NODES_A_COMMAND: usize = 100;
+/// For starts and for stops, each by themselves, so that stops that hang hold up no start.
+const MAX_COMMANDS_AT_ONCE: usize = 10;
 /// Up to this share too many is kept: giving a node back and ordering it again costs a join time.
 const TOLERATED_EXCESS: f64 = 0.03;
 
-/// What the shell must do, in this order. Save [`Fleet::roster`] first.
+/// What the shell must do. Save [`Fleet::roster`] first.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Answer with [`Fleet::handle_started`], whether or not it worked.
     Start(Vec<NodeId>),
     /// Answer each with [`Fleet::handle_drained`] once it holds no job.
     Drain(Vec<NodeId>),
+    /// Answer with [`Fleet::handle_stopped`], whether or not it worked.
     Stop(Vec<NodeId>),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Stage {
-    /// The start command has not returned.
-    Ordering,
-    Joining,
-    Serving,
-    /// It has served, and no dispatcher has it now.
-    Missing,
-    Draining,
-    Stopping,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Node {
-    stage: Stage,
-    since: Time,
-    /// The provider has shown it at least once.
-    listed: bool,
-}
-
-impl Node {
-    /// It should have joined, come back, drained or gone by now, counting from `since`.
-    fn is_overdue(&self, now: Time, since: Time, policy: &Policy) -> bool {
-        let limit = match self.stage {
-            Stage::Ordering | Stage::Serving => return false,
-            Stage::Joining => policy.join_time * 2 + JOIN_GRACE,
-            Stage::Missing => DEAD_AFTER,
-            Stage::Draining => DRAIN_TIMEOUT,
-            Stage::Stopping => STOP_RETRY,
-        };
-        since + limit <= now
-    }
-
-    /// It should be serving, and no dispatcher that answers has it.
-    fn is_absent(&self) -> bool {
-        self.stage == Stage::Missing || (self.stage == Stage::Joining && self.listed)
-    }
 }
 
 /// What a restarted scaler must know so as not to order the same capacity again.
@@ -101,7 +58,11 @@ pub struct Fleet {
     shrink_allowance: f64,
     /// When a dispatcher last failed to answer.
     doubted: Time,
-    actions: VecDeque<Action>,
+    to_drain: Vec<NodeId>,
+    /// By [`Verb`].
+    commands_running: [usize; 2],
+    /// The nodes that were given up before they joined, since one last did or the pool was whole.
+    never_joined: usize,
 }
 
 impl Fleet {
@@ -113,21 +74,18 @@ impl Fleet {
             } else {
                 stage
             };
-            (
-                id,
-                Node {
-                    stage,
-                    since: now,
-                    listed: stage != Stage::Joining,
-                },
-            )
+            let mut node = Node::new(now, stage);
+            node.listed = stage != Stage::Joining;
+            (id, node)
         };
         let mut fleet = Self {
             nodes: roster.nodes.iter().map(restore).collect(),
             next_id: roster.next_id,
             shrink_allowance: 0.0,
             doubted: Time::ZERO,
-            actions: VecDeque::new(),
+            to_drain: Vec::new(),
+            commands_running: [0; 2],
+            never_joined: 0,
         };
         fleet.order(
             now,
@@ -150,7 +108,35 @@ impl Fleet {
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.actions.pop_front()
+        if !self.to_drain.is_empty() {
+            return Some(Action::Drain(std::mem::take(&mut self.to_drain)));
+        }
+        let start = self.next_command(Verb::Start).map(Action::Start);
+        start.or_else(|| self.next_command(Verb::Stop).map(Action::Stop))
+    }
+
+    fn next_command(&mut self, verb: Verb) -> Option<Vec<NodeId>> {
+        let running = &mut self.commands_running[verb as usize];
+        if *running == MAX_COMMANDS_AT_ONCE {
+            return None;
+        }
+        let nodes = self.nodes.iter_mut();
+        let due = nodes.filter(|(_, node)| node.due == Some(verb) && node.running.is_none());
+        let mut ids = Vec::new();
+        for (&id, node) in due.take(MAX_NODES_A_COMMAND) {
+            node.running = node.due.take();
+            ids.push(id);
+        }
+        *running += usize::from(!ids.is_empty());
+        (!ids.is_empty()).then_some(ids)
+    }
+
+    /// The gravest, by the list that was asked for at `listed_at`.
+    pub(super) fn alarm(&self, listed_at: Time) -> Option<Alarm> {
+        let nodes = self.never_joined;
+        Alarm::of_starts(self.nodes.values())
+            .or((nodes > 0).then_some(Alarm::NotJoining { nodes }))
+            .or_else(|| Alarm::of_stops(listed_at, self.nodes.values()))
     }
 
     pub fn counts(&self) -> Counts {
@@ -167,27 +153,34 @@ impl Fleet {
     }
 
     /// The nodes that the provider had, joining ones included, when it was asked at `asked`.
-    pub fn handle_listing(&mut self, asked: Time, mut listed: Vec<NodeId>) {
+    pub(super) fn handle_listing(&mut self, asked: Time, mut listed: Vec<NodeId>) {
         listed.sort_unstable();
+        let first_unused = self.next_id;
         for &id in &listed {
-            let stranger = Node {
-                stage: Stage::Joining,
-                since: asked,
-                listed: true,
+            // One that is back in the list was taken for gone: it is stopped, unless it serves.
+            let stranger = || match id.0 < first_unused {
+                true => Node::new(asked.saturating_sub(DEAD_AFTER), Stage::Missing),
+                false => Node::new(asked, Stage::Joining),
             };
-            self.nodes.entry(id).or_insert(stranger).listed = true;
+            self.nodes
+                .entry(id)
+                .or_insert_with(stranger)
+                .handle_listed(asked);
             self.next_id = self.next_id.max(id.0.saturating_add(1));
         }
-        // A node that serves exists, whatever the list says.
         self.nodes.retain(|id, node| {
-            let expected = node.listed || node.stage == Stage::Stopping;
-            !expected || node.stage == Stage::Serving || listed.binary_search(id).is_ok()
+            node.order_again_if_unseen(asked);
+            listed.binary_search(id).is_ok() || !node.may_be_gone(asked)
         });
-        // Under the same names, so that there is one of each even if it is the list that is late.
-        let never_came = self.select(|node| {
-            node.stage == Stage::Joining && !node.listed && node.since + LISTING_LAG <= asked
-        });
-        self.order(asked, Stage::Ordering, never_came);
+    }
+
+    /// With no list to go by, a start that failed is taken at its word.
+    pub(super) fn repeat_failed_orders(&mut self, now: Time) {
+        let failed = self
+            .nodes
+            .values_mut()
+            .filter(|it| it.error.is_some() && !it.listed);
+        failed.for_each(|node| node.order_again_if_unseen(now));
     }
 
     /// The nodes that the dispatchers have. Returns how many of them are not in this fleet.
@@ -199,23 +192,33 @@ impl Fleet {
             let present = connected.binary_search(id).is_ok();
             strangers -= u32::from(present);
             let stage = match node.stage {
-                Stage::Ordering | Stage::Joining | Stage::Missing if present => Stage::Serving,
+                Stage::Ordering | Stage::Joining if present => {
+                    self.never_joined = 0;
+                    Stage::Serving
+                }
+                Stage::Missing if present => Stage::Serving,
                 Stage::Serving if !present => Stage::Missing,
                 _ => continue,
             };
-            (node.stage, node.since) = (stage, now);
+            node.enter(now, stage);
         }
         strangers
     }
 
-    pub fn handle_started(&mut self, now: Time, ids: &[NodeId]) {
+    pub fn handle_started(&mut self, now: Time, ids: &[NodeId], result: Result<(), String>) {
+        self.handle_returned(now, Verb::Start, ids, result.err());
+    }
+
+    pub fn handle_stopped(&mut self, now: Time, ids: &[NodeId], result: Result<(), String>) {
+        self.handle_returned(now, Verb::Stop, ids, result.err());
+    }
+
+    fn handle_returned(&mut self, now: Time, verb: Verb, ids: &[NodeId], error: Option<String>) {
+        let running = &mut self.commands_running[verb as usize];
+        *running = running.checked_sub(1).expect("each command returns once");
         for id in ids {
-            if let Some(node) = self
-                .nodes
-                .get_mut(id)
-                .filter(|n| n.stage == Stage::Ordering)
-            {
-                (node.stage, node.since) = (Stage::Joining, now);
+            if let Some(node) = self.nodes.get_mut(id).filter(|it| it.running == Some(verb)) {
+                node.handle_returned(now, error.clone());
             }
         }
     }
@@ -241,9 +244,12 @@ impl Fleet {
             true => node.is_overdue(now, node.since.max(self.doubted), policy),
             false => node.is_overdue(now, node.since, policy),
         });
-        self.order(now, Stage::Stopping, overdue);
+        self.give_up(now, overdue);
 
         let counts = self.counts();
+        if counts.serving >= wanted {
+            self.never_joined = 0;
+        }
         // These are kept only for the doubt.
         let mut lost = self.select(|it| it.is_absent() && it.is_overdue(now, it.since, policy));
         let never_joined = (lost.iter()).filter(|id| self.nodes[id].stage == Stage::Joining);
@@ -255,11 +261,19 @@ impl Fleet {
         self.grow(now, lacking.min(room));
         // With no room for their replacements, the doubt would keep the pool short for good.
         lost.truncate(lacking.saturating_sub(room + counts.leaving) as usize);
-        self.order(now, Stage::Stopping, lost);
+        self.give_up(now, lost);
 
         let kept = (f64::from(wanted) * (1.0 + TOLERATED_EXCESS)) as u32;
         let excess = at_hand.saturating_sub(kept.min(policy.max_nodes));
         self.shrink(now, counts.serving, excess);
+    }
+
+    fn give_up(&mut self, now: Time, ids: Vec<NodeId>) {
+        let joining = ids
+            .iter()
+            .filter(|id| self.nodes[id].stage == Stage::Joining);
+        self.never_joined += joining.count();
+        self.order(now, Stage::Stopping, ids);
     }
 
     fn grow(&mut self, now: Time, count: u32) {
@@ -269,11 +283,7 @@ impl Fleet {
             self.next_id = self.next_id.wrapping_add(1);
             self.nodes.entry(id).or_insert_with(|| {
                 ids.push(id);
-                Node {
-                    stage: Stage::Ordering,
-                    since: now,
-                    listed: false,
-                }
+                Node::new(now, Stage::Ordering)
             });
         }
         self.order(now, Stage::Ordering, ids);
@@ -308,18 +318,11 @@ impl Fleet {
 
     /// Moves nodes to a stage that takes an action of the shell's.
     fn order(&mut self, now: Time, stage: Stage, ids: Vec<NodeId>) {
-        if ids.is_empty() {
-            return;
-        }
         for id in &ids {
-            self.nodes
-                .entry(*id)
-                .and_modify(|node| (node.stage, node.since) = (stage, now));
+            self.nodes.entry(*id).and_modify(|it| it.enter(now, stage));
         }
-        self.actions.push_back(match stage {
-            Stage::Ordering => Action::Start(ids),
-            Stage::Draining => Action::Drain(ids),
-            _ => Action::Stop(ids),
-        });
+        if stage == Stage::Draining {
+            self.to_drain.extend(ids);
+        }
     }
 }

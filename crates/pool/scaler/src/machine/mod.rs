@@ -3,9 +3,11 @@
 //! Call [`Scaler::handle_readings`] every [`TICK`], tell [`Scaler::fleet`] what the provider says,
 //! and carry out its actions after either.
 
+mod alarm;
 mod fleet;
 mod history;
 mod load;
+mod node;
 mod policy;
 mod sizer;
 
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tally_dispatch::machine::Figures;
 pub use tally_dispatch::machine::Time;
 
+pub use self::alarm::Alarm;
 pub use self::fleet::{Action, Counts, Fleet, Roster};
 pub use self::history::History;
 pub use self::policy::Policy;
@@ -25,8 +28,8 @@ use self::sizer::Sizer;
 
 /// How often the dispatchers are read. Each second lost in a surge adds half a second to the wait.
 pub const TICK: Duration = Duration::from_secs(1);
-/// Without a newer list from the provider, nothing is started or stopped.
-const MAX_LISTING_AGE: Duration = Duration::from_secs(60);
+/// Lists that have failed for this long are no passing trouble.
+const LONGEST_WITHOUT_LISTING: Duration = Duration::from_secs(60);
 /// After a longer gap in the figures, the scaler knows as little as after a restart.
 const MAX_BLIND_TIME: Duration = Duration::from_secs(10);
 
@@ -79,6 +82,7 @@ pub enum Holding {
     NoFigures,
     /// A dispatcher is silent and may have some of the nodes, so the pool may only grow.
     PartialFigures,
+    /// No list has come since the start, so the provider may have nodes that the scaler does not know.
     NoListing,
 }
 
@@ -100,6 +104,8 @@ pub struct Scaler {
     wanted: Option<u32>,
     holding: Option<Holding>,
     last_listing: Option<Time>,
+    /// Since when every list has failed, and why the last did.
+    listing_failure: Option<(Time, String)>,
     last_decision: Option<Time>,
 }
 
@@ -113,6 +119,7 @@ impl Scaler {
             wanted: None,
             holding: Some(Holding::NoFigures),
             last_listing: None,
+            listing_failure: None,
             last_decision: None,
         }
     }
@@ -138,8 +145,26 @@ impl Scaler {
 
     /// The nodes that the provider had when it was asked at `asked`.
     pub fn handle_listing(&mut self, asked: Time, listed: Vec<NodeId>) {
-        self.last_listing = Some(asked);
+        (self.last_listing, self.listing_failure) = (Some(asked), None);
         self.fleet.handle_listing(asked, listed);
+    }
+
+    /// The pool is still sized meanwhile, since the fleet counts every node until a list leaves it out.
+    pub fn handle_no_listing(&mut self, asked: Time, cause: String) {
+        let since = self.listing_failure.take().map_or(asked, |it| it.0);
+        self.listing_failure = Some((since, cause));
+    }
+
+    pub fn alarm(&self, now: Time) -> Option<Alarm> {
+        match &self.listing_failure {
+            Some((since, cause))
+                if self.last_listing.is_none() || *since + LONGEST_WITHOUT_LISTING <= now =>
+            {
+                let cause = cause.clone();
+                Some(Alarm::NoListing { cause })
+            }
+            _ => self.fleet.alarm(self.last_listing?),
+        }
     }
 
     /// One entry for each dispatcher, `None` if it did not answer.
@@ -157,9 +182,10 @@ impl Scaler {
         }
         // A silent dispatcher that has none of the nodes is given none of the jobs.
         let complete = all_answered || (counts.missing == 0 && counts.serving > 0);
-        let listed = self
-            .last_listing
-            .is_some_and(|asked| now <= asked + MAX_LISTING_AGE);
+        if self.listing_failure.is_some() {
+            self.fleet.repeat_failed_orders(now);
+        }
+        let listed = self.last_listing.is_some();
         if listed
             && self
                 .last_decision

@@ -14,6 +14,8 @@ pub(super) const SURPRISE_HOLD: Duration = Duration::from_secs(300);
 pub(super) const HOLD: Duration = Duration::from_secs(30);
 /// The largest share of the serving nodes that is drained in a minute.
 pub(super) const SHRINK_PER_MINUTE: f64 = 0.5;
+/// Added to twice the usual join time, before a node is given up.
+const JOIN_GRACE: Duration = Duration::from_secs(60);
 
 /// How large the pool should be. The defaults assume that a node takes up to three minutes to join.
 #[derive(Clone, Debug, PartialEq, SmartDefault)]
@@ -32,4 +34,10 @@ pub struct Policy {
     /// Whether to prepare for what earlier days did at this time.
     #[default(true)]
     pub forecast: bool,
+}
+
+impl Policy {
+    pub(super) fn longest_join(&self) -> Duration {
+        self.join_time * 2 + JOIN_GRACE
+    }
 }

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::process::Command;
 
@@ -24,7 +25,8 @@ pub(super) async fn call(
         Request::Stop(nodes) => ("stop", &commands.stop, &nodes[..]),
         Request::List => ("list", &commands.list, &[][..]),
     };
-    let output = run(command, dir, nodes).await;
+    let may_leave_processes = matches!(request, Request::Start(_));
+    let output = run(command, dir, nodes, may_leave_processes).await;
     let output = output.with_context(|| format!("the {verb} command failed"))?;
     Ok(match request {
         Request::List => node_names(&String::from_utf8_lossy(&output)),
@@ -38,7 +40,24 @@ fn node_names(output: &str) -> Vec<NodeId> {
     words.filter_map(|word| word.parse().ok()).collect()
 }
 
-async fn run(command: &[String], dir: &Path, nodes: &[NodeId]) -> Result<Vec<u8>> {
+/// Dropping it ends a command's process group, so that a script that hangs leaves nothing behind.
+struct Group(Option<Pid>);
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        if let Some(leader) = self.0 {
+            _ = kill_process_group(leader, Signal::KILL);
+        }
+    }
+}
+
+/// The processes that a start command leaves may be provers, which must outlive it.
+async fn run(
+    command: &[String],
+    dir: &Path,
+    nodes: &[NodeId],
+    may_leave_processes: bool,
+) -> Result<Vec<u8>> {
     let (program, arguments) = command.split_first().context("it names no program")?;
     // How a relative path meets `current_dir` differs between systems.
     let path = if program.contains('/') {
@@ -58,8 +77,12 @@ async fn run(command: &[String], dir: &Path, nodes: &[NodeId]) -> Result<Vec<u8>
         .kill_on_drop(true)
         .spawn()
         .with_context(|| format!("cannot run {program}"))?;
+    let leader = child.id().and_then(|id| Pid::from_raw(id.cast_signed()));
+    let mut group = Group(leader.filter(|_| !may_leave_processes));
     let (output, errors) = tokio::try_join!(read(child.stdout.take()), read(child.stderr.take()))?;
     let status = child.wait().await?;
+    // Its id may be another process's from here on.
+    group.0.take();
     let tail = String::from_utf8_lossy(&errors[errors.len().saturating_sub(ERROR_TAIL_BYTES)..]);
     ensure!(
         status.success(),
@@ -111,6 +134,24 @@ mod tests {
             .unwrap();
         call(Request::Stop(vec![NodeId(1)])).await.unwrap();
         assert_eq!(call(Request::List).await.unwrap(), [NodeId(2)]);
+    }
+
+    #[tokio::test]
+    async fn a_command_that_is_given_up_leaves_no_process() {
+        let dir = tempfile::tempdir().unwrap();
+        run(&shell("mkfifo pipe"), dir.path(), &[], false)
+            .await
+            .unwrap();
+        let hangs = shell("(sleep 90; true) > pipe; true");
+        let mut pipe = tokio::select! {
+            ended = run(&hangs, dir.path(), &[], false) => panic!("{ended:?}"),
+            pipe = tokio::fs::File::open(dir.path().join("pipe")) => pipe.unwrap(),
+        };
+        let closed = tokio::time::timeout(std::time::Duration::from_secs(60), pipe.read_u8());
+        closed
+            .await
+            .expect("the script's child still runs")
+            .unwrap_err();
     }
 
     #[tokio::test]

@@ -14,8 +14,6 @@ use crate::{Commands, Settings};
 
 /// A provider only places an order. It does not wait for the node to boot.
 const TIMEOUT: Duration = Duration::from_secs(120);
-/// The most nodes in one request, which bounds a command line.
-pub(crate) const MAX_NODES_A_REQUEST: usize = 100;
 /// The most bytes read from a provider.
 const MAX_ANSWER_BYTES: u64 = 16 << 20;
 

@@ -71,13 +71,16 @@ impl Rig {
                     for node in &nodes {
                         self.cloud.entry(*node).or_insert(self.now + JOIN);
                     }
-                    self.scaler.fleet().handle_started(self.now, &nodes);
+                    self.scaler.fleet().handle_started(self.now, &nodes, Ok(()));
                 }
                 Action::Drain(nodes) if self.draining => {
                     self.scaler.fleet().handle_drained(self.now, nodes)
                 }
                 Action::Drain(_) => {}
-                Action::Stop(nodes) => self.cloud.retain(|node, _| !nodes.contains(node)),
+                Action::Stop(nodes) => {
+                    self.cloud.retain(|node, _| !nodes.contains(node));
+                    self.scaler.fleet().handle_stopped(self.now, &nodes, Ok(()));
+                }
             }
         }
     }
