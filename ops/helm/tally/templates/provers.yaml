@@ -1,11 +1,11 @@
 apiVersion: apps/v1
-kind: StatefulSet
+kind: Deployment
 metadata:
   name: prover
 spec:
-  # A stateful set only because provers want names that end in consecutive numbers.
-  serviceName: prover
-  podManagementPolicy: Parallel
+  # A prover is ready once a dispatcher has it, so an upgrade stays inside the pool's headroom.
+  strategy:
+    rollingUpdate: { maxSurge: 25%, maxUnavailable: 10% }
   replicas: {{ .Values.prover.count }}
   selector:
     matchLabels: { app: tally, role: prover }

@@ -29,10 +29,18 @@ spec:
     {{- if $balancer.udp }}
     - { name: datagrams, port: 7400, protocol: UDP }
     {{- end }}
-  {{- else }}
+---
+# For monitors and the operator's commands, since a load balancer opens every port that it is given.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $node }}-internal
+spec:
+  selector: { app: tally, node: {{ $node }} }
+  publishNotReadyAddresses: true
+  {{- end }}
   ports:
     - { name: grpc, port: 7400 }
-  {{- end }}
     - { name: metrics, port: 7401 }
 ---
 apiVersion: apps/v1
