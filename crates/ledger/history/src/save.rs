@@ -25,11 +25,14 @@ use crate::{
 pub const OUTGOING: &str = "outgoing";
 /// Of each replica, on each chain.
 const KEPT_BACKUPS: usize = 7;
+/// A minute's worth. A busy replica's early checkpoints would otherwise push out the older backups.
+const BLOCKS_APART: u64 = 480;
 const REMEDY: &str = "so this replica makes no backups: restart it, which rebuilds its checkpoint";
 
 pub struct Saver {
     data: PathBuf,
     replica: u32,
+    blocks_apart: u64,
     /// The last backup since the start, with the archive's count of fills when it began.
     last: Option<(Backup, u64, Manifest)>,
     height: Gauge,
@@ -52,7 +55,13 @@ impl Start {
 
 impl Saver {
     pub fn new(folder: &NodeFolder) -> Self {
+        let asked_for = folder
+            .config
+            .settings
+            .get("checkpoint_blocks")
+            .and_then(toml::Value::as_integer);
         Self {
+            blocks_apart: asked_for.map_or(BLOCKS_APART, |it| BLOCKS_APART.min(it as u64)),
             data: folder.data_dir(),
             replica: folder.config.index,
             last: None,
@@ -81,7 +90,10 @@ impl Saver {
         // might pass for the chain that was lost.
         let is_named = header.version > FIRST_VERSION && last_loss_ms == Some(header.restored_ms);
         let fills = archive.fills();
-        let is_new = (self.last.as_ref()).is_none_or(|(last, ..)| *last != backup);
+        let is_new = (self.last.as_ref()).is_none_or(|(last, ..)| {
+            last.chain != backup.chain
+                || last.height.abs_diff(backup.height) >= self.blocks_apart.max(1)
+        });
         if !is_named || !is_new || !archive.gaps(header.height + 1).is_empty() {
             return Ok(None);
         }

@@ -45,19 +45,35 @@ pub struct Schedule {
     cadence: Cadence,
     /// Holds nothing, so an order goes through only while the writer is idle.
     orders: mpsc::SyncSender<Order>,
+    last_write: watch::Receiver<Duration>,
+    start: Instant,
+}
+
+/// The writer's end of a [`Schedule`].
+pub struct Orders {
+    orders: mpsc::Receiver<Order>,
+    last_write: watch::Sender<Duration>,
 }
 
 impl Schedule {
-    pub fn new(settings: Settings, replica: u32, replicas: u32) -> (Self, mpsc::Receiver<Order>) {
-        let (orders, ordered) = mpsc::sync_channel(0);
-        let cadence = Cadence::new(settings, replica, replicas);
-        (Self { cadence, orders }, ordered)
+    pub fn new(settings: Settings, replica: u32, replicas: u32) -> (Self, Orders) {
+        let (sender, orders) = mpsc::sync_channel(0);
+        let last_write = watch::Sender::new(Duration::ZERO);
+        let schedule = Self {
+            cadence: Cadence::new(settings, replica, replicas),
+            orders: sender,
+            last_write: last_write.subscribe(),
+            start: Instant::now(),
+        };
+        (schedule, Orders { orders, last_write })
     }
 
     pub fn handle_block(&mut self, tip: Arc<Tip>, position: Position, transactions: u64) {
-        if self.cadence.is_due_after(transactions) && self.orders.try_send((tip, position)).is_ok()
+        let (now, last_write) = (self.start.elapsed(), *self.last_write.borrow());
+        if self.cadence.is_due_after(now, transactions, last_write)
+            && self.orders.try_send((tip, position)).is_ok()
         {
-            self.cadence.handle_saved();
+            self.cadence.handle_saved(now);
         }
     }
 }
@@ -94,7 +110,7 @@ impl CheckpointStore {
 
     pub fn write_all(
         self: Arc<Self>,
-        orders: mpsc::Receiver<Order>,
+        Orders { orders, last_write }: Orders,
         tip: watch::Receiver<Arc<Tip>>,
         archive: &Archive,
         consensus: &Consensus,
@@ -126,6 +142,7 @@ impl CheckpointStore {
             } else if is_mending {
                 consensus.doubt_checkpoint();
             }
+            last_write.send_replace(start.elapsed());
             seconds.observe(start.elapsed().as_secs_f64());
         }
         Ok(())
