@@ -325,9 +325,9 @@ impl Driver {
         let silence = self.handles.client.silence();
         let is_sending = self.handles.client.links().iter().any(Link::is_sending);
         self.waiters.stall.look(now, is_sending);
-        let is_away = self.ledger_is_away(now);
+        let blockage = self.blockage(now);
         self.waiters
-            .lose_patience(now, self.patience, silence, is_away);
+            .lose_patience(now, self.patience, silence, blockage);
         Ok(())
     }
 }

@@ -27,7 +27,13 @@ pub(super) const SHORTEST_PATIENCE: Duration = SLOWEST_ANSWER.saturating_add(LON
 /// For which a full batch, of about a megabyte, may keep that read off the slowest link.
 const LONGEST_TRANSFER: Duration = Duration::from_secs((1 << 20) / SLOWEST_BYTES_PER_SECOND);
 
-const BLACK_HOLE: &str = "connections to the gateways open and then fall silent, as on a path that drops large packets: try another network, or leave the VPN";
+/// Why the callers' patience has run out, although some gateway answers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Blockage {
+    LedgerIsAway,
+    /// Sessions open and fall silent, one after another.
+    BlackHole,
+}
 
 #[derive(Default)]
 pub(super) struct Pulse {
@@ -43,8 +49,10 @@ pub(super) struct Pulse {
     answers: u64,
     /// The client's count for the replies that are coming in, at the last look.
     bytes_arriving: u64,
-    /// Since when callers have waited at this count of answers. A short probe does not end that.
-    unanswered_since: Option<(Time, u64)>,
+    /// Since when callers have got no further. Neither a header nor a reply that starts again counts.
+    stuck_since: Option<Time>,
+    /// The most of a reply that has come since the last whole one.
+    most_arrived: u64,
 }
 
 impl Pulse {
@@ -68,6 +76,9 @@ impl Pulse {
         if !matches!(answer, Answer::Outcome(Accepted { .. } | Pending { .. })) {
             self.answers += 1;
             self.reset();
+            if !matches!(answer, Answer::Header(_)) {
+                (self.stuck_since, self.most_arrived) = (None, 0);
+            }
         }
     }
 
@@ -79,6 +90,9 @@ impl Pulse {
             self.answers += 1;
             self.reset();
         }
+        if bytes > self.most_arrived {
+            (self.stuck_since, self.most_arrived) = (None, bytes);
+        }
         has_grown
     }
 
@@ -87,16 +101,9 @@ impl Pulse {
     }
 
     /// Whether a black hole of this `age` has swallowed the wallet's calls for all of `patience`.
-    fn is_swallowed(
-        &mut self,
-        now: Time,
-        patience: Duration,
-        age: impl FnOnce() -> Option<Duration>,
-    ) -> bool {
+    fn is_swallowed(&mut self, now: Time, patience: Duration, age: Option<Duration>) -> bool {
         let patience = patience.max(SHORTEST_PATIENCE);
-        self.unanswered_since.take_if(|it| it.1 != self.answers);
-        let (since, _) = *self.unanswered_since.get_or_insert((now, self.answers));
-        now - since >= patience && age() >= Some(patience)
+        now - *self.stuck_since.get_or_insert(now) >= patience && age >= Some(patience)
     }
 
     /// Whether the ledger has owed a word for all of `patience`. `ask` starts the probe.
@@ -125,24 +132,23 @@ impl Pulse {
 }
 
 impl Driver {
-    /// Neither the ledger nor the pool is to blame for calls that the path swallows.
-    fn stop_at_a_black_hole(&mut self, now: Time) {
-        let (pulse, client) = (&mut self.outputs.pulse, &self.handles.client);
-        let age = || client.links().iter().filter_map(Link::black_hole_age).min();
-        if pulse.is_swallowed(now, self.patience, age) {
-            self.waiters.fail(|key| match key {
-                Some(key) => Error::Unknown(key, BLACK_HOLE.to_owned()),
-                None => Error::Unreachable(BLACK_HOLE.to_owned()),
-            });
-        }
+    pub(super) fn blockage(&mut self, now: Time) -> Option<Blockage> {
+        let is_away = self.ledger_is_away(now);
         if self.waiters.is_empty() {
-            pulse.unanswered_since = None;
+            self.outputs.pulse.stuck_since = None;
+            return None;
+        }
+        let links = self.handles.client.links().iter();
+        let age = links.filter_map(Link::black_hole_age).min();
+        self.waiters.stall.is_in_a_black_hole = age.is_some();
+        match self.outputs.pulse.is_swallowed(now, self.patience, age) {
+            true => Some(Blockage::BlackHole),
+            false => is_away.then_some(Blockage::LedgerIsAway),
         }
     }
 
     /// Whether callers have waited out their patience with no word from the ledger.
-    pub(super) fn ledger_is_away(&mut self, now: Time) -> bool {
-        self.stop_at_a_black_hole(now);
+    fn ledger_is_away(&mut self, now: Time) -> bool {
         let pulse = &mut self.outputs.pulse;
         pulse.calls.retain(|call, _| self.wallet.awaits(*call));
         if pulse.note_arriving(self.handles.client.bytes_arriving()) {
@@ -255,15 +261,20 @@ fn a_read_that_may_be_long_is_waited_for_only_while_its_reply_comes_in() {
 #[test]
 fn a_black_hole_ends_the_wait_though_short_probes_are_answered() {
     let at = Duration::from_secs;
-    let gives_up_at = |hole_from: u64, answers_until: u64| {
+    let gives_up_at = |hole_from: u64, grows_until: u64| {
         let mut pulse = Pulse::default();
         (0..1000).find(|&now: &u64| {
             pulse.reset();
-            pulse.answers = now.min(answers_until);
-            pulse.is_swallowed(at(now), at(30), || now.checked_sub(hole_from).map(at))
+            // Afterwards the reply begins again on each new session.
+            pulse.note_arriving(if now <= grows_until {
+                100 * now
+            } else {
+                now % 2
+            });
+            pulse.is_swallowed(at(now), at(30), now.checked_sub(hole_from).map(at))
         })
     };
-    assert_eq!(gives_up_at(0, 0), Some(30));
+    assert_eq!(gives_up_at(0, 0), Some(31));
     assert_eq!(gives_up_at(100, 0), Some(130));
     assert_eq!(gives_up_at(0, 200), Some(230));
     assert_eq!(gives_up_at(1000, 0), None);

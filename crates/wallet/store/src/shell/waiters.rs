@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 pub(super) use self::claims::Consumer;
 use self::{claims::Claim, stall::Stall};
 use super::OpenWallet;
+use super::pulse::Blockage;
 use crate::{Commit, Done, Error, Key, Settled, Time};
 
 pub(super) type Answer<T> = oneshot::Sender<Result<T, Error>>;
@@ -193,7 +194,7 @@ impl Waiters {
         now: Time,
         patience: Duration,
         silence: Option<Duration>,
-        ledger_is_away: bool,
+        blockage: Option<Blockage>,
     ) {
         self.end_expired(now);
         if self.is_empty() {
@@ -216,11 +217,14 @@ impl Waiters {
         }
         let waited = now - *self.since.get_or_insert(now);
         let why = match (&self.trouble, silence) {
+            _ if blockage == Some(Blockage::BlackHole) => stall::BLACK_HOLE.to_owned(),
             (Some((span, refusal)), _) if span.end - span.start >= patience => refusal.to_string(),
             (_, Some(silence)) if silence.min(waited) >= patience => {
                 "every gateway is silent".to_owned()
             }
-            (_, None) if ledger_is_away => "the gateways get no answer from the ledger".to_owned(),
+            (_, None) if blockage == Some(Blockage::LedgerIsAway) => {
+                "the gateways get no answer from the ledger".to_owned()
+            }
             _ => return self.end_stalled(now, patience),
         };
         (self.since, self.trouble) = (None, None);
@@ -253,7 +257,9 @@ impl Waiters {
         }
         let late = self.orders.iter().filter(|(_, it)| is_late(it.began));
         for key in late.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            let why = "the network has not proved its transaction yet".to_owned();
+            let why = self
+                .stall
+                .cause("the network has not proved its transaction yet");
             self.end(&key, Err(Error::Unknown(key.clone(), why)));
         }
         self.end_stalled_claims(now, patience);

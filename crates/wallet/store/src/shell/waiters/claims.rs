@@ -67,14 +67,12 @@ impl Claim {
         };
         let is_late = is_ripe
             && now - *self.stalled_at.get_or_insert(now) >= limit.saturating_add(self.quoted);
-        is_late.then(|| Err(not_proved()))
+        is_late.then(|| Err(Error::Unreachable(NOT_PROVED.to_owned())))
     }
 }
 
-fn not_proved() -> Error {
-    let why = "it has not proved the transaction that takes the notes in, and a repeat is safe";
-    Error::Unreachable(why.to_owned())
-}
+const NOT_PROVED: &str =
+    "it has not proved the transaction that takes the notes in, and a repeat is safe";
 
 impl Waiters {
     pub fn wait_for_notes(&mut self, wanted: Wanted, since: CallId, answer: Answer<Claimed>) {
@@ -99,7 +97,8 @@ impl Waiters {
     pub(super) fn end_stalled_claims(&mut self, now: Time, patience: Duration) {
         let is_late = |began| self.stall.outlasts(now, began, patience);
         for claim in (self.claims).extract_if(.., |it| it.stalled_at.is_some_and(is_late)) {
-            _ = claim.answer.send(Err(not_proved()));
+            let why = self.stall.cause(NOT_PROVED);
+            _ = claim.answer.send(Err(Error::Unreachable(why)));
         }
     }
 

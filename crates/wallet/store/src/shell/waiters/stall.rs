@@ -7,6 +7,8 @@ use tally_timing::STALL;
 
 use crate::{Time, shell::pulse::SHORTEST_PATIENCE};
 
+pub(super) const BLACK_HOLE: &str = "connections to the gateways open and then fall silent, as on a path that drops large packets: try another network, or leave the VPN";
+
 #[derive(Default)]
 pub(in crate::shell) struct Stall {
     /// When a transaction was first sent or queued since the last progress.
@@ -14,6 +16,8 @@ pub(in crate::shell) struct Stall {
     /// The longest wait that has been quoted since then.
     quoted: Duration,
     looked_at: Time,
+    /// The transaction may then never have reached the pool.
+    pub is_in_a_black_hole: bool,
 }
 
 impl Stall {
@@ -34,6 +38,13 @@ impl Stall {
             self.since = self.since.and(Some(now));
         } else if is_sending {
             self.since = self.since.map(|it| now.min(it + passed));
+        }
+    }
+
+    pub fn cause(&self, of_the_pool: &str) -> String {
+        match self.is_in_a_black_hole {
+            true => BLACK_HOLE.to_owned(),
+            false => of_the_pool.to_owned(),
         }
     }
 
