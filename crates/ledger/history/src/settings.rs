@@ -4,14 +4,16 @@ use std::{fs, io, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use object_store::{
-    ObjectStore, RetryConfig,
+    ClientOptions, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, Checksum},
+    client::{DnsFuture, DnsResolver},
     path::Path,
 };
+use rand::seq::SliceRandom;
 use serde::Deserialize;
 use smart_default::SmartDefault;
 use tally_files::SEGMENT_BYTES;
-use tally_node::{NodeFolder, files};
+use tally_node::{NodeFolder, files, names};
 use tally_timing::SLOWEST_ANSWER;
 
 use crate::{folder::Folder, marks::read_mark};
@@ -129,6 +131,7 @@ impl Settings {
         let keys = keys.map_or_else(|| Keys::parse(&files::read_text(&node.join(KEYS))?), Ok)?;
         // With both keys given, the client looks for credentials nowhere else.
         let mut builder = AmazonS3Builder::new()
+            .with_client_options(ClientOptions::new().with_dns_resolver(Arc::new(Names)))
             .with_bucket_name(bucket)
             .with_region(&self.region)
             // Some providers have no bulk delete, and a bucket with Object Lock demands a checksum.
@@ -155,6 +158,21 @@ impl Settings {
             kind: Kind::Bucket(Arc::new(client)),
             root: Path::parse(prefix)?,
             name: location.to_owned(),
+        })
+    }
+}
+
+#[derive(Debug)]
+struct Names;
+
+impl DnsResolver for Names {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let host = host.to_owned();
+        Box::pin(async move {
+            let mut found = names::of_host(&host).await?;
+            // S3 asks its clients to spread their connections over its addresses.
+            found.shuffle(&mut rand::rng());
+            Ok(found.iter().map(|it| it.ip()).collect())
         })
     }
 }

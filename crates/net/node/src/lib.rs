@@ -36,6 +36,6 @@ pub use reload::Reloaded;
 pub use role::{Peer, Role};
 pub use server::{InternalServer, serve_gateway, serve_public};
 pub use status::NodeStatus;
-pub use tally_client::channel::Endpoint;
+pub use tally_client::{channel::Endpoint, names};
 pub use tally_config::{CertifiedKey, ClientFile, Secret, SecretName, files};
 pub use tls::{Certificate, Tls};
