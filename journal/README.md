@@ -46,6 +46,8 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [A payment in a cold phone's first packets](first-packets.md)
 - [Sessions without HTTP/2, and what a connection may hold](lean-sessions.md)
 - [Slow links, silent servers and slow gateways](slow-links.md)
+- [Looking names up outside the time-out](slow-name-servers.md)
+- [Paths that drop large packets, and balancers that hide a hung gateway](black-holes-and-balancers.md)
 - [Answering a datagram once](replayed-datagrams.md)
 - [Phones through any one failure](one-failure-phones.md)
 - [What riding out a failure costs in calm](calm-cpu.md)
@@ -85,6 +87,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Sharing provers and jobs among active dispatchers](pool-routing.md)
 - [Voids wait behind payments](voids-wait.md)
 - [Sizing the pool](scaler.md)
+- [A provider that is slow, hangs, fails or lies](unreliable-providers.md)
 - [Proving in the gateway's zone, and leaving the silent sooner](pool-zones.md)
 - [Payrolls, surges, and more than a dispatcher can take](pool-overload.md)
 - [Payrolls that land together: turns for claims, and credit for payments](payrolls.md)
@@ -121,6 +124,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The archive and its mailbox index](archive.md)
 - [Finding an old transaction, and what a read may cost](old-transactions.md)
 - [Checkpoints of the ledger](checkpoints.md)
+- [Bounding a restart's replay](early-checkpoints.md)
 - [Block bodies: written once or twice](write-once.md)
 - [Growth: 30 million accounts and a week of notes](growth.md)
 - [Backups](backups.md)

@@ -6,8 +6,8 @@ use smart_default::SmartDefault;
 #[derive(Clone, Debug, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// A checkpoint is written after this many blocks: a minute's worth. With 160 a restart takes
-    /// half as long, for a quarter more writes and three times the backups: see `journal/checkpoints.md`.
+    /// A checkpoint is written after this many blocks: a minute's worth. Under load there are early
+    /// ones too: see `journal/early-checkpoints.md`.
     #[default(480)]
     pub checkpoint_blocks: u64,
     /// It is written sooner after this many transactions, which a restart replays in about 10 s.
