@@ -42,7 +42,7 @@ A balancer accepts a connection for a gateway that is stopped. With one address 
 | 675d7b9a | 0.3 to 0.6 s | 10.9, 10.2, 10.1, 10.0 s |
 | Further connections race the silent one | 0.3 to 0.9 s | 1.0, 2.9, 1.3, 1.0 s |
 
-We did not trace the 2.9 s. Six other networks shared the cores.
+We did not trace the 2.9 s. Other networks and tests shared the cores.
 
 Weighed and left:
 
