@@ -137,7 +137,10 @@ async fn a_drill_restores_old_blocks_from_a_bucket_that_refuses_every_write() {
     replicas.kill_all();
     bucket.lie(|call| (!call.is_read).then_some(Lie::Forbidden));
 
-    let (network, endpoint) = (replicas.dir(), format!("http://{}", bucket.address));
+    let (network, endpoint) = (
+        replicas.dir(),
+        format!("http://localhost:{}", bucket.address.port()),
+    );
     let (dir, keys) = (network.join("drill"), network.join("keys"));
     let drill = ["drill", "--dir", text(&dir), "--network", text(network)];
     let store = ["--store", "s3://ledger/some/prefix"];
