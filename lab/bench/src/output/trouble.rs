@@ -127,13 +127,19 @@ impl Trouble {
         let recoveries = ended.map(|(fault, next)| {
             let mut blocks = run.findings.blocks.iter().map(|block| block.at_ms);
             let first_block = blocks.find(|&at| at >= fault.end.into()).map(|at| at as Ms);
+            // The next fault catches the taps of the second before it.
+            let before_next = if next < end {
+                next.saturating_sub(1000)
+            } else {
+                end
+            };
             let troubled = during(seconds, fault.start..next).iter();
             let most = troubled.filter_map(|it| it.calls_per_tap).reduce(f64::max);
             Recovery {
                 from_ms: fault.start,
                 until_ms: fault.end,
                 first_block_after_ms: first_block.map(|at| at - fault.end),
-                calm_after_ms: first_block.and_then(|at| calm_after_ms(seconds, at..next)),
+                calm_after_ms: first_block.and_then(|at| calm_after_ms(seconds, at..before_next)),
                 new_taps: first_block.and_then(|at| {
                     let window = at + AFTER_FIRST_BLOCK.start..next.min(at + AFTER_FIRST_BLOCK.end);
                     phones_waits(within(taps, window))
