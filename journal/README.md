@@ -50,6 +50,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Paths that drop large packets, and balancers that hide a hung gateway](black-holes-and-balancers.md)
 - [Answering a datagram once](replayed-datagrams.md)
 - [Phones through any one failure](one-failure-phones.md)
+- [One budget for a client's copies and retries](client-budget.md)
 - [What riding out a failure costs in calm](calm-cpu.md)
 - [Where the calm gateway's extra quarter went](calm-cpu-again.md)
 - [15,000 connections on one gateway](connections.md)
@@ -154,6 +155,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [After an outage](after-an-outage.md)
 - [The live page](live-page.md)
 - [The load generator](load-generator.md)
+- [Outages at the full peak, measured honestly](outage-runs.md)
 - [Running clusters on one machine](local-clusters.md)
 - [CI in lanes](fast-ci.md)
 - [A rolling upgrade, by the manual](rolling-upgrade-run.md)

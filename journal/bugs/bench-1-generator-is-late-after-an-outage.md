@@ -45,6 +45,8 @@ At the full peak the generator has a thread for each core, and it and the cluste
 We had no larger machine to show that on. [The independent check](../independent-check-6.md#runs-7-and-8-on-2f7c8e72-and-cd516aff) still fails after its outage, with a generator that is far less late.
 This remainder has no expected failure: on a shared or smaller machine the generator would be late for other reasons.
 
+[Later runs](../outage-runs.md) confirm that: the generator takes 18 to 21 of the 32 threads in the rush.
+
 ## Ruled out
 
 Leaving claims out of the lateness, or spreading them, would change what the benchmark counts or offers.
