@@ -21,7 +21,8 @@ class Register:
 
     def compare_and_set(self, amendment: Amendment, officer: bytes | None) -> bool:
         """Whether the amendment takes effect. If so, the caller makes its changes."""
-        only_freezes = amendment.time_ms < 1 << 62 and all(
+        latest_ms = (1 << 42) + int.from_bytes(amendment.expects[:8], "little")
+        only_freezes = amendment.time_ms <= latest_ms and all(
             kind == Change.CONTROL and body[:1] == FREEZE for kind, body in amendment.changes
         )
         is_allowed = officer is None or (self.is_officer(officer) and only_freezes)

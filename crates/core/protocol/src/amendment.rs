@@ -37,6 +37,11 @@ pub struct Drafted {
     pub random: u64,
 }
 
+impl Drafted {
+    /// In the year 2109. Past this, a stamp rises only by 1 with each amendment.
+    pub const LATEST_DATE_MS: u64 = 1 << 42;
+}
+
 /// Changes that take effect together, and only if the register is still at `expects`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Amendment {
@@ -116,7 +121,9 @@ impl Amendment {
     pub fn is_within_powers(&self) -> bool {
         let is_freeze = |it: &Change| matches!(it, Change::Control(Control::Freeze(_)));
         self.officer.is_none()
-            || self.changes.iter().all(is_freeze) && self.drafted.time_ms < 1 << 62
+            || self.changes.iter().all(is_freeze)
+                && self.drafted.time_ms
+                    <= Drafted::LATEST_DATE_MS.saturating_add(self.expects.number)
     }
 
     /// The register's revision once this has taken effect.

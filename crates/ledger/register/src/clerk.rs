@@ -51,7 +51,8 @@ impl Snapshot {
     fn next_stamp(&self, random: u64) -> Drafted {
         let history = self.register.history().iter();
         let after = history.map(|it| (it.drafted.chain, it.drafted.time_ms.saturating_add(1)));
-        let (chain, time_ms) = after.fold((self.chain, self.time_ms), Ord::max);
+        let now = (self.chain, self.time_ms.min(Drafted::LATEST_DATE_MS));
+        let (chain, time_ms) = after.fold(now, Ord::max);
         Drafted {
             chain,
             time_ms,
@@ -109,5 +110,30 @@ impl Clerk {
         let signed = amendment.sign(&self.genesis.network(), &self.key);
         self.drafts.push(signed.clone());
         signed
+    }
+}
+
+#[test]
+fn no_stamp_that_a_thief_can_choose_shuts_out_the_officers() {
+    use tally_protocol::{
+        Grant,
+        testing::{TestNetwork, key},
+    };
+
+    let network = TestNetwork::default();
+    let officer = Some(network.certify(Grant::Officer, &key(30)));
+    let mut officer = Clerk::new(network.genesis.clone(), key(30), officer);
+    let mut authority = Clerk::new(network.genesis.clone(), key(1), None);
+    let mut snapshot = Snapshot {
+        time_ms: u64::MAX,
+        ..Snapshot::default()
+    };
+    for _ in 0..3 {
+        let mut latest = Amendment::clone(&officer.draft(&snapshot, Vec::new(), 0));
+        assert!(latest.is_within_powers());
+        latest.drafted.time_ms += 1;
+        assert!(!latest.is_within_powers());
+        let next = authority.draft(&snapshot, Vec::new(), 0);
+        snapshot.register.amend(&network.genesis, &next, 0).unwrap();
     }
 }

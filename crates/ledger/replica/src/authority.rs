@@ -55,6 +55,7 @@ impl Authority for Service {
         Ok(Response::new(Rules {
             height: view.height(),
             charter: view.charter().map(encode).unwrap_or_default().into(),
+            revision: view.register().history().len() as u64,
             serial: controls.serial,
             ceiling: controls.ceiling,
             requires_permits: controls.requires_permits,

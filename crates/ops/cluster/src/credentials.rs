@@ -13,6 +13,7 @@ use tally_protocol::{AccountId, Change, Grant, PublicKey, Register};
 
 use crate::{
     Operator, Place,
+    directives::READ_TIMEOUT,
     node_folders::{grant_of, registered},
     tls_authority::move_durably,
 };
@@ -45,8 +46,9 @@ impl Operator {
     async fn enter(&self, draft: impl Fn(&Register) -> Result<Vec<Change>>) -> Result<()> {
         let is_unstarted = self.read_snapshot().await.is_err() && self.seems_unstarted()?;
         if !is_unstarted {
-            self.snapshot()
-                .await
+            (self
+                .keep_trying(READ_TIMEOUT, async || self.read_served().await)
+                .await)
                 .context("nothing was issued, since only the ledger can register it")?;
             self.import_if_upgraded().await?;
         }

@@ -50,12 +50,22 @@ impl Operator {
 
     /// For an order that must not fail because the ledger is down for a moment.
     pub(crate) async fn wait_for_ledger(&self, what: &str) -> Result<()> {
-        let serves = async || {
-            self.read_rules(&[]).await?;
-            self.read_snapshot().await.map(drop)
-        };
-        let served = self.keep_trying(ORDER_TIMEOUT, serves).await;
+        let served = self
+            .keep_trying(ORDER_TIMEOUT, async || self.read_served().await)
+            .await;
         served.with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))
+    }
+
+    /// Brings the cache up to a replica that serves. One that has just been emptied would pass for a
+    /// replica of a network whose register is not open.
+    pub(crate) async fn read_served(&self) -> Result<()> {
+        let served = self.read_rules(&[]).await?.revision;
+        let shown = self.read_snapshot().await?.register.revision();
+        ensure!(
+            shown.number >= served,
+            "only a replica that is behind has shown the register"
+        );
+        Ok(())
     }
 
     pub async fn read_snapshot(&self) -> Result<Snapshot> {
@@ -69,7 +79,9 @@ impl Operator {
                 history => self.check_history(&cached, history?.into_inner()),
             }
         };
-        let snapshot = self.ask_replicas(ask, |it| (it.chain, it.height)).await?;
+        // A stolen replica can lie about anything but the length of its history.
+        let rank = |it: &Snapshot| (it.register.history().len(), it.is_serving, it.height);
+        let snapshot = self.ask_replicas(ask, rank).await?;
         if snapshot.height > 0 {
             // `--never-ran` may have been a mistake. A folder that cannot be written reads on.
             _ = self.spend_first_start();
