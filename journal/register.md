@@ -56,8 +56,19 @@ We made a network with 675d7b9a, issued `prover-1` from two copies and a device 
 `upgrade` refused while a replica was old, and again while the second copy's unlisted prover was. `--finish` refused until that copy was imported. `revoke prover-1` then revoked both keys.
 All 205 payments committed, an old wallet's `watch` showed each, its `restore` found them, and the old phone proved with its device key. A resume from the oldest copy kept both freezes and all four revocations. That was one run, of a test build.
 
+## What a second look found
+
+A model that had not written this ran it on real processes:
+
+- **A resume that was forced while the notary was down lost revocations for good**, though the notary came back with them, and `status` said that all was well. Nobody read the notary outside a resume. Replicas now compare it with their ledger, and raise an alarm until any copy's next amendment has replayed the rest. They cannot do that themselves, since the register has moved on and only the authority can sign again. The simulation forces no resume, which is why it missed this.
+- Raising a ceiling counted as a restriction, and so passed a notary that was down.
+- A revoked officer waited 30 s for an error about TLS.
+
+Reading it again, we found that a stolen replica could outrank the others by claiming a height, and that a stolen officer could choose a stamp above which no officer could sign. Commands now prefer the longest signed history, and the bound on stamps rises with the revision.
+
 ## What remains
 
+- After a forced resume, a lost revocation stays lost until the notary is back and the operator answers the alarm.
 - An amendment that was taken while the notary was down is lost with its block, unless a folder has seen it. That folder's next amendment puts it back.
 - A replica of 675d7b9a that is started after the upgrade stops as diverged, and its alarm says to empty its data. Starting it with the new program was enough.
 - operator-15 stays. Such a prover hears only from the thief, so no record in the ledger reaches it.

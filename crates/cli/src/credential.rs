@@ -37,8 +37,8 @@ pub enum Command {
         #[arg(long, default_value_t = Operator::CERTIFICATE_DAYS, value_parser = clap::value_parser!(u32).range(1..=36_500))]
         days: u32,
     },
-    /// Register what was issued before the network began, and tell wallets of the present gateways
-    /// and replicas.
+    /// Give the register all that only this folder or the notary holds, and tell wallets of the
+    /// present gateways and replicas.
     Publish,
 }
 

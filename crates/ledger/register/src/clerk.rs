@@ -12,6 +12,8 @@ pub struct Snapshot {
     pub register: Register,
     /// How many of its amendments the notary holds.
     pub notarized: u64,
+    /// The settled amendments that the notary holds besides.
+    pub lost: Vec<SignedAmendment>,
     /// False after a loss of blocks until the resume, and while the replica is cut off.
     pub is_serving: bool,
     /// These three are from the replica's newest header.

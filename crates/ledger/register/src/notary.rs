@@ -1,8 +1,13 @@
 //! What the replicas keep of each amendment at the notary, which outlives their snapshots.
 
-use tally_protocol::{Amendment, Change, Genesis, Revision, SignedAmendment, decode};
+use tally_protocol::{
+    Amendment, Change, Control, Controls, Genesis, Revision, SignedAmendment, decode,
+};
 
 use crate::Remembered;
+
+/// The names of settled records begin with this, and come after all others.
+pub const FIRST_SETTLED: &str = "settled";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Record {
@@ -18,16 +23,19 @@ impl Record {
         let Revision { number, hash } = amendment.revision();
         let kind = match self {
             Self::Proposed => "proposed",
-            Self::Settled => "settled",
+            Self::Settled => FIRST_SETTLED,
         };
         format!("{kind}-{number:012}-{:.32}", hash.to_string())
     }
 }
 
 /// Whether it is ordered although the notary is down. These answer a theft, or start or resume a network.
-pub fn cannot_wait(amendment: &Amendment) -> bool {
+pub fn cannot_wait(amendment: &Amendment, in_force: &Controls) -> bool {
     let is_urgent = |change: &Change| match change {
         Change::Revoke(_) | Change::Dismiss(_) | Change::Charter(_) | Change::LeastLeaps(_) => true,
+        Change::Control(Control::Ceiling(Some(new))) => {
+            in_force.ceiling.is_none_or(|it| *new <= it)
+        }
         Change::Control(control) => control.restricts(),
         _ => false,
     };
@@ -53,4 +61,22 @@ pub fn read<'a>(
         }
     }
     remembered
+}
+
+#[test]
+fn a_ceiling_waits_for_the_notary_only_if_it_rises() {
+    let in_force = Controls {
+        ceiling: Some(5),
+        ..Controls::default()
+    };
+    let passes = [Some(4), Some(6), None].map(|ceiling| {
+        let opening = Amendment::opening(Vec::new());
+        let amendment = Amendment {
+            expects: opening.revision(),
+            changes: vec![Change::Control(Control::Ceiling(ceiling))],
+            ..opening
+        };
+        cannot_wait(&amendment, &in_force)
+    });
+    assert_eq!(passes, [true, false, false]);
 }

@@ -47,9 +47,17 @@ fn revokes_or_freezes(change: &Change) -> bool {
 impl Remembered {
     /// What a folder keeps once it has seen `register`: that history, and then all that it lacks.
     pub fn after_seeing(register: &Register, kept: &[SignedAmendment]) -> Vec<SignedAmendment> {
+        [register.history(), &Self::lacking(register, kept)].concat()
+    }
+
+    /// Those of `amendments` that `register` has taken in no form.
+    pub fn lacking(register: &Register, amendments: &[SignedAmendment]) -> Vec<SignedAmendment> {
         let stamps = BTreeSet::from_iter(register.history().iter().map(|it| it.drafted));
-        let lacking = kept.iter().filter(|it| !stamps.contains(&it.drafted));
-        register.history().iter().chain(lacking).cloned().collect()
+        amendments
+            .iter()
+            .filter(|it| !stamps.contains(&it.drafted))
+            .cloned()
+            .collect()
     }
 
     pub fn newest_charter(&self) -> Option<&SignedCharter> {

@@ -359,7 +359,7 @@ impl World {
         if !self.is_notary_down {
             self.notary
                 .insert(Record::Proposed.name(&amendment), encode(&amendment));
-        } else if !notary::cannot_wait(&amendment) {
+        } else if !notary::cannot_wait(&amendment, self.register().controls()) {
             return assert!(
                 !is_restriction(&amendment),
                 "the notary holds up a restriction"

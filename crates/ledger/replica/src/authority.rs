@@ -35,6 +35,7 @@ impl Authority for Service {
             amendments: Vec::from_iter(news.unwrap_or(history).iter().map(|it| encode(it).into())),
             revision: history.len() as u64,
             notarized: self.1.notarized(),
+            lost: Vec::from_iter(self.1.lost().iter().map(|it| encode(it).into())),
             is_serving: self.0.serving_tip().is_ok(),
             height: header.height,
             restored_ms: header.restored_ms,

@@ -2,6 +2,7 @@
 //! it, and again once the ledger has taken it.
 
 use std::{
+    collections::BTreeSet,
     future::pending,
     io,
     sync::{
@@ -12,10 +13,14 @@ use std::{
 };
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tally_api::{Cause, Refusal};
 use tally_history::NotaryStore;
 use tally_protocol::{AmendmentError, Entry, Register, SignedAmendment, SignedDirective, encode};
-use tally_register::notary::{Record, cannot_wait};
+use tally_register::{
+    Remembered,
+    notary::{self, Record, cannot_wait},
+};
 use tally_timing::{HICCUP, SLOWEST_ANSWER, STALL};
 use tokio::{
     task::spawn_blocking,
@@ -28,12 +33,16 @@ type Notary = tally_recovery::Notary<NotaryStore>;
 
 /// A notary that takes longer counts as down.
 const NOTARY_PATIENCE: Duration = SLOWEST_ANSWER;
+/// Each check lists the notary's records.
+const RECHECK_EVERY: Duration = Duration::from_mins(1);
 
 pub struct Registrar {
     offers: Offers,
     notary: Notary,
     /// How many amendments the notary is known to hold as settled.
     notarized: AtomicU64,
+    /// Those of its settled ones that the ledger lacked when they were last compared.
+    unknown: Mutex<Vec<SignedAmendment>>,
 }
 
 impl Registrar {
@@ -42,6 +51,7 @@ impl Registrar {
             offers,
             notary,
             notarized: 0.into(),
+            unknown: Mutex::default(),
         })
     }
 
@@ -88,7 +98,10 @@ impl Registrar {
         if !self.offers.driver.tell(|machine, _| machine.is_leader()) {
             return Err(Refusal::new(Cause::NotLeader, "this replica does not lead"));
         }
-        let (notary, may_pass) = (self.notary.clone(), cannot_wait(&amendment));
+        let (notary, may_pass) = (
+            self.notary.clone(),
+            cannot_wait(&amendment, self.register().controls()),
+        );
         let written = spawn_blocking(move || write(&notary, Record::Proposed, &amendment));
         if may_pass | matches!(timeout(NOTARY_PATIENCE, written).await, Ok(Ok(Ok(())))) {
             return Ok(());
@@ -110,40 +123,75 @@ impl Registrar {
         pending().await
     }
 
+    /// The notary's settled amendments that the ledger lacks, as after a resume without the notary.
+    pub fn lost(&self) -> Vec<SignedAmendment> {
+        let mut unknown = self.unknown.lock();
+        if !unknown.is_empty() {
+            *unknown = Remembered::lacking(&self.register(), &unknown);
+        }
+        unknown.clone()
+    }
+
+    /// Only the authority can sign them again, so that they follow what the ledger has taken since.
+    pub fn alarm(&self) -> Option<String> {
+        let count = self.lost().len();
+        (count > 0 && self.offers.driver.serving_tip().is_ok()).then(|| {
+            format!(
+                "the ledger lacks {count} of the orders that the notary holds, so revoked keys may \
+                 prove and frozen accounts pay: run `tally credential publish`"
+            )
+        })
+    }
+
     /// Tells the notary of every amendment that the ledger takes. It never ends by itself.
     pub async fn settle(self: Arc<Self>) -> Result<()> {
         let mut tip = self.offers.driver.tip.subscribe();
         loop {
-            let notarized = self.notarized();
-            tip.wait_for(|tip| tip.view.register().history().len() as u64 > notarized)
-                .await?;
             let registrar = self.clone();
             if let Err(error) = spawn_blocking(move || registrar.settle_all()).await? {
-                tracing::debug!(%error, "the notary lacks an amendment");
+                tracing::debug!(%error, "cannot compare the register with the notary");
                 sleep(5 * HICCUP).await;
+                continue;
             }
+            let notarized = self.notarized();
+            let amended =
+                tip.wait_for(|tip| tip.view.register().history().len() as u64 > notarized);
+            timeout(RECHECK_EVERY, amended).await.ok().transpose()?;
         }
     }
 
     fn settle_all(&self) -> io::Result<()> {
         let register = self.register();
         let history = register.history();
-        // Records are written in order, so a restart finds its place with a few reads.
-        let is_held = |amendment: &SignedAmendment| {
-            let name = Record::Settled.name(amendment);
-            self.notary.notarized(&name).is_ok_and(
-                |mut found| matches!(found.next(), Some(Ok((first, _))) if first == name),
-            )
-        };
-        if self.notarized() == 0 {
-            self.notarized
-                .store(history.partition_point(is_held) as u64, Relaxed);
+        let last = history[..self.notarized() as usize].last();
+        // A notary that was lost is made again, empty.
+        if !last.map_or(Ok(false), |it| self.holds(it))? {
+            self.notarized.store(0, Relaxed);
+            let records: Vec<_> = self
+                .notary
+                .notarized(notary::FIRST_SETTLED)?
+                .collect::<io::Result<_>>()?;
+            let view = self.offers.driver.tip.borrow().view.clone();
+            let held =
+                notary::read(view.genesis(), records.iter().map(|it| (&*it.0, &*it.1))).settled;
+            *self.unknown.lock() = Remembered::lacking(&register, &held);
+            let held = BTreeSet::from_iter(held.iter().map(|it| it.revision().hash));
+            let shared = history
+                .iter()
+                .take_while(|it| held.contains(&it.revision().hash));
+            self.notarized.store(shared.count() as u64, Relaxed);
         }
         for amendment in &history[self.notarized() as usize..] {
             write(&self.notary, Record::Settled, amendment)?;
             self.notarized.fetch_add(1, Relaxed);
         }
         Ok(())
+    }
+
+    fn holds(&self, amendment: &SignedAmendment) -> io::Result<bool> {
+        let name = Record::Settled.name(amendment);
+        let next = self.notary.notarized(&name)?.next().transpose()?;
+        Ok(next.is_some_and(|it| it.0 == name))
     }
 }
 

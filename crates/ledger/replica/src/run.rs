@@ -272,7 +272,6 @@ async fn start(
             .await
             .map_or(Ok(()), |error| Err(error.into()))
     });
-    publish_status(&driver, &archive, &restore);
 
     let roster = Arc::new(tally_node::roster::Roster::default());
     let for_relays = new_links();
@@ -285,6 +284,7 @@ async fn start(
     };
     let registrar = Registrar::new(offers.clone(), storage.notary.clone());
     stages.task(registrar.clone().settle());
+    publish_status(&driver, &archive, &restore, &registrar);
     for first in amendments::read(&folder.path().join(amendments::OPENING))? {
         stages.task(registrar.clone().open(first));
     }
@@ -310,12 +310,18 @@ async fn start(
 }
 
 /// Holds none of them, so that a stopped replica's files are closed.
-fn publish_status(driver: &Arc<Driver>, archive: &Arc<Archive>, restore: &Arc<Restore>) {
+fn publish_status(
+    driver: &Arc<Driver>,
+    archive: &Arc<Archive>,
+    restore: &Arc<Restore>,
+    registrar: &Arc<Registrar>,
+) {
     let (driver, archive) = (Arc::downgrade(driver), Arc::downgrade(archive));
-    let restore = Arc::downgrade(restore);
+    let (restore, registrar) = (Arc::downgrade(restore), Arc::downgrade(registrar));
     status::publish(move || {
         let running = || {
             let (archive, alarm) = (archive.upgrade()?, restore.upgrade()?.alarm());
+            let alarm = alarm.or(registrar.upgrade()?.alarm());
             Some(driver.upgrade()?.status(&archive, alarm))
         };
         running().unwrap_or_default()

@@ -81,6 +81,7 @@ impl Operator {
 
     /// Returns once each of `accounts` is open or may open.
     pub async fn permit(&self, accounts: &[AccountId]) -> Result<()> {
+        self.wait_for_ledger("permit").await?;
         let folder = self.folder();
         let sign = |accounts| match folder.config.role {
             Role::Officer => {

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tally_api::pb::{GetRegisterRequest, RegisterHistory, authority_client::AuthorityClient};
 use tally_node::{Role, amendments};
@@ -50,6 +51,16 @@ impl Operator {
 
     /// For an order that must not fail because the ledger is down for a moment.
     pub(crate) async fn wait_for_ledger(&self, what: &str) -> Result<()> {
+        if self.folder().config.role == Role::Officer {
+            // They drop a revoked key's connections without a word.
+            let served = self
+                .keep_trying(READ_TIMEOUT, async || self.read_served().await)
+                .await;
+            return served.ok().context(
+                "no replica answers this officer, so nothing was done. If the network runs, this key \
+                 is revoked, or the TLS authority has been replaced",
+            );
+        }
         let served = self
             .keep_trying(ORDER_TIMEOUT, async || self.read_served().await)
             .await;
@@ -80,7 +91,14 @@ impl Operator {
             }
         };
         // A stolen replica can lie about anything but the length of its history.
-        let rank = |it: &Snapshot| (it.register.history().len(), it.is_serving, it.height);
+        let rank = |it: &Snapshot| {
+            (
+                it.register.history().len(),
+                it.is_serving,
+                it.lost.len(),
+                it.height,
+            )
+        };
         let snapshot = self.ask_replicas(ask, rank).await?;
         if snapshot.height > 0 {
             // `--never-ran` may have been a mistake. A folder that cannot be written reads on.
@@ -98,18 +116,22 @@ impl Operator {
             true => Register::default(),
             false => cached.clone(),
         };
-        for bytes in &history.amendments {
+        let check = |bytes: &Bytes| {
             let amendment: SignedAmendment = decode("amendment", bytes)?;
-            let is_genuine = amendment.to_directive().is_issued_by(self.genesis());
             ensure!(
-                is_genuine,
+                amendment.is_within_powers()
+                    && amendment.to_directive().is_issued_by(self.genesis()),
                 "a replica shows an amendment that is not signed"
             );
-            register.amend(self.genesis(), &amendment, 0)?;
+            Ok(amendment)
+        };
+        for bytes in &history.amendments {
+            register.amend(self.genesis(), &check(bytes)?, 0)?;
         }
         Ok(Snapshot {
             register,
             notarized: history.notarized,
+            lost: history.lost.iter().map(check).collect::<Result<_>>()?,
             is_serving: history.is_serving,
             height: history.height,
             chain: history.restored_ms,
@@ -164,11 +186,12 @@ impl Operator {
         draft: impl Fn(&Register) -> Result<Vec<Change>>,
     ) -> Result<u64> {
         let (clerk, height, refusal) = (Mutex::new(self.clerk()?), Mutex::new(0), Mutex::new(None));
+        let has_ordered = Mutex::new(false);
         let needed = async || {
             let snapshot = self.read_snapshot().await?;
             *height.lock() = snapshot.height;
             let remembered = Remembered {
-                settled: self.cached_amendments()?,
+                settled: [self.cached_amendments()?, snapshot.lost.clone()].concat(),
                 proposed: Vec::new(),
             };
             let mut clerk = clerk.lock();
@@ -186,13 +209,16 @@ impl Operator {
                     }
                 },
             };
+            *has_ordered.lock() |= !amendments.is_empty();
             Ok(Vec::from_iter(
                 amendments.iter().map(SignedAmendment::to_directive),
             ))
         };
         self.order_signed(what, ORDER_TIMEOUT, needed).await?;
         refusal.into_inner().map_or(Ok(()), Err)?;
-        self.wait_for_notary().await;
+        if has_ordered.into_inner() {
+            self.wait_for_notary().await;
+        }
         Ok(height.into_inner())
     }
 

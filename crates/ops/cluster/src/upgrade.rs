@@ -97,10 +97,7 @@ impl Operator {
                 false => Amendment::opening(imports).changes,
             })
         };
-        if !draft(&self.cached_register()?)?.is_empty() {
-            self.amend_register("import", draft).await?;
-        }
-        Ok(())
+        self.amend_register("import", draft).await.map(drop)
     }
 
     /// Ends the upgrade: a key that no copy has imported stops proving, until one does.

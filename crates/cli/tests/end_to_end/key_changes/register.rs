@@ -227,6 +227,31 @@ async fn a_freeze_holds_while_the_notary_is_down_and_is_witnessed_once_it_is_bac
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_that_a_resume_without_the_notary_missed_raises_an_alarm_until_it_is_back() {
+    let network = Network::start().await;
+    let old = copy_of_operator(network.dir());
+    let (notary, aside) = (network.dir().join("notary"), network.dir().join("aside"));
+    let revoke = async || {
+        credential(network.dir(), "revoke prover-1").await.success();
+        fs::rename(&notary, &aside).unwrap();
+        fs::write(&notary, "no folder").unwrap();
+    };
+    lose(&network, revoke).await;
+    tally(old.path(), "backup resume --force").await.success();
+    fs::remove_file(&notary).unwrap();
+    fs::rename(&aside, &notary).unwrap();
+    let has_alarm = async |wanted| {
+        let alarm = network.status(Peer::replica(0)).await.ok()?.alarm;
+        (alarm.is_some_and(|it| it.contains("credential publish")) == wanted).then_some(())
+    };
+    eventually("it has compared them", async || has_alarm(true).await).await;
+    credential(old.path(), "publish").await.success();
+    eventually("nothing is lacking", async || has_alarm(false).await).await;
+    let key = key_in(&network.folder_path(Peer::prover(1))).credential.key;
+    assert!(network.operator().revoked().await.unwrap().1.contains(&key));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_officer_permits_and_freezes_and_does_nothing_else_until_it_is_revoked() {
     let network = Network::start().await;
     let (folder, account) = (network.dir().join("desk"), network.account().id());
@@ -274,7 +299,7 @@ async fn an_officer_permits_and_freezes_and_does_nothing_else_until_it_is_revoke
         &format!("control freeze {}", network.account().id()),
     )
     .await;
-    assert!(!late.0.status.success());
+    late.fails_with("is revoked");
     assert_eq!(
         tally(network.dir(), "control show --json").await.json()["frozen"],
         shown["frozen"]
