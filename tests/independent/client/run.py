@@ -14,6 +14,7 @@ from client import controls, forgeries, scenarios, watchers
 from client.caller import Caller
 from client.copier import Copier, reread
 from client.household import Household
+from client.registration import register_devices
 from client.servers import Network
 from client.tasks import stop
 from client.wallet import Plan, Wallet
@@ -139,6 +140,7 @@ class Run:
 
     async def use_network(self, copier: Copier) -> None:
         options, network = self.options, self.network
+        await asyncio.wait_for(register_devices(network, self.wallets), options.patience)
         await asyncio.wait_for(self.fund(), options.patience)
         watching = [watchers.probe(self.caller(), server, 2) for server in network.uncertified]
         watching.append(self.watch_servers(copier))

@@ -70,6 +70,13 @@ class Server:
         body.MergeFromString(answer)
         return reply, "OK"
 
+    async def register(self) -> replica_pb2.RegisterHistory | None:
+        method: Any = self._channel.unary_unary("/tally.v1.Authority/GetRegister")
+        try:
+            return replica_pb2.RegisterHistory.FromString(await method(b"", timeout=3))
+        except grpc.aio.AioRpcError:
+            return None
+
     async def order(self, entry: bytes) -> bool:
         """Whether a majority is known to have stored the entry."""
         method: Any = self._channel.unary_unary("/tally.v1.Replica/Order")

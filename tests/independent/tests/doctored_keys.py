@@ -8,7 +8,7 @@ from tally.v1 import public_pb2 as api
 from checks.findings import Check
 from protocol.encoding import ZERO, decode, option, uint
 from protocol.headers import SignedHeader
-from protocol.proofs import CEILING, CHARTER, CONTROL, DIRECTIVE, FREEZE, REQUIRE_PERMITS
+from protocol.proofs import AMEND, CEILING, CHARTER, CONTROL, DIRECTIVE, FREEZE, REQUIRE_PERMITS
 
 
 def control(run: Run, body: bytes) -> None:
@@ -43,7 +43,8 @@ def an_account_is_falsely_called_frozen(run: Run) -> None:
 
 def last_charter(run: Run) -> api.BlockEntry:
     entries = run.blocks[run.chain.charters[-1][0]].entries
-    return next(each for each in entries if each.entry.startswith(DIRECTIVE + CHARTER))
+    kinds = DIRECTIVE + CHARTER, DIRECTIVE + AMEND
+    return next(each for each in entries if each.entry.startswith(kinds))
 
 
 def end_first_keys_at(run: Run, height: int) -> None:

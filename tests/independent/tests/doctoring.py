@@ -16,8 +16,6 @@ from protocol.proofs import BATCH, DIRECTIVE
 from protocol.transactions import Intent, intent_id
 from record import Attempt, Fault, Record, Setting
 
-UNKNOWN_KEY = bytes(32)
-
 
 @dataclass
 class Run:
@@ -48,7 +46,9 @@ class Run:
         """Adds an accepted transaction to the last block, on a reference `age` blocks older."""
         encoded, one = intent.encode(), uint(1, 2)
         reference = self.chain.headers[-1 - age].reference().encode()
-        preamble = BATCH + b"\2" + UNKNOWN_KEY + one + UNKNOWN_KEY + one + reference + one
+        entries = (each.entry for block in reversed(self.blocks) for each in block.entries)
+        registered = next(each for each in entries if each.startswith(BATCH))[2:34]
+        preamble = BATCH + b"\2" + registered + one + registered + one + reference + one
         entry = preamble + bytes(4) + uint(len(encoded), 4) + encoded + bytes(161)
         self.blocks[-1].entries.add(entry=entry, accepted=b"\1")
 

@@ -70,7 +70,9 @@ impl Operator {
     /// Brings the cache up to a replica that serves. One that has just been emptied would pass for a
     /// replica of a network whose register is not open.
     pub(crate) async fn read_served(&self) -> Result<()> {
-        let served = self.read_rules(&[]).await?.revision;
+        // A new network serves for a few blocks before its replicas have opened it.
+        let least = u64::from(!self.is_of_an_earlier_release()?);
+        let served = self.read_rules(&[]).await?.revision.max(least);
         let shown = self.read_snapshot().await?.register.revision();
         ensure!(
             shown.number >= served,

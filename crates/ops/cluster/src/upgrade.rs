@@ -125,7 +125,7 @@ impl Operator {
 
     /// Once the register is open, the servers themselves refuse an older one, and no status is asked.
     async fn check_can_open(&self) -> Result<()> {
-        if self.has_register()? {
+        if !self.is_of_an_earlier_release()? {
             return Ok(());
         }
         // An older replica would part from the others, so a name excuses only its silence.

@@ -109,7 +109,9 @@ async fn a_frozen_account_is_told_why_and_an_unfreeze_takes_no_answer_back() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_issuer_mints_up_to_the_ceiling_and_no_further() {
     let (town, issuer) = Town::start().await;
-    let ceiling = town.network.tip().await.supply + 50;
+    let funded = town.network.genesis().header().supply;
+    let minted = async || Some(town.network.tip().await.supply).filter(|it| *it > funded);
+    let ceiling = eventually("this gateway has the town's mint", minted).await + 50;
     control(&town, &["ceiling", &ceiling.to_string()]).await;
     issuer.json(&["mint", "50"]).await;
     let more = ["mint", "1", "--key", "more", "--give-up", "600"];
