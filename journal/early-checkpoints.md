@@ -34,3 +34,11 @@ These follow from the rule, and its tests in [cadence.rs](../crates/ledger/repli
 
 So the bound gives way where it would cost more than a tenth of the writer's time: in a flood, on a slow disk, or just after a whole tree was written again.
 Loading the checkpoint is not shortened, and is most of a start with 30 million accounts.
+
+## Not yet measured
+
+We tried one run with early checkpoints and one without: 6,000 payments a second, with every replica killed at 58 s. On four cores that other work shared, the generator was late throughout,
+and the runs committed 99 and 936 transactions a second. Both were invalid, and their audits failed on payments left unresolved. Neither came near 200,000 transactions.
+
+So no real replica has been seen to write an early checkpoint. The gain in a restart, and the cost at the evening peak, still need a quiet machine.
+To compare, set `WORTH_SAVING` to `u64::MAX`.
