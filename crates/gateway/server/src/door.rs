@@ -1,25 +1,22 @@
 //! What a door does with its calls: it hashes their intents, and hands them to the table in batches.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use tally_api::{
-    Call, Cause, Refusal,
+    Cause, Refusal,
     datagram::Condition,
     pb,
     serve::{Handler, Incoming, Responder},
 };
-use tally_gateway_machine::{Caller, Client, Decoded, Figures, Lane, limits::SHED_PAUSE};
+use tally_gateway_machine::{Caller, Client, Decoded, Figures, limits::SHED_PAUSE};
 use tally_node::NodeFolder;
-use tally_protocol::{Intent, Keyring};
-use tally_timing::backoff;
+use tally_protocol::Keyring;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
-use crate::{metrics::Metrics, payers::Payers};
+use crate::metrics::Metrics;
 
 /// Calls on their way to the lanes. They pile up only if the table cannot even refuse them in time.
 const UNSEEN_CALLS: usize = 128 << 10;
-/// More calls than this at once come from a back end, and not from a phone.
-const FEW_CALLS: usize = 4;
 
 pub(crate) struct Wallet(pub Responder);
 
@@ -37,8 +34,6 @@ pub(crate) struct Calls {
 pub(crate) struct Door {
     keyring: Keyring,
     room: Arc<Semaphore>,
-    /// Kept only in an overload.
-    payers: LazyLock<Payers>,
     machine: mpsc::UnboundedSender<Calls>,
     metrics: Arc<Metrics>,
     figures: watch::Receiver<Figures>,
@@ -57,7 +52,6 @@ impl Door {
             figures,
             directory: folder.config.directory(),
             room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
-            payers: LazyLock::default(),
             machine,
             metrics,
         };
@@ -68,40 +62,6 @@ impl Door {
         self.metrics.count(&refusal);
         responder.refuse(refusal);
     }
-
-    /// Reads are half of an overload's calls. While their lane is full, a back end's would only be shed,
-    /// which costs half as much here. A payer's read of its account may belong in another lane.
-    fn refuse_hopeless_reads(&self, incoming: &mut Vec<Incoming>) {
-        if incoming.len() <= FEW_CALLS || incoming[0].responder.connection().is_datagram() {
-            return;
-        }
-        let figures = self.figures.borrow();
-        let (sheds_jobs, pause) = (
-            figures.is_shedding,
-            figures.lanes[Lane::Reads as usize].pause,
-        );
-        drop(figures);
-        for it in incoming.iter().filter(|_| sheds_jobs) {
-            if let Call::Prove { intent, .. } | Call::Submit { intent, .. } = &it.request.call
-                && let Ok((account, _)) = Intent::peek(intent)
-            {
-                self.payers.insert(&account);
-            }
-        }
-        let Some(pause) = pause else { return };
-        let hopeless = incoming.extract_if(.., |it| match &it.request.call {
-            Call::Prove { .. } | Call::Submit { .. } | Call::Outcome { .. } => false,
-            Call::Account(account) => !self.payers.contains(account),
-            _ => true,
-        });
-        for Incoming { responder, .. } in hopeless {
-            let refusal = Refusal::new(Cause::Overloaded, "too many reads are waiting");
-            self.refuse(
-                responder,
-                refusal.with_retry_after(backoff(pause, pause, 1, rand::random())),
-            );
-        }
-    }
 }
 
 impl Handler for Door {
@@ -109,8 +69,7 @@ impl Handler for Door {
     /// ranked and shed, and not in its socket.
     const CALLS_PER_TURN: u32 = 4096;
 
-    fn handle(self: &Arc<Self>, mut incoming: Vec<Incoming>) {
-        self.refuse_hopeless_reads(&mut incoming);
+    fn handle(self: &Arc<Self>, incoming: Vec<Incoming>) {
         let Ok(room) = self
             .room
             .clone()

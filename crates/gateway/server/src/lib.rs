@@ -5,7 +5,6 @@ mod copies;
 mod door;
 mod driver;
 mod metrics;
-mod payers;
 mod peers;
 mod streams;
 

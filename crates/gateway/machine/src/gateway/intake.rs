@@ -82,12 +82,9 @@ impl<C> Intake<C> {
         self.lanes.wait(now, Lane::Payments)
     }
 
-    pub fn figures(&self, now: Instant) -> [LaneFigures; Lane::COUNT] {
+    pub fn figures(&self) -> [LaneFigures; Lane::COUNT] {
         Lane::ALL.map(|lane| LaneFigures {
             waiting: self.lanes.len(lane),
-            pause: self.shedding[lane as usize]
-                .filter(|_| self.lanes.wait(now, lane) >= LANE_WAIT / 8)
-                .map(|it| it.pause().min(LONGEST_SHED_PAUSE)),
             ..self.totals[lane as usize]
         })
     }

@@ -367,7 +367,7 @@ impl<C: Caller> Gateway<C> {
             pool_slots: self.fitness.pool_slots(),
             shared_delay: self.shared_delay(now),
             is_shedding: self.intake.sheds_jobs(),
-            lanes: self.intake.figures(now),
+            lanes: self.intake.figures(),
             ..self.jobs.figures(now)
         }
     }

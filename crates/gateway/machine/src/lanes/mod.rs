@@ -94,8 +94,6 @@ const JOB_ROUND: [Lane; 8] = {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct LaneFigures {
     pub waiting: usize,
-    /// While it sheds and still has a queue: how long its callers are told to stay away, at most.
-    pub pause: Option<Duration>,
     /// Totals.
     pub served: u64,
     pub shed: u64,
