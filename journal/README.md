@@ -68,6 +68,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [No account is locked](no-locks.md)
 - [The caveats that excused a wrong result](last-caveats.md)
 - [Shedding an overload](shedding.md)
+- [A gateway's lanes and doors](gateway-lanes.md)
 - [A final cause only for what is certain](true-refusals.md)
 - [A payment that is shed may still commit](late-outcomes.md)
 - [500,000 listeners, and gateways that drove them in circles](crowd.md)
