@@ -15,7 +15,8 @@ A split amount makes its row one cell longer, so it shows, unless the writer als
 |---|---|
 | More units | No list holds `net`, `brutto` and `per hour` |
 | Refuse any cell that begins with a digit | It refuses `2027-05 salary` and a column of ISO dates, which no spreadsheet quotes |
-| **Refuse one to three digits** | Built. That is what follows a decimal comma or one of thousands. `12,5000` is still read as two cells |
+| Refuse one to three digits | Built first. `12,5000`, as a database prints money, still paid 12 |
+| **Refuse any digits but a date** | Built. A year and a month count as a date. A memo such as the invoice number `1042` needs quotation marks, semicolons or `--total` |
 
 Three things settle the doubt without a guess: an address that stands after the amount, since a split would push it out of its column; a date of three numbers, which no amount ends in; and `--total`, which the other reading cannot match.
 A column that numbers every row from 0 or 1 is also kept. The rule "all numbers, and one has four digits" is deleted: it paid 12 for `12,50` beside an invoice number 1042.

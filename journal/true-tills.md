@@ -46,3 +46,8 @@ A shop that is frozen while nothing waits for it therefore looks healthy until i
 
 On a network of 675d7b9a, its wallets took another account's cursor, and called one payment underpaid on one device and not on the other. This program did neither. The released wallet paid a stamped link.
 A file that the released program had filled keeps bare cursors for the payments that it had read, also where a newer device claimed them. It takes that device's cursors all the same.
+
+## A payment with no stamp, and then one with
+
+A later check paid one request from a wallet of 675d7b9a, and again from a new one. The server that had not made the request could not judge the first, so it called the second the settling payment and flagged no duplicate.
+A payment of unknown terms now settles a request if it meets the first stamp under that id. Its own `underpaid` and `late` stay null, since that stamp may be another link's.

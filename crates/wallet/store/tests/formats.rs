@@ -263,7 +263,9 @@ fn a_number_after_an_amount_is_a_memo_where_it_cannot_be_the_amounts_end() {
     for (rows, memo) in [
         ("@1,1,\"250\" ", "250"),
         ("@1,\"1\",250", "250"),
-        ("@1,1,2500", "2500"),
+        ("@1,1,\"2500\"", "2500"),
+        ("@1,1,2027-05-31T10:00", "2027-05-31T10:00"),
+        ("@1,1,2027年5月", "2027年5月"),
         ("@1,1,2027-05 salary", "2027-05 salary"),
         ("@1,1,30.04.27", "30.04.27"),
         ("@1,1,5/1/2027 9:00", "5/1/2027 9:00"),
@@ -367,7 +369,7 @@ fn a_comma_that_could_be_part_of_the_amount_is_refused_whatever_follows_its_digi
         " net", " pounds", " brutto", " €/m²", "/h", " March", "月薪", "元", "inr",
     ];
     for end in signs.chain(words.map(String::from)) {
-        for digits in ["5", "50", "000", "５０"] {
+        for digits in ["5", "50", "000", "5000", "500000", "５０"] {
             let read = |cells: String| sheet(&format!("address,amount,memo\n@1,{cells}"));
             let why = read(format!("25,{digits}{end}")).unwrap_err().to_string();
             let cause = format!(
@@ -471,6 +473,8 @@ fn a_payroll_in_two_currencies_is_refused() {
         ("CurrencyCode", "Euro", "Yen", true),
         ("Recurrence", "Monthly", "One-off", false),
         ("Gross in local currency", "130", "320", false),
+        ("currency", "978", "840", true),
+        ("currency", "978", "978", false),
         ("team", "ALL", "OPS", false),
     ] {
         let read = sheet(&format!(

@@ -45,10 +45,28 @@ fn any_phrase_is_read_or_refused() {
 }
 
 #[test]
-fn an_amount_that_is_read_is_exactly_its_digits() {
-    let samples = ["1250", " +7 ", "1,000,000", "18446744073709551615"];
+fn an_amount_that_is_read_is_exactly_its_digits_before_any_fraction_of_0() {
+    let samples = [
+        "1250",
+        " +7 ",
+        "1,000,000",
+        "18446744073709551615",
+        "1250.0",
+        "１２５０",
+    ];
     fuzz_text(&samples, |text| {
-        let digits: String = text.chars().filter(char::is_ascii_digit).collect();
+        let narrow = |wide: char| {
+            let mut forms = "０１２３４５６７８９．，"
+                .chars()
+                .zip("0123456789.,".chars());
+            forms.find(|it| it.0 == wide).map_or(wide, |it| it.1)
+        };
+        let plain = String::from_iter(text.trim().chars().map(narrow));
+        let whole = plain
+            .strip_suffix(".0")
+            .or(plain.strip_suffix(",0"))
+            .unwrap_or(&plain);
+        let digits: String = whole.chars().filter(char::is_ascii_digit).collect();
         let exact = |amount: &u64| assert_eq!(digits.parse(), Ok(*amount));
         parse_amount(text).inspect(exact).is_ok()
     });

@@ -309,7 +309,7 @@ fn scan(drawing: &str) -> String {
 async fn watch_steps_aside_while_nobody_reads_its_output() {
     let (town, issuer) = Town::start().await;
     let shop = town.person("shop").await;
-    let row = |n| format!("{},1,{n:0>130}\n", shop.address);
+    let row = |n| format!("{},1,{n:x>130}\n", shop.address);
     let rows = String::from_iter((0..300).map(row));
     let file = town.write("rows.csv", format!("address,amount,memo\n{rows}"));
     issuer.json(&["payout", &file]).await;

@@ -162,3 +162,27 @@ async fn a_cursor_holds_on_every_device_of_its_account_and_on_no_other() {
     }
     town.network.finish().await;
 }
+
+#[tokio::test]
+async fn every_server_flags_a_stamped_payment_that_follows_one_with_no_stamp() {
+    let (town, issuer) = Town::start().await;
+    let (shop, ann) = (
+        town.person("shop").await,
+        town.funded(&issuer, "ann", 250).await,
+    );
+    let other = town.restore("other", &shop).await;
+    let servers = [Server::start(&shop).await, Server::start(&other).await];
+    let link = servers[0].link(json!({"id": "sofa", "amount": 250})).await;
+    ann.pay_link(&format!("tally:{}?amount=250&id=sofa", shop.address))
+        .await;
+    issuer.pay_link(&link).await;
+    for server in &servers {
+        let request = server.request_with("sofa", 2).await;
+        let first = &request["payments"][0]["note"];
+        assert!(
+            first.is_string() && request["settled_by"] == *first,
+            "{request}"
+        );
+        assert_eq!(request["payments"][1]["duplicate_of"], *first);
+    }
+}

@@ -75,18 +75,18 @@ impl Cells {
         self.record.iter().filter(|it| it.contains(['\n', '\r']))
     }
 
-    /// Whether the comma after cell `index` could be part of a number, as in 1,250 or 12,50. Up to three
-    /// digits follow such a comma, and then any text at all, so the text shows nothing.
+    /// Whether the comma after cell `index` could be part of a number, as in 1,250 or 12,5000. Any text
+    /// at all can follow the digits, so the text shows nothing.
     pub fn may_split_a_number(&self, index: usize) -> bool {
         let bare = |index| (!self.quoted.contains(&index)).then(|| self.get(index));
         let (Some(left), Some(right)) = (bare(index), bare(index + 1)) else {
             return false;
         };
-        let digits = right.chars().take_while(|it| it.is_numeric()).count();
         left.ends_with(char::is_numeric)
-            && (1..=3).contains(&digits)
+            && right.starts_with(char::is_numeric)
             && !is_date(left)
             && !is_date(right)
+            && !begins_with_a_month(right)
     }
 }
 
@@ -99,4 +99,14 @@ fn is_date(cell: &str) -> bool {
     ['.', '/', '-']
         .into_iter()
         .any(|mark| first_word.split(mark).count() == 3 && first_word.split(mark).all(is_part))
+}
+
+/// As in 2027-05, 2027-05-31T10:00 or 2027年5月.
+fn begins_with_a_month(cell: &str) -> bool {
+    cell.split_once(['-', '/', '年'])
+        .is_some_and(|(year, rest)| {
+            let month = rest.split(|it: char| !it.is_ascii_digit()).next();
+            matches!(year.parse(), Ok(1900..2200))
+                && matches!(month.map(str::parse), Some(Ok(1..=12)))
+        })
 }

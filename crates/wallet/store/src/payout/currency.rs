@@ -38,7 +38,7 @@ pub(super) fn find_second_currency(header: &Cells, rows: &[Cells]) -> Option<(us
         // In small letters, a code may be a name such as Bob.
         let is_plain = |cell: &str| is_currency(cell) && !cell.contains(char::is_lowercase) && !is_word(cell);
         // A value date or a sum "in local currency" stands under such a header too.
-        let has_numbers = cells.clone().any(|(_, it)| it.contains(char::is_numeric));
+        let has_numbers = cells.clone().any(|(_, it)| it.contains(char::is_numeric) && !is_numeric_code(it));
         let is_of_currencies = (names_currency(name) && !has_numbers)
             || cells.clone().all(|(_, it)| it.is_empty() || is_plain(it));
         let has_only_codes = cells.clone().all(|(_, it)| it.is_empty() || is_currency(it));
@@ -81,4 +81,10 @@ fn names_currency(header: &str) -> bool {
 fn is_currency(cell: &str) -> bool {
     let is_sign = cell.chars().count() == 1 && SIGNS.contains(cell);
     is_sign || iso_currency::Currency::from_code(&cell.to_ascii_uppercase()).is_some()
+}
+
+/// As 978 is the euro's.
+fn is_numeric_code(cell: &str) -> bool {
+    cell.parse()
+        .is_ok_and(|it| iso_currency::Currency::from_numeric(it).is_some())
 }

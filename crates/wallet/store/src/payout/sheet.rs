@@ -256,7 +256,7 @@ impl Columns {
         let before = amount
             .checked_sub(1)
             .filter(|at| is_number(at) && parse_amount(next).is_ok());
-        let mut places = [amount].into_iter().chain(before);
+        let mut places = before.into_iter().chain([amount]);
         match places.find(|at| self.may_split_numbers && cells.may_split_a_number(*at)) {
             None => Ok(()),
             Some(at) => Err(format!(

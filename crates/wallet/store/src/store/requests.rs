@@ -65,6 +65,8 @@ pub(super) struct RequestPayments {
     keys: Option<(Keys, Generation)>,
     /// With their cursors, and in that order.
     payments: Vec<(u64, HeldNote)>,
+    /// The first that a payment carries.
+    first_stamped: Option<RequestTerms>,
     /// Where the first stands that met its terms.
     settling: Option<usize>,
     /// Where those stand that paid more than all before them.
@@ -93,10 +95,13 @@ impl RequestPayments {
         (terms.stamp(id?, keys, *generation) == stamp).then_some(terms)
     }
 
+    /// A payment whose own terms are not known is held against those of another under the same id.
     fn meets_terms(&self, held: &HeldNote) -> bool {
         let are_met =
             |it: RequestTerms| !it.is_short(held.note.amount) && !it.has_expired_by(held.time_ms);
-        self.terms_of(held).is_some_and(are_met)
+        self.terms_of(held)
+            .or(self.first_stamped)
+            .is_some_and(are_met)
     }
 
     fn first_of_at_least(&self, amount: u64) -> Option<usize> {
@@ -238,6 +243,7 @@ impl Book {
             request: self.made_request(id)?,
             keys: self.stamping_keys()?,
             payments: Vec::new(),
+            first_stamped: None,
             settling: None,
             highs: Vec::new(),
         };
@@ -254,6 +260,10 @@ impl Book {
             }
             found.payments.push((cursors.of(row.get(0)?), held));
         }
+        found.first_stamped = found
+            .payments
+            .iter()
+            .find_map(|(_, held)| found.stamped_terms(held));
         found.settling = found
             .payments
             .iter()
