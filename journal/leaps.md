@@ -76,6 +76,7 @@ The third was [an older bug in standbys](bugs/leap-1-standby-keeps-a-hold-that-i
 | Five more reboots, in about 8 s | Old wallets minted and paid after each. A `watch` that ran throughout printed all eight of its payments |
 | An old wallet waited to reclaim a note with a window of 40 s, which counts from a deadline 5 s away | It tried early, was refused, and succeeded after 49 s |
 | An old wallet was restored from its phrase, and verified a receipt | Its balance and history were right, and the audit was clean |
+| A rollback and a resume, in a second run | The clock went from 6 leaps to 8. An old wallet named its lost payment, and paid again |
 
 ## Cost
 
