@@ -66,6 +66,10 @@ The first version ordered revocations before that amendment. On a backup of an e
 Its first 60 seeds had 26 leaps, and three seeds failed. Two showed an order that gave up at a leap after its wallet had restarted, which is the design, so the oracle now allows exactly that.
 The third was [an older bug in standbys](bugs/leap-1-standby-keeps-a-hold-that-it-put-back.md). With the leap taken out, seed 7 fails on 7.5 s that were left out.
 
+Of 120 seeds on a later commit, eight left out 3 to 10 s with no leap. A replica took itself to know the time once it had seen a block while its tip was fresh, as in 675d7b9a.
+But a tip is fresh throughout a stall, and the close that ends one may have lain in a log for all of it. Our first guess blamed only leaps that were heard of late, and mended one seed.
+Now a replica knows the time only from a close of its own or from a peer that does, and forgets it at each leap. All of 200 seeds then passed, with 104 leaps.
+
 **The program of 675d7b9a** made a network, in one run by hand on real processes. Removing the replicas' notes stood in for reboots.
 
 | Step | What happened |

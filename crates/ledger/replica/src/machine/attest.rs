@@ -118,10 +118,9 @@ impl Replica {
         let (header, from) = (block.view.header().clone(), paced_from(&block.view));
         let Signed { hash, own, .. } = self.attesting.own[&header.height];
         self.may_leap |= block.view.register().rulebook().is_some();
-        let is_prompt = now < self.health.permit.fresh_until;
-        (self.timeline).handle_block(block.closed.seen_at, header, from, is_prompt);
+        (self.timeline).handle_block(block.closed.seen_at, header, from);
         if let Some(sequencer) = &mut self.lead.sequencer {
-            sequencer.handle_applied(&self.timeline);
+            sequencer.handle_applied(&mut self.timeline);
         }
         (self.attesting.quorum).handle_applied(hash, own, (block, summary));
         self.release_blocks(now);

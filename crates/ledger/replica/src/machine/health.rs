@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use tally_consensus::{Phase, ReplicaSet};
 use tally_node::NodeStatus;
-use tally_timing::{HICCUP, SLOWEST_ANSWER};
+use tally_timing::{HICCUP, READING_LIFE, SLOWEST_ANSWER};
 
 use super::{Output, Permit, Replica};
 use crate::{
@@ -156,6 +156,12 @@ impl Replica {
             reckoning: answer.chain_clock,
         };
         (health.clocks).handle_reading(now, peer, asked_at, reading);
+        if let Some(reckoning) = answer.chain_clock
+            && self.is_caught_up
+            && now < asked_at + READING_LIFE
+        {
+            self.timeline.handle_reckoning(now, reckoning);
+        }
         // With voters that this replica has not heard of, others may be a majority without the two.
         let unheard_of = ReplicaSet::from_bits(answer.possible_voters) - self.log.possible_voters;
         let theirs = answer.signed.filter(|_| unheard_of.is_empty());

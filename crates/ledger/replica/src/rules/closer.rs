@@ -37,6 +37,8 @@ pub struct Closer {
     /// Of the last close.
     height: u64,
     closed_at: Duration,
+    /// When each block that is not applied yet was closed.
+    unapplied: BTreeMap<u64, Duration>,
     /// No close comes sooner.
     ready_at: Duration,
     /// The chain clock's advance up to `closed_at` that no close has carried yet.
@@ -60,6 +62,7 @@ impl Closer {
         Some(Self {
             height: timeline.height(),
             closed_at: timeline.seen_at,
+            unapplied: BTreeMap::new(),
             ready_at: now + FIRST_BATCH_WAIT,
             carried_ms: timeline.elapsed_ms(now, outage)? - since_seen,
             promises,
@@ -68,8 +71,11 @@ impl Closer {
         })
     }
 
-    /// Call it as blocks are applied, to learn of an upgrade.
-    pub fn handle_applied(&mut self, timeline: &Timeline) {
+    /// Call it as blocks are applied, to learn of an upgrade and to date this leader's own.
+    pub fn handle_applied(&mut self, timeline: &mut Timeline) {
+        if let Some(closed_at) = self.unapplied.remove(&timeline.height()) {
+            timeline.handle_own_close(closed_at);
+        }
         self.timeline.paced_from = timeline.paced_from;
     }
 
@@ -107,6 +113,7 @@ impl Closer {
             interval_ms,
         });
         (self.height, self.closed_at) = (self.height + 1, now);
+        self.unapplied.insert(self.height, now);
         let promised = Duration::from_millis(pace.map_or(0, |pace| pace.interval_ms.into()));
         self.promises.insert(self.height, promised);
         self.promises = self.promises.split_off(binding(self.height).start());

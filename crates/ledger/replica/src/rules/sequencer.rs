@@ -171,7 +171,7 @@ impl Sequencer {
     }
 
     /// This replica's own ledger has come this far.
-    pub fn handle_applied(&mut self, timeline: &Timeline) {
+    pub fn handle_applied(&mut self, timeline: &mut Timeline) {
         self.applied = timeline.height();
         self.closer.handle_applied(timeline);
     }

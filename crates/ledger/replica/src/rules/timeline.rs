@@ -20,7 +20,8 @@ pub struct Timeline {
     /// The least that the chain clock read at `seen_at`. The last header alone would say less if
     /// its close was slow to arrive.
     reckoned_ms: u64,
-    /// `reckoned_ms` rests on a block that this process saw soon after it was closed.
+    /// `reckoned_ms` rests on a close of this replica's own or on a peer's reckoning, with no leap
+    /// since. A block alone will not do: its close may have lain in a log through a whole outage.
     is_live: bool,
     /// The intervals that the last `LIFETIME_BLOCKS` headers promised, as far as they are known.
     pub(super) promises: BTreeMap<u64, Duration>,
@@ -40,27 +41,44 @@ impl Timeline {
             promises: BTreeMap::new(),
             paced_from,
         };
-        timeline.handle_block(now, header, paced_from, false);
+        timeline.handle_block(now, header, paced_from);
         timeline
     }
 
-    /// Takes the next block. `is_prompt` is false if it may be old, as while the replica catches up.
-    pub fn handle_block(
-        &mut self,
-        seen_at: Duration,
-        header: Header,
-        paced_from: Option<u64>,
-        is_prompt: bool,
-    ) {
+    /// Takes the next block.
+    pub fn handle_block(&mut self, seen_at: Duration, header: Header, paced_from: Option<u64>) {
         let reckoned_ms = match header.version {
             FIRST_VERSION => 0,
             _ => self.reckon(seen_at).saturating_sub(DRIFT_MS_PER_BLOCK),
         };
         self.reckoned_ms = reckoned_ms.max(self.genesis.clock_at(&header));
+        // What it has measured from before a leap says nothing of how old the block after it is.
+        self.is_live &= header.clock().leaps() == self.last.clock().leaps();
         self.handle_promise(&header);
         (self.last, self.seen_at) = (header, seen_at);
-        (self.paced_from, self.is_live) = (paced_from, self.is_live || is_prompt);
+        self.paced_from = paced_from;
         self.promises = self.promises.split_off(binding(self.last.height).start());
+    }
+
+    /// The last block is this replica's own.
+    pub fn handle_own_close(&mut self, closed_at: Duration) {
+        let waited = self.seen_at.saturating_sub(closed_at).as_millis() as u64;
+        self.go_live(self.last.clock_ms + waited);
+    }
+
+    /// A peer has just said what the chain clock reads.
+    pub fn handle_reckoning(&mut self, now: Duration, reckoning: Reckoning) {
+        if let Outage::Measured(age) = Outage::since(self.last.clock(), [reckoning]) {
+            let age_when_seen = age.saturating_sub(now.saturating_sub(self.seen_at));
+            self.go_live(self.last.clock_ms + age_when_seen.as_millis() as u64);
+        }
+    }
+
+    /// Only once, or replicas would pass the gain of the fastest crystal round for ever.
+    fn go_live(&mut self, when_seen_ms: u64) {
+        if !self.is_live && self.last.version != FIRST_VERSION {
+            (self.is_live, self.reckoned_ms) = (true, self.reckoned_ms.max(when_seen_ms));
+        }
     }
 
     pub fn last(&self) -> &Header {

@@ -4,6 +4,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tally_protocol::{Close, Genesis, Header, VERSION, testing::TestNetwork};
 use tally_replica::rules::{Closer, Outage, PoolWait, Timeline};
+use tally_replica::wire::Reckoning;
 
 use crate::ms;
 
@@ -74,8 +75,8 @@ impl Chain {
             .is_some_and(|from| self.tip.height + 1 >= from);
         let version = if is_paced { VERSION } else { 1 };
         self.tip = next_header(&self.genesis, &self.tip, version, &close);
-        (self.timeline).handle_block(self.now, self.tip.clone(), self.paced_from, true);
-        self.closer.handle_applied(&self.timeline);
+        (self.timeline).handle_block(self.now, self.tip.clone(), self.paced_from);
+        self.closer.handle_applied(&mut self.timeline);
         (gap, close)
     }
 
@@ -147,7 +148,8 @@ fn every_promise_is_kept_and_the_clock_keeps_time_across_stalls_and_leaders() {
         let is_replaced = tip.height > 1 && rng.random_bool(0.01);
         now += ms(if is_replaced { 900 } else { 2 });
         for (timeline, offset) in timelines.iter_mut().zip(offsets) {
-            timeline.handle_block(now + offset, tip.clone(), Some(0), true);
+            timeline.handle_block(now + offset, tip.clone(), Some(0));
+            timeline.handle_reckoning(now + offset, reckoning(&tip, 0));
         }
         if is_replaced {
             (leader, elections) = (rng.random_range(..3), elections + 1);
@@ -170,6 +172,39 @@ fn the_clock_runs_through_an_outage_and_never_stands_still_after_clocks_are_set_
         assert_eq!(
             ms(chain.tip.clock_ms - before.clock_ms),
             ms(counted_ms) + gaps
+        );
+    }
+}
+
+fn reckoning(block: &Header, age_ms: u64) -> Reckoning {
+    Reckoning {
+        since_ms: block.clock_ms,
+        now_ms: block.clock_ms + age_ms,
+        is_by_date: false,
+    }
+}
+
+#[test]
+fn after_a_restart_or_a_leap_only_a_peer_can_say_how_old_another_leaders_block_is() {
+    let mut chain = Chain::new();
+    chain.gaps(3, CALM);
+    let restarted = Timeline::new(chain.now, chain.genesis.clone(), chain.tip.clone(), Some(0));
+    let cases = [
+        (restarted, chain.tip.clock_ms + 125),
+        (chain.timeline, chain.tip.clock().after_a_leap().into()),
+    ];
+    for (mut timeline, clock_ms) in cases {
+        let late = Header {
+            height: chain.tip.height + 1,
+            clock_ms,
+            ..chain.tip
+        };
+        timeline.handle_block(chain.now, late.clone(), Some(0));
+        assert!(Closer::new(chain.now, &timeline, None).is_none());
+        timeline.handle_reckoning(chain.now, reckoning(&late, 9000));
+        assert_eq!(
+            timeline.reckoning(chain.now).unwrap().now_ms,
+            clock_ms + 9000
         );
     }
 }

@@ -58,8 +58,8 @@ impl Leader {
         self.header.height += 1;
         self.sequencer.handle_proved(now, self.header.height);
         if is_applied_here {
-            (self.timeline).handle_block(now, self.header.clone(), Some(0), true);
-            self.sequencer.handle_applied(&self.timeline);
+            (self.timeline).handle_block(now, self.header.clone(), Some(0));
+            self.sequencer.handle_applied(&mut self.timeline);
         }
     }
 }

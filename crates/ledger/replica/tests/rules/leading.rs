@@ -39,9 +39,10 @@ fn a_leader_that_has_only_replayed_old_blocks_counts_the_outage_that_a_peer_has_
             rulebook_at_ms: None,
         })
         .unwrap();
+        // It hears the peer before it applies the block, which takes off a millisecond for drift.
         assert_eq!(
             (moved.leaps(), moved.measured()),
-            (0, ms(OUTAGE_MS + at_ms))
+            (0, ms(OUTAGE_MS + at_ms - 1))
         );
     }
 }
