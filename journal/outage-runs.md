@@ -19,11 +19,27 @@ One virtual AMD EPYC with 32 hardware threads ran the cluster and the load, on a
 | The latest `failed`, s | 60 | Cut off | Cut off | 51.7 |
 | Late outcomes | 0 | 301,189 | 224,573 | 238,560 |
 
-We meant to alternate these with 675d7b9a, but its checkout has no `outage.toml`, and its three runs failed at once.
+We meant to alternate these with 675d7b9a, but its checkout has no `outage.toml`, and its three runs failed at once. So there is only this one pair, with `--until 142`. d7796294 has the gateways' later tuning.
+**The old program ran its own gentler generator**, with no voids and one key for all provers. Both runs are invalid, and both audits fail on late outcomes alone.
+
+| | 675d7b9a | d7796294 |
+|---|---|---|
+| Calm p99, ms | 520 | 506 |
+| The second of the first commit, after starts at 32 and 125 s | 36; 130 | 32; 126 |
+| Taps from 39 to 49 s: p50; p99, ms | 1,057; 12,281 | 359; 524 |
+| Taps from 132 to 142 s: p50; p99, ms | 9,920; 10% unpaid | 533; 4,589 |
+| Transactions a second then | 15,717 | 22,289 |
+| Late outcomes | 394,065 | 233,160 |
+| "Expired": p50; p99, s | | 8.2; 18.7 |
+| The busiest second's calls against calm, after each outage | Not counted | 2.6; 6.4 |
+| Seconds in which the generator was late | 58 | 15 |
+
+Against 69ea078e, new taps were calm sooner, after 8 s. But "expired" came later and the calls rose, with up to 270,000 refusals a second.
+We suspect 8e4c1e86, which refuses a back end's reads at the door. The generator's warm wallets make their account reads on such connections. We did not isolate it.
 
 ## What still misses
 
-These seconds are from run 3, in thousands. The replicas started at 125 s.
+These seconds are from run 3 of 69ea078e, in thousands. The replicas started at 125 s.
 
 | Second | Committed | Calls asked | Calls sent | Refusals to wallets | Handshakes | Busy threads: servers; generator |
 |---|---|---|---|---|---|---|
