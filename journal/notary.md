@@ -30,7 +30,7 @@ A tip is written only for a block that was committed in its own term, since only
 
 **The hash is compared too.** A position is not enough. After a rollback that went unnoticed, the history that was given up can have the higher term. So a replica serves only once its own block has the tip's hash.
 
-**Running peers can stand in for the notary**, if every majority has one. 675d7b9a took one peer's word. That peer may have been cut off while the two others went on and were then rolled back, which the simulation finds at its sixth seed.
+**Running peers can stand in for the notary**, if every majority has one. 675d7b9a took one peer's word. That peer may have been cut off while the two others went on and were then rolled back.
 There is no time-out anywhere: the machine has no clock.
 
 **A replica that cannot reach the notary asks its peers to read it.** With one notary for all, [storm-4](bugs/storm-4-one-store-mark-stops-a-restart.md)'s argument no longer holds.
@@ -57,10 +57,21 @@ It found five waits with no alarm, or no advice that helped. None gave a wrong a
 | A disk of an earlier chain, which the notary did not know to be over | Its alarm says to empty it |
 | A tip of a lost history arrived late, so every emptied disk diverged again as it caught up | The alarm says to force a resume if it comes back |
 
+A search of 50,000 seeds of each kind then found two rollbacks that were served, and two more waits:
+
+| Failure | Fix |
+|---|---|
+| Peers vouched for two old disks, and were rolled back themselves before the gate had polled them | A replica believes only answers that come after it has caught up |
+| The notary was lost, and the disks that had refused another history were emptied in turn. Empty disks took the empty notary for new | Peers say whether they have seen a tip there |
+| With the date behind, two forced resumes from one snapshot gave their chains one name | A random number is added when the date is behind |
+| A forced resume chose an earlier name than one that a replica had read before the notary failed | Replicas report the newest chain that they have read |
+
+Three of its failures were the model's own. Its dates had only 20 values, its operator gave up before it could empty five disks, and it lost the notary beside snapshots that had never seen one, which is the limit below.
+
 ## Wrong guesses
 
 - Our first search passed "each rule is needed" for several rules by one unrelated failure. Each rule now names the failure that it expects.
-- Single random steps almost never made two histories and then mixed their disks: 3,000 seeds missed three rules. With a step that forks the chain, they show by seeds 80, 160 and 1,703.
+- Single random steps almost never made two histories and then mixed their disks: 3,000 seeds missed three rules. With a step that forks the chain, all three show within 2,000.
 - An excluded disk was first told to empty itself at once. A test on real processes showed that advice on the only disk that had a payment, before its peers had answered. It is now given only beside a sound majority.
 - The operator first took whichever replica answered first about the notary. An empty disk beside a bare mount point says "empty" at once, and a resume would then have missed every order. It now takes the newest reading, and an empty one only if all agree.
 - We took a notary with chains and no tip for one that had never served. A model that tested real processes deleted only `tips/`, as a wrong expiry rule would, and a rollback was served. A disk now remembers having seen a tip, and the simulation has that fault.

@@ -20,5 +20,5 @@ pub use notary::{Head, Notary, Objects, Tip};
 pub use plan::{Holdings, Misfit, Plan, disputed_heights, plan};
 pub use problem::Problem;
 pub use record::{Decision, Origin, Record, Stage};
-pub use reports::{Contents, Phase, Report, Reports, named_by};
+pub use reports::{Contents, Phase, Report, Reports, named_by, time_of_loss};
 pub use terms::{Term, Terms};

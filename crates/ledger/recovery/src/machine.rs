@@ -11,7 +11,7 @@ use crate::{
     named_by,
 };
 
-const EMPTIED: &str = "it is empty of tips, though this replica has used it";
+const EMPTIED: &str = "it is empty of tips, though it has been used";
 
 /// What a start finds.
 pub struct Found {
@@ -186,6 +186,10 @@ impl Recovery {
         if self.log == Log::Closing {
             return;
         }
+        if is_caught_up && !self.is_caught_up() && !self.is_cleared {
+            // Those that vouched may have been rolled back since, before the gate polled them.
+            self.peers = Reports::default();
+        }
         self.log = Log::Open {
             last,
             voters,
@@ -198,6 +202,7 @@ impl Recovery {
             self.record.origin = Origin::Kept;
             self.save();
         }
+        self.advance();
     }
 
     /// The ledger has passed the first block of `term`. The one before was of term `previous`.
@@ -281,6 +286,8 @@ impl Recovery {
                 _ => 0,
             },
             terms: self.record.terms.clone(),
+            knows_the_notary: self.has_seen_a_tip(),
+            claimed_chain: self.head().map_or(0, |it| it.chain),
         }
     }
 
@@ -361,7 +368,7 @@ impl Recovery {
             Verdict::Lacks(tip) if may_open => Some(tip.position),
             _ => return,
         };
-        self.is_cleared = floor.is_none();
+        self.is_cleared |= floor.is_none() && (self.is_caught_up() || self.resumes_empty());
         if self.log == Log::Closed {
             self.log = Log::Opening;
             self.outputs.push_back(Output::OpenLog { floor });
@@ -438,6 +445,8 @@ impl Recovery {
             (tip.and_then(|it| it.term)).is_some_and(|it| terms.contradicts(&it))
                 || (self.running_peers()).any(|it| terms.contradicts_any(&it.terms))
         };
+        let is_emptied = self.head().is_none_or(|it| it.tip.is_none())
+            && self.peers.any(|it| it.knows_the_notary);
         match &self.reading {
             Ok(Some(head)) if head.chain > *chain && self.has_chain() => {
                 Verdict::Superseded(head.chain)
@@ -446,11 +455,9 @@ impl Recovery {
             _ if self.is_cleared => Verdict::Clear,
             _ if is_contradicted() => Verdict::Diverged,
             _ if self.with_own(None).vouch_for(*chain) => Verdict::Clear,
-            Ok(_) => tip.map_or(Verdict::Clear, Verdict::Lacks),
-            // It was emptied by a resume, which may have gone on without the notary.
-            Err(_) if self.contents == Contents::Nothing && self.decision().is_some() => {
-                Verdict::Clear
-            }
+            Ok(_) if !is_emptied => tip.map_or(Verdict::Clear, Verdict::Lacks),
+            _ if self.resumes_empty() => Verdict::Clear,
+            Ok(_) => Verdict::Unknown(EMPTIED.to_owned()),
             Err(why) => Verdict::Unknown(why.clone()),
         }
     }
@@ -492,6 +499,15 @@ impl Recovery {
     /// An empty disk is on none until it is admitted.
     fn has_chain(&self) -> bool {
         self.contents != Contents::Nothing || self.record.origin != Origin::Lost
+    }
+
+    /// Such a disk has nothing to roll back, and its resume may have gone on without the notary.
+    fn resumes_empty(&self) -> bool {
+        self.contents == Contents::Nothing && self.decision().is_some()
+    }
+
+    fn is_caught_up(&self) -> bool {
+        matches!(self.log, Log::Open { is_caught_up, .. } if is_caught_up)
     }
 
     fn has_seen_a_tip(&self) -> bool {

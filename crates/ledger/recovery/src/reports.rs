@@ -17,6 +17,10 @@ pub struct Report {
     /// A bit for each replica that votes, or may be about to, by its log. 0 while that is closed.
     pub voters: u32,
     pub terms: Terms,
+    /// The newest that it has read at the notary, which may have failed since.
+    pub claimed_chain: u64,
+    /// Its disk has seen a tip there.
+    pub knows_the_notary: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,6 +81,15 @@ pub fn named_by(bits: u32) -> impl Iterator<Item = u32> {
     (0..MAX_REPLICAS as u32).filter(move |index| bits >> index & 1 == 1)
 }
 
+/// The time of a loss, which names the next chain. If the date is behind, two resumes that know
+/// nothing of each other would otherwise choose the same.
+pub fn time_of_loss(date_ms: u64, earliest_ms: u64, random: u16) -> u64 {
+    match date_ms >= earliest_ms {
+        true => date_ms,
+        false => earliest_ms + u64::from(random),
+    }
+}
+
 /// Each member's report by its index, or `None` if it does not answer.
 #[derive(Clone, Debug, Default)]
 pub struct Reports(pub BTreeMap<u32, Option<Report>>);
@@ -129,6 +142,7 @@ impl Reports {
             || self.voters().is_in_every_majority(is_lost)
             || self.were_rolled_back()
             // Logs from before a removal wait for voters that are gone.
+            || self.is_in_every_majority(is_lost) && self.chain_to_join().is_none()
             || self.all(|it| is_lost(it) || it.phase == Phase::Behind)
     }
 
@@ -139,7 +153,11 @@ impl Reports {
 
     /// The earliest time for a loss that is later than any that a disk or the notary knows of.
     pub fn next_loss_ms(&self, head: Option<Head>) -> u64 {
-        let known = (self.answers()).map(|(_, it)| it.chain.max(it.resume_ms().unwrap_or(0)));
+        let known = (self.answers()).map(|(_, it)| {
+            it.chain
+                .max(it.claimed_chain)
+                .max(it.resume_ms().unwrap_or(0))
+        });
         known.fold(head.map_or(0, |it| it.chain), u64::max) + 1
     }
 

@@ -26,6 +26,8 @@ impl From<&Report> for pb::Disk {
             is_held: report.resume_ms().is_some(),
             has_caught_up: report.phase == Phase::Running,
             voters: report.voters,
+            knows_the_notary: report.knows_the_notary,
+            claimed_chain: report.claimed_chain,
             terms: (&report.terms).into(),
             ..Self::default()
         }
@@ -60,6 +62,8 @@ impl From<&pb::Disk> for Report {
             },
             phase,
             voters: disk.voters,
+            knows_the_notary: disk.knows_the_notary,
+            claimed_chain: disk.claimed_chain,
             terms: disk.terms[..].into(),
         }
     }

@@ -3,7 +3,9 @@
 
 use rand::RngExt;
 use tally_api::pb::{BlockId, HeldBlocks};
-use tally_recovery::{Decision, Holdings, Phase, Problem, Reports, Term, Terms, plan};
+use tally_recovery::{
+    Decision, Holdings, Phase, Problem, Reports, Term, Terms, plan, time_of_loss,
+};
 
 use crate::{
     search::{Faults, Without},
@@ -40,7 +42,7 @@ impl World {
             && !reports.are_changing_chain()
             && (is_forced || reports.need_resume());
         if may {
-            let (at, untold) = (self.date().max(reports.next_loss_ms(None)), self.members());
+            let (at, untold) = (self.time_from(reports.next_loss_ms(None)), self.members());
             self.resume = Resume::Stopping {
                 at,
                 untold,
@@ -104,7 +106,7 @@ impl World {
         let Ok(plan) = plan(&self.holdings(&reports)) else {
             return Some(Resume::Misfit);
         };
-        let chain = self.date().max(reports.next_loss_ms(notary.flatten()));
+        let chain = self.time_from(reports.next_loss_ms(notary.flatten()));
         if let Some(head) = notary.filter(|_| !self.lacks(Without::Claim)) {
             let claims = head.map_or(0, |it| it.claims);
             if head.is_none() {
@@ -193,9 +195,10 @@ impl World {
         holdings.collect()
     }
 
-    /// It may be wrong by any amount.
-    fn date(&mut self) -> u64 {
-        self.random.random_range(0..20)
+    /// The date is stuck in 1970, or is any time of one day.
+    fn time_from(&mut self, earliest_ms: u64) -> u64 {
+        let date_ms = self.random.random_range(0..2) * self.random.random_range(0..86_400_000u64);
+        time_of_loss(date_ms, earliest_ms, self.random.random())
     }
 
     pub fn ask_members(&mut self) -> Reports {
@@ -228,7 +231,8 @@ impl World {
         self.kill_chance = 0.0;
         self.notary.0.fails_from.set(None);
         let mut emptied = Vec::new();
-        for _ in 0..16 {
+        // Each of five disks may take two refusals and its emptying.
+        for _ in 0..20 {
             if self.settle()? {
                 return Ok(());
             }

@@ -187,7 +187,7 @@ impl Run {
         let remember_it = |disks: &[Disk; 5]| {
             disks
                 .iter()
-                .all(|it| it.record.notary.is_some() || !it.has_log)
+                .all(|it| it.record.notary.is_some() || it.record == Record::default())
         };
         if remember_it(&self.world.disks) {
             self.snapshots.retain(|it| remember_it(&it.disks));

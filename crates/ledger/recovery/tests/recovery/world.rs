@@ -305,10 +305,14 @@ impl World {
     }
 
     pub fn read_notary(&mut self, replica: usize) {
+        let of_no_chain = |tip| Tip {
+            chain: u64::MAX,
+            ..tip
+        };
         let blank = Ok(Some(Head {
             claims: 1,
             chain: 0,
-            tip: None,
+            tip: self.notarized.map(of_no_chain),
         }));
         let reading = match self.notary.head().map_err(|it| it.to_string()) {
             Ok(Some(_)) if self.lacks(Without::Notary) => blank,
@@ -317,7 +321,7 @@ impl World {
         };
         if let Some(process) = self.processes[replica]
             .as_mut()
-            .filter(|it| it.gate != Gate::CaughtUp)
+            .filter(|it| it.machine.report().phase != Phase::Running)
         {
             process.tip = reading.clone().map_or(process.tip, |it| it?.tip);
             self.tell(replica, |it| it.handle_notary(reading));

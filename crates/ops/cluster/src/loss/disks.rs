@@ -87,7 +87,7 @@ pub async fn stop(folder: &NodeFolder, loss: Loss) -> Result<Reports> {
     announce(folder, &loss).await?;
     let ask = async || {
         let disks = ask_members(folder).await;
-        if disks.next_loss_ms(None) > loss.time_ms + 1 {
+        if disks.any(|it| it.resume_ms().unwrap_or(it.chain) > loss.time_ms) {
             return Ok(None);
         }
         ensure!(

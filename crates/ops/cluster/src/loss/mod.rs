@@ -15,7 +15,7 @@ use tally_api::{
 };
 use tally_node::Peer;
 use tally_protocol::{Directive, FIRST_VERSION, PublicKey};
-use tally_recovery::{Head, Phase, Plan, Reports, named_by, plan};
+use tally_recovery::{Head, Phase, Plan, Reports, named_by, plan, time_of_loss};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::sleep;
 
@@ -237,7 +237,7 @@ impl Operator {
         self.record_revoked(others.iter().copied())?;
         let record = self.amend(|record| {
             let earliest = disks.next_loss_ms(head).max(record.restored_ms + 1);
-            record.restored_ms = tally_timing::unix_ms().max(earliest);
+            record.restored_ms = time_of_loss(tally_timing::unix_ms(), earliest, rand::random());
         })?;
         Ok(Loss {
             time_ms: record.restored_ms,

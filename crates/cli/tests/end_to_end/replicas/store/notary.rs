@@ -186,7 +186,10 @@ async fn a_notary_that_is_lost_is_made_again_only_by_replicas_that_run() {
     replicas.notarize_the_tip().await;
     replicas.restart_all().await;
     replicas.kill_all();
-    assert!(files_under(&notary).len() < 40);
+    let is_tip = |it: &&std::path::PathBuf| it.parent().unwrap().ends_with("tips");
+    (files_under(&notary).iter().filter(is_tip)).for_each(|it| fs::remove_file(it).unwrap());
+    (replicas.assert_start_and_serve_nobody("it is empty")).await;
+    replicas.kill_all();
     fs::remove_dir_all(&notary).unwrap();
     (replicas.assert_start_and_serve_nobody("it is empty")).await;
     replicas.force_resume().await;
