@@ -14,7 +14,7 @@ import pytest
 
 CLONE_NEWNS = 0x20000
 RECURSIVELY_PRIVATE = 0x44000
-LOOKUP, GETATTR, STATFS, INIT = 1, 3, 17, 26
+STATFS, INIT = 17, 26
 ANSWERS = {INIT: struct.pack("=II", 7, 22).ljust(24, b"\0"), STATFS: bytes(80)}
 
 
@@ -29,7 +29,7 @@ def hanging_mount(folder: Path, start: Callable[[], object]) -> Iterator[threadi
                 call, number = struct.unpack_from("=4xIQ", os.read(device, 1 << 20))
                 if answer := ANSWERS.get(call):
                     os.write(device, struct.pack("=IiQ", 16 + len(answer), 0, number) + answer)
-                elif call in (LOOKUP, GETATTR):
+                else:
                     hangs.set()
 
     def mount_and_start(device: int) -> None:
