@@ -241,3 +241,29 @@ Each surge had 92,973 taps, and 1,791 to 1,801 transactions/s on the plateau. Th
 - **The surge's ordinary p99 is 1.7 to 1.9 s against 1.1**, and its p99.9 is 6.2 to 7.2 s against 1.6 to 1.7. About 500 more taps count as ordinary. All this is much as at 062b8f39, so these four fixes show no further cost in these figures.
 - **In the surge a phone's claim lags 5.6 s at the median against 4.4**, over about 1,000 more claims. The earlier sections do not give this figure, so we cannot say since when. We did not trace it.
 - The command line, payrolls and outages were not timed again.
+
+## All the costs, as released in 675d7b9a
+
+The peak's and the surge's figures are medians of three runs of `tally bench` each, of 81bb9666 and 0.3.0 in turn, on 32 threads of a virtual AMD EPYC with timers for proofs.
+The sections above have the commands and every run, also for `pay`, which was timed at earlier commits. The changelog's upgrade steps name the new waits and refusals.
+
+| Where | Cost |
+|---|---|
+| The evening peak, at half the load | The same waits: an ordinary tap's p99 is 505 ms against 504. Servers may use about 3% more CPU, which is less than the runs differ by |
+| A surge, at 15% of the load | About 8% fewer payments hear `accepted`, and their phones stay online. An ordinary tap's p99 is 1.7 s against 1.1, and its p99.9 is 6.4 s against 1.6. A phone's median claim lag is 5.6 s against 4.4. Wallets of 0.3.0 ask again every 2 s |
+| Long chains | A phone stays online for a claim far back in the queue, or a long chain. Beside many long chains, other payments hear `accepted` only up to half the usual wait. A payment on over three queued claims hears `accepted` only when it is sent again, and so may one whose rival waits for its parent. With a short deadline it can be refused where it used to commit |
+| A gateway's failure | Nobody hears `accepted` for up to 1.5 s |
+| An outage of the ledger | A gateway keeps about 49,000 reads, and refuses more as `OVERLOADED` |
+| Slow dispatchers | While all others are slow, a sick one is left later |
+| Servers, always | Gateways call each replica's roster twice a second, and tell each other of accepted claims. For each block, a gateway or dispatcher rewrites one small file and a replica two, with no sync. A replica reads each block back from its store. A prover that lists one dispatcher calls it every 10 s for the newest charter |
+| A replica's start | It reads its whole checkpoint, and its polls take one more round trip each. A checkpoint's transfer between 0.3.0 and this release sends every file |
+| A gateway's or dispatcher's start | It passes on no charter until a replica has shown it one. Until then a wallet that has missed a change of TLS authority cannot connect to it |
+| A replica's disk | A segment whose end a power cut has torn stays on it, and counts towards `store.local_bytes` |
+| A restore | It reads the log of each saved backup of 0.3.0 |
+| A resume | It replays the logs since their checkpoints twice before the replicas do, and reads blocks for up to 10 s more if another copy of the operator's folder ordered controls. Each disk then reads every earlier header once, in the background, from the store if need be |
+| Changes of keys | One that shuts a node out orders one more charter first. `replace prover-N`, `replace ticket` and `issue dispatcher` each order one, and the last puts the dispatchers' addresses in it |
+| Wallet commands | `pay` takes up to about 4 ms longer, and syncs once more with no key. A webhook post syncs twice more. `restore` takes about a second longer, and `receipt` 2 s with no network. Each `cancel` of an unpaid key takes a transaction, and the claim of a wrongly sealed note a few more. On a slow link `watch` keeps the wallet for up to 30 s to finish a claim |
+| `pay_many` | Once a part is paid, the rest can commit after its give-up time, while the call waits or is repeated |
+| A device that watches an unbroken stream of notes | It pauses for 1.2 s after every 3 s, for 2.4 s after 10 s and for 4.4 s after 45 s, unless `Options.alone` |
+| A rotation on a restored network | It takes two of an account's 255 generations |
+| Formats | Checkpoints' files have a hash in their names. The wallet file has version 7 |

@@ -1,4 +1,4 @@
-"""Ways to lose blocks, by the steps of docs/operations.md."""
+"""Ways to lose blocks, by the steps of docs/recovery.md."""
 
 import shutil
 import subprocess

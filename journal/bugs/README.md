@@ -1,0 +1,361 @@
+# Bugs
+
+One file for each bug that was fixed or tried: who found it, its cause, the fix, the wrong guesses, its test and its cost. Each is named for the test that found it.
+[The known issues](../../docs/known-issues.md) lists those that are still open, and [the journal's index](../README.md#bugs) has the tests and reviews of the fixes.
+
+- admin-1: [A repeated `replicas move` writes a folder that cannot start](admin-1-repeated-move-keeps-an-unnamed-key.md)
+- admin-2: [After a resume that was cut off, replaced keys proved blocks above the tip](admin-2-cut-off-resume-leaves-replaced-keys-valid.md)
+- admin-3: [A repeated `replace issuer` names the wrong account to freeze](admin-3-repeated-replace-issuer-names-the-wrong-account.md)
+- admin-4: [A save of a held replica outranks and deletes the backup that has the payments](admin-4-held-replicas-backup-outranks-a-good-one.md)
+- admin-5: [After a resume from an older folder, two charters share a serial](admin-5-two-charters-share-a-serial.md)
+- admin-6: [A second resume, from a newer backup, voids the proofs of committed blocks](admin-6-second-resume-voids-proofs.md)
+- admin-7: [A cut-off `credential replace replica-N` destroys the spare key](admin-7-cut-off-replace-destroys-the-spare-key.md)
+- admin-8: [A killed `credential issue` cannot be repeated](admin-8-cut-off-issue-cannot-be-repeated.md)
+- annal-1: [A passing read error on `high-water` or `last-block` lets a rollback be served](annal-1-passing-error-silences-a-witness.md)
+- anvil-1: [Dates that come back right at a reboot move the chain clock by their old error](anvil-1-dates-that-are-put-right-move-the-chain-clock.md)
+- anvil-2: [A replica with no recent note has no say in an outage](anvil-2-replica-with-no-note-has-no-say.md)
+- anvil-3: [One passing error in listing the log's index sets a sound log aside](anvil-3-passing-error-sets-a-sound-log-aside.md)
+- anvil-4: [A damaged checkpoint is mended only after more blocks, which wait for it](anvil-4-damaged-checkpoint-waits-for-blocks.md)
+- apps-1: [A request with U+FFFD in its memo made a till call its file damaged](apps-1-odd-memo-damages-the-till.md)
+- apps-2: [Steady reads starved a till](apps-2-reads-starve-the-till.md)
+- apps-3: [More connections than `serve` had open files for stopped its wallet](apps-3-many-connections-stop-the-till.md)
+- apps-4: [`watch` never stepped aside in an outage](apps-4-watch-keeps-the-wallet-in-an-outage.md)
+- apps-5: [A new try dropped its request's id](apps-5-new-try-drops-the-requests-id.md)
+- apps-6: [A cancelled row was paid once it had moved](apps-6-cancelled-row-that-moves-is-paid.md)
+- apps-7: [A request that was taken back read as paid](apps-7-request-that-was-taken-back-reads-paid.md)
+- apps-8: [A paid request could be given another amount](apps-8-paid-request-changes-its-amount.md)
+- apps-9: [The give-up time started late](apps-9-give-up-starts-late.md)
+- apps-10: [A reclaim never answered on a busy till](apps-10-reclaim-hangs-on-a-busy-till.md)
+- apps-11: [A restored app refunded a payment twice](apps-11-restored-app-refunds-twice.md)
+- apps-12: [A payout with `--again` overrode a later cancel](apps-12-again-payout-overrides-a-later-cancel.md)
+- backup-1: [A disk from before a loss joined the new chain](backup-1-disk-from-before-a-loss.md)
+- backup-2: [`backup save` said "Saved" without the old blocks, and deleted the good backup](backup-2-save-without-old-blocks.md)
+- backup-3: [A confirmed freeze is missing from the operator's record](backup-3-freeze-forgotten-by-resume.md)
+- backup-4: [Running replicas deleted backups that were saved into their store](backup-4-replicas-prune-saved-backups.md)
+- backup-5: [A backup from before an earlier loss replaced the survivor's chain](backup-5-old-chain-wins-a-second-resume.md)
+- backup-6: [No resume after a removal](backup-6-no-resume-after-a-removal.md)
+- backup-7: [A resumed network began anew when every machine was replaced](backup-7-emptied-network-starts-anew.md)
+- backup-8: [A restore left the replica on the store's damaged copy of the old blocks](backup-8-restore-keeps-the-damaged-copy.md)
+- backup-9: [With half of the disks lost, the alarm said to resume and the resume refused](backup-9-half-the-disks-cannot-resume.md)
+- backup-10: [A resume threw away a newer backup that was restored on one replica](backup-10-restored-backup-loses-to-held-disks.md)
+- backup-11: [A backup that was saved just after a resume was refused as too old](backup-11-backup-saved-after-resume-is-refused.md)
+- backup-12: [Commands ignored `--timeout` while the replicas were down](backup-12-wallet-ignores-timeout-while-the-ledger-waits.md)
+- backup-13: [Rot in a growing segment was uploaded over the store's good copy](backup-13-rot-overwrites-the-stores-good-copy.md)
+- backup-14: [After a rollback, a replica whose witness showed the loss held only itself](backup-14-one-witness-holds-only-itself.md)
+- backup-15: [`backup check` passed a backup that lacked a file of its checkpoint](backup-15-check-passes-a-backup-that-cannot-start.md)
+- backup-16: [A resume with a slow date recorded nothing](backup-16-resume-with-a-slow-date-records-nothing.md)
+- backup-17: [Block 0 was never mended](backup-17-block-0-is-never-mended.md)
+- backup-18: [A held replica's backup is restored as if it were sound](backup-18-held-replicas-backup-loses-its-mark.md)
+- backup-19: [Damage to `data/loss` changes a resume, ends a hold or stops every start](backup-19-note-of-a-loss-has-no-checksum.md)
+- backup-20: [A resume takes a block that it cannot read for agreement](backup-20-resume-takes-a-damaged-block-for-agreement.md)
+- backup-21: [The name of a stray object in the store sizes a buffer](backup-21-stray-object-sizes-a-buffer.md)
+- backup-22: [A stop briefly raises an alarm about the store](backup-22-stop-raises-a-store-alarm.md)
+- basket-1: [A request whose payment one gateway hid read `expired`, and then `paid`](basket-1-hidden-payment-reads-expired.md)
+- basket-2: [A reader of the statement booked a hidden payment twice](basket-2-statement-books-a-hidden-payment-twice.md)
+- basket-3: [`balance` never ended beside a gateway that left a transaction out](basket-3-balance-hangs-on-an-omitted-transaction.md)
+- basket-4: [The bindings' `pay_request` dropped the caller's key](basket-4-pay-request-drops-the-key.md)
+- basket-5: [A half-written file of 71001ba can hide a revocable payment](basket-5-half-written-file-of-71001ba.md)
+- basket-6: [A payroll's memo could name a request](basket-6-payout-memo-names-a-request.md)
+- batch-1: [A long batch was paid out of its order](batch-1-long-batch-is-paid-out-of-order.md)
+- bench-1: [The benchmark's generator was late after an outage, beside idle cores](bench-1-generator-is-late-after-an-outage.md)
+- bolt-1: [On a slow link, each sync waits for a marked note's block](bolt-1-sync-waits-for-a-marked-notes-block.md)
+- cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
+- cancel-2: [A cancel was answered before its mark was in the ledger](cancel-2-cancel-answers-before-its-mark.md)
+- cancel-3: [A payout called a row cancelled that another device could pay](cancel-3-payout-calls-an-unvoided-row-cancelled.md)
+- chain-1: [A control that meets a rollback erases the folder's freezes](chain-1-order-after-a-rollback-erases-the-freezes.md)
+- chain-2: [A resume from a second folder lifts a freeze that the backup holds](chain-2-resume-from-a-second-folder-undoes-a-kept-freeze.md)
+- chain-3: [A cut-off `credential replace pool` can never be finished](chain-3-cut-off-pool-key-change-cannot-be-repeated.md)
+- chain-4: [A change of keys does not find a rollback](chain-4-key-change-does-not-hear-the-witness.md)
+- chain-5: [Replicas that were rolled back to before `replicas remove` waited for the removed ones](chain-5-rollback-to-before-a-removal.md)
+- chain-6: [`tally status` from a drill's folder stops production](chain-6-status-from-a-drills-folder-stops-production.md)
+- chain-7: [The first three replicas, rolled back to before `replicas add`, served a second history](chain-7-rollback-to-before-an-addition.md)
+- chain-8: [Folders from an older `tally init` do not begin as the alarm says](chain-8-network-made-by-71001ba-cannot-begin.md)
+- chains-1: [Promises counted on other jobs running out of time](chains-1-promises-count-on-jobs-running-out-of-time.md)
+- chains-2: [A payment that was sent again was promised on an old quote](chains-2-promised-on-an-old-quote.md)
+- changes-1: [What a refused add, a cut-off add and a cut-off move left behind](changes-1-cut-off-and-refused-changes-of-replicas.md)
+- changes-2: [`wallet balance` never ends if every answer fails its check](changes-2-balance-hangs-on-answers-that-fail.md)
+- check-1: [An accepted job loses its nonce to an earlier rival that a peer holds unchecked](check-1-accepted-loses-to-an-unchecked-rival.md)
+- clerk-1: [A cancelled row that had moved was paid once its old key had paid another](clerk-1-old-key-uncancels-a-moved-row.md)
+- clerk-2: [A payout's row that had given up could not be cancelled](clerk-2-row-that-gave-up-cannot-be-cancelled.md)
+- clerk-3: [25,000月薪 paid 25](clerk-3-thousands-before-a-month-sign.md)
+- clerk-4: [Cancel sent the payment that it was to stop](clerk-4-cancel-sends-the-payment.md)
+- clerk-5: [Watch never finished a claim on a slow link beside steady commands](clerk-5-watch-never-finishes-a-slow-claim.md)
+- clerk-6: [Cancel said key_reused of a key that was paid](clerk-6-cancel-says-key-reused.md)
+- client-1: [A gateway whose only dispatcher could not prove called itself well](client-1-gateway-without-a-usable-dispatcher-stays-well.md)
+- client-2: [An accepted payment lost its nonce to its own claim](client-2-accepted-payment-loses-to-its-own-claim.md)
+- client-3: [A large payout paid a row that another device had cancelled](client-3-large-payout-pays-a-cancelled-row.md)
+- client-4: [An accepted payment died with its parent's own proof](client-4-accepted-child-dies-with-an-expired-own-proof.md)
+- client-5: [A network that had grown from one gateway said `accepted` with no standby](client-5-grown-network-accepts-with-no-standby.md)
+- client-6: [A lost claim of a revocable payment was not named](client-6-lost-claim-of-a-revocable-payment-is-not-named.md)
+- client-7: [A failed key was paid by another device after a loss of blocks](client-7-failed-key-is-paid-by-another-device.md)
+- client-8: [Ctrl-C during `restore` left a hidden wallet with the keys in the clear](client-8-interrupted-restore-leaves-the-keys.md)
+- client-9: [A new wallet took up another account's webhook cursor](client-9-webhook-cursor-of-another-account.md)
+- client-10: [A forked child kept its dead parent's lock](client-10-forked-child-keeps-a-dead-parents-lock.md)
+- client-11: [The guard against a mistyped payroll name went by the replicas' dates](client-11-payroll-guard-goes-by-dates.md)
+- client-12: [A keyless payment swallowed the next equal one](client-12-keyless-pay-swallows-the-next.md)
+- client-13: [A restored wallet called 1 a full payment of 900](client-13-restored-wallet-passes-an-underpayment.md)
+- client-14: [`--on-device` sent witnesses to the pool in silence](client-14-on-device-sends-witnesses-silently.md)
+- client-15: [A history cursor from before a loss of blocks skipped payments that survived](client-15-history-cursor-across-a-loss.md)
+- coda-1: [A gateway with no backlog promises while another's is moving](coda-1-a-gateway-with-no-backlog-still-promises.md)
+- core-1: [One flipped bit in the leader's checkpoint kept every other replica from being rebuilt](core-1-damaged-checkpoint-is-sent.md)
+- core-2: [One replica's wrong date, and then a restart, set the chain clock wrong for good](core-2-one-wrong-date-moves-the-chain-clock.md)
+- core-3: [An unreadable sector in the ledger or the log kept a replica from ever starting](core-3-unreadable-sector-is-not-repaired.md)
+- core-4: [A partial cut stopped all blocks, though the leader kept its majority](core-4-cut-between-followers-stops-blocks.md)
+- core-5: [One damaged checkpoint kept a restarted network down for good](core-5-one-damaged-checkpoint-stops-a-restart.md)
+- core-6: [Sound replicas declared a loss of blocks that never happened](core-6-false-loss-of-blocks.md)
+- core-7: [A passing read error at a start cut a sound log](core-7-passing-read-error-cuts-the-log.md)
+- counter-1: [One lost page gave a request another's amount](counter-1-lost-page-gives-a-request-another-amount.md)
+- counter-2: [25,000/month paid 25, and 13月薪 was refused](counter-2-thousands-before-a-word.md)
+- counter-3: [Serve named no lost payment unless incoming was called](counter-3-serve-names-no-loss.md)
+- crane-1: [After a cut-off resume, a survivor that has lost its announcement is refused](crane-1-resume-refuses-the-survivor-after-a-cut.md)
+- crane-2: [`backup save --store s3://...` writes a local folder](crane-2-save-to-a-bucket-writes-a-local-folder.md)
+- crane-3: [A resume sets aside the only disks that have an old block](crane-3-resume-sets-aside-the-only-old-blocks.md)
+- drill-1: [A rollback to before a resume is served while the leader waits for the date](drill-1-rollback-before-a-resume-is-served.md)
+- drill-2: [A silent disk from before a loss chooses the chain of a restore](drill-2-stale-disk-chooses-the-chain-of-a-restore.md)
+- drill-3: [After whole folders go back to before a removal, nothing names the resume](drill-3-rollback-before-a-removal-names-no-way-out.md)
+- drill-4: [A resume drops a freeze that 71001ba recorded](drill-4-last-1-on-a-record-of-71001ba.md)
+- drill-5: [An upgrade just after an old resume splits the replicas into two chains](drill-5-upgrade-just-after-an-old-resume.md)
+- drill-6: [`replicas move` is refused while the others wait for that replica (open)](drill-6-move-is-refused-at-the-gate.md)
+- drill-7: [No witness was heard after a rollback to before a change of replicas' keys](drill-7-witness-is-deaf-across-a-change-of-keys.md)
+- ferry-1: [Later long chains passed accepted payments](ferry-1-later-chains-pass-accepted-payments.md)
+- ferry-2: [One wrong date of the operator's, long put right, ends reclaim windows early at a later reboot](ferry-2-one-wrong-date-of-the-operator-is-kept.md)
+- ferry-3: [A payment whose patience was raised was promised on an old quote](ferry-3-raised-patience-is-promised-on-an-old-quote.md)
+- ferry-4: [A dispatcher that returned in an overload cost accepted payments](ferry-4-a-returning-dispatcher-halves-a-backlogs-pool.md)
+- file-1: [Version 6 of the wallet file was changed in place](file-1-version-6-changed-in-place.md)
+- finale-1: [Naming most replicas splits the chain if they have gone back to 447d41e](finale-1-named-replicas-that-went-back.md)
+- finale-2: [Removing two named replicas of 447d41e out of five stopped sound ones](finale-2-removing-named-replicas-stops-sound-ones.md)
+- gateway-1: [Any account holder could abort a quiet gateway](gateway-1-late-jobs-abort-the-gateway.md)
+- gateway-2: [A longer patience was accepted and ignored](gateway-2-longer-patience-is-accepted-and-ignored.md)
+- gateway-3: [An accepted child was dropped while a control held its parent](gateway-3-accepted-child-dropped-under-a-control.md)
+- gateway-4: [Another's mailbox can be filled for free](gateway-4-mailbox-filled-for-free.md)
+- gateway-5: [Two documented refusals never arrived](gateway-5-refusals-that-never-arrive.md)
+- gateway-6: [An outage of the pool was taken for poison](gateway-6-outage-counts-as-poison.md)
+- gateway-7: [After an outage, accepted payments were dropped with half of their time left](gateway-7-half-the-time-after-an-outage.md)
+- gateway-8: [While a dispatcher was down the scaler replaced no prover](gateway-8-no-replacement-while-a-dispatcher-is-down.md)
+- gateway-9: [With no dispatcher, a rolling restart of the gateways lost every accepted payment](gateway-9-rolling-restart-without-dispatchers.md)
+- gateway-10: [`GetOutcome` was answered with a stranger's refusal](gateway-10-onlooker-gets-a-strangers-refusal.md)
+- gateway-11: [After one kill or restart, the whole pool proved an accepted chain's tail for ever](gateway-11-chain-livelocks-the-pool.md)
+- gateway-12: [A burst passed the limit on bad witnesses](gateway-12-burst-passes-the-limit-on-bad-witnesses.md)
+- gateway-13: [When a queue moved, an account's first payment was put behind its second](gateway-13-first-tap-loses-its-place.md)
+- grocer-1: [`history --csv` read the passphrase twice](grocer-1-statement-reads-the-passphrase-twice.md)
+- grocer-2: [On a slow link, the statement failed while it waited for a note's block](grocer-2-statement-waits-for-a-block.md)
+- grocer-3: [`pay_request` made a new try under the link's key, not the caller's](grocer-3-pay-request-still-drops-the-key.md)
+- grocer-4: [After the update, reads wait for an old cancel's mark while the provers are down](grocer-4-reads-wait-for-old-marks.md)
+- history-1: [Catching up from a peer's checkpoint spoilt the trees of spent notes](history-1-twin-checkpoint-file.md)
+- history-2: [A rolling restart during a backlog dropped accepted payments](history-2-rolling-restart-drops-accepted.md)
+- inputs-1: [A search for inputs that make a server panic](inputs-1-search-for-panics.md)
+- keys-1: [Two copies of the operator's folder disagree on certificates](keys-1-certificates-across-two-folders.md)
+- keys-3: [A repeated `credential issue` hands out a revoked key](keys-3-issue-hands-out-a-revoked-folder.md)
+- keys-4: [A restart late in a change of a replica's keys names a dead end](keys-4-late-restart-names-a-dead-end.md)
+- keys-5: [An old unfreeze overtakes a later freeze](keys-5-old-unfreeze-overtakes-a-freeze.md)
+- last-1: [A control from a second folder makes the resume drop a freeze](last-1-second-folder-makes-a-resume-drop-a-freeze.md)
+- last-2: [A resume lifts a freeze that another folder ordered later](last-2-resume-lifts-a-later-freeze.md)
+- last-3: [A killed replica's backup is pruned or passed over for one that holds less](last-3-killed-replicas-backup-is-passed-over.md)
+- last-4: [A `reclaim` with no key ended at a loss of blocks, with nothing taken back](last-4-reclaim-of-all-ends-at-a-loss.md)
+- last-5: [Holds on nonces outlive their jobs, and erase each other](last-5-holds-outlive-or-erase-each-other.md)
+- latch-1: [A replica of 447d41e that leads blocks its own replacement, although it is named](latch-1-named-older-leader-blocks-its-replacement.md)
+- latch-2: [Removing three named replicas of 447d41e out of five splits the chain](latch-2-removing-named-older-replicas-splits-the-chain.md)
+- latest-1: [A note that is read from its marks is listed twice, or only after `watch`](latest-1-notes-from-marks.md)
+- latest-3: [A memo such as `401k` needs quotation marks](latest-3-memo-of-three-digits-and-a-word.md)
+- leap-1: [A standby that puts a job back keeps its nonce held](leap-1-standby-keeps-a-hold-that-it-put-back.md)
+- ledger-1: [Replicas that were rolled back to snapshots went on with no alarm and no record](ledger-1-rollback-goes-unrecorded.md)
+- ledger-2: [One restart while most dates were wrong moved the chain clock by the whole error](ledger-2-dates-ahead-at-a-restart.md)
+- ledger-3: [Two lost disks of five began a second chain](ledger-3-minority-starts-a-second-chain.md)
+- ledger-4: [`tally control` says "In force" of a freeze that it never ordered](ledger-4-control-believes-a-stale-replica.md)
+- ledger-5: [Old keys still proved blocks above the tip](ledger-5-old-keys-prove-new-blocks.md)
+- ledger-6: [One passing error made a pruning destroy a backup that was to be kept](ledger-6-passing-error-prunes-a-kept-backup.md)
+- ledger-7: [`backup save` reused a piece that had rotted in its folder](ledger-7-save-shares-a-rotten-piece.md)
+- ledger-8: [No check read a saved backup's log](ledger-8-check-never-reads-the-log.md)
+- ledger-9: [A refused `backup set-store` had already replaced a replica's keys](ledger-9-set-store-spoils-the-keys.md)
+- ledger-10: [A change of keys writes 127.0.0.1 back into `client.json`](ledger-10-charter-drops-the-public-host.md)
+- ledger-11: [Two replicas of five served their old tip as fresh](ledger-11-stale-tip-during-an-add.md)
+- ledger-12: [Losing two replicas within one step of an addition stopped the chain](ledger-12-add-stalls-with-a-majority-up.md)
+- ledger-13: [A second `replace replica-N` passes the majority guard](ledger-13-majority-guard-passes-a-second-change.md)
+- load-1: [A standby gave back a job that its gateway had dropped](load-1-standby-gives-back-a-job-that-its-gateway-dropped.md)
+- load-2: [After one pause, a dispatcher dropped every payment with a short deadline](load-2-paused-dispatcher-refuses-short-deadlines-for-good.md)
+- load-3: [`GetOutcome` called a phone's own proof accepted](load-3-own-proof-is-called-accepted.md)
+- load-4: [A phone that can prove is never sent away from a dead pool](load-4-phone-is-never-told-to-prove.md)
+- locks-1: [`--finish`, `renew` and `replace ticket` refuse wrongly, or miss a node](locks-1-finish-and-renew-refuse-or-miss.md)
+- merchant-1: [A refund outlived the loss of its payment](merchant-1-refund-after-loss.md)
+- merchant-2: [A paid row that moved up was paid again](merchant-2-payout-moved-row-paid-twice.md)
+- merchant-3: [`notices` missed an address that was listed while it was cut off](merchant-3-notices-miss-new-address.md)
+- merchant-4: [`notices` took a half-written file for the whole list](merchant-4-notices-file-rewritten.md)
+- merchant-5: [`notices --after` took a height from lost blocks](merchant-5-notices-after-lost-height.md)
+- merchant-6: [History pages left out payments that committed between two pages](merchant-6-history-pages-skip.md)
+- merchant-7: [A request that was paid in time read `expired`](merchant-7-paid-request-reads-expired.md)
+- merchant-8: [`history --from` and `--to` dropped a time's offset](merchant-8-statement-drops-time-zone.md)
+- merchant-9: [Under `serve`, one waiting reclaim hung all others](merchant-9-one-reclaim-blocks-all.md)
+- merchant-10: [One bad history cursor stopped `serve`'s wallet for good](merchant-10-history-cursor-kills-serve.md)
+- merchant-11: [`watch` kept the wallet while its output was full](merchant-11-watch-keeps-wallet-while-pipe-is-full.md)
+- merchant-12: [A till's keys starved a payout](merchant-12-colon-keys-starve-payout.md)
+- merchant-13: [Commands that went through `serve` ignored `--timeout`](merchant-13-commands-through-serve.md)
+- merchant-14: [A receipt was given for a payment that another device had taken back](merchant-14-receipt-of-payment-taken-back.md)
+- merchant-15: [`payments.lost` was not posted for a post that had no answer](merchant-15-webhook-never-hears-of-loss.md)
+- merchant-16: [After `rotate`, `receipt verify --to` called a good payment undeliverable](merchant-16-verify-after-rotation.md)
+- merchant-17: [A payroll forgot a row that was cancelled in an outage](merchant-17-payout-forgets-cancel.md)
+- merchant-18: [A wallet whose date was behind paid an expired request](merchant-18-slow-clock-pays-expired-request.md)
+- merchant-19: [A quotation mark in a payroll's header dropped rows](merchant-19-header-quote-drops-rows.md)
+- merchant-20: [`serve` panicked at a failed webhook if its log could not be written](merchant-20-serve-dies-when-log-is-full.md)
+- merchant-21: [Different payments had the same `webhook-id`](merchant-21-webhook-ids-collide.md)
+- merchant-22: [A hundred odd memos jammed the webhook](merchant-22-memos-jam-webhooks.md)
+- merchant-23: [A reusable link had no check](merchant-23-reusable-link-has-no-check.md)
+- merchant-24: [A payroll's guards let through a second currency and decimal commas](merchant-24-payroll-guards-let-through.md)
+- operator-1: [After a network shrank, a new folder could not start](operator-1-moved-replica-cannot-start.md)
+- operator-2: [A rebuilt replica waited for ever for replicas that were up](operator-2-rebuilt-replica-waits-for-ever.md)
+- operator-3: [A backup from before a removal could never be resumed](operator-3-backup-from-before-a-removal-never-resumes.md)
+- operator-4: [After a replica's key was replaced, one crash stalled the chain](operator-4-rekeyed-replica-stalls-the-chain.md)
+- operator-5: [`--finish` trusts a TLS authority whose key was lost](operator-5-tls-finish-trusts-a-lost-key.md)
+- operator-6: [`backup resume` drops confirmed freezes](operator-6-resume-forgets-confirmed-freezes.md)
+- operator-7: [`revoke` misses the key that a begun `replace` set aside](operator-7-revoke-misses-the-stolen-prover-key.md)
+- operator-8: [`replace prover-N --finish` shuts out a pool that runs 447d41e](operator-8-prover-finish-ignores-old-release.md)
+- operator-9: [`replicas add` and `remove` cannot be repeated after a Ctrl-C](operator-9-replicas-add-and-remove-unsafe-to-repeat.md)
+- operator-10: [Three empty disks began a second chain while two replicas held every block](operator-10-second-chain-from-genesis.md)
+- operator-11: [A spare folder could not find replicas that had moved](operator-11-spare-folder-cannot-find-moved-replicas.md)
+- operator-12: [A slower change of keys undoes a confirmed one](operator-12-a-confirmed-key-change-is-undone.md)
+- operator-13: [A running scaler never learns a new charter](operator-13-scaler-never-learns-a-charter.md)
+- operator-14: [Gateways that 447d41e issued or revoked are never published](operator-14-gateways-changed-under-447d41e-are-never-published.md)
+- operator-15: [A replaced dispatcher keeps its links](operator-15-replaced-dispatcher-keeps-its-links.md)
+- payer-1: [After the upgrade, a cut-off payout's rows were called cancelled](payer-1-upgrade-cancels-withdrawn-rows.md)
+- payer-2: [A payroll was refused for a month in its memo](payer-2-month-in-the-memo.md)
+- peak-1: [A claim that falls due gives the whole pool to the chain below it](peak-1-due-claim-lets-its-chain-starve-payments.md)
+- peak-2: [Twins of a short chain make its accepted payment expire](peak-2-twins-expire-an-accepted-payment.md)
+- peak-3: [After an outage, a wallet sleeps about as long again before it learns its outcome](peak-3-wallet-sleeps-after-an-outage.md)
+- peak-4: [A reply names an older charter than its header needs](peak-4-reply-names-too-old-a-charter.md)
+- phone-1: [`--timeout` cut off a transaction that was still being sent](phone-1-timeout-cuts-a-slow-upload.md)
+- phone-2: [With no signal, some commands waited two or three time-outs](phone-2-timeout-counts-several-times.md)
+- phone-3: [`--on-device` asked the pool in silence when its proof was late](phone-3-on-device-asks-the-pool-in-silence.md)
+- phone-4: [Another device paid a cancelled row that had moved](phone-4-other-device-pays-a-cancelled-row.md)
+- phone-5: [The cancel of another key dropped an accepted payment](phone-5-cancel-drops-an-accepted-payment.md)
+- phone-6: [A void got no time for the pool's quote](phone-6-cancel-ignores-the-quote.md)
+- purse-1: [`cancel` missed a new try that waited before it was dated](purse-1-cancel-misses-a-try-that-waits-first.md)
+- purse-1: [Commands outlasted `--timeout` while the provers or the replicas were down](purse-1-time-outs-overrun.md)
+- purse-2: [A lost cancel hid behind an older void](purse-2-lost-cancel-hides-behind-an-older-void.md)
+- purse-3: [A killed migration ruined the copy that was put back](purse-3-backup-is-ruined-after-a-killed-migration.md)
+- purse-4: [Commands hung beside an earlier release's `serve`](purse-4-commands-hang-beside-an-old-serve.md)
+- purse-5: [A `cancel` exited with 3 and was not saved](purse-5-offline-cancel-exits-3-and-is-not-saved.md)
+- purse-6: [A later call took a list's money between its two rounds](purse-6-list-loses-its-money-between-rounds.md)
+- python-1: [Comparing a record with None raised AttributeError](python-1-record-compared-with-none.md)
+- queue-1: [Accepted claims that fall due starve accepted payments](queue-1-due-claims-starve-accepted-payments.md)
+- queue-2: [A job that was held in the pool hears "accepted" before its quote](queue-2-held-child-is-accepted-before-its-quote.md)
+- record-1: [After all replicas stopped at the peak, outcomes came late and gateways were overloaded twice](record-1-outcomes-come-late-after-an-outage.md)
+- record-2: [With no fault, accepted payments miss their deadline](record-2-accepted-payments-miss-their-deadline.md)
+- record-3: [After an outage of the pool, some receipts take over 5 s](record-3-receipts-after-an-outage-of-the-pool.md)
+- record-4: [`accepted` was said of a committed payment, and six reads went backward](record-4-accepted-after-a-commit.md)
+- record-5: [A leader that was paused just after installing a checkpoint never answered again](record-5-paused-leader-never-answered.md)
+- record-6: [`watch` could skip a hidden note for good](record-6-watch-skips-a-hidden-note.md)
+- record-7: [A wrongly sealed note needs the payer's receipt](record-7-wrongly-sealed-note.md)
+- record-8: [A stranger with no key could exhaust a gateway](record-8-stranger-exhausts-a-gateway.md)
+- record-9: [Gateways left one of two dispatchers whose links were both full](record-9-gateways-leave-one-of-two-full-dispatchers.md)
+- record-10: [A background listener is deaf for 3 minutes, and an overload cuts what commits](record-10-deaf-listeners-and-overload.md)
+- record-11: [A request was paid again, a claim missed notes, and a payment starved](record-11-starved-payment-stale-cursor-long-memo.md)
+- record-12: [A rebuild over links that break never ends, and two false alarms](record-12-rebuild-over-breaking-links.md)
+- record-13: [Four answers that broke the gateway's own rules](record-13-accepted-and-refused-untruly.md)
+- record-14: [Replacing the TLS authority failed a second of reads](record-14-new-tls-authority-fails-reads.md)
+- relic-1: [A move beside a waiting replica of 71001ba makes two majorities](relic-1-early-move-beside-an-old-replica.md)
+- relic-2: [The repeats of two early moves shut both newcomers out](relic-2-repeats-of-two-early-moves.md)
+- relic-3: [Another copy of the operator's folder takes an early move for a loss](relic-3-early-move-is-called-a-loss.md)
+- relic-4: [Replicas that restart without `charter.json` forget an early move](relic-4-early-move-is-forgotten-at-a-restart.md)
+- reports-1: [A short outage of a shared store made every replica forget old blocks for good](reports-1-store-outage-loses-blocks-for-good.md)
+- reports-2: [A store folder whose mount hung held up starts and stops](reports-2-hung-store-mount-stops-replicas.md)
+- reports-3: [A node whose standard error was a full pipe froze at its next log line](reports-3-full-log-pipe-freezes-nodes.md)
+- reports-4: [After one failed write, `serve` failed every call and never exited](reports-4-serve-stays-dead-after-disk-error.md)
+- reports-5: [One unreadable sector ended a replica's backups, and its disk filled](reports-5-unreadable-sector-ends-backups.md)
+- reports-6: [An unreadable sector in the log's index or the archive's catalog kept a replica from ever starting](reports-6-unreadable-index-or-catalog-crash-loop.md)
+- reports-7: [A slow `backup check` called sound backups damaged](reports-7-slow-check-reports-false-damage.md)
+- reports-8: [Different accounts posted under the same `webhook-id`](reports-8-webhook-ids-collide.md)
+- reports-9: [A webhook post grew past 100 kB](reports-9-webhook-post-too-large.md)
+- reports-10: [A replica whose date was 1970 never rejoined](reports-10-replica-dated-1970-never-rejoins.md)
+- reports-11: [A gRPC connection was held to 1,024 calls, and closed when 30 timed out](reports-11-grpc-limits-are-not-the-documented-ones.md)
+- return-1: [A returning dispatcher promises new payments before its backlog has come](return-1-a-returning-dispatcher-promises-before-its-backlog-comes.md)
+- revive-1: [Rolled-back replicas serve while the leader waits for the operator's date](revive-1-rollback-served-during-the-wait-for-the-date.md)
+- revive-2: [After a rollback to busy snapshots, the resume refuses a newer backup](revive-2-resume-refuses-a-backup-after-busy-snapshots.md)
+- revive-3: [A replica that was rolled back across an add and a removal waited for good](revive-3-rollback-across-an-add-and-a-removal.md)
+- revoked-1: [A revoked gateway ignores SIGTERM for two minutes](revoked-1-revoked-gateway-ignores-sigterm.md)
+- seal-1: [A copy of the operator's folder that missed a change of keys](seal-1-a-copy-that-missed-a-change.md)
+- seal-4: [`--never-ran` on a running network leaves a leave to begin it](seal-4-never-ran-leaves-a-leave.md)
+- seal-6: [The operator's wrong date locks wallets out, or expires certificates](seal-6-operators-wrong-date.md)
+- seal-7: [`--finish` passes over nodes whose status port is silent](seal-7-finish-passes-over-a-silent-node.md)
+- seal-8: [What a move left behind, and another network's status page](seal-8-what-a-move-left-behind.md)
+- serial-1: [The new checks on changes of keys refuse too much, or too little](serial-1-checks-on-keys-refuse-too-much-or-too-little.md)
+- serial-6: [Two copies of the operator's folder outbid each other until both time out](serial-6-two-copies-starve-each-other.md)
+- served-1: [A drill's gateway that is long gone makes production declare a loss](served-1-stray-gateway-holds-production-later.md)
+- served-2: [A drill's gateway gives production's gateways and wallets the drill's charter](served-2-drills-charter-ends-productions-gateways.md)
+- served-3: [No witness of a rollback is heard after every replica got new keys](served-3-no-witness-after-every-replica-was-rekeyed.md)
+- served-4: [An unreadable sector in `data/last-block` keeps a replica from being saved](served-4-unreadable-last-block-stops-a-save.md)
+- shop-1: [A child that was forked during a write could never load the wallet](shop-1-child-forked-during-a-write.md)
+- shop-2: [A new account did not void a lost cancel again](shop-2-lost-cancel-is-not-voided-on-a-new-account.md)
+- shop-3: [Overlapping `request` commands gave one id two amounts](shop-3-overlapping-requests.md)
+- shop-4: [`notices` called its own last cursor lost](shop-4-notices-refuses-its-own-cursor.md)
+- shop-5: [A list was half paid when a note that it counted on was taken back](shop-5-list-is-half-paid-when-a-note-is-taken-back.md)
+- shop-6: [`notices` dropped new addresses beside a bad line](shop-6-notices-drops-addresses-beside-a-bad-line.md)
+- shop-7: [`notices` stalled for as long as a lost stretch](shop-7-notices-stalls-after-a-loss.md)
+- shop-8: [The payroll's guards passed some units and a second currency](shop-8-payroll-guards.md)
+- shop-9: [Overdrafts made a batch's affordable payments give up](shop-9-overdrafts-starve-a-batch.md)
+- shop-10: [Another account's cursor is accepted](shop-10-another-accounts-cursor.md)
+- shop-11: [`receipt` printed a lost payment's receipt](shop-11-receipt-of-a-lost-payment.md)
+- steward-1: [A prover whose new key is revoked keeps taking jobs](steward-1-revoked-prover-keeps-taking-jobs.md)
+- steward-2: [A stale copy hands out old keys, or leaves nodes out](steward-2-a-stale-copy-hands-out-old-keys.md)
+- steward-6: [A drill that changes no key still signs a charter](steward-6-a-drills-resume-signs-a-charter.md)
+- steward-7: [An order from a drill's folder takes effect if the replicas stall as it starts](steward-7-drills-order-lands-during-a-stall.md)
+- steward-8: [A resume lets replaced keys prove blocks that were made after their replacement](steward-8-resume-revives-replaced-replica-keys.md)
+- steward-9: [A stale copy's refusal advises revoking the live prover key](steward-9-a-refusal-advises-revoking-the-live-key.md)
+- storm-1: [A claim that was sent again lost its hold](storm-1-resent-claim-loses-its-hold.md)
+- storm-2: [A Prove that was repeated quickly outlived its copy](storm-2-repeated-prove-outlives-its-copy.md)
+- storm-3: [A payment on two claims waited for their twins](storm-3-payment-on-two-claims-waits-for-their-twins.md)
+- storm-4: [One flipped bit in `store-mark` keeps a restarted network down](storm-4-one-store-mark-stops-a-restart.md)
+- storm-5: [A restart during `replicas move` stops payments, and nothing names the way out](storm-5-unconfirmed-move-names-no-way-out.md)
+- storm-6: [A lost disk during `replicas add` is taken for a loss of blocks](storm-6-newcomer-brings-back-a-removed-voter.md)
+- storm-lead: [A child was accepted on a stranger's witness for its parent](storm-lead-accepted-on-a-strangers-witness.md)
+- surge-1: [A standby of 71001ba drops the claim below an accepted payment](surge-1-old-standby-drops-the-claim-below-a-payment.md)
+- surge-2: [A restarted gateway's holds outlive their jobs](surge-2-hold-outlives-its-job-and-locks-claims-out.md)
+- surge-3: [Ctrl-C of `tally up` in a backlog takes 30 s and fails](surge-3-ctrl-c-of-tally-up-hangs-and-fails.md)
+- surge-4: [A payment waits behind its claim's spare copy, and expires](surge-4-payment-waits-behind-its-claims-twin.md)
+- surge-5: [A stopping gateway stays long after its jobs' deadlines](surge-5-gateway-outstays-a-stopped-network.md)
+- surge-6: [Promised payments ran up their account's clock](surge-6-promised-payments-run-up-their-accounts-clock.md)
+- surge-7: [Later jobs passed accepted chains that had moved](surge-7-later-jobs-pass-chains-that-have-moved.md)
+- surge-8: [Long chains were promised more than their share could prove](surge-8-long-chains-are-promised-too-much.md)
+- tests-1: [A moment's lag had a change of replicas refused](tests-1-a-moments-lag-refuses-a-change.md)
+- tests-2: [The links' tests failed when the machine paused](tests-2-links-tests-depend-on-the-machine.md)
+- tests-3: [Two tests that count a payment's packets depended on the machine](tests-3-packet-counts-depend-on-the-machine.md)
+- tests-4: [The test of a limping leader failed if an election came first](tests-4-an-election-outruns-the-hand-over.md)
+- tests-5: [A restore listed block 0 as held by an archive that had no block](tests-5-restore-lists-a-block-that-it-lacks.md)
+- tests-6: [A replica ended in a resume if its program's file had been replaced](tests-6-replica-ends-once-its-program-is-replaced.md)
+- tide-1: [Twins-2 still showed if the claim just below the payment had no quote](tide-1-payment-on-an-unquoted-claim-is-accepted.md)
+- tide-2: [A standby dropped a dead gateway's accepted job when another gateway came back](tide-2-standby-puts-back-a-last-copy.md)
+- tide-3: [A burst of short chains was promised more than the pool could prove](tide-3-short-chains-are-promised-too-much.md)
+- tide-4: [A job whose patience was raised jumped the queue, and accepted payments expired](tide-4-raised-patience-jumps-the-queue.md)
+- tide-5: [A child heard `accepted` while a peer held a rival that waited for the same parent](tide-5-accepted-beside-a-rival-that-waits.md)
+- till-1: [A request read `expired`, and then `paid`](till-1-expired-request-turns-paid.md)
+- till-2: [A reclaim that waited across a loss of blocks was told that the payment is final](till-2-waiting-reclaim-is-called-final-after-a-loss.md)
+- till-4: [`watch` never printed beside steady commands on a slow link](till-4-watch-never-prints-beside-steady-commands.md)
+- till-5: [An outage of half the time-out ended a waiting reclaim](till-5-short-outage-ends-a-waiting-reclaim.md)
+- tools-1: [A gateway that is issued after a revocation never has a standby](tools-1-gateway-issued-after-a-revocation-has-no-standby.md)
+- tools-2: [`replace pool --finish` passes over unlisted provers of 447d41e](tools-2-old-unlisted-provers-fail-accepted-payments.md)
+- tools-3: [A resume voided the proofs of blocks that rolled-back replicas had made](tools-3-resume-voids-the-proofs-of-held-blocks.md)
+- tools-4: [`tally status` calls a working chain stalled](tools-4-status-calls-a-working-chain-stalled.md)
+- twins-1: [A job hears `accepted` while its own gateway holds the rival that beats it](twins-1-accepted-beside-a-later-unchecked-rival.md)
+- twins-2: [A payment on many claims hears `accepted` before the pool has spaced them out](twins-2-payment-on-claims-is-accepted-before-their-quotes.md)
+- twins-3: [Accepted twins are charged apart again after their dispatcher is killed](twins-3-twins-part-again-when-their-dispatcher-dies.md)
+- vault-1: [An unreadable sector in `data/chain` keeps a replica from starting](vault-1-unreadable-chain-label-crash-loop.md)
+- vault-2: [A save of an emptied replica deletes the only backup](vault-2-save-of-an-emptied-replica-prunes-the-backup.md)
+- vault-3: [Damage in `data/store-segments` ends a replica's backups](vault-3-damaged-list-of-segments.md)
+- vault-4: [`--allow-damage` saves nothing if the last block is the damaged one](vault-4-allow-damage-saves-nothing.md)
+- vault-5: [A restore fails without a writable `TMPDIR`](vault-5-restore-needs-tmpdir.md)
+- vault-6: [The Helm chart does not keep `chain-clock`](vault-6-chart-loses-the-clock-note.md)
+- vault-7: [A killed replica's backup is called whole though its log is damaged](vault-7-damaged-log-is-called-whole.md)
+- wallet-1: [`cancel` missed another device's new try](wallet-1-cancel-misses-a-new-try.md)
+- wallet-2: [With no network, a paid key was called failed](wallet-2-offline-says-failed-of-a-paid-key.md)
+- wallet-3: [`rotate` did not shut out a device on which an earlier `rotate` was cut off](wallet-3-rotate-leaves-a-device-in.md)
+- wallet-4: [One flipped bit in a wallet file paid a key twice, or hid a note](wallet-4-flipped-bit-pays-twice.md)
+- wallet-5: [One waiting reclaim hung every other claim](wallet-5-claim-waits-for-a-reclaim.md)
+- wallet-6: [A list was half paid beside a key that was failing](wallet-6-pay-many-partial-alone.md)
+- wallet-7: [A second `pay --no-wait` said `accepted` and never committed](wallet-7-second-no-wait-is-dropped.md)
+- wallet-8: [A key in other capitals paid twice](wallet-8-misspelt-key-pays-twice.md)
+- wallet-9: [A long reclaim window ended two minutes late](wallet-9-long-reclaim-window-is-late.md)
+- wallet-10: [Money sent to a lost rotation's address was invisible](wallet-10-lost-rotation-hides-notes.md)
+- wallet-11: [An upgraded file paid a key twice](wallet-11-upgraded-file-pays-a-key-twice.md)
+- wallet-12: [`claim` never stopped waiting while the provers were down](wallet-12-claim-ignores-timeout.md)
+- wallet-13: [Overlapping lists counted the same money](wallet-13-overlapping-pay-many-partial.md)
+- wallet-14: [A listener was not told that a payer had taken a note back](wallet-14-listener-misses-changes.md)
+- wallet-15: [A lost reclaim was not named](wallet-15-lost-reclaim-is-not-named.md)
+- warden-1: [`--finish` after a cut-off first step, and stolen nodes that lie](warden-1-finish-and-stolen-nodes.md)
