@@ -92,6 +92,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The caveats that excused a wrong result](last-caveats.md)
 - [Shedding an overload](shedding.md)
 - [A gateway's lanes and doors](gateway-lanes.md)
+- [The reads that an outage has kept](kept-reads.md)
 - [A final cause only for what is certain](true-refusals.md)
 - [A payment that is shed may still commit](late-outcomes.md)
 - [500,000 listeners, and gateways that drove them in circles](crowd.md)

@@ -96,6 +96,6 @@ We also guessed that a longer way to the new leader would shrink the window for 
 - **90% at twice the limit**, for the cores on a slow host and for the replicas' links. A shed tap costs about nine refusals of 5 µs each, and a transaction costs 50.
 - **Calm within 3 s** holds for the median. The p99 stays at seconds, probably for wallets whose earlier payment is still waiting out its pause. Each overload also left a few outcomes late.
 - **A flood of reads and resends** delays no payment in virtual time. The one real run was overloaded before its flood began.
-- **After a long outage at full size**, more wallets read their accounts than the 49,000 that may wait. The rest are refused and come back.
+- **After a long outage at full size**, more wallets read their accounts than the 49,000 that may wait. The rest are refused and come back. [They are now kept](kept-reads.md), which is unmeasured at that size.
 - **Survivors' loads within a fifth.** A gateway could tell its callers its own distance to the log.
 - Elections and the leader's judgement of its followers still assume 10 ms between servers.

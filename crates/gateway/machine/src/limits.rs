@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tally_health::{Margin, Policy};
 use tally_timing::{
-    HICCUP, PROOF, READING_LIFE, RESTART, RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_ROUND_TRIP, STALL,
-    ZONE_ROUND_TRIP,
+    ELECTION, HICCUP, PROOF, READING_LIFE, RESTART, RETRY_PAUSE, SLOWEST_ANSWER,
+    SLOWEST_ROUND_TRIP, STALL, ZONE_ROUND_TRIP,
 };
 
 const fn part(whole: Duration, numerator: u32, denominator: u32) -> Duration {
@@ -156,25 +156,25 @@ pub const READS_TOGETHER: Duration = part(ZONE_ROUND_TRIP, 1, 2);
 
 // Reads, whose work is counted as the bytes of their answers.
 
+/// A million small ones. A minute's outage at the evening peak leaves two thirds as many, at all gateways.
 pub const QUEUED_READ_BYTES: usize = 512 << 20;
-/// Callers' reads that wait out an outage: 49,000 small ones. That is more than come in a stall, and
-/// about half a second's work. A wallet that has given up learns its outcome by a read, behind these.
-pub const OUTAGE_READ_BYTES: usize = 24 << 20;
-/// Of those beyond that, so many are told in a tick to come again: about 10 ms of work.
-pub const OVERFLOW_REFUSED: usize = 16 << 10;
 /// Work with the replicas at once, of each kind, and one client's part of it.
 pub const READ_WINDOW: usize = 16 << 20;
 pub const CLIENT_READ_WINDOW: usize = READ_WINDOW / 8;
-/// The window while an outage's reads are worked off. A payment waits behind a window of answers each
-/// time that it passes through the gateway, and this one takes about 5 ms.
-pub const BACKLOG_READ_WINDOW: usize = READ_WINDOW / 32;
-/// It is kept for this long after the feed has caught up, while the outage's receipts go out.
+/// The window of new reads, and that of the reads which an outage has kept, until those are answered. A payment waits
+/// behind both each time that it passes through the gateway. Each lets 80,000 a second through, at 20 ms a read.
+pub const RECOVERY_READ_WINDOW: usize = READ_WINDOW / 4;
+/// The kept reads' window at first, while the outage's receipts go out.
+pub const NARROW_READ_WINDOW: usize = READ_WINDOW / 32;
+/// That lasts this long after the feed has caught up.
 pub const RECEIPTS_FIRST_FOR: Duration = part(STALL, 1, 2);
+/// Replicas may serve before they have a leader. Payers' kept reads wait this long for its first block.
+pub const FIRST_BLOCK_WAIT: Duration = part(ELECTION, 3, 1);
 pub const SMALL_READ: usize = 2 << 10;
 /// What a page counts as until the client's answers show better. It never counts as under a quarter.
 pub const NOTES_GUESS: usize = 64 << 10;
 pub const PAGE_GUESS: usize = 256 << 10;
-/// A read waits this long for a replica that can answer it.
+/// A read waits this long for a replica that can answer it, and as long again if an outage ends meanwhile.
 pub const LONGEST_READ_WAIT: Duration = part(RESTART, 4, 5);
 
 // Listeners.

@@ -9,12 +9,9 @@ use crate::{
     Caller, Client, Output, StreamId,
     budget::Budget,
     jobs::JobId,
-    limits::{
-        HELD_REFUSALS, LONGEST_READ_WAIT, OVERFLOW_REFUSED, POOL_FULL_COST, REFUSAL_COST,
-        REFUSAL_HOLD,
-    },
+    limits::{HELD_REFUSALS, POOL_FULL_COST, REFUSAL_COST, REFUSAL_HOLD},
     listeners::Listener,
-    reads::{Reads, too_many_reads},
+    reads::{Audience, Reads, too_many_reads},
     relayed::RelayedTip,
 };
 
@@ -28,6 +25,8 @@ pub(crate) struct Asker<C> {
 /// What a replica's answer is for.
 pub(crate) enum Purpose<C> {
     Relay(C, Client),
+    /// The same, for a payer's account. That is how a wallet makes sure that a payment has failed.
+    RelayToPayer(C, Client),
     /// The part of a mailbox that is older than the blocks at hand.
     Listen(Listener<C>),
     /// What a job must know before it can go on.
@@ -39,9 +38,17 @@ pub(crate) enum Purpose<C> {
 impl<C: Caller> Purpose<C> {
     pub fn is_wanted(&self) -> bool {
         match self {
-            Self::Relay(caller, _) => !caller.is_gone(),
+            Self::Relay(caller, _) | Self::RelayToPayer(caller, _) => !caller.is_gone(),
             Self::Listen(listener) => !listener.asker.caller.is_gone(),
             Self::Job(_) | Self::Paths => true,
+        }
+    }
+
+    fn audience(&self) -> Audience {
+        match self {
+            Self::RelayToPayer(..) => Audience::Payer,
+            Self::Relay(..) | Self::Listen(_) => Audience::Other,
+            Self::Job(_) | Self::Paths => Audience::Gateway,
         }
     }
 }
@@ -55,9 +62,6 @@ pub(crate) struct Outbox<C> {
     pub relayed: RelayedTip,
     refusals: Budget,
     held: VecDeque<(Instant, C, Refusal)>,
-    /// Readers for whom an outage has left no room, each with when it came. A refusal would only bring
-    /// them back sooner, so they get theirs when replicas serve again or a read's time is over.
-    overflow: VecDeque<(Instant, C)>,
     last_stream: StreamId,
 }
 
@@ -71,7 +75,6 @@ impl<C: Caller> Outbox<C> {
             relayed: RelayedTip::default(),
             refusals: Budget::default(),
             held: VecDeque::new(),
-            overflow: VecDeque::new(),
             last_stream: 0,
         }
     }
@@ -108,23 +111,16 @@ impl<C: Caller> Outbox<C> {
 
     /// False if the client has too many reads under way. A caller is then told so.
     pub fn ask(&mut self, client: Client, request: Request, purpose: Purpose<C>) -> bool {
-        let can_come_again = matches!(purpose, Purpose::Relay(..) | Purpose::Listen(_));
-        let refused = match can_come_again && self.reads.would_pile_up(client, &request.call) {
-            true => Some(purpose),
-            false => self.reads.push(self.now, client, request, purpose),
-        };
-        let Some(purpose) = refused else {
+        let audience = purpose.audience();
+        let Some(purpose) = (self.reads).push(self.now, client, request, audience, purpose) else {
             return true;
         };
         let caller = match purpose {
-            Purpose::Relay(caller, _) => caller,
+            Purpose::Relay(caller, _) | Purpose::RelayToPayer(caller, _) => caller,
             Purpose::Listen(listener) => listener.asker.caller,
             Purpose::Job(_) | Purpose::Paths => return false,
         };
-        match self.reads.are_held() && self.overflow.len() < HELD_REFUSALS {
-            true => self.overflow.push_back((self.now, caller)),
-            false => self.refuse(caller, client, too_many_reads()),
-        }
+        self.refuse(caller, client, too_many_reads());
         false
     }
 
@@ -139,12 +135,5 @@ impl<C: Caller> Outbox<C> {
             self.refuse_now(caller, refusal);
         }
         self.reads.tick();
-        let wait = LONGEST_READ_WAIT * u32::from(self.reads.are_held());
-        for _ in 0..OVERFLOW_REFUSED {
-            let Some((_, caller)) = self.overflow.pop_front_if(|it| it.0 + wait <= self.now) else {
-                break;
-            };
-            self.refuse_now(caller, too_many_reads());
-        }
     }
 }

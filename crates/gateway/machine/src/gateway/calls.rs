@@ -6,7 +6,12 @@ use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
 use tally_protocol::VERSION;
 
 use super::{Gateway, intake::Arrival};
-use crate::{Caller, Decoded, limits::BLOCKS_AHEAD, listeners::Listener, outbox::Asker};
+use crate::{
+    Caller, Decoded,
+    limits::BLOCKS_AHEAD,
+    listeners::Listener,
+    outbox::{Asker, Purpose},
+};
 
 impl<C: Caller> Gateway<C> {
     pub(super) fn serve(&mut self, arrival: Arrival<C>) {
@@ -81,6 +86,10 @@ impl<C: Caller> Gateway<C> {
                     response.charter = tally_api::charter_bytes(&self.keyring);
                 }
                 out.reply(asker.caller, reply);
+            }
+            (call, ..) if self.intake.is_payers_read(&call) => {
+                let purpose = Purpose::RelayToPayer(asker.caller, client);
+                out.ask(client, call.at_least(min_height), purpose);
             }
             (call, ..) => out.forward(asker.caller, client, call.at_least(min_height)),
         }

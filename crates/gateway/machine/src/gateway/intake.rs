@@ -46,8 +46,10 @@ pub(super) struct Intake<C> {
     /// By lane.
     shedding: [Option<Shedding>; Lane::COUNT],
     totals: [LaneFigures; Lane::COUNT],
-    /// The payments that were shed lately, and their accounts.
+    /// The payments that were shed lately.
     shed: Recent,
+    /// Their accounts, and those whose transactions met an outage.
+    payers: Recent,
 }
 
 impl<C> Intake<C> {
@@ -58,10 +60,15 @@ impl<C> Intake<C> {
             shedding: [None; Lane::COUNT],
             totals: Default::default(),
             shed: Recent::default(),
+            payers: Recent::default(),
         }
     }
 
-    pub fn tick(&mut self, now: Instant) {
+    pub fn tick(&mut self, now: Instant, is_outage: bool) {
+        if is_outage {
+            self.payers.renew(now);
+        }
+        self.payers.tick(now);
         self.shed.tick(now);
         for (lane, shedding) in Lane::ALL.into_iter().zip(&mut self.shedding) {
             // A lane that was empty for a moment sheds again only after a burst's time.
@@ -76,6 +83,11 @@ impl<C> Intake<C> {
 
     fn has_shed(&self, payment: &Placed) -> bool {
         self.shed.contains(payment.short_id())
+    }
+
+    /// That is how a wallet makes sure that a payment has failed.
+    pub fn is_payers_read(&self, call: &Call) -> bool {
+        matches!(call, Call::Account(account) if self.payers.contains(short(&key_of(account))))
     }
 
     pub fn payments_wait(&self, now: Instant) -> Duration {
@@ -124,6 +136,9 @@ impl<C: Caller> Gateway<C> {
             Call::Prove { .. } => self.fitness.payment_came(now, true),
             Call::Submit { .. } => self.fitness.payment_came(now, false),
             _ => {}
+        }
+        if let Some(intent) = call.intent.as_ref().filter(|_| self.out.reads.is_outage()) {
+            self.intake.payers.insert(short(&intent.slot.0));
         }
         let (lane, arrival) = (
             self.lane_of(&call),
@@ -190,10 +205,7 @@ impl<C: Caller> Gateway<C> {
                 }
             }
             (_, Some(_), _) => Lane::Outcomes,
-            // That is how a wallet makes sure that a payment has failed.
-            (Call::Account(account), ..) if self.intake.shed.contains(short(&key_of(account))) => {
-                Lane::Outcomes
-            }
+            (call, ..) if self.intake.is_payers_read(call) => Lane::Outcomes,
             _ => Lane::Reads,
         }
     }
@@ -227,7 +239,7 @@ impl<C: Caller> Gateway<C> {
         } = arrival;
         if let (Lane::Payments | Lane::Retries, Some(intent)) = (lane, &call.intent) {
             self.intake.shed.insert(intent.short_id());
-            self.intake.shed.insert(short(&intent.slot.0));
+            self.intake.payers.insert(short(&intent.slot.0));
         }
         let cause = match (&call.request.call, client, lane) {
             // A wallet answers `POOL_FULL` to these by showing the pool its witness.

@@ -124,13 +124,15 @@ impl<C: Caller> Gateway<C> {
     fn deliver(&mut self, purpose: Purpose<C>, reply: ReplyBody) {
         let out = &mut self.out;
         match (purpose, &mut self.chain) {
-            (Purpose::Relay(caller, client), _) => match reply {
-                ReplyBody::Refusal(refusal) => out.refuse(caller, client, refusal),
-                reply => {
-                    out.relayed.note(&reply, self.restored_ms);
-                    out.reply(caller, reply);
+            (Purpose::Relay(caller, client) | Purpose::RelayToPayer(caller, client), _) => {
+                match reply {
+                    ReplyBody::Refusal(refusal) => out.refuse(caller, client, refusal),
+                    reply => {
+                        out.relayed.note(&reply, self.restored_ms);
+                        out.reply(caller, reply);
+                    }
                 }
-            },
+            }
             (Purpose::Listen(listener), chain) => {
                 (self.listeners).replica_answered(chain.as_ref(), out, listener, reply);
             }
@@ -242,7 +244,7 @@ impl<C: Caller> Gateway<C> {
             (self.listeners).refuse_some(&mut self.out, &refusal, LISTENERS_MOVED);
         }
         self.steer();
-        self.intake.tick(now);
+        self.intake.tick(now, self.out.reads.is_outage());
         self.out.tick();
         let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());

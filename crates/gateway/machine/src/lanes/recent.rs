@@ -23,10 +23,15 @@ impl Recent {
         self.newer.insert(key);
     }
 
+    /// Time alone forgets no key for another `SHED_MEMORY`.
+    pub fn renew(&mut self, now: Instant) {
+        self.ages_at = Some(now + SHED_MEMORY);
+    }
+
     pub fn tick(&mut self, now: Instant) {
         if self.ages_at <= Some(now) || self.newer.len() >= SHED_REMEMBERED {
             self.older = std::mem::take(&mut self.newer);
-            self.ages_at = Some(now + SHED_MEMORY);
+            self.renew(now);
         }
     }
 }

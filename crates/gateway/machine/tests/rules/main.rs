@@ -3,6 +3,7 @@
 mod bounds;
 mod chains;
 mod chaos;
+mod expiries;
 mod health;
 mod lanes;
 mod listening;

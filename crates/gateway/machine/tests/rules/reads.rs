@@ -143,9 +143,7 @@ fn however_many_reads_come_in_an_outage_none_waits_long_after_it() {
     world.run(2000);
     assert!(!payer.waits() && payer.reply().is_ok());
     assert!(question.reply().is_ok() && newcomer.reply().is_ok());
-    let refused = Vec::from_iter(flood.iter().filter(|it| it.reply().is_err()));
-    assert!((50_000..60_000).contains(&refused.len()));
-    assert!(refused.iter().all(|it| it.cause() == Cause::Overloaded));
+    assert!(flood.iter().all(|it| it.reply().is_ok()));
 }
 
 #[test]

@@ -127,6 +127,9 @@ pub struct World {
     /// The leader's round trip to a majority.
     pub quorum_time: Duration,
     log_free: Instant,
+    /// How long each read occupies the way to the replicas.
+    pub read_time: Duration,
+    reads_free: Instant,
     pub others_delay_ms: Option<u32>,
     /// Each block has a transaction of another gateway's.
     pub others_are_busy: bool,
@@ -174,6 +177,8 @@ impl World {
             log_time: Duration::ZERO,
             quorum_time: Duration::ZERO,
             log_free: now,
+            read_time: Duration::ZERO,
+            reads_free: now,
             others_delay_ms: Some(1),
             others_are_busy: false,
             snapshot_time: MS,

@@ -86,7 +86,7 @@ impl World {
         self.replicas[replica].reads += 1;
         self.reads_in_flight += 1;
         self.most_reads_in_flight = self.most_reads_in_flight.max(self.reads_in_flight);
-        self.answer_after(replica, move |it, is_up| {
+        let answer = move |it: &mut Self, is_up: bool| {
             let height = it.height_at(replica);
             let reply = match is_up {
                 false => ReplyBody::Refusal(Refusal::new(Cause::Unavailable, "silent")),
@@ -107,7 +107,12 @@ impl World {
             };
             it.reads_in_flight -= 1;
             it.gateway.handle_read(it.now, id, reply);
-        });
+        };
+        self.reads_free = self.reads_free.max(self.now) + self.read_time;
+        match self.reads_free - self.now {
+            Duration::ZERO => self.answer_after(replica, answer),
+            wait => self.after(wait, move |it| it.answer_after(replica, answer)),
+        }
     }
 
     pub(super) fn follow(&mut self, replica: usize, request: pb::FollowRequest) {

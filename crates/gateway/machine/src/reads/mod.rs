@@ -3,6 +3,8 @@
 //! Few reads are with the replicas at once. The rest wait here, where they cost nothing and can
 //! still be dropped when their caller has gone.
 
+mod pace;
+
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
@@ -14,12 +16,13 @@ use smart_default::SmartDefault;
 use tally_api::{Call, Cause, Refusal, ReplyBody, Request};
 use tally_turns::{LastTurn, Turns};
 
+pub(crate) use self::pace::Audience;
+use self::pace::{Line, Pace};
 use crate::{
     Client,
     limits::{
-        BACKLOG_READ_WINDOW, CLIENT_READ_WINDOW, LONGEST_READ_WAIT, NOTES_GUESS, OUTAGE_READ_BYTES,
-        PAGE_GUESS, QUEUED_READ_BYTES, READ_WINDOW, READS_TOGETHER, RECEIPTS_FIRST_FOR,
-        REVIEW_PERIOD, SMALL_READ,
+        CLIENT_READ_WINDOW, NOTES_GUESS, PAGE_GUESS, QUEUED_READ_BYTES, READ_WINDOW,
+        READS_TOGETHER, REVIEW_PERIOD, SMALL_READ,
     },
     replicas::Replicas,
     shares::Shares,
@@ -48,6 +51,7 @@ struct Entry<P> {
     request: Request,
     purpose: P,
     client: Client,
+    line: Line,
     since: Instant,
     /// What it takes of the windows, once it has left its client's backlog.
     cost: Option<usize>,
@@ -56,7 +60,7 @@ struct Entry<P> {
     with: Option<usize>,
 }
 
-/// One client's reads of one kind.
+/// One client's reads in one line.
 #[derive(Default)]
 struct Reader {
     backlog: VecDeque<ReadId>,
@@ -69,29 +73,20 @@ struct Reader {
 #[derive(Default)]
 struct Queue {
     turns: Turns<ReadId>,
+    /// How many reads have left their clients' backlogs, and have not ended.
+    live: usize,
     in_flight: usize,
     /// Which replica takes the reads, counted up, and until when.
     turn: usize,
     turn_ends: Option<Instant>,
 }
 
-/// After an outage its payments go first, and so do the blocks that bring their receipts.
-#[derive(Default, Clone, Copy)]
-enum Pace {
-    #[default]
-    Full,
-    /// No replica serves, or the feed has not caught up since. The latter counts only until then.
-    Held(Instant),
-    /// Until then.
-    Narrow(Instant),
-}
-
 /// `P` says what each answer is for.
 #[derive(SmartDefault)]
 pub(crate) struct Reads<P> {
     entries: SlotMap<ReadId, Entry<P>>,
-    readers: HashMap<(Client, ReadKind), Reader>,
-    queues: [Queue; 3],
+    readers: HashMap<(Client, Line), Reader>,
+    queues: [Queue; Line::ALL.len()],
     /// Oldest first, with some that have ended.
     by_age: VecDeque<ReadId>,
     /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
@@ -108,16 +103,9 @@ impl<P> Reads<P> {
         self.entries.len()
     }
 
-    /// No replica serves, or the feed has not caught up since.
-    pub fn are_held(&self) -> bool {
-        matches!(self.pace, Pace::Held(_))
-    }
-
-    /// Whether an outage has left so many waiting that this read had better come again.
-    pub fn would_pile_up(&self, client: Client, call: &Call) -> bool {
-        self.are_held()
-            && kind_of(call) != ReadKind::Outcome
-            && !(self.bytes).has_room_within(OUTAGE_READ_BYTES, &client.holder(), size(call))
+    /// No replica serves.
+    pub fn is_outage(&self) -> bool {
+        self.pace.is_outage()
     }
 
     /// Gives `purpose` back if the client has used up its share.
@@ -126,16 +114,19 @@ impl<P> Reads<P> {
         now: Instant,
         client: Client,
         request: Request,
+        audience: Audience,
         purpose: P,
     ) -> Option<P> {
         if !self.bytes.try_take(client.holder(), size(&request.call)) {
             return Some(purpose);
         }
-        let key = (client, kind_of(&request.call));
+        let line = self.pace.line_for(kind_of(&request.call), audience);
+        let key = (client, line);
         let id = self.entries.insert(Entry {
             request,
             purpose,
             client,
+            line,
             since: now,
             cost: None,
             tried: 0,
@@ -147,7 +138,7 @@ impl<P> Reads<P> {
         None
     }
 
-    fn admit(&mut self, key: (Client, ReadKind)) {
+    fn admit(&mut self, key: (Client, Line)) {
         let Some(reader) = self.readers.get_mut(&key) else {
             return;
         };
@@ -157,7 +148,9 @@ impl<P> Reads<P> {
             if let Some(entry) = self.entries.get_mut(id) {
                 let cost = cost(&entry.request.call, reader.reply_bytes);
                 (entry.cost, reader.admitted) = (Some(cost), reader.admitted + cost);
-                (self.queues[key.1 as usize].turns).push(&mut reader.last_turn, cost, id);
+                let queue = &mut self.queues[key.1 as usize];
+                queue.turns.push(&mut reader.last_turn, cost, id);
+                queue.live += 1;
             }
         }
         if reader.admitted == 0 {
@@ -173,33 +166,11 @@ impl<P> Reads<P> {
         tip: Option<u64>,
         is_wanted: impl Fn(&P) -> bool,
     ) -> Option<Read> {
-        if replicas.usable().is_empty() {
-            self.pace = match self.entries.is_empty() {
-                true => Pace::Full,
-                false => Pace::Held(now + LONGEST_READ_WAIT),
-            };
-            return None;
-        }
-        let feed_lags = || tip.is_some_and(|tip| replicas.highest() > Some(tip + 1));
-        self.pace = match self.pace {
-            Pace::Held(until) if now >= until || !feed_lags() => {
-                Pace::Narrow(now + RECEIPTS_FIRST_FOR)
-            }
-            Pace::Narrow(until) if now >= until => Pace::Full,
-            pace => pace,
-        };
-        let window = match self.pace {
-            Pace::Full => READ_WINDOW,
-            Pace::Held(_) => 0,
-            Pace::Narrow(_) => BACKLOG_READ_WINDOW,
-        };
-        for (kind, window) in [
-            (ReadKind::Outcome, READ_WINDOW),
-            (ReadKind::Small, window),
-            (ReadKind::Paged, window),
-        ] {
-            while self.queues[kind as usize].in_flight < window
-                && let Some(id) = self.queues[kind as usize].turns.pop()
+        let has_reads = |line: Line| self.queues[line as usize].live > 0;
+        self.pace.follow(now, replicas, tip, has_reads);
+        for line in Line::ALL {
+            while self.has_room(line)
+                && let Some(id) = self.queues[line as usize].turns.pop()
             {
                 let Some(entry) = self.entries.get_mut(id) else {
                     continue;
@@ -208,7 +179,7 @@ impl<P> Reads<P> {
                     self.remove(id);
                     continue;
                 }
-                let queue = &mut self.queues[kind as usize];
+                let queue = &mut self.queues[line as usize];
                 if queue.turn_ends <= Some(now) {
                     (queue.turn, queue.turn_ends) =
                         (queue.turn.wrapping_add(1), Some(now + READS_TOGETHER));
@@ -222,7 +193,7 @@ impl<P> Reads<P> {
                 return Some(Read {
                     id,
                     replica,
-                    kind,
+                    kind: kind_of(&entry.request.call),
                     request: entry.request.clone(),
                 });
             }
@@ -230,10 +201,15 @@ impl<P> Reads<P> {
         None
     }
 
+    fn has_room(&self, line: Line) -> bool {
+        let in_flight = |it: &Line| self.queues[*it as usize].in_flight;
+        line.sharers().iter().map(in_flight).sum::<usize>() < self.pace.window(line)
+    }
+
     /// Returns the read's purpose, unless it is to be tried on another replica.
     pub fn answered(&mut self, id: ReadId, reply: &ReplyBody, replicas: &Replicas) -> Option<P> {
         let entry = self.entries.get_mut(id)?;
-        let key = (entry.client, kind_of(&entry.request.call));
+        let key = (entry.client, entry.line);
         let queue = &mut self.queues[key.1 as usize];
         entry.tried |= 1 << entry.with.take()?;
         queue.in_flight -= entry.cost.unwrap_or(0);
@@ -260,7 +236,7 @@ impl<P> Reads<P> {
         for id in std::mem::take(&mut self.waiting) {
             if let Some(entry) = self.entries.get_mut(id) {
                 entry.tried = 0;
-                let queue = &mut self.queues[kind_of(&entry.request.call) as usize];
+                let queue = &mut self.queues[entry.line as usize];
                 queue.turns.push(&mut LastTurn::default(), 0, id);
             }
         }
@@ -271,7 +247,7 @@ impl<P> Reads<P> {
         let (mut ended, mut in_flight) = (Vec::new(), Vec::new());
         while let Some(&id) = self.by_age.front() {
             match self.entries.get(id) {
-                Some(entry) if now < entry.since + age => break,
+                Some(entry) if now < self.pace.wait_ends(entry.since, age) => break,
                 Some(entry) if entry.with.is_some() => in_flight.push(id),
                 _ => ended.extend(self.remove(id)),
             }
@@ -302,7 +278,7 @@ impl<P> Reads<P> {
     /// In an outage nothing takes its turn, so nothing else would clear the queues.
     fn forget_ended(&mut self) {
         for queue in &mut self.queues {
-            if queue.turns.len() > 2 * self.entries.len() {
+            if queue.turns.len() > 2 * queue.live {
                 queue.turns.retain(|id| self.entries.contains_key(id));
             }
         }
@@ -310,10 +286,11 @@ impl<P> Reads<P> {
 
     fn remove(&mut self, id: ReadId) -> Option<P> {
         let entry = self.entries.remove(id)?;
-        let key = (entry.client, kind_of(&entry.request.call));
+        let key = (entry.client, entry.line);
         (self.bytes).give_back(entry.client.holder(), size(&entry.request.call));
         if let (Some(cost), Some(reader)) = (entry.cost, self.readers.get_mut(&key)) {
             reader.admitted -= cost;
+            self.queues[entry.line as usize].live -= 1;
             self.admit(key);
         }
         Some(entry.purpose)

@@ -1,0 +1,213 @@
+//! After a long outage, each wallet that has given up needs one read of its account to say so.
+
+use std::time::Duration;
+
+use tally_api::{Call, Cause};
+use tally_gateway_machine::{Client, limits::LONGEST_READ_WAIT};
+use tally_protocol::AccountId;
+use tally_timing::{HICCUP, RETRY_PAUSE, backoff};
+
+use crate::world::{MS, Phone, World};
+
+const STEP_MS: u64 = 50;
+/// One gateway of two at the evening peak: 5,000 taps a second, and three other reads for each.
+const TAPS_A_STEP: u32 = 250;
+const READS_A_STEP: u32 = 3 * TAPS_A_STEP;
+const GIVE_UP_MS: u64 = 20_000;
+const OUTAGE_MS: u64 = 45_000;
+
+/// One in ten is a phone on its own, and the others share a back end's connections.
+fn client_of(number: u32) -> Client {
+    match number % 10 {
+        0 => Client::Datagram(number.into()),
+        _ => Client::Connection((number % 19).into()),
+    }
+}
+
+/// Reads its account until it has an answer, with a wallet's pauses.
+struct Payer {
+    number: u32,
+    account: AccountId,
+    /// When its call was made, or the next one is due.
+    ask_at_ms: u64,
+    failures: u32,
+    call: Option<Phone>,
+}
+
+#[derive(Debug, Default)]
+struct Counts {
+    /// Of the reads whose time had not run out when the count began.
+    payers_refused: usize,
+    others_refused: usize,
+    /// Among the other reads that were made since the count began.
+    longest_wait_ms: u64,
+}
+
+#[derive(Default)]
+struct Crowd {
+    payers: Vec<Payer>,
+    /// They ask once.
+    readers: Vec<(u64, Phone)>,
+    counted_from_ms: u64,
+    counts: Counts,
+}
+
+impl Crowd {
+    fn tap(&mut self, world: &mut World) {
+        let number = self.payers.len() as u32;
+        let intent = world.first(number);
+        world.client = client_of(number);
+        world.prove(&intent);
+        self.payers.push(Payer {
+            number,
+            account: intent.account(),
+            ask_at_ms: world.clock_ms() + GIVE_UP_MS,
+            failures: 0,
+            call: None,
+        });
+    }
+
+    fn step(&mut self, world: &mut World) {
+        let (now_ms, bystander) = (world.clock_ms(), world.first(u32::MAX).account());
+        let work = Duration::from_millis(STEP_MS).div_duration_f64(world.read_time);
+        world.gateway.allow_work(work as usize);
+        for payer in &mut self.payers {
+            if payer.call.is_none() && payer.ask_at_ms <= now_ms {
+                (world.client, payer.ask_at_ms) = (client_of(payer.number), now_ms);
+                payer.call = Some(world.call(Call::Account(payer.account)));
+            }
+        }
+        for number in 0..READS_A_STEP {
+            world.client = client_of(number);
+            (self.readers).push((now_ms, world.call(Call::Account(bystander))));
+        }
+        world.run(STEP_MS);
+        self.hear(world.clock_ms());
+    }
+
+    fn hear(&mut self, now_ms: u64) {
+        let counts = &mut self.counts;
+        let had_time =
+            |asked_ms| asked_ms + LONGEST_READ_WAIT.as_millis() as u64 > self.counted_from_ms;
+        self.payers.retain_mut(|payer| {
+            let Some(phone) = payer.call.take_if(|it| !it.waits()) else {
+                return true;
+            };
+            let Err(refusal) = phone.reply() else {
+                return false;
+            };
+            counts.payers_refused += usize::from(had_time(payer.ask_at_ms));
+            payer.failures += 1;
+            let draw = payer.number.wrapping_mul(0x9e37_79b9);
+            let pause = backoff(HICCUP / 2, RETRY_PAUSE, payer.failures, draw);
+            payer.ask_at_ms = now_ms + (refusal.retry_after() + pause).as_millis() as u64;
+            true
+        });
+        for (asked_ms, phone) in self.readers.extract_if(.., |it| !it.1.waits()) {
+            counts.others_refused += usize::from(phone.reply().is_err() && had_time(asked_ms));
+            if asked_ms >= self.counted_from_ms {
+                counts.longest_wait_ms = counts.longest_wait_ms.max(now_ms - asked_ms);
+            }
+        }
+    }
+}
+
+fn set_ledger_up(world: &mut World, is_up: bool) {
+    world.makes_blocks = is_up;
+    (world.replicas.iter_mut()).for_each(|it| it.is_cut = !is_up);
+}
+
+/// A read takes `read_us` of the gateway's time.
+fn recover(read_us: u64, told_within_ms: u64) {
+    let (mut world, mut crowd) = (World::new(), Crowd::default());
+    world.read_time = Duration::from_micros(read_us);
+    (world.replicas.iter_mut()).for_each(|it| it.delay = 10 * MS);
+    // Only the reads matter here, so no payment becomes a proof.
+    world.pool.is_full = true;
+    set_ledger_up(&mut world, false);
+    for step in 0..OUTAGE_MS / STEP_MS {
+        if step * STEP_MS + GIVE_UP_MS < OUTAGE_MS {
+            (0..TAPS_A_STEP).for_each(|_| crowd.tap(&mut world));
+        }
+        // Each payer is back after a second. Its later tries would change nothing.
+        let back = crowd
+            .payers
+            .iter()
+            .filter(|it| u64::from(it.number / TAPS_A_STEP) + 1000 / STEP_MS == step);
+        for payer in back {
+            world.client = client_of(payer.number);
+            world.prove(&world.first(payer.number));
+        }
+        crowd.step(&mut world);
+    }
+    assert_eq!(crowd.payers.len(), 125_000);
+    let (kept, last_height) = (world.figures().reads, world.figures().height);
+
+    set_ledger_up(&mut world, true);
+    world.most_reads_in_flight = 0;
+    let up_at_ms = world.clock_ms();
+    while world.figures().height == last_height || world.figures().usable_replicas == 0 {
+        crowd.step(&mut world);
+    }
+    (crowd.counted_from_ms, crowd.counts) = (world.clock_ms(), Counts::default());
+    while !crowd.payers.is_empty() && world.clock_ms() < up_at_ms + 20_000 {
+        crowd.step(&mut world);
+    }
+    let told_ms = world.clock_ms() - up_at_ms;
+    while world.clock_ms() < up_at_ms + 12_000 {
+        crowd.step(&mut world);
+    }
+    let (counts, in_flight) = (crowd.counts, world.most_reads_in_flight);
+    println!("{kept} kept, all told in {told_ms} ms, {in_flight} in flight, {counts:?}");
+    assert_eq!((counts.payers_refused, counts.others_refused), (0, 0));
+    assert!(told_ms <= told_within_ms && counts.longest_wait_ms <= 200);
+    // A payment waits behind these each time that it passes through the gateway.
+    assert!(in_flight <= 4000);
+    assert!(crowd.readers.is_empty());
+}
+
+#[test]
+fn after_a_long_outage_at_the_peak_every_payer_who_was_waiting_is_answered_with_no_further_call() {
+    recover(10, 3000);
+}
+
+#[test]
+fn a_gateway_at_half_speed_still_tells_every_payer_within_five_seconds() {
+    recover(20, 5000);
+}
+
+#[test]
+fn a_payers_kept_read_waits_a_while_for_the_first_block_however_long_ago_it_paid() {
+    for blocks_resume in [true, false] {
+        let mut world = World::new();
+        set_ledger_up(&mut world, false);
+        world.run(1000);
+        let (intent, last_height) = (world.first(1), world.ledger.height());
+        world.prove(&intent);
+        world.run(120_000);
+        let [payer, other] = [1, 2].map(|it| world.call(Call::Account(world.first(it).account())));
+        (world.replicas.iter_mut()).for_each(|it| it.is_cut = false);
+        world.run(1500);
+        assert!(payer.waits() && other.reply().is_ok());
+
+        world.makes_blocks = blocks_resume;
+        world.run(if blocks_resume { 300 } else { 2100 });
+        assert_eq!(payer.reply().unwrap().height > last_height, blocks_resume);
+    }
+}
+
+#[test]
+fn a_payer_who_asks_just_after_an_outage_is_not_shed_with_the_other_reads() {
+    let mut world = World::new();
+    set_ledger_up(&mut world, false);
+    world.run(1000);
+    world.prove(&world.first(1));
+    set_ledger_up(&mut world, true);
+    world.run(1000);
+    world.gateway.allow_work(0);
+    let [payer, other] = [1, 2].map(|it| world.call(Call::Account(world.first(it).account())));
+    world.run(1500);
+    world.gateway.allow_work(1);
+    world.run(10);
+    assert!(payer.reply().is_ok() && other.cause() == Cause::Overloaded);
+}
