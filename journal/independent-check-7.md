@@ -81,7 +81,7 @@ A backup that 0.4.0 had saved was then restored and resumed, and kept the revoca
 | 8 | After a wallet of 0.4.0 had paid a request, the shop's other server did not flag a second payment | Mended |
 | 9 | A request turns from `expired` to `paid` if another device repeats its id with a later expiry | A stated limit |
 | 10 | After a leap, `reclaim` with no key fails in a wallet of 0.4.0 | Known issue leap-3 |
-| 11 | The changelog's `set-store` left every replica with an alarm, unless its old store was copied too | The command says so |
+| 11 | The changelog's `set-store` left every replica with an alarm, unless its old store was copied too | The changelog links to the whole procedure |
 | 12 | A replica of 0.4.0 that is started after `tally upgrade` says to empty its data | The manual says that the new program is enough |
 
 Each mended case was run again on ba87d86a or 616ae2d6. One report on the last was the script's mistake: it saw a surviving replica ready just after its peers were killed, within the 1.5 s that the manual allows.
