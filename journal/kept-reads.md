@@ -1,6 +1,6 @@
 # The reads that an outage has kept
 
-**This change is unmeasured at full size.** The figures in the table are from one gateway's machine in virtual time.
+**This change is unmeasured at full size.** The figures in the first table are from one gateway's machine in virtual time.
 
 ## The problem
 
@@ -29,11 +29,29 @@ The model charges the way to the replicas nothing for a refusal or a repeated ca
 - A read that comes while no replica serves is **kept** in lines of its own. New reads never queue behind those. The general 512 MiB for waiting reads is the only bound, and the list of callers who were owed a refusal is deleted.
 - **Payers go first.** The gateway notes each account whose transaction it is sent or asked about in the outage. Half of the kept reads in the test are other people's.
   For 30 to 60 s afterwards, such an account's read takes the lane of outcomes, so a payer who was between two calls is not shed with a pause of up to 10 s.
-- **A payer's kept read waits up to 3 s for the first block.** By our reading of its code a replica can serve before that block, and an answer at the old tip would make the wallet ask again 2 s later.
+- **A payer's kept read waits up to 3 s for the first block.** A replica can serve before that block, and an answer at the old tip would make the wallet ask again 2 s later.
 - **Each read's 8 s start anew** when replicas return.
 - For the first second, about 200 small kept reads are in flight, and then 1,600. New reads have 1,600 of their own until none is kept.
 
 [The limit was made](bugs/record-1-outcomes-come-late-after-an-outage.md) because new reads waited behind 680,000 old ones, whose answers then came in a flood. Separate lines and windows meet both troubles without refusing anyone.
+
+## On real processes, at 3% of the load
+
+We ran `outage.toml --scale 0.03` with one outage of 45 s, in a debug build on six cores. That is far below the old limit, so it shows only that nothing broke.
+Each row is one run, and **invalid**, since the generator was late in one or two seconds. Both audits were clean, with no late outcome. The runs ended before the last voids were due.
+
+| | "Expired": p50; p99, ms | New taps' p99, ms | The busiest second's calls against calm |
+|---|---|---|---|
+| Before | 292; 2,004 | 515 | 9.0 |
+| 2f4d1e70 | 217; 2,032 | 539 | 10.8 |
+
+Two more runs logged every call at the gateways, and found sources of calls that this change does not touch.
+
+- **The client copies waiting reads to the other gateway just as blocks resume.** After 30 s of outage, with 3,600 expired payments, about 3,000 account reads came again at the other gateway within 0.6 s, in both directions.
+  One answer was enough for each of the ten wallets whose traces we read. We suspect `follow_payments` in [delivery.rs](../crates/net/client/src/delivery.rs), once the rush has made the client leave a gateway, but a late link would look the same.
+  Such a copy counts as a new read, so it passes the kept ones, and a copy that wins is refunded. **This change may therefore make that worse.** It is the next thing to mend.
+- **The backlog's own claims and mailbox reads** made about 7,000 calls in one second, where calm has 1,500.
+- **Not every refusal is of a read.** From the second second on, the gateways refused no read, but for three more they told 500 to 1,100 transactions a second `POOL_FULL` with `is_queued`. The benchmark counts those too, and each brings a `GetOutcome`.
 
 ## What we did not choose
 
