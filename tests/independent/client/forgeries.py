@@ -163,7 +163,8 @@ async def cheat_the_kernel(home: Household, payer: Wallet, payee: Wallet) -> Non
 
 async def reclaim_early(home: Household, payer: Wallet, payee: Wallet) -> None:
     note, address = home.note_for(payee)
-    note = note._replace(reclaim=Reclaim(payer.account, 1 << 40))
+    # A leap adds 2^40 to the clock, so this moment is a million leaps away.
+    note = note._replace(reclaim=Reclaim(payer.account, 1 << 60))
     await home.carry_out(Plan(payer, "pay", pays=[(note, address)]))
     await home.read_mailbox(payee)
     if locked := {at: found for at, found in payee.unclaimed.items() if found == note}:
