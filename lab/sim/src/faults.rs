@@ -118,7 +118,6 @@ impl World {
     fn cut_power(&mut self, replicas: std::ops::Range<usize>, lasts: Duration) {
         const ERRORS_MS: [i64; 4] = [0, 200_000, -259_200_000, 259_200_000];
         let shared_ms = pick(&mut self.net.rng, &ERRORS_MS);
-        self.oracle.were_most_dates_wrong = true;
         for node in replicas.map(Node::Replica) {
             self.net.note(node, "power cuts");
             let own_ms = pick(&mut self.net.rng, &ERRORS_MS);
@@ -127,6 +126,14 @@ impl World {
             (machine.has_lost_power, machine.skew_ms) = (true, skew_ms);
             self.crash(node, lasts);
         }
+        self.count_wrong_dates();
+    }
+
+    /// Only a majority of wrong dates may misdate a block.
+    fn count_wrong_dates(&mut self) {
+        let replicas = (0..self.replicas.len()).map(Node::Replica);
+        let wrong = replicas.filter(|node| self.net.machines[node].skew_ms != 0);
+        self.oracle.were_most_dates_wrong |= 2 * wrong.count() > self.replicas.len();
     }
 
     fn pause(&mut self, node: Node, lasts: Duration) {
@@ -185,6 +192,7 @@ impl World {
         let rng = &mut self.net.rng;
         let skew_ms = pick(rng, errors_ms) * pick(rng, &[-1, 1]);
         self.net.machine(node).skew_ms = skew_ms;
+        self.count_wrong_dates();
     }
 
     fn revoke_a_prover(&mut self) {

@@ -1,4 +1,4 @@
-//! The procedures of docs/operations.md, on a network that is in use.
+//! The procedures of the operator's manual, on a network that is in use.
 
 use std::{cell::Cell, fs, fs::File};
 

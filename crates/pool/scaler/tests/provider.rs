@@ -231,7 +231,7 @@ impl World {
 
 #[test]
 fn after_any_faults_the_pool_is_whole_with_no_stray_node_and_no_alarm() {
-    for seed in 0..50 {
+    for seed in 0..200 {
         let mut world = World::new(seed);
         let mut has_lied = false;
         for _ in 0..12 {
@@ -271,7 +271,7 @@ fn after_any_faults_the_pool_is_whole_with_no_stray_node_and_no_alarm() {
 
 #[test]
 fn a_provider_that_is_only_slow_raises_no_alarm_and_keeps_the_pool_whole() {
-    for seed in 0..50 {
+    for seed in 0..200 {
         let mut world = World::new(seed);
         (world.start, world.stop, world.list) = (Fault::Slow, Fault::Slow, Fault::Slow);
         for _ in 0..10 {

@@ -309,7 +309,7 @@ fn a_page_whose_write_the_disk_lost_gives_no_request_anothers_amount() {
     }
 }
 
-/// A known issue: the file is then its own backup, byte for byte.
+/// A stated limit: the file is then its own backup, byte for byte.
 #[test]
 #[should_panic(expected = "the write is undone")]
 fn a_write_of_which_the_disk_lost_every_page_is_missed() {
