@@ -190,10 +190,7 @@ impl Mailbox {
     pub fn flush(&self) -> io::Result<()> {
         let runs = self.runs();
         let in_memory: Vec<_> = runs.iter().filter(|r| !r.is_on_disk()).cloned().collect();
-        in_memory
-            .chunk_by(|a, b| a.is_followed_by(b))
-            .try_for_each(|runs| self.merge(runs, &|| false))
-            .map_err(io::Error::other)
+        self.merge(&in_memory, &|| false).map_err(io::Error::other)
     }
 
     /// Merges the shortest stretch of files that is worth it. Returns whether there was one.
@@ -213,11 +210,17 @@ impl Mailbox {
         }
     }
 
-    /// Puts one file in the place of consecutive runs, which need not have been added.
+    /// Puts one file in the place of each stretch of consecutive runs. They need not have been added.
     pub fn merge(&self, runs: &[Arc<Run>], stopping: &dyn Fn() -> bool) -> Result<(), ReadError> {
-        if runs.is_empty() {
-            return Ok(());
-        }
+        runs.chunk_by(|a, b| a.is_followed_by(b))
+            .try_for_each(|stretch| self.merge_consecutive(stretch, stopping))
+    }
+
+    fn merge_consecutive(
+        &self,
+        runs: &[Arc<Run>],
+        stopping: &dyn Fn() -> bool,
+    ) -> Result<(), ReadError> {
         let extent = Extent::of(runs);
         let sources = runs.iter().map(|run| {
             let rows = run.rows_from(Row::default());
