@@ -26,8 +26,6 @@ mod up;
 mod upgrade;
 mod wallet;
 
-use std::process::ExitCode;
-
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tally_node::{Role, logs};
@@ -174,16 +172,16 @@ async fn run(command: Command) -> Result<()> {
     }
 }
 
-fn main() -> ExitCode {
+fn main() {
     let command = Cli::parse().command;
     process::raise_open_file_limit();
     let code = match process::block_on(command.most_threads(), run(command)) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => 0,
         Err(error) => {
             logs::say(format_args!("error: {error:#}"));
-            ExitCode::FAILURE
+            1
         }
     };
     logs::flush();
-    code
+    process::exit(code)
 }

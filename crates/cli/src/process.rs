@@ -19,6 +19,15 @@ pub fn block_on(most_threads: usize, work: impl Future<Output = Result<()>>) -> 
     result
 }
 
+/// Ends the process without running the destructors of C libraries. Other threads are still at work,
+/// and AWS-LC aborts if one of them needs the random generator that its destructor has freed.
+/// Standard output is written line by line, so nothing is left in its buffer.
+#[allow(unsafe_code)]
+pub fn exit(code: i32) -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { nix::libc::_exit(code) }
+}
+
 /// A token that the first SIGINT or SIGTERM cancels. A second SIGINT ends the process.
 pub fn shutdown_token() -> Result<CancellationToken> {
     const EXIT_INTERRUPTED: i32 = 130;

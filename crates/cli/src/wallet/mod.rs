@@ -131,7 +131,7 @@ pub async fn run(Args { wallet, command }: Args) -> Result<()> {
         _ = print_json(&refusal);
     }
     tally_node::logs::flush();
-    std::process::exit(refusal.exit_code())
+    crate::process::exit(refusal.exit_code())
 }
 
 async fn execute(wallet: &WalletArgs, command: Command) -> Result<()> {
