@@ -305,6 +305,10 @@ async fn the_statement_needs_no_block_if_two_gateways_can_list_the_mailbox() {
     let till = Server::start(&till).await;
     till.ok("GET /v1/balance", json!({})).await;
     town.claim_without_marks(&issuer, &shop).await;
+    // The till's gateway may be a block behind the one that gave the other device its receipt.
+    let has_heard =
+        async || (till.ok("GET /v1/balance", json!({})).await["balance"] == 60).then_some(());
+    eventually("the till has heard of the claim", has_heard).await;
     let page = till.ok("GET /v1/statement", json!({})).await;
     assert_eq!(page["movements"][1]["amount"], 50);
 }
