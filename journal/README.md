@@ -178,6 +178,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The independent check at the full peak](independent-check-5.md)
 - [The independent check on one machine](independent-check-6.md)
 - [The independent check of the notary, the register and the leaps](independent-check-7.md)
+- [The check on one machine, after those changes](independent-check-8.md)
 - [After an outage](after-an-outage.md)
 - [The live page](live-page.md)
 - [The load generator](load-generator.md)
@@ -196,6 +197,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 
 - [The list of bugs](bugs/README.md), with an entry for each one that was fixed or tried
 - [What the fixes cost](cost-of-the-fixes.md)
+- [What 0.5.0 costs in calm](calm-cost-of-0.5.md)
 - [Tests that changed since 71001ba](changed-tests-2.md)
 - [Tests that the fixes since 04ffbbc changed](changed-tests-3.md)
 - [Tests that changed after 72cfdfea](changed-tests-4.md)

@@ -60,3 +60,7 @@ without reading both. It ran none of them.
 | `test_a_new_try_of_a_request…` | `Uncertain` for `Failed`, on two devices, as the changelog says |
 | Tests of servers of 0.2.0 and 0.3.0 | Deleted with their code. `key_changes/upgrades.rs` has the same kinds of case for an older server |
 | The hanging mount, the page's waits, the damaged file's version and the issuer's ceiling | Other inputs or waits in the set-up, with the same assertions |
+
+## Since this review
+
+The simulation's check of dates is off only once most replicas have had wrong dates together. The scaler's simulation runs 200 seeds again, and they pass.
