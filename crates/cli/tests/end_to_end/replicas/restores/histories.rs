@@ -214,6 +214,12 @@ async fn assert_later_blocks_win(put_back: impl AsyncFnOnce(&Replicas, &Path)) {
     replicas.pass_blocks(20).await;
     let paid = [replicas.pay(1).await];
     save(&replicas, ALL[0]).await;
+    // It may have caught up by a checkpoint, and its copy will be the only one of those blocks.
+    let reader = replicas.only(ALL[0]);
+    for height in 0..=replicas.tip().await.height {
+        let read = async || reader.block(height).await.ok();
+        eventually("it has fetched the blocks that it missed", read).await;
+    }
     replicas.kill(ALL[0]);
     copy_folder(&replicas.data(ALL[0]), &later);
     replicas.pass_blocks(10).await;
