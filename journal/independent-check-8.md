@@ -39,3 +39,4 @@ This cause was read from the code and the timing, and not isolated. It is openin
 | `control show` printed its answer and then aborted, once | By reading: AWS-LC frees its random generator at exit, while other threads still shake hands | The program ends with `_exit`. The abort was not reproduced |
 | A statement lacked a claim that another device had just made | The test did not wait for the till's gateway to have that block | It waits for the till's balance, and then demands the same |
 | After a resume from one replica's snapshot, no replica could list a mailbox, in 1 of 24 runs | The replica had caught up by a checkpoint, and the test copied it before it had fetched blocks 25 to 40. It then rolled back every other copy of them | The test waits for those blocks before the copy. `tally status` showed no alarm for them 25 s after the resume, which was not looked into |
+| A resume refused a notary that was "empty of tips" | By reading: the test deletes the notary, and killed the replicas before they had given the new one a tip | The test waits for that tip |

@@ -220,6 +220,8 @@ async fn a_resume_takes_a_backup_that_is_newer_than_snapshots_with_an_open_block
         let closed = async || height().await.filter(|it| *it >= paid[0].1.height());
         eventually("it closes that block itself", closed).await;
     }
+    // A kill before the new notary's first tip would leave one that a resume rightly distrusts.
+    replicas.notarize_the_tip().await;
     replicas.kill_all();
     replicas.wipe(ALL[0]).unwrap();
     replicas.on_saved("restore", ALL[0], &[]).await.success();
