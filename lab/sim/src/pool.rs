@@ -318,7 +318,13 @@ impl World {
                 self.net.crash(Node::Prover(index));
                 self.restart(Node::Prover(index))?;
             }
-            Some(Message::Dispatcher(_) | Message::Charter(_) | Message::Void(_)) | None => {}
+            Some(
+                Message::Dispatcher(_)
+                | Message::Charter(_)
+                | Message::Rulebook(_)
+                | Message::Void(_),
+            )
+            | None => {}
         }
         Ok(())
     }

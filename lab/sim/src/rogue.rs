@@ -108,6 +108,7 @@ impl World {
             if let Ok(executed) = execute(
                 genesis,
                 &genesis.first_charter(),
+                &tally_protocol::Rulebook::FIRST,
                 &intent,
                 &witness,
                 tip,

@@ -1,13 +1,18 @@
 //! Builds an intent that the kernel will accept.
 
+use std::sync::Arc;
+
 use tally_protocol::{
-    AccountId, BlockPath, Genesis, Header, Intent, IntentFields, PublicKey, SigningKey, Supply,
+    AccountId, BlockPath, Genesis, Header, Intent, IntentFields, Output, PublicKey, Signature,
+    SigningKey, Supply,
 };
 
 use crate::{
-    AccountState, Address, InputNote, KernelError, Note, OutputNote, Salt, Witness,
+    AccountState, Address, InputNote, KernelError, Note, OutputNote, Ruled, Rules, Salt, SignerKey,
+    Witness,
     execute::{check_output, new_balance, nullifiers},
     map_on_cores,
+    ruled::{Span, Transition},
 };
 
 /// Fewer notes than this are sealed sooner than other threads would wake.
@@ -31,6 +36,32 @@ pub struct Draft {
     pub inputs: Vec<InputNote>,
     pub outputs: Vec<(Note, Address)>,
     pub supply: Supply,
+    /// For an account that is ruled, or becomes so. `new_owner` then does not matter.
+    pub ruled: Option<Ruled>,
+}
+
+/// An intent that waits for its signature, which may come from outside this program.
+#[derive(Debug, Clone)]
+pub struct UnsignedIntent {
+    pub intent: Intent,
+    /// The key that must sign the intent's id.
+    pub signer: SignerKey,
+    /// The account's after this transaction.
+    pub rules: Option<Arc<Rules>>,
+    /// Its signature is zeros.
+    pub witness: Witness,
+}
+
+impl UnsignedIntent {
+    pub fn signed(self, signature: Signature) -> SignedIntent {
+        SignedIntent {
+            intent: self.intent,
+            witness: Witness {
+                signature,
+                ..self.witness
+            },
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -53,10 +84,11 @@ impl Draft {
             inputs: Vec::new(),
             outputs: Vec::new(),
             supply: Supply::Unchanged,
+            ruled: None,
         }
     }
 
-    /// The state after this transaction, which the caller needs first, for the record.
+    /// A plain account's state after this transaction, which the caller needs first, for the record.
     pub fn new_state(&self) -> Result<AccountState, KernelError> {
         let Self {
             old,
@@ -81,67 +113,108 @@ impl Draft {
         owner: &SigningKey,
         record: Vec<u8>,
     ) -> Result<SignedIntent, KernelError> {
-        let new = self.new_state()?;
-        let Self {
-            account,
-            old,
-            deadline,
-            anchor,
-            mut blocks,
-            inputs,
-            outputs,
-            supply,
-            ..
-        } = self;
-        if owner.public() != old.owner {
+        let unsigned = self.prepare(genesis, record)?;
+        if unsigned.signer != owner.public().into() {
             return Err(KernelError::NotSignedByOwner);
         }
-        blocks.sort_by_key(|block| block.header.height);
-        blocks.dedup_by_key(|block| block.header.height);
-        blocks.retain(|block| {
+        let signature = owner.sign(&unsigned.intent.id().into());
+        Ok(unsigned.signed(signature))
+    }
+
+    /// Does all but sign. In a ruled account's intent, `record` becomes the annex.
+    pub fn prepare(
+        mut self,
+        genesis: &Genesis,
+        record: Vec<u8>,
+    ) -> Result<UnsignedIntent, KernelError> {
+        let (account, deadline, inputs) = (self.account, self.deadline, &self.inputs);
+        self.blocks.sort_by_key(|block| block.header.height);
+        self.blocks.dedup_by_key(|block| block.header.height);
+        (self.blocks).retain(|block| {
             inputs
                 .iter()
-                .any(|input| input.path.height == block.header.height)
+                .any(|it| it.path.height == block.header.height)
         });
-
-        let network = genesis.network();
-        let seal = move |(note, to): &(Note, Address)| {
-            check_output(&account, note)?;
-            to.check_network(&network)?;
-            if note.recipient != to.account {
-                return Err(KernelError::Mismatch("output notes"));
-            }
-            Ok(note.seal(to)?)
-        };
-        let sealed = map_on_cores(&outputs, NOTES_PER_THREAD, seal);
-        let intent = IntentFields {
-            account,
-            nonce: new.nonce,
-            old_commitment: old.commitment(&account),
-            new_commitment: new.commitment(&account),
-            deadline,
-            supply,
-            nullifiers: nullifiers(genesis, &account, deadline, &blocks, &inputs)?,
-            outputs: sealed.into_iter().collect::<Result<_, _>>()?,
-            record,
+        if inputs.is_empty() && self.ruled.iter().all(|it| it.refunds.is_empty()) {
+            self.anchor = None;
         }
-        .encode(&genesis.network())?;
+        let spent = &nullifiers(genesis, &account, deadline, &self.blocks, inputs)?;
 
-        let signature = owner.sign(&intent.id().into());
-        let outputs = outputs.into_iter().map(|(note, to)| OutputNote {
+        let (signer, new, rules, fields) = if let Some(ruled) = &mut self.ruled {
+            ruled.sealing_keys = self.outputs.iter().map(|(_, to)| to.sealing_key).collect();
+            let transition = Transition {
+                genesis,
+                account,
+                old: self.old,
+                new_salt: self.new_salt,
+                deadline,
+                supply: self.supply,
+                anchor: self.anchor.as_ref(),
+                inputs,
+                spent,
+                outputs: &self.outputs,
+                ruled,
+            };
+            // As for a reclaim, a draft may be made before the time that it waits for.
+            let effects = transition.apply(Span::new(deadline.into(), deadline.into()), &record)?;
+            (
+                effects.signer,
+                effects.new,
+                Some(effects.rules),
+                effects.fields,
+            )
+        } else {
+            let new = self.new_state()?;
+            (self.outputs.iter()).try_for_each(|(note, _)| check_output(&account, note))?;
+            let fields = IntentFields {
+                account,
+                nonce: new.nonce,
+                old_commitment: self.old.commitment(&account),
+                new_commitment: new.commitment(&account),
+                deadline,
+                supply: self.supply,
+                nullifiers: spent.iter().map(|(_, nullifier)| *nullifier).collect(),
+                outputs: seal_all(genesis, &self.outputs)?,
+                record,
+            };
+            (self.old.owner.into(), new, None, fields)
+        };
+
+        let outputs = self.outputs.into_iter().map(|(note, to)| OutputNote {
             note,
             address_tag: to.tag,
         });
-        let outputs = outputs.collect();
-        let witness = Witness {
-            old,
-            new,
-            anchor: anchor.filter(|_| !inputs.is_empty()),
-            blocks,
-            inputs,
-            outputs,
-            signature,
-        };
-        Ok(SignedIntent { intent, witness })
+        Ok(UnsignedIntent {
+            intent: fields.encode(&genesis.network())?,
+            signer,
+            rules,
+            witness: Witness {
+                old: self.old,
+                new,
+                anchor: self.anchor,
+                blocks: self.blocks,
+                inputs: self.inputs,
+                outputs: outputs.collect(),
+                signature: Signature([0; 64]),
+                ruled: self.ruled.map(Box::new),
+            },
+        })
     }
+}
+
+pub(crate) fn seal_all(
+    genesis: &Genesis,
+    outputs: &[(Note, Address)],
+) -> Result<Vec<Output>, KernelError> {
+    let network = genesis.network();
+    let seal = move |(note, to): &(Note, Address)| {
+        to.check_network(&network)?;
+        if note.recipient != to.account {
+            return Err(KernelError::Mismatch("output notes"));
+        }
+        Ok(note.seal(to)?)
+    };
+    map_on_cores(outputs, NOTES_PER_THREAD, seal)
+        .into_iter()
+        .collect()
 }

@@ -4,10 +4,14 @@ use bytes::Bytes;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{
     AccountId, BlockPath, Charter, DecodeError, Genesis, Hash, Header, Intent, Nullifier,
-    ProofError, Reference, SignatureBatch, Supply, Transaction, VERSION,
+    ProofError, Reference, Rulebook, RulebookId, SignatureBatch, Supply, Transaction, VERSION,
 };
 
-use crate::{AddressError, InputNote, MAX_MEMO_BYTES, Moment, Note, SealError, Witness};
+use crate::{
+    Address, AddressError, Forbidden, InputNote, MAX_MEMO_BYTES, Moment, Note, OutputNote,
+    PolicyError, Ruled, SealError, Witness,
+    ruled::{Span, Transition},
+};
 
 /// No message holds an amount, since a prover's refusal passes through the gateway.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -39,6 +43,10 @@ pub enum KernelError {
     #[error("value is not conserved")]
     NotConserved,
     #[error(transparent)]
+    Forbidden(#[from] Forbidden),
+    #[error(transparent)]
+    Policy(#[from] PolicyError),
+    #[error(transparent)]
     Intent(#[from] DecodeError),
     #[error(transparent)]
     Address(#[from] AddressError),
@@ -46,9 +54,9 @@ pub enum KernelError {
     Seal(#[from] SealError),
 }
 
-/// A transaction that the kernel has accepted.
+/// A transaction that the kernel has accepted, and the rulebook under which it did.
 #[derive(Debug, Clone)]
-pub struct Executed(Transaction);
+pub struct Executed(Transaction, RulebookId);
 
 impl Executed {
     pub fn transaction(&self) -> &Transaction {
@@ -56,7 +64,7 @@ impl Executed {
     }
 
     pub fn prove(&self, prover: &Prover, effort: Effort) -> Bytes {
-        prover.prove(self.0.id(), effort)
+        prover.prove_under(self.1, self.0.id(), effort)
     }
 }
 
@@ -65,6 +73,7 @@ impl Executed {
 pub fn execute(
     genesis: &Genesis,
     charter: &Charter,
+    rulebook: &Rulebook,
     intent: &Intent,
     witness: &Witness,
     reference: &Header,
@@ -73,6 +82,7 @@ pub fn execute(
     run(
         genesis,
         charter,
+        rulebook,
         (intent, witness, reference, anchor_path),
         false,
     )
@@ -81,26 +91,28 @@ pub fn execute(
 /// The arguments of one [`execute`].
 pub type Execution<'a> = (&'a Intent, &'a Witness, &'a Header, &'a [Hash]);
 
-/// What [`execute`] gives for each, in order. Their signatures are checked together, which costs
-/// about a third as much, and one by one only if that fails.
+/// What [`execute`] gives for each, in order. Plain accounts' signatures are checked together, which
+/// costs about a third as much, and one by one only if that fails.
 pub fn execute_all(
     genesis: &Genesis,
     charter: &Charter,
+    rulebook: &Rulebook,
     all: &[Execution],
 ) -> Vec<Result<Executed, KernelError>> {
     let mut signatures = SignatureBatch::default();
-    for (intent, witness, ..) in all {
+    for (intent, witness, ..) in all.iter().filter(|it| it.1.ruled.is_none()) {
         signatures.add(&witness.old.owner, &intent.id().into(), &witness.signature);
     }
     let are_signed = all.len() > 1 && signatures.all_valid();
     all.iter()
-        .map(|&one| run(genesis, charter, one, are_signed))
+        .map(|&one| run(genesis, charter, rulebook, one, are_signed))
         .collect()
 }
 
 fn run(
     genesis: &Genesis,
     charter: &Charter,
+    rulebook: &Rulebook,
     (intent, witness, reference, anchor_path): Execution,
     is_known_signed: bool,
 ) -> Result<Executed, KernelError> {
@@ -110,19 +122,16 @@ fn run(
         anchor,
         blocks,
         inputs,
-        outputs,
-        signature,
+        ruled,
+        ..
     } = witness;
     let account = intent.account();
 
     if intent.version() != VERSION {
         return Err(DecodeError::UnknownVersion(intent.version()).into());
     }
-    if !old.owner.is_sound() || (new.owner != old.owner && !new.owner.is_sound()) {
-        return Err(KernelError::UnsoundKey);
-    }
-    if !is_known_signed && !old.owner.signed(&intent.id().into(), signature) {
-        return Err(KernelError::NotSignedByOwner);
+    if ruled.is_none() {
+        check_owner(intent, witness, is_known_signed)?;
     }
     matches(
         old.commitment(&account) == intent.old_commitment(),
@@ -146,51 +155,126 @@ fn run(
         }
     }
 
+    let shows_nothing = inputs.is_empty() && ruled.iter().all(|it| it.refunds.is_empty());
     matches(blocks.len() <= inputs.len(), "nullifiers")?;
-    matches(anchor.is_none() == inputs.is_empty(), "nullifiers")?;
+    matches(anchor.is_none() == shows_nothing, "nullifiers")?;
     if let Some(anchor) = anchor {
         reference.check_ancestor(anchor, anchor_path)?;
         blocks.iter().try_for_each(|block| block.check(anchor))?;
     }
-    let nullifiers = nullifiers(
-        genesis,
-        &account,
-        genesis.clock_at(reference),
-        blocks,
-        inputs,
-    )?;
+    let clock_ms = genesis.clock_at(reference);
+    let spent = nullifiers(genesis, &account, clock_ms, blocks, inputs)?;
+    check_issuer(genesis, charter, &account, intent.supply())?;
+    let span = Span::new(clock_ms.into(), intent.deadline().into());
+    match ruled {
+        None => check_plain(intent, witness, &spent)?,
+        Some(ruled) => check_ruled(genesis, intent, witness, ruled, &spent, span)?,
+    }
+    let transaction = Transaction {
+        intent: intent.clone(),
+        reference: Reference::of(reference),
+    };
+    Ok(Executed(transaction, rulebook.id()))
+}
+
+fn check_owner(
+    intent: &Intent,
+    witness: &Witness,
+    is_known_signed: bool,
+) -> Result<(), KernelError> {
+    let (old, new) = (witness.old.owner, witness.new.owner);
+    if !old.is_sound() || (new != old && !new.is_sound()) {
+        return Err(KernelError::UnsoundKey);
+    }
+    if !is_known_signed && !old.signed(&intent.id().into(), &witness.signature) {
+        return Err(KernelError::NotSignedByOwner);
+    }
+    Ok(())
+}
+
+fn check_plain(
+    intent: &Intent,
+    witness: &Witness,
+    spent: &[(u64, Nullifier)],
+) -> Result<(), KernelError> {
+    let nullifiers = spent.iter().map(|(_, nullifier)| *nullifier);
     matches(intent.nullifiers().eq(nullifiers), "nullifiers")?;
 
-    let made = || outputs.iter().map(|output| &output.note);
-    made().try_for_each(|note| check_output(&account, note))?;
+    let made = || witness.outputs.iter().map(|output| &output.note);
+    made().try_for_each(|note| check_output(&intent.account(), note))?;
     let commitments = intent.outputs().map(|output| output.commitment);
     matches(commitments.eq(made().map(Note::commitment)), "output notes")?;
-    let mailboxes = outputs
-        .iter()
-        .map(|it| it.address_tag.mailbox_of(&it.note.recipient));
+    let mailboxes =
+        (witness.outputs.iter()).map(|it| it.address_tag.mailbox_of(&it.note.recipient));
     matches(
         intent.outputs().map(|output| output.tag).eq(mailboxes),
         "mailboxes",
     )?;
 
-    check_issuer(genesis, charter, &account, intent.supply())?;
-    if new_balance(old.balance, intent.supply(), inputs, made())? != new.balance {
+    let balance = new_balance(
+        witness.old.balance,
+        intent.supply(),
+        &witness.inputs,
+        made(),
+    )?;
+    if balance != witness.new.balance {
         return Err(KernelError::NotConserved);
     }
-    Ok(Executed(Transaction {
-        intent: intent.clone(),
-        reference: Reference::of(reference),
-    }))
+    Ok(())
 }
 
-/// Each position comes from the note's path, never from the witness's word.
+fn check_ruled(
+    genesis: &Genesis,
+    intent: &Intent,
+    witness: &Witness,
+    ruled: &Ruled,
+    spent: &[(u64, Nullifier)],
+    span: Span,
+) -> Result<(), KernelError> {
+    let (outputs, keys) = (&witness.outputs, &ruled.sealing_keys);
+    // This comes before any is sealed, and so bounds that work.
+    let are_listed = keys.len() == outputs.len() && outputs.len() <= intent.outputs().len();
+    matches(are_listed, "output notes")?;
+    let addressed = |(OutputNote { note, address_tag }, key): (&OutputNote, &_)| {
+        let to = Address {
+            network: genesis.network().prefix(),
+            account: note.recipient,
+            sealing_key: *key,
+            tag: *address_tag,
+        };
+        (note.clone(), to)
+    };
+    let transition = Transition {
+        genesis,
+        account: intent.account(),
+        old: witness.old,
+        new_salt: witness.new.salt,
+        deadline: intent.deadline(),
+        supply: intent.supply(),
+        anchor: witness.anchor.as_ref(),
+        inputs: &witness.inputs,
+        spent,
+        outputs: &Vec::from_iter(outputs.iter().zip(keys).map(addressed)),
+        ruled,
+    };
+    let record = crate::RuledRecord::split(intent.record());
+    let effects = transition.apply(span, record.map_or(&[], |it| it.annex))?;
+    matches(effects.fields == intent.to_fields(), "contents")?;
+    if !(effects.signer).signed(&intent.id().into(), &witness.signature) {
+        return Err(KernelError::NotSignedByOwner);
+    }
+    Ok(())
+}
+
+/// Each input's position and nullifier. The position comes from the note's path, never from the
+/// witness's word.
 pub(crate) fn nullifiers(
     genesis: &Genesis,
     account: &AccountId,
     clock_ms: u64,
     blocks: &[BlockPath],
     inputs: &[InputNote],
-) -> Result<Vec<Nullifier>, KernelError> {
+) -> Result<Vec<(u64, Nullifier)>, KernelError> {
     let nullifier = |InputNote { note, path }: &InputNote| {
         let found = blocks.binary_search_by_key(&path.height, |block| block.header.height);
         let block = &blocks[found.map_err(|_| ProofError("a note's block is missing"))?];
@@ -199,7 +283,7 @@ pub(crate) fn nullifiers(
         if !note.may_be_consumed_by(genesis, account, made, clock_ms.into()) {
             return Err(KernelError::AnothersNote);
         }
-        Ok(note.nullifier(genesis, position))
+        Ok((position, note.nullifier(genesis, position)))
     };
     inputs.iter().map(nullifier).collect()
 }
@@ -260,7 +344,7 @@ pub(crate) fn new_balance<'a>(
     })
 }
 
-fn matches(holds: bool, field: &'static str) -> Result<(), KernelError> {
+pub(crate) fn matches(holds: bool, field: &'static str) -> Result<(), KernelError> {
     if holds {
         Ok(())
     } else {

@@ -7,14 +7,22 @@ mod cores;
 mod draft;
 mod execute;
 mod note;
+mod ruled;
+mod signer_key;
 mod witness;
 
 pub use account::AccountState;
 pub use address::{Address, AddressError};
 pub use cores::map_on_cores;
-pub use draft::{Draft, SignedIntent};
+pub use draft::{Draft, SignedIntent, UnsignedIntent};
 pub use execute::{Executed, Execution, KernelError, check_issuer, execute, execute_all};
 pub use note::{MAX_MEMO_BYTES, Moment, Note, Reclaim};
+pub use ruled::{
+    Actor, Approval, CheckedRecord, Counters, DAY_GRACE_MS, DAY_MS, Forbidden, MAX_KEYS, MAX_ROLES,
+    Policy, PolicyError, Power, Proposal, Recovery, Refund, Role, Ruled, RuledRecord, Rules,
+    Spending, Subject, Usage, day_of,
+};
+pub use signer_key::{BadSignerKey, SignerKey};
 pub use tally_protocol::hpke::{SealError, SealingSecret};
 pub use witness::{InputNote, OutputNote, Witness};
 

@@ -1,10 +1,12 @@
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_protocol::{
     BlockPath, Charter, Header, IntentId, NotePath, Signature, Tag, decode, encode, hpke,
 };
 
-use crate::{AccountState, Note, SealError, SealingSecret};
+use crate::{AccountState, Note, Ruled, SealError, SealingSecret};
 
 const SEALED_WITNESS: &[u8] = b"tally1 sealed witness\n";
 
@@ -20,8 +22,26 @@ pub struct Witness {
     pub blocks: Vec<BlockPath>,
     pub inputs: Vec<InputNote>,
     pub outputs: Vec<OutputNote>,
-    /// By `old.owner`, over the intent's id.
+    /// Over the intent's id, by `old.owner` or by a ruled account's actor.
     pub signature: Signature,
+    #[borsh(serialize_with = "write_tail", deserialize_with = "read_tail")]
+    pub ruled: Option<Box<Ruled>>,
+}
+
+const RULED_TAIL: u8 = 1;
+
+/// A plain account's witness ends with its signature, as it does in 0.4.0.
+fn write_tail(ruled: &Option<Box<Ruled>>, out: &mut impl io::Write) -> io::Result<()> {
+    (ruled.iter()).try_for_each(|it| (RULED_TAIL, it).serialize(out))
+}
+
+fn read_tail(input: &mut impl io::Read) -> io::Result<Option<Box<Ruled>>> {
+    let mut tag = [0];
+    match (input.read(&mut tag)?, tag) {
+        (0, _) => Ok(None),
+        (_, [RULED_TAIL]) => Ok(Some(Ruled::deserialize_reader(input)?.into())),
+        _ => Err(io::Error::other("unknown kind of tail")),
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

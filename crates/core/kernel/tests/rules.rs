@@ -21,6 +21,7 @@ fn execute(genesis: &Genesis, intent: &Intent, witness: &Witness) -> Result<(), 
     tally_kernel::execute(
         genesis,
         &genesis.first_charter(),
+        &tally_protocol::Rulebook::FIRST,
         intent,
         witness,
         &reference,
@@ -165,8 +166,13 @@ fn among_many_a_bad_signature_or_a_broken_rule_fails_alone() {
     for odd in [&honest.witness, &unsigned, &richer] {
         let witnesses = [&honest.witness, odd, &honest.witness];
         let all = witnesses.map(|witness| (&honest.intent, witness, &reference, &path[..]));
-        let together =
-            tally_kernel::execute_all(&genesis, &genesis.first_charter(), &all).into_iter();
+        let together = tally_kernel::execute_all(
+            &genesis,
+            &genesis.first_charter(),
+            &tally_protocol::Rulebook::FIRST,
+            &all,
+        )
+        .into_iter();
         let together: Vec<_> = together.map(|result| result.map(drop)).collect();
         let alone = execute(&genesis, &honest.intent, odd);
         assert_eq!(alone.is_ok(), std::ptr::eq(odd, &honest.witness));
@@ -249,6 +255,7 @@ fn no_number_of_leaps_ends_a_reclaim_window() {
             tally_kernel::execute(
                 &genesis,
                 &genesis.first_charter(),
+                &tally_protocol::Rulebook::FIRST,
                 &intent,
                 &witness,
                 &reference,
@@ -269,6 +276,7 @@ fn notes_under_an_anchor_of_another_chain_cannot_be_consumed() {
     let executed = tally_kernel::execute(
         &genesis,
         &genesis.first_charter(),
+        &tally_protocol::Rulebook::FIRST,
         &intent,
         &witness,
         &other_chain,

@@ -78,6 +78,7 @@ fn the_formats_match_the_published_vectors() {
     let executed = execute(
         genesis,
         &genesis.first_charter(),
+        &tally_protocol::Rulebook::FIRST,
         &intent,
         &witness,
         &reference,

@@ -9,9 +9,6 @@ use tally_protocol::{
 /// What one proof takes, in CPU or on a timer.
 pub const PROOF_TIME: Duration = tally_timing::PROOF;
 
-/// The rulebook that this program's kernel applies, and that its proofs name.
-const KERNELS_RULEBOOK: Rulebook = Rulebook::FIRST;
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Effort {
     /// The genesis amount of real computation.
@@ -46,6 +43,7 @@ impl Body {
 impl Proof {
     fn encode(
         credential: Credential,
+        rulebook: RulebookId,
         id: TxId,
         effort: Effort,
         result: Hash,
@@ -54,7 +52,7 @@ impl Proof {
         let body = Body {
             effort,
             result: *result.0.first_chunk().expect("a hash is longer"),
-            rulebook: KERNELS_RULEBOOK.id(),
+            rulebook,
         };
         let signature = sign(&body.digest(id));
         encode(&Self {
@@ -82,26 +80,32 @@ impl Prover {
         }
     }
 
-    /// Vouches that the kernel accepted this transaction, so the product calls it only through the
-    /// kernel's `Executed::prove`. With `Effort::Work` it blocks for about `PROOF_TIME`.
+    /// For tests and load generators that run no kernel, on a network that has its first rulebook.
     pub fn prove(&self, id: TxId, effort: Effort) -> Bytes {
+        self.prove_under(Rulebook::FIRST.id(), id, effort)
+    }
+
+    /// Vouches that the kernel accepted this transaction under `rulebook`, so the product calls it only
+    /// through the kernel's `Executed::prove`. With `Effort::Work` it blocks for about `PROOF_TIME`.
+    pub fn prove_under(&self, rulebook: RulebookId, id: TxId, effort: Effort) -> Bytes {
         let result = match effort {
             Effort::Work => work(Hash(id.0), self.work_rounds),
             Effort::Timer => Hash::ZERO,
         };
-        Proof::encode(self.credential, id, effort, result, |digest| {
+        Proof::encode(self.credential, rulebook, id, effort, result, |digest| {
             self.key.sign(digest)
         })
     }
 }
 
-/// A timer proof for a load generator that has its own way to sign.
+/// A timer proof under the first rulebook, for a load generator that has its own way to sign.
 pub fn timer_proof(
     credential: Credential,
     id: TxId,
     sign: impl FnOnce(&Hash) -> Signature,
 ) -> Bytes {
-    Proof::encode(credential, id, Effort::Timer, Hash::ZERO, sign)
+    let rulebook = Rulebook::FIRST.id();
+    Proof::encode(credential, rulebook, id, Effort::Timer, Hash::ZERO, sign)
 }
 
 /// A chain of hashes: more cores cannot shorten it.

@@ -30,7 +30,11 @@ impl ChainTime {
 
     /// The time that the replicas have measured since the network began.
     pub fn measured(self) -> Duration {
-        Duration::from_millis(self.0 % (1 << MEASURED_BITS))
+        Duration::from_millis(self.measured_ms())
+    }
+
+    pub fn measured_ms(self) -> u64 {
+        self.0 % (1 << MEASURED_BITS)
     }
 
     /// The time that has surely passed since `earlier`, or zero if this is the earlier one.

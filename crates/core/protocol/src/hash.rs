@@ -43,6 +43,12 @@ pub enum Namespace {
     SealingSeed,
     Pass,
     Amendment,
+    Policy,
+    Rules,
+    Approval,
+    Refund,
+    RecordSeed,
+    Derived,
 }
 
 impl Namespace {
@@ -75,6 +81,12 @@ impl Namespace {
             Self::SealingSeed => b"tally1 sealing seed\n",
             Self::Pass => b"tally1 pass\n",
             Self::Amendment => b"tally1 amendment\n",
+            Self::Policy => b"tally1 policy\n",
+            Self::Rules => b"tally1 rules\n",
+            Self::Approval => b"tally1 approval\n",
+            Self::Refund => b"tally1 refund\n",
+            Self::RecordSeed => b"tally1 record seed\n",
+            Self::Derived => b"tally1 derived\n",
         }
     }
 

@@ -1,4 +1,4 @@
-//! The newest charter that a program has been shown.
+//! The newest charter and rulebook that a program has been shown.
 
 use std::{
     ops::Deref,
@@ -10,7 +10,9 @@ use std::{
 
 use parking_lot::RwLock;
 
-use crate::{AccountId, Charter, CharterError, Genesis, Member, Signature, SignedCharter};
+use crate::{
+    AccountId, Charter, CharterError, Genesis, Member, Rulebook, Signature, SignedCharter,
+};
 
 /// A genesis, and the newest charter that has been shown under it. Clones share that charter, so
 /// a link that learns of new keys lets its owner check the headers that they sign.
@@ -27,6 +29,7 @@ struct Shared {
     signed: RwLock<(Arc<Charter>, Option<Signature>)>,
     /// Every reply and every read of a socket looks at this.
     serial: AtomicU32,
+    rulebook: RwLock<Arc<Rulebook>>,
 }
 
 impl Deref for Keyring {
@@ -52,6 +55,7 @@ impl Keyring {
         Self(Arc::new(Shared {
             signed: RwLock::new((genesis.first_charter().into(), None)),
             serial: 0.into(),
+            rulebook: RwLock::new(Rulebook::FIRST.into()),
             genesis,
         }))
     }
@@ -93,6 +97,19 @@ impl Keyring {
             self.0.serial.store(signed.serial, Ordering::Release);
         }
         Ok(is_newer)
+    }
+
+    /// The newest that it has been told of.
+    pub fn rulebook(&self) -> Arc<Rulebook> {
+        self.0.rulebook.read().clone()
+    }
+
+    /// Nothing vouches for `told`. A proof that names a wrong rulebook is only refused.
+    pub fn follow_rulebook(&self, told: Rulebook) {
+        let mut newest = self.0.rulebook.write();
+        if told.serial >= newest.serial {
+            *newest = told.into();
+        }
     }
 
     pub fn issuer_account(&self) -> AccountId {

@@ -10,7 +10,8 @@ use foldhash::HashSet;
 
 use crate::{
     Amendment, Change, Controls, Credential, Directive, Genesis, Grant, PublicKey, RegisteredKey,
-    RegisteredNode, Revision, Rulebook, SignedAmendment, SignedCharter, SignedDirective,
+    RegisteredNode, Revision, Rulebook, RulebookId, SignedAmendment, SignedCharter,
+    SignedDirective,
 };
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,8 +19,8 @@ pub struct Register {
     /// Every amendment that has taken effect, in order.
     history: Vec<SignedAmendment>,
     least_release: u16,
-    /// After the height of the block that ordered it.
-    rulebook: Option<(u64, Rulebook)>,
+    rulebook: Option<Rulebook>,
+    former_rulebooks: Vec<(RulebookId, u64)>,
     least_leaps: u32,
     requires_registration: bool,
     /// In the order of their registration, revoked ones included.
@@ -41,6 +42,9 @@ pub struct Requirements {
     pub revision: u64,
     pub least_release: u16,
     pub rulebook: Option<Rulebook>,
+    /// Each earlier one, with the height of the block that replaced it. It still holds for a proof whose
+    /// reference is below that, so a new rulebook spoils none that is under way.
+    pub former_rulebooks: Vec<(RulebookId, u64)>,
     /// `None` while any certified key counts.
     pub registered: Option<HashSet<PublicKey>>,
 }
@@ -51,6 +55,7 @@ impl Requirements {
             revision: register.history.len() as u64,
             least_release: register.least_release,
             rulebook: register.rulebook().cloned(),
+            former_rulebooks: register.former_rulebooks.clone(),
             registered: (register.requires_registration).then(|| register.registered.clone()),
         }
     }
@@ -147,7 +152,9 @@ impl Register {
         match change {
             Change::LeastRelease(release) => self.least_release = self.least_release.max(*release),
             Change::Rulebook(next) if next.may_follow(self.rulebook()) => {
-                self.rulebook = Some((height, Rulebook::clone(next)));
+                let former = self.rulebook.replace(next.clone());
+                self.former_rulebooks
+                    .extend(former.map(|it| (it.id(), height)));
             }
             Change::LeastLeaps(leaps) if self.rulebook.is_some() => {
                 self.least_leaps = self.least_leaps.max(*leaps);
@@ -218,12 +225,7 @@ impl Register {
     }
 
     pub fn rulebook(&self) -> Option<&Rulebook> {
-        self.rulebook.as_ref().map(|(_, rulebook)| rulebook)
-    }
-
-    /// The block that ordered the rulebook, which holds from the next one on.
-    pub fn rulebook_height(&self) -> Option<u64> {
-        self.rulebook.as_ref().map(|(height, _)| *height)
+        self.rulebook.as_ref()
     }
 
     pub fn least_leaps(&self) -> u32 {

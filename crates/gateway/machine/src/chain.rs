@@ -112,8 +112,10 @@ impl Chain {
         self.rulebook = (self.requirements.rulebook.as_ref().or(implied)).map(Rulebook::id);
     }
 
-    pub fn admits_rulebook(&self, named: RulebookId) -> bool {
+    pub fn admits_rulebook(&self, named: RulebookId, reference: &Reference) -> bool {
+        let mut former = self.requirements.former_rulebooks.iter();
         self.rulebook.is_none_or(|in_force| in_force == named)
+            || former.any(|(id, replaced_at)| *id == named && reference.height < *replaced_at)
     }
 
     pub fn compare(&mut self, now: Instant, replicas: &Replicas) {

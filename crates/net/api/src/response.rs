@@ -189,6 +189,7 @@ impl From<Response> for ReplyBody {
                     height,
                     json,
                     charter: crate::charter_bytes(&keyring),
+                    rulebook: to_bytes(&keyring.rulebook()),
                 })
             }
             Answer::Header(header) => Self::Header(pb::GetHeaderResponse {
@@ -226,6 +227,9 @@ impl ReplyBody {
                     .map_err(|e| DecodeError::malformed("genesis", e))?;
                 let keyring = Keyring::new(genesis);
                 crate::adopt_charter(&keyring, &r.charter)?;
+                if !r.rulebook.is_empty() {
+                    keyring.follow_rulebook(decode("rulebook", &r.rulebook)?);
+                }
                 (r.height, Answer::Genesis(keyring))
             }
             Self::Header(r) => (r.height, Answer::Header(decode("header", &r.header)?)),

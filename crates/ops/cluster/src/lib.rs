@@ -27,6 +27,7 @@ mod replicas;
 mod report;
 mod retry;
 mod revoking;
+mod rulebooks;
 mod secrets;
 mod survey;
 mod tls_authority;

@@ -130,6 +130,12 @@ impl Engine {
         Ok(())
     }
 
+    /// Fails if the rulebook has a rule that this program's kernel could not apply.
+    pub(crate) fn follow_rulebook(&self, rulebook: &[u8]) -> Result<()> {
+        self.keyring.follow_rulebook(decode("rulebook", rulebook)?);
+        Ok(())
+    }
+
     /// Whether a proof's slot is held on a timer after [`answer`](Self::answer) has returned.
     pub(crate) fn uses_timer(&self) -> bool {
         self.effort == Effort::Timer
@@ -152,8 +158,13 @@ impl Engine {
         let executions: Vec<_> = executions
             .map(|(intent, witness, reference, path)| (intent, witness, reference, &path[..]))
             .collect();
-        let mut executed =
-            execute_all(&self.keyring, &self.keyring.keys(), &executions).into_iter();
+        let mut executed = execute_all(
+            &self.keyring,
+            &self.keyring.keys(),
+            &self.keyring.rulebook(),
+            &executions,
+        )
+        .into_iter();
         let answer = |(task, opened): (Work, Result<_, _>)| {
             let next = |_| executed.next().expect("each one that opened was executed");
             self.conclude(task, opened.and_then(next))

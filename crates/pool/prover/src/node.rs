@@ -252,6 +252,7 @@ impl Node {
                     Message::Echo(echo) => self.with(|slots, _| slots.handle_echo(link, echo)),
                     Message::Dispatcher(address) => self.discovery.hear_of(address),
                     Message::Charter(charter) => self.setup.engine.follow(&charter)?,
+                    Message::Rulebook(rulebook) => self.setup.engine.follow_rulebook(&rulebook)?,
                     Message::Refused(why) => bail!(why),
                 }
             }

@@ -28,6 +28,7 @@ impl Handler for Talker {
             responder.reply(ReplyBody::Genesis(pb::GetGenesisResponse {
                 height: 0,
                 json,
+                ..Default::default()
             }));
         }
     }

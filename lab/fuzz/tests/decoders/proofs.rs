@@ -104,6 +104,7 @@ fn the_kernel_accepts_no_other_witness() {
             execute(
                 chain.genesis(),
                 &chain.genesis().first_charter(),
+                &tally_protocol::Rulebook::FIRST,
                 intent,
                 it,
                 &chain.reference,

@@ -22,6 +22,7 @@ mod phones;
 mod phrases;
 mod random;
 mod refunds;
+mod rulebooks;
 mod serving;
 mod slow_links;
 mod thefts;

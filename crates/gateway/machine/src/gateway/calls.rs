@@ -84,6 +84,9 @@ impl<C: Caller> Gateway<C> {
                 if let ReplyBody::Genesis(response) = &mut reply {
                     response.height = chain.height();
                     response.charter = tally_api::charter_bytes(&self.keyring);
+                    if let Some(rulebook) = &chain.requirements.rulebook {
+                        response.rulebook = tally_protocol::encode(rulebook).into();
+                    }
                 }
                 out.reply(asker.caller, reply);
             }

@@ -444,7 +444,7 @@ pub(super) fn spoiled<C>(chain: &Chain, job: &Job<C>) -> Option<Refusal> {
         return Some(Refusal::new(Cause::StaleReference, why));
     }
     let proved = job.proved()?;
-    if !chain.admits_rulebook(proved.rulebook()) {
+    if !chain.admits_rulebook(proved.rulebook(), job.reference()?) {
         let why = "the proof follows an outdated rulebook: use the pool, or update the prover";
         return Some(Refusal::new(Cause::BadProof, why));
     }

@@ -87,6 +87,9 @@ impl Follower<'_> {
                 ..
             } = summary.try_into()?;
             if let Some(requirements) = requirements {
+                if let Some(rulebook) = &requirements.rulebook {
+                    self.shared.pass_on_rulebook(rulebook);
+                }
                 self.shared
                     .with(|machine, now| machine.handle_requirements(now, requirements));
             }

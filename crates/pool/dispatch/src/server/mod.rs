@@ -72,6 +72,8 @@ struct State {
     wanted_paths: UnboundedSender<u64>,
     /// The newest, if there is one, for provers and the scaler, which do not follow the replicas.
     charter: Bytes,
+    /// Tells a prover of the rulebook in force.
+    rulebook: Option<wire::ToProver>,
 }
 
 impl Shared {
@@ -88,10 +90,26 @@ impl Shared {
         state.charter = charter;
     }
 
+    fn pass_on_rulebook(&self, rulebook: &tally_protocol::Rulebook) {
+        let mut state = self.0.lock();
+        let message =
+            wire::ToProver::from(Message::Rulebook(tally_protocol::encode(rulebook).into()));
+        if state.rulebook.as_ref() != Some(&message) {
+            state
+                .provers
+                .values()
+                .for_each(|it| _ = it.send(message.clone()));
+            state.rulebook = Some(message);
+        }
+    }
+
     fn add_prover(&self, link: LinkId, prover: UnboundedSender<wire::ToProver>) {
         let mut state = self.0.lock();
         if !state.charter.is_empty() {
             _ = prover.send(Message::Charter(state.charter.clone()).into());
+        }
+        if let Some(message) = &state.rulebook {
+            _ = prover.send(message.clone());
         }
         state.provers.insert(link, prover);
     }
@@ -136,6 +154,7 @@ impl Server {
             provers: HashMap::default(),
             wanted_paths: wanted,
             charter: Bytes::new(),
+            rulebook: None,
         };
         Self {
             tls: tls.clone(),

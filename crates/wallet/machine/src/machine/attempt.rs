@@ -254,6 +254,9 @@ impl Step<'_> {
 
     pub fn attempt_refused(&mut self, serial: Serial, question: Question, refusal: &Refusal) {
         let from_device = matches!(question.call, Call::Submit { .. });
+        if refusal.cause() == Cause::BadProof {
+            self.doubt_rulebook();
+        }
         match refusal.cause() {
             Cause::PoolFull => self.pool_full(serial, question, refusal),
             Cause::Overloaded => {

@@ -37,6 +37,7 @@ pub(super) enum Lane {
     Nullifiers,
     Paths,
     Tip,
+    Rulebook,
     /// The tip, however low it is: servers say that they are behind, and may have lost blocks.
     Probe,
     /// Whether the chain still holds the block at this height.

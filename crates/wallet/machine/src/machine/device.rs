@@ -205,6 +205,7 @@ impl Step<'_> {
                 signed: attempt.signed.clone(),
                 reference: tip,
                 anchor_path,
+                rulebook: self.core.progress.rulebook().clone(),
             };
             self.work.outputs.push_back(Output::Prove(Arc::new(job)));
             return self.tell(Event::Waiting { expected: needs });

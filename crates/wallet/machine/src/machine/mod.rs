@@ -33,6 +33,7 @@ mod orders;
 mod paths;
 mod plan;
 mod precondition;
+mod rulebook;
 mod saved;
 mod settle;
 mod stops;

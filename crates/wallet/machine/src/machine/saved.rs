@@ -1,10 +1,10 @@
 //! What a wallet keeps across restarts.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_kernel::AccountState;
-use tally_protocol::{CheckedHeader, Genesis, LIFETIME_BLOCKS};
+use tally_kernel::{AccountState, Rules};
+use tally_protocol::{CheckedHeader, Genesis, LIFETIME_BLOCKS, Rulebook};
 
 use super::{HeldNote, List, Settled, clock::to_ms};
 use crate::{Failure, Generation, Keys, Order, Time, keys::leading};
@@ -13,7 +13,7 @@ use crate::{Failure, Generation, Keys, Order, Time, keys::leading};
 const VERSION_1_GIVE_UP_MS: u64 = 120_000;
 
 /// How far the wallet has come.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Progress {
     /// `None` until the ledger has said whether genesis funded the account.
     pub state: Option<AccountState>,
@@ -43,6 +43,84 @@ pub struct Progress {
     pub unlocated: Vec<(BlockMark, u64)>,
     /// Between [`Change::StartOver`] and [`Change::Reread`].
     pub rereading: bool,
+    /// What `state`'s owner stands for, if the account is ruled.
+    pub rules: Option<Arc<Rules>>,
+    /// `None` stands for the first.
+    pub rulebook: Option<Arc<Rulebook>>,
+}
+
+/// Stands before `rules` and `rulebook`, which are stored first and only if there is either. The form
+/// of 0.4.0 follows, and begins with 0 or 1.
+const HAS_RULES: u8 = 2;
+
+impl BorshSerialize for Progress {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        let Self {
+            state,
+            generation,
+            reserved,
+            last_height,
+            seen,
+            seen_clock_ms,
+            restored_ms,
+            clock_offset_ms,
+            exposure,
+            cursor,
+            old_cursor,
+            notes_block,
+            notes_lag_s,
+            unlocated,
+            rereading,
+            rules,
+            rulebook,
+        } = self;
+        if rules.is_some() || rulebook.is_some() {
+            (HAS_RULES, rules, rulebook).serialize(out)?;
+        }
+        (
+            state,
+            generation,
+            reserved,
+            last_height,
+            seen,
+            seen_clock_ms,
+        )
+            .serialize(out)?;
+        (restored_ms, clock_offset_ms, exposure, cursor, old_cursor).serialize(out)?;
+        (notes_block, notes_lag_s, unlocated, rereading).serialize(out)
+    }
+}
+
+impl BorshDeserialize for Progress {
+    fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+        fn next<T: BorshDeserialize>(input: &mut impl io::Read) -> io::Result<T> {
+            T::deserialize_reader(input)
+        }
+        let (rules, rulebook, first) = match next::<[u8; 1]>(input)? {
+            [HAS_RULES] => next(input)?,
+            first => (None, None, first),
+        };
+        let input = &mut io::Read::chain(&first[..], input);
+        Ok(Self {
+            state: next(input)?,
+            generation: next(input)?,
+            reserved: next(input)?,
+            last_height: next(input)?,
+            seen: next(input)?,
+            seen_clock_ms: next(input)?,
+            restored_ms: next(input)?,
+            clock_offset_ms: next(input)?,
+            exposure: next(input)?,
+            cursor: next(input)?,
+            old_cursor: next(input)?,
+            notes_block: next(input)?,
+            notes_lag_s: next(input)?,
+            unlocated: next(input)?,
+            rereading: next(input)?,
+            rules,
+            rulebook,
+        })
+    }
 }
 
 impl Progress {

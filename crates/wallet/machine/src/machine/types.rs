@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_api::{Cause, Refusal, Request};
 use tally_kernel::{Executed, KernelError, Note, SignedIntent, execute};
-use tally_protocol::{CheckedHeader, CheckedReceipt, Hash, Intent, IntentId, Keyring};
+use tally_protocol::{CheckedHeader, CheckedReceipt, Hash, Intent, IntentId, Keyring, Rulebook};
 
 use super::Change;
 use crate::{Action, Failure, Key, Writer};
@@ -47,6 +47,7 @@ pub struct DeviceJob {
     pub reference: CheckedHeader,
     /// Shows the witness's anchor under `reference`.
     pub anchor_path: Vec<Hash>,
+    pub rulebook: Rulebook,
 }
 
 impl DeviceJob {
@@ -59,6 +60,7 @@ impl DeviceJob {
         execute(
             keyring,
             &keyring.keys(),
+            &self.rulebook,
             intent,
             witness,
             &self.reference,

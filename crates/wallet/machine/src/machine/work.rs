@@ -181,6 +181,7 @@ impl<'a> Step<'a> {
             Lane::Nullifiers => self.nullifiers_answer(question, answer.try_into()?),
             Lane::Paths => self.paths_answer(question, answer.try_into()?),
             Lane::Tip => self.check_tip(question, answer.try_into()?).map(drop),
+            Lane::Rulebook => self.rulebook_answer(answer),
             Lane::Probe => self.probe_answer(answer.try_into()?),
             Lane::Check(height) => self.check_answer(height, answer.try_into()?),
             Lane::Attempt(serial) => self.outcome(serial, question, answer.try_into()?),

@@ -43,6 +43,7 @@ impl Chain {
                     let executed = execute(
                         self.genesis(),
                         &self.keyring().keys(),
+                        &self.keyring().rulebook(),
                         &intent,
                         &witness,
                         self.tip(),

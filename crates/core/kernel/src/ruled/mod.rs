@@ -1,0 +1,195 @@
+//! Accounts that obey a policy instead of one all-powerful key.
+//!
+//! A ruled account's state has the bytes of a plain one's, with the hash of its [`Rules`] in the place
+//! of the owner's key. Nobody can sign under a hash, so it never acts as a plain account again.
+
+mod approval;
+mod authority;
+mod policy;
+mod record;
+mod transition;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::{ChainTime, Namespace, NullifierProof, PublicKey, SealingKey};
+
+pub(crate) use self::transition::Transition;
+pub use self::{
+    approval::{Approval, Proposal, Spending, Subject},
+    policy::{MAX_KEYS, MAX_ROLES, Policy, PolicyError, Power, Role},
+    record::{CheckedRecord, RuledRecord},
+};
+use crate::{Note, SignerKey};
+
+/// Days are counted in the chain clock's measured time, from the network's start.
+pub const DAY_MS: u64 = 24 * 3_600_000;
+/// A transaction's deadline may lie this far past the end of the day that it counts towards.
+pub const DAY_GRACE_MS: u64 = 2 * 3_600_000;
+
+/// What a ruled account holds beside its balance.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Debug)]
+#[debug("Rules {{ .. }}")]
+pub struct Rules {
+    pub policy: Arc<Policy>,
+    pub counters: Counters,
+    /// What each of the policy's roles has used on the day of `counters`.
+    pub usage: Vec<Usage>,
+}
+
+/// The part of [`Rules`] that survives a change of policy.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Counters {
+    pub day: u32,
+    /// By all roles together, on that day.
+    pub sent: u64,
+    /// Fees that have left the balance, and have not been paid to the collector yet.
+    pub owed: u64,
+    pub recovery: Option<Recovery>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Usage {
+    pub sent: u64,
+    pub transactions: u32,
+}
+
+/// Unless a governing key acts first, `heir` may set the policy from `ready_ms` on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recovery {
+    pub heir: SignerKey,
+    /// In measured time, which no leap of the chain clock brings nearer.
+    pub ready_ms: u64,
+}
+
+impl Rules {
+    /// What the account's state holds as its owner.
+    pub fn owner(&self) -> PublicKey {
+        PublicKey(Namespace::Rules.hash(self).0)
+    }
+
+    /// What `role` has used on `day`, which is the day of the counters or a later one.
+    pub fn usage_on(&self, day: u32, role: u8) -> Usage {
+        let usage = self.usage.get(usize::from(role));
+        usage
+            .filter(|_| day == self.counters.day)
+            .copied()
+            .unwrap_or_default()
+    }
+}
+
+/// Whose key signs a ruled account's intent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Actor {
+    /// The key of a plain account, which takes its first policy.
+    Owner,
+    /// Places in the policy's roles, and in that role's keys.
+    Member { role: u8, key: u8 },
+    /// The heir of `recovery`, who starts it with the approval of the guardians in `role`.
+    Claimant { role: u8, recovery: Recovery },
+    /// The heir of the pending recovery, who finishes it.
+    Heir,
+}
+
+/// Shows that the account has claimed a final payment, which a till may then give back once.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Refund {
+    pub note: Note,
+    pub position: u64,
+    /// Under the witness's anchor.
+    pub spent: NullifierProof,
+}
+
+/// What a ruled account's transaction has beyond a plain one's: the tail of its witness.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ruled {
+    /// Before the transaction. `None` if the account was plain.
+    pub rules: Option<Arc<Rules>>,
+    pub actor: Actor,
+    pub approval: Option<Approval>,
+    /// The policy from now on, if the transaction sets one.
+    pub policy: Option<Arc<Policy>>,
+    /// The day that the transaction counts towards.
+    pub day: u32,
+    /// A till shows one for each output.
+    pub refunds: Vec<Refund>,
+    /// The key in each output's address. A draft fills these in.
+    pub sealing_keys: Vec<SealingKey>,
+}
+
+impl Ruled {
+    /// Counts towards the day that had begun at `seen`, or a later one if `deadline` needs that.
+    pub fn new(
+        rules: Option<Arc<Rules>>,
+        actor: Actor,
+        seen: ChainTime,
+        deadline: ChainTime,
+    ) -> Self {
+        let span = Span::new(seen, deadline);
+        let begun_ms = (span.earliest_ms).max(span.latest_ms.saturating_sub(DAY_GRACE_MS));
+        let last = rules.as_ref().map_or(0, |it| it.counters.day);
+        Self {
+            rules,
+            actor,
+            approval: None,
+            policy: None,
+            day: day_of(begun_ms).max(last),
+            refunds: Vec::new(),
+            sealing_keys: Vec::new(),
+        }
+    }
+}
+
+/// The day that a moment of measured time lies in.
+pub fn day_of(measured_ms: u64) -> u32 {
+    (measured_ms / DAY_MS).try_into().unwrap_or(u32::MAX)
+}
+
+/// The measured times between which a transaction commits, if it does. "Not before" is checked against
+/// the first, and "not after" against the second.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Span {
+    pub earliest_ms: u64,
+    pub latest_ms: u64,
+}
+
+impl Span {
+    /// A deadline beyond a leap that is yet to come bounds nothing, and so lies decades ahead.
+    pub fn new(reference: ChainTime, deadline: ChainTime) -> Self {
+        let earliest_ms = reference.measured_ms();
+        let ahead = u64::from(deadline).saturating_sub(reference.into());
+        Self {
+            earliest_ms,
+            latest_ms: earliest_ms.saturating_add(ahead),
+        }
+    }
+}
+
+/// What an account's policy or the network's rulebook forbids. No message holds an amount.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Forbidden {
+    #[error("the account's policy gives this key no such power")]
+    NoPower,
+    #[error("it needs the approval of more of the role's keys")]
+    NeedsApproval,
+    #[error("its approval has expired")]
+    ApprovalExpired,
+    #[error("it would pass the role's daily amount")]
+    RoleAmount,
+    #[error("the role has used all of the day's transactions")]
+    RoleTransactions,
+    #[error("a till only gives back a final payment that was claimed, to its return address")]
+    NoRefund,
+    #[error("a recovery is pending already")]
+    RecoveryPending,
+    #[error("the recovery's delay has not passed")]
+    RecoveryTooSoon,
+    #[error("the day that the transaction names has not begun, or is over")]
+    WrongDay,
+    #[error("a ruled account gives no return address but its own")]
+    AnothersReturnAddress,
+}
+
+pub(crate) fn require(holds: bool, or_else: Forbidden) -> Result<(), Forbidden> {
+    holds.then_some(()).ok_or(or_else)
+}

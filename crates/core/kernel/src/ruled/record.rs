@@ -1,0 +1,98 @@
+//! The part of a ruled account's record that the kernel writes. Whichever key made a transaction, and
+//! with whatever program, the account's other devices can rebuild its state from this.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::{Hash, Intent, Namespace, SealingKey, decode, encode};
+
+use super::{Counters, Policy, Rules, Usage};
+use crate::{AccountState, Salt, SealError, SealingSecret};
+
+const SEALED_RECORD: &[u8] = b"tally1 sealed record\n";
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckedRecord {
+    /// These three are those of the new state.
+    pub salt: Salt,
+    pub balance: u64,
+    pub counters: Counters,
+    /// The place of the member's role, in the policy before the transaction.
+    pub role: Option<u8>,
+    /// What the transaction paid and redeemed.
+    pub sent: u64,
+    pub policy: Option<Arc<Policy>>,
+    /// The position of each consumed note.
+    pub consumed: Vec<u64>,
+}
+
+impl CheckedRecord {
+    /// The state that its transaction, of `nonce`, leaves. `None` if neither it nor `before` has a policy.
+    pub fn apply(&self, before: Option<&Rules>, nonce: u64) -> Option<(AccountState, Rules)> {
+        let policy = (self.policy.as_ref()).or(before.map(|it| &it.policy))?;
+        let usage = |role: u8| {
+            // The roles of a new policy are new, and have used nothing.
+            let Some(before) = before.filter(|_| self.policy.is_none()) else {
+                return Usage::default();
+            };
+            let used = before.usage_on(self.counters.day, role);
+            match self.role == Some(role) {
+                true => Usage {
+                    sent: used.sent.saturating_add(self.sent),
+                    transactions: used.transactions.saturating_add(1),
+                },
+                false => used,
+            }
+        };
+        let rules = Rules {
+            usage: (0..=u8::MAX).take(policy.roles.len()).map(usage).collect(),
+            policy: policy.clone(),
+            counters: self.counters,
+        };
+        let state = AccountState {
+            owner: rules.owner(),
+            nonce,
+            balance: self.balance,
+            salt: self.salt,
+        };
+        Some((state, rules))
+    }
+
+    /// The record and the key fix the result, so a prover can seal it again. The salt keeps everyone
+    /// else from guessing the ephemeral key.
+    pub(super) fn seal(&self, to: &SealingKey, commitment: &Hash) -> Result<Vec<u8>, SealError> {
+        let seed = Namespace::RecordSeed.hash(&(to, commitment, self));
+        let sealed =
+            SealingSecret::new(&seed.0).seal_once(to, SEALED_RECORD, &commitment.0, &encode(self));
+        Ok(sealed?.0)
+    }
+
+    pub fn open(secret: &SealingSecret, intent: &Intent) -> Option<Self> {
+        let sealed = RuledRecord::split(intent.record())?.checked;
+        let opened = secret.open(SEALED_RECORD, &intent.new_commitment().0, sealed);
+        decode("record", &opened.ok()?.0).ok()
+    }
+}
+
+/// The record of a ruled account's intent.
+#[derive(Debug, Clone, Copy)]
+pub struct RuledRecord<'a> {
+    /// The sealed [`CheckedRecord`].
+    pub checked: &'a [u8],
+    /// The wallet's own part, which the kernel does not read.
+    pub annex: &'a [u8],
+}
+
+impl<'a> RuledRecord<'a> {
+    pub fn split(record: &'a [u8]) -> Option<Self> {
+        let (length, rest) = record.split_first_chunk()?;
+        let (checked, annex) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+        Some(Self { checked, annex })
+    }
+
+    /// `None` if the checked part is longer than any that an intent's limits allow.
+    pub(super) fn join(self) -> Option<Vec<u8>> {
+        let length = u16::try_from(self.checked.len()).ok()?;
+        Some([&length.to_le_bytes(), self.checked, self.annex].concat())
+    }
+}

@@ -1,0 +1,181 @@
+//! One transaction of a ruled account. What its owner chooses fixes every byte of the intent, so a
+//! wallet builds the intent here, and a prover builds it again and compares.
+
+use std::sync::Arc;
+
+use tally_protocol::{
+    AccountId, Genesis, Hash, Header, IntentFields, MAX_NOTES, Namespace, Nullifier, Output,
+    Supply, Tag, max_record_bytes,
+};
+
+use super::{
+    Actor, CheckedRecord, Counters, DAY_GRACE_MS, DAY_MS, Forbidden, Policy, Ruled, RuledRecord,
+    Rules, Span, require,
+};
+use crate::{
+    AccountState, Address, InputNote, KernelError, Note, Salt, SignerKey,
+    draft::seal_all,
+    execute::{check_output, new_balance},
+};
+
+pub(crate) struct Transition<'a> {
+    pub genesis: &'a Genesis,
+    pub account: AccountId,
+    pub old: AccountState,
+    pub new_salt: Salt,
+    pub deadline: u64,
+    pub supply: Supply,
+    pub anchor: Option<&'a Header>,
+    pub inputs: &'a [InputNote],
+    /// Each input's position and nullifier.
+    pub spent: &'a [(u64, Nullifier)],
+    /// The payments, without the outputs that the kernel adds.
+    pub outputs: &'a [(Note, Address)],
+    pub ruled: &'a Ruled,
+}
+
+pub(crate) struct Effects {
+    pub signer: SignerKey,
+    pub new: AccountState,
+    pub rules: Arc<Rules>,
+    pub fields: IntentFields,
+}
+
+/// What the kernel makes up for an output of its own, each from the new salt.
+#[derive(Clone, Copy, borsh::BorshSerialize)]
+enum Derived {
+    PaddingCommitment(u16),
+    PaddingMailbox(u16),
+    NoticeSerial,
+}
+
+impl Transition<'_> {
+    /// `span` only decides whether the transaction is allowed, and never shapes the result. So any
+    /// reference block gives the intent that was signed.
+    pub fn apply(&self, span: Span, annex: &[u8]) -> Result<Effects, KernelError> {
+        let (ruled, account) = (self.ruled, self.account);
+        let policy = self.new_policy()?;
+        let own = policy.address(&self.genesis.network(), account);
+        let sent = self.sent(&own)?;
+        let authority = self.authority(span, sent)?;
+        let before = self.counters_of_the_day(span)?;
+
+        let mut implied = Vec::new();
+        if let Actor::Claimant { .. } = ruled.actor {
+            implied.push((self.notice(), own));
+        }
+        let made = self.outputs.iter().chain(&implied).map(|(note, _)| note);
+        let record = CheckedRecord {
+            salt: self.new_salt,
+            balance: new_balance(self.old.balance, self.supply, self.inputs, made)?,
+            counters: Counters {
+                sent: before.sent.saturating_add(sent),
+                recovery: authority.recovery,
+                ..before
+            },
+            role: match ruled.actor {
+                Actor::Member { role, .. } => Some(role),
+                _ => None,
+            },
+            sent,
+            policy: ruled.policy.clone(),
+            consumed: self.spent.iter().map(|(position, _)| *position).collect(),
+        };
+        let nonce = (self.old.nonce.checked_add(1)).ok_or(KernelError::Mismatch("nonce"))?;
+        let (new, rules) = (record.apply(ruled.rules.as_deref(), nonce)).expect("it has a policy");
+
+        let new_commitment = new.commitment(&account);
+        let checked = &record.seal(&policy.sealing_key, &new_commitment)?;
+        let record = RuledRecord { checked, annex }.join();
+        let nullifiers = self.spent.iter().map(|(_, nullifier)| *nullifier);
+        let mut fields = IntentFields {
+            account,
+            nonce,
+            old_commitment: self.old.commitment(&account),
+            new_commitment,
+            deadline: self.deadline,
+            supply: self.supply,
+            nullifiers: nullifiers.chain(authority.stamps).collect(),
+            outputs: seal_all(self.genesis, self.outputs)?,
+            record: record.ok_or(KernelError::Mismatch("record"))?,
+        };
+        fields.outputs.extend(seal_all(self.genesis, &implied)?);
+        self.pad(&mut fields);
+        Ok(Effects {
+            signer: authority.signer,
+            new,
+            rules: rules.into(),
+            fields,
+        })
+    }
+
+    fn new_policy(&self) -> Result<&Policy, KernelError> {
+        match (&self.ruled.policy, &self.ruled.rules) {
+            (Some(policy), _) => Ok(policy.check().map(|()| policy)?),
+            (None, Some(rules)) => Ok(&rules.policy),
+            (None, None) => Err(Forbidden::NoPower.into()),
+        }
+    }
+
+    /// Checks the payments, and adds them up with what is redeemed.
+    fn sent(&self, own: &Address) -> Result<u64, KernelError> {
+        let mut sent = match self.supply {
+            Supply::Redeem(amount) => amount,
+            _ => 0,
+        };
+        for (note, _) in self.outputs {
+            check_output(&self.account, note)?;
+            // Or else a clerk could have the refunds of the account's payments sent to itself.
+            let is_own = note.return_address.is_none_or(|it| it == *own);
+            require(is_own, Forbidden::AnothersReturnAddress)?;
+            sent = (sent.checked_add(note.amount)).ok_or(KernelError::Overflow)?;
+        }
+        Ok(sent)
+    }
+
+    /// The counters before the transaction, on the day that it names.
+    fn counters_of_the_day(&self, span: Span) -> Result<Counters, Forbidden> {
+        let (day, rules) = (self.ruled.day, self.ruled.rules.as_ref());
+        let old = rules.map(|it| it.counters).unwrap_or_default();
+        let start_ms = u64::from(day) * DAY_MS;
+        require(day >= old.day, Forbidden::WrongDay)?;
+        require(start_ms <= span.earliest_ms, Forbidden::WrongDay)?;
+        require(
+            span.latest_ms < start_ms + DAY_MS + DAY_GRACE_MS,
+            Forbidden::WrongDay,
+        )?;
+        let sent = if day == old.day { old.sent } else { 0 };
+        Ok(Counters { day, sent, ..old })
+    }
+
+    /// A note of 0, which wakes the devices that listen to the account's mailbox.
+    fn notice(&self) -> Note {
+        Note {
+            recipient: self.account,
+            amount: 0,
+            serial: self.derive(Derived::NoticeSerial),
+            memo: String::new(),
+            return_address: None,
+            reclaim: None,
+        }
+    }
+
+    /// A record's room grows only with the outputs, so a long one gets outputs that are no notes.
+    fn pad(&self, fields: &mut IntentFields) {
+        for place in fields.outputs.len()..MAX_NOTES {
+            if fields.record.len() <= max_record_bytes(fields.nullifiers.len(), place) {
+                break;
+            }
+            fields.outputs.push(Output {
+                commitment: Hash(self.derive(Derived::PaddingCommitment(place as u16))),
+                tag: Tag(self.derive(Derived::PaddingMailbox(place as u16))),
+                sealed: Vec::new(),
+            });
+        }
+    }
+
+    fn derive<const N: usize>(&self, what: Derived) -> [u8; N] {
+        let hash = Namespace::Derived.hash(&(self.new_salt, self.account, self.old.nonce, what));
+        *hash.0.first_chunk().expect("no caller asks for over 32")
+    }
+}
