@@ -11,6 +11,8 @@ use tokio::net::TcpSocket;
 /// Below the range from which kernels pick the ports of outgoing connections.
 const CANDIDATES: std::ops::Range<u16> = 10_000..32_000;
 const TRIES: usize = 1000;
+/// No node listens here, so a port can be reserved at this address even while its node runs.
+const SPARE_LOOPBACK: Ipv4Addr = Ipv4Addr::new(127, 0, 84, 1);
 
 /// Linux lets a node listen on a port that we have bound but do not listen on, if both sockets
 /// allow reuse. Another cluster binds without allowing it, so it fails and picks another port.
@@ -36,6 +38,13 @@ impl Reservations {
     }
 
     fn bind(&mut self, address: SocketAddr, is_ours: bool) -> io::Result<()> {
+        if cfg!(target_os = "linux") {
+            self.bind_at((SPARE_LOOPBACK, address.port()).into(), is_ours)?;
+        }
+        self.bind_at(address, is_ours)
+    }
+
+    fn bind_at(&mut self, address: SocketAddr, is_ours: bool) -> io::Result<()> {
         let socket = TcpSocket::new_v4()?;
         socket.set_reuseaddr(is_ours)?;
         socket.bind(address)?;
@@ -57,6 +66,16 @@ mod tests {
         let address = (Ipv4Addr::LOCALHOST, first.take_free_port().unwrap()).into();
         next.hold(address).unwrap();
         drop(first);
+        assert!(Reservations::default().bind(address, false).is_err());
+    }
+
+    #[test]
+    fn a_port_that_is_held_while_its_node_runs_is_not_free_once_the_node_stops() {
+        let (mut first, mut next) = (Reservations::default(), Reservations::default());
+        let address: SocketAddr = (Ipv4Addr::LOCALHOST, first.take_free_port().unwrap()).into();
+        let node = std::net::TcpListener::bind(address).unwrap();
+        next.hold(address).unwrap_err();
+        drop((first, node));
         assert!(Reservations::default().bind(address, false).is_err());
     }
 }
