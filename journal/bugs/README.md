@@ -200,6 +200,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - merchant-22: [A hundred odd memos jammed the webhook](merchant-22-memos-jam-webhooks.md)
 - merchant-23: [A reusable link had no check](merchant-23-reusable-link-has-no-check.md)
 - merchant-24: [A payroll's guards let through a second currency and decimal commas](merchant-24-payroll-guards-let-through.md)
+- opening-1: [The register's opening undid a later control](opening-1-the-opening-undid-a-later-control.md)
 - operator-1: [After a network shrank, a new folder could not start](operator-1-moved-replica-cannot-start.md)
 - operator-2: [A rebuilt replica waited for ever for replicas that were up](operator-2-rebuilt-replica-waits-for-ever.md)
 - operator-3: [A backup from before a removal could never be resumed](operator-3-backup-from-before-a-removal-never-resumes.md)

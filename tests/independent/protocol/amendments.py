@@ -23,6 +23,7 @@ class Change(IntEnum):
     CHARTER = 8
     TICKET_KEY = 9
     LEAST_LEAPS = 10
+    EARLIER_CONTROL = 11
 
 
 def read_text(reader: Reader) -> bytes:
@@ -74,6 +75,7 @@ BODIES: dict[Change, Callable[[Reader], object]] = {
     Change.CHARTER: lambda reader: (Charter.read(reader), reader.take(64)),
     Change.TICKET_KEY: read_key,
     Change.LEAST_LEAPS: lambda reader: reader.take(4),
+    Change.EARLIER_CONTROL: skip_control,
 }
 
 

@@ -72,6 +72,9 @@ pub enum Change {
     TicketKey(PublicKey),
     /// The chain clock makes at least this many leaps. It needs a rulebook, and never falls.
     LeastLeaps(u32),
+    /// A numbered control that held when the register was opened. It changes nothing, since another
+    /// may have lifted it meanwhile. After a loss of blocks, the replay orders it as a `Control`.
+    EarlierControl(Control),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -184,6 +187,7 @@ impl fmt::Display for Change {
             Self::Dismiss(name) => write!(f, "dismiss {name}"),
             Self::Node(node) => write!(f, "{} runs on {}", node.name, node.host),
             Self::Control(control) => control.fmt(f),
+            Self::EarlierControl(control) => write!(f, "ordered earlier: {control}"),
             Self::Charter(charter) => write!(f, "charter {}", charter.serial),
             Self::LeastLeaps(leaps) => write!(f, "the chain clock has made {leaps} leaps"),
             Self::TicketKey(_) => f.write_str("a new ticket key"),

@@ -159,7 +159,7 @@ impl Register {
             Change::LeastLeaps(leaps) if self.rulebook.is_some() => {
                 self.least_leaps = self.least_leaps.max(*leaps);
             }
-            Change::Rulebook(_) | Change::LeastLeaps(_) => {}
+            Change::Rulebook(_) | Change::LeastLeaps(_) | Change::EarlierControl(_) => {}
             Change::RequireRegistration => self.requires_registration = true,
             Change::Register(new) => self.register(new),
             Change::Revoke(key) => _ = self.revoked.insert(*key),

@@ -37,6 +37,14 @@ fn subject(change: &Change) -> Option<Subject<'_>> {
     }
 }
 
+/// The numbered control may have been lost along with the amendment that tells of it.
+fn as_order(change: &Change) -> Change {
+    match change {
+        Change::EarlierControl(control) => Change::Control(*control),
+        other => other.clone(),
+    }
+}
+
 fn revokes_or_freezes(change: &Change) -> bool {
     matches!(
         change,
@@ -90,10 +98,10 @@ impl Remembered {
         lost.sort_by_key(|it| it.drafted);
         let mut register = register.clone();
         let follow = |lost: &Amendment| {
-            let stands = |it: &&Change| stands(it, lost, &register);
+            let changes = lost.changes.iter().map(as_order);
             let fitted = Amendment {
                 expects: register.revision(),
-                changes: lost.changes.iter().filter(stands).cloned().collect(),
+                changes: changes.filter(|it| stands(it, lost, &register)).collect(),
                 ..*lost
             };
             let same = self.settled.iter().find(|it| *it.amendment == fitted);
@@ -148,5 +156,35 @@ fn stands(change: &Change, lost: &Amendment, register: &Register) -> bool {
         .history()
         .iter()
         .filter(|it| it.drafted > lost.drafted);
-    !(later.flat_map(|it| &it.changes)).any(|it| subject(it).as_ref() == Some(&own))
+    !(later.flat_map(|it| &it.changes)).any(|it| subject(&as_order(it)).as_ref() == Some(&own))
+}
+
+#[test]
+fn an_opening_undoes_no_later_control_and_its_replay_restores_the_earlier_ones() {
+    use tally_protocol::{
+        Directive,
+        testing::{TestNetwork, key},
+    };
+
+    let (genesis, account) = (TestNetwork::default().genesis, AccountId([7; 32]));
+    let (network, authority) = (genesis.network(), key(1));
+    let read = vec![Change::EarlierControl(Control::Freeze(account))];
+    let opening = Amendment::opening(read).sign(&network, &authority);
+    let mut register = Register::default();
+    for (serial, control) in [
+        (1, Control::Freeze(account)),
+        (2, Control::Unfreeze(account)),
+    ] {
+        let numbered = Directive::Control { serial, control };
+        register.obey(&genesis, &numbered.sign(&network, &authority), 0);
+    }
+    register.amend(&genesis, &opening, 0).unwrap();
+    assert!(register.controls().frozen.is_empty());
+
+    let (mut restored, mut remembered) = (Register::default(), Remembered::default());
+    remembered.settled.push(opening);
+    for amendment in remembered.replay(&genesis, &authority, &restored) {
+        restored.amend(&genesis, &amendment, 0).unwrap();
+    }
+    assert!(restored.controls().frozen.contains(&account));
 }

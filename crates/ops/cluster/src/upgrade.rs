@@ -76,7 +76,7 @@ impl Operator {
                 self.controls_in_force()
                     .await?
                     .into_iter()
-                    .map(Change::Control),
+                    .map(Change::EarlierControl),
             );
             earlier.extend(self.charter_in_force().await?.map(Change::Charter));
             // This may overtake the replicas' own order of a new network's first amendment.
