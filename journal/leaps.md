@@ -82,6 +82,18 @@ Now a replica knows the time only from a close of its own or from a peer that do
 | An old wallet was restored from its phrase, and verified a receipt | Its balance and history were right, and the audit was clean |
 | A rollback and a resume, in a second run | The clock went from 6 leaps to 8. An old wallet named its lost payment, and paid again |
 
+## What stays in wallets of 675d7b9a
+
+They subtract one reading of the clock from another in two places, and so take a leap for 35 years.
+
+| Bug | What the old wallet does | Why no server can mend it |
+|---|---|---|
+| leap-2 | A new try dates its start by counting back from the newest header. Every void before the leap then looks older than the try, so it pays | It has read the void, and signs a fresh intent on the state after it. That is byte for byte what a new try that began after the cancel signs, which must commit. Keys and voids are sealed, so no server sees either |
+| leap-3 | `reclaim` with no key puts every note from before the leap into one transaction | A transaction commits whole. To take it, the kernel would have to end those notes' windows early, which takes money from a payee who was promised time |
+
+Both follow from the size of the jump, and the table of options shows that a smaller one, or none, lets a payment commit after its user gave up. An old wallet checks each header's attestations, so it cannot be shown another clock.
+Both are mended in the wallet, and stand among the upgrade steps.
+
 ## Cost
 
 A site that lost power for a minute used to commit the payments that were under way. They now expire, accepted ones too, unless a wallet is still running and sends them again.

@@ -9,6 +9,7 @@ use tally_kernel::Address;
 use tally_protocol::{AccountId, Namespace, NetworkId, PublicKey, SealingKey, SigningKey, Tag};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
+pub(crate) use self::later::Epoch;
 use self::later::Later;
 
 /// Names one set of an account's keys among those that a device holds. Each rotation adds one.

@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 pub(crate) use self::extension::{ClaimedNote, Extension};
 use crate::{
     Action, Done, Generation, Key, Keys, Payment,
-    keys::{Secret, derive, leading},
+    keys::{Epoch, Secret, derive, leading},
     order::{read_short_text, write_short_text},
 };
 
@@ -143,11 +143,17 @@ impl Envelope {
     }
 
     /// Like [`open`](Self::open), but `keys` gain the record's generation if they can derive it.
-    pub fn follow(keys: &mut Keys, likely: Generation, intent: &Intent) -> Option<(Self, Record)> {
+    pub fn follow(
+        keys: &mut Keys,
+        likely: Generation,
+        epoch: Epoch,
+        intent: &Intent,
+    ) -> Option<(Self, Record)> {
         let nonce = *intent.record().first_chunk()?;
         Self::open(keys, likely, intent).or_else(|| {
-            let found =
-                keys.follow(|keys, it| Self::of_next(keys, it, nonce).unseal(intent).is_some())?;
+            let found = keys.follow(epoch, |keys, it| {
+                Self::of_next(keys, it, nonce).unseal(intent).is_some()
+            })?;
             Self::open(keys, found, intent)
         })
     }
@@ -413,7 +419,7 @@ mod tests {
             Key::new("k").unwrap(),
         );
         assert!(keys.lend(&seed));
-        assert_eq!(keys.follow(|_, _| true), Some(1));
+        assert_eq!(keys.follow(Epoch::at(0, 0), |_, _| true), Some(1));
         keys.learn(&k);
         let envelope = Envelope::new(&keys, 0, [2; 12]);
         let payment = Payment {
@@ -431,8 +437,14 @@ mod tests {
             orders: vec![(Key::new("k").unwrap(), Action::Pay(payment))],
         };
         let serial = envelope.notes(&keys, &record)[0].serial;
-        let label_7 = derive(&derive(&seed_bytes, "labels", &[1]), "generation", &[7, 0]);
-        let labelled = keys.follow(|_, it| *it == label_7).unwrap();
+        let label_7 = derive(
+            &derive(&seed_bytes, "labels", &[1, 0, 0, 0]),
+            "generation",
+            &[7, 0],
+        );
+        let labelled = keys
+            .follow(Epoch::at(1, 0), |_, it| *it == label_7)
+            .unwrap();
         let vectors = [
             (
                 "sealing (1, 7)",

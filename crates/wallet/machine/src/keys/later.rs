@@ -12,7 +12,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{CryptoRng, RngExt};
 use tally_kernel::{SealingSecret, map_on_cores};
-use tally_protocol::{PublicKey, SigningKey};
+use tally_protocol::{ChainTime, PublicKey, SigningKey};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::{Generation, Keys, Secret, Seed, derive, numbered, owner_key, sealing_secret};
@@ -25,17 +25,29 @@ const LOST_NUMBERS: Generation = 8;
 /// About 2 ms of making keys.
 const KEYS_A_THREAD: usize = 128;
 
-/// Which chain a rotation was built on. Each has labels of its own.
-#[derive(Clone, Copy)]
-enum Epoch {
-    NeverRestored = 0,
-    Restored = 1,
-}
+/// A resume with no notary may leap to where a lost chain had been, and that chain may have leapt on.
+const LOST_LEAPS: u32 = 2;
+
+/// The stretch of a chain in which a rotation can commit. Each has labels of its own. A chain that was
+/// never restored has one, and any other begins a new one with each leap of its clock.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Epoch(u32);
 
 impl Epoch {
-    fn root(self, seed: &Secret) -> Secret {
-        derive(seed, "labels", &[self as u8])
+    pub fn at(restored_ms: u64, clock_ms: u64) -> Self {
+        match restored_ms {
+            0 => Self(0),
+            _ => Self(1 + ChainTime::from(clock_ms).leaps()),
+        }
     }
+
+    fn root(self, seed: &Secret) -> Secret {
+        derive(seed, "labels", &self.0.to_le_bytes())
+    }
+}
+
+fn all_labelled(root: Secret) -> impl Iterator<Item = Secret> {
+    LABELS.map(move |label| labelled(&root, label))
 }
 
 fn labelled(root: &Secret, label: u16) -> Secret {
@@ -53,8 +65,8 @@ pub(super) struct Later {
     prepared: Vec<Prepared>,
     /// The sealing secrets of lost rotations' addresses that have been paid.
     lost: Vec<Secret>,
-    /// The root of [`Epoch::NeverRestored`], once no new rotation will draw from it.
-    closed_root: Option<Secret>,
+    /// The roots of the epochs from which no new rotation will draw.
+    closed_roots: Vec<Secret>,
     /// The seed, while it is lent. It is never stored.
     lent: Option<Secret>,
 }
@@ -65,7 +77,7 @@ static NONE: Later = Later {
     spare: None,
     prepared: Vec::new(),
     lost: Vec::new(),
-    closed_root: None,
+    closed_roots: Vec::new(),
     lent: None,
 };
 
@@ -83,6 +95,8 @@ struct Owner {
 struct Prepared {
     #[zeroize(skip)]
     rotation: Key,
+    #[zeroize(skip)]
+    epoch: Epoch,
     generation: Secret,
 }
 
@@ -94,13 +108,14 @@ impl Later {
     /// Each release's part follows the last one's, and empty parts at the end are left out.
     pub fn write(later: &Option<Box<Self>>, out: &mut impl Write) -> io::Result<()> {
         let it = later.as_deref().unwrap_or(&NONE);
-        let has_third = !(it.prepared.is_empty() && it.lost.is_empty() && it.closed_root.is_none());
+        let has_third =
+            !(it.prepared.is_empty() && it.lost.is_empty() && it.closed_roots.is_empty());
         it.generations.serialize(out)?;
         if has_third || !it.owners.is_empty() || it.spare.is_some() {
             (&it.owners, &it.spare).serialize(out)?;
         }
         if has_third {
-            (&it.prepared, &it.lost, &it.closed_root).serialize(out)?;
+            (&it.prepared, &it.lost, &it.closed_roots).serialize(out)?;
         }
         Ok(())
     }
@@ -109,26 +124,28 @@ impl Later {
         let mut it = NONE.clone();
         it.generations = Vec::deserialize_reader(input)?;
         (it.owners, it.spare) = read_part(input)?;
-        (it.prepared, it.lost, it.closed_root) = read_part(input)?;
+        (it.prepared, it.lost, it.closed_roots) = read_part(input)?;
         Ok(it.boxed())
     }
 
     /// The generations that it could derive, and does not hold. The numbered ones are those of
     /// rotations by 0.4.0 and earlier.
-    fn others(&self, last_number: Generation) -> impl Iterator<Item = Secret> {
+    fn others(&self, last_number: Generation, roots: &[Secret]) -> impl Iterator<Item = Secret> {
         let numbered = self
             .lent
             .iter()
             .flat_map(move |seed| (1..=last_number).map(|n| numbered(seed, n)));
-        let roots = match &self.lent {
-            Some(seed) => [Epoch::NeverRestored, Epoch::Restored].map(|it| Some(it.root(seed))),
-            None => [self.closed_root, None],
-        };
-        let roots = roots.into_iter().flatten();
-        let labelled = roots.flat_map(|root| LABELS.map(move |label| labelled(&root, label)));
         numbered
-            .chain(labelled)
+            .chain(roots.iter().copied().flat_map(all_labelled))
             .filter(|it| !self.generations.contains(it))
+    }
+
+    /// Of the epochs in which a rotation may have been lost, as far as it can derive them.
+    fn lost_roots(&self, now: Epoch) -> Zeroizing<Vec<Secret>> {
+        Zeroizing::new(match &self.lent {
+            Some(seed) => Vec::from_iter((0..=now.0 + LOST_LEAPS).map(|it| Epoch(it).root(seed))),
+            None => self.closed_roots.clone(),
+        })
     }
 }
 
@@ -176,26 +193,25 @@ impl Keys {
 
     /// The generation that the order under `rotation` leads to.
     pub(crate) fn prepared(&self, rotation: &Key) -> Option<&Secret> {
+        Some(&self.last_drawn(rotation)?.generation)
+    }
+
+    fn last_drawn(&self, rotation: &Key) -> Option<&Prepared> {
         let mut prepared = self.later().prepared.iter();
-        Some(&prepared.find(|it| it.rotation == *rotation)?.generation)
+        prepared.rfind(|it| it.rotation == *rotation)
     }
 
     pub(crate) fn can_rotate(&self, rotation: &Key) -> bool {
         self.newest() < Generation::MAX && (self.are_lent() || self.prepared(rotation).is_some())
     }
 
-    /// Draws the keys of the order under `rotation`, unless it has them.
-    pub(crate) fn prepare(&mut self, rotation: &Key, was_restored: bool, rng: &mut impl CryptoRng) {
+    /// Draws the keys of the order under `rotation`, unless it has some from `epoch`.
+    pub(crate) fn prepare(&mut self, rotation: &Key, epoch: Epoch, rng: &mut impl CryptoRng) {
         self.learn(rotation);
-        if self.prepared(rotation).is_none()
+        if self.last_drawn(rotation).is_none_or(|it| it.epoch != epoch)
             && let Some(later) = &mut self.later
             && let Some(seed) = &later.lent
         {
-            let epoch = if was_restored {
-                Epoch::Restored
-            } else {
-                Epoch::NeverRestored
-            };
             let root = Zeroizing::new(epoch.root(seed));
             let generation = loop {
                 let drawn = labelled(&root, rng.random_range(LABELS));
@@ -208,6 +224,7 @@ impl Keys {
             let rotation = rotation.clone();
             later.prepared.push(Prepared {
                 rotation,
+                epoch,
                 generation,
             });
         }
@@ -221,12 +238,23 @@ impl Keys {
         self.later.iter_mut().for_each(|it| it.prepared.zeroize());
     }
 
-    /// Keeps for good the first generation that `opens` a committed record, and gives it.
-    pub(crate) fn follow(&mut self, opens: impl Fn(&Self, &Secret) -> bool) -> Option<Generation> {
+    /// Keeps for good the first generation that `opens` a committed record, and gives it. The
+    /// record's intent had a deadline in `epoch`.
+    pub(crate) fn follow(
+        &mut self,
+        epoch: Epoch,
+        opens: impl Fn(&Self, &Secret) -> bool,
+    ) -> Option<Generation> {
         let later = self.later();
         let prepared = later.prepared.iter().map(|it| it.generation);
+        // A resume by 0.4.0 made no leap, so a rotation from before it could still commit.
+        let roots = later
+            .lent
+            .iter()
+            .flat_map(|seed| [epoch, Epoch(0)].map(|it| it.root(seed)));
+        let roots = Zeroizing::new(Vec::from_iter(roots));
         let found = prepared
-            .chain(later.others(Generation::MAX))
+            .chain(later.others(Generation::MAX, &roots))
             .find(|it| opens(self, it))?;
         // The numbers that a rotation skipped may be the addresses of lost ones.
         let numbered = later
@@ -267,10 +295,10 @@ impl Keys {
 
     /// On a chain that has been restored, keeps what opens the notes to lost rotations' addresses, as
     /// far as no later rotation can have it. The seed must be lent.
-    pub(crate) fn keep_lost_addresses(&mut self, current: Generation) {
+    pub(crate) fn keep_lost_addresses(&mut self, current: Generation, now: Epoch) {
         let later = self.later_mut();
         let seed = later.lent.as_ref().expect("the seed is lent");
-        later.closed_root = Some(Epoch::NeverRestored.root(seed));
+        later.closed_roots = Vec::from_iter((0..now.0).map(|it| Epoch(it).root(seed)));
         let next = current.checked_add(1);
         later.spare = later
             .spare
@@ -297,15 +325,22 @@ impl Keys {
             .collect()
     }
 
+    /// How many epochs [`find_lost_addresses`](Self::find_lost_addresses) would search.
+    pub(crate) fn epochs_to_search(&self, now: Epoch) -> u32 {
+        self.later().lost_roots(now).len() as u32
+    }
+
     /// Tries every address that these keys can derive, and keeps for good those that `opens` takes.
     /// Says whether there was one.
     pub(crate) fn find_lost_addresses(
         &mut self,
+        now: Epoch,
         opens: impl Fn(&SealingSecret) -> bool + Send + Sync + 'static,
     ) -> bool {
+        let roots = self.later().lost_roots(now);
         let others = self
             .later()
-            .others(self.newest().saturating_add(LOST_NUMBERS));
+            .others(self.newest().saturating_add(LOST_NUMBERS), &roots);
         let secrets = Zeroizing::new(Vec::from_iter(others.map(|it| *sealing_secret(&it))));
         let hits = map_on_cores(&secrets, KEYS_A_THREAD, move |it| {
             opens(&SealingSecret::new(it))

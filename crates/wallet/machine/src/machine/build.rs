@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     Action, Key, Order, Payment,
+    keys::Epoch,
     record::{ClaimedNote, Envelope, Extension, Record, VOID_ROOM, listed_bytes, record_nonce},
 };
 
@@ -65,8 +66,8 @@ impl Plan {
 impl Step<'_> {
     pub fn build(&mut self, old: AccountState, mut plan: Plan, rng: &mut impl CryptoRng) {
         if let Some(order) = plan.orders.first().filter(|it| it.action == Action::Rotate) {
-            let was_restored = self.core.progress.restored_ms > 0;
-            self.core.keys.prepare(&order.key, was_restored, rng);
+            let epoch = Epoch::at(self.core.progress.restored_ms, plan.deadline_ms);
+            self.core.keys.prepare(&order.key, epoch, rng);
             plan.goal = Goal::Rotation;
             self.save(Change::Keys(self.core.keys.without_seed()));
         }

@@ -21,10 +21,10 @@ use crate::Time;
 
 /// About 2 ms of unsealing. Less is not worth waking a thread for.
 const NOTES_A_THREAD: usize = 64;
-/// A search for lost rotations' addresses takes a core about 0.2 s for each note, and anyone can send
-/// unreadable ones. So a wallet searches for one note in this time, after a first few.
+/// A search for lost rotations' addresses takes a core about 0.2 s for each note and epoch, and anyone
+/// can send unreadable notes. So a wallet makes one in this time, after a first few.
 const SEARCH_EVERY: Duration = Duration::from_secs(10);
-const SEARCHES_AT_ONCE: u32 = 16;
+const SEARCHES_AT_ONCE: u32 = 64;
 /// The longest wait that a version 1 gateway takes. After the upgrade no note would end a longer one.
 const OLD_WAIT_MS: u32 = 10_000;
 
@@ -269,17 +269,20 @@ impl Step<'_> {
         let owed = (paid_until - self.now)
             .div_duration_f32(SEARCH_EVERY)
             .ceil() as u32;
-        let allowed = SEARCHES_AT_ONCE.saturating_sub(owed);
+        let epoch = self.core.progress.epoch();
+        let epochs = self.core.keys.epochs_to_search(epoch).max(1);
+        let allowed = SEARCHES_AT_ONCE.saturating_sub(owed).div_ceil(epochs);
         let unread = Vec::from_iter(unread.take(allowed as usize).cloned());
         if unread.is_empty() || self.core.progress.restored_ms == 0 {
             return false;
         }
-        self.work.mailbox.searches_paid_until = paid_until + SEARCH_EVERY * unread.len() as u32;
+        self.work.mailbox.searches_paid_until =
+            paid_until + SEARCH_EVERY * epochs * unread.len() as u32;
         let account = self.core.keys.account();
         let opens = move |secret: &SealingSecret| {
             unread.iter().any(|it| open(secret, &account, it).is_some())
         };
-        let found = self.core.keys.find_lost_addresses(opens);
+        let found = self.core.keys.find_lost_addresses(epoch, opens);
         if found {
             self.save(Change::Keys(self.core.keys.without_seed()));
         }

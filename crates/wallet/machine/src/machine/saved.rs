@@ -7,7 +7,10 @@ use tally_kernel::{AccountState, Rules};
 use tally_protocol::{CheckedHeader, Genesis, LIFETIME_BLOCKS, Rulebook};
 
 use super::{HeldNote, List, Settled, clock::to_ms};
-use crate::{Failure, Generation, Keys, Order, Time, keys::leading};
+use crate::{
+    Failure, Generation, Keys, Order, Time,
+    keys::{Epoch, leading},
+};
 
 /// What version 1 gave an order unless it was told otherwise.
 const VERSION_1_GIVE_UP_MS: u64 = 120_000;
@@ -124,6 +127,10 @@ impl BorshDeserialize for Progress {
 }
 
 impl Progress {
+    pub(super) fn epoch(&self) -> Epoch {
+        Epoch::at(self.restored_ms, self.seen_clock_ms)
+    }
+
     /// Sets the guess of the chain clock back. One that is early costs a round trip, and one that
     /// is late would sign a deadline past the give-up time.
     pub fn doubt_clock(&mut self, by: Time) {

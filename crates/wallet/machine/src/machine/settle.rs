@@ -14,6 +14,7 @@ use super::{
 };
 use crate::{
     Failure,
+    keys::Epoch,
     record::{Envelope, Extension, Record, take_voids},
 };
 
@@ -53,7 +54,9 @@ impl Step<'_> {
         first_position: Option<u64>,
     ) -> Option<Opened> {
         let generation = self.core.progress.generation;
-        let Some((envelope, record)) = Envelope::follow(&mut self.core.keys, generation, &intent)
+        let epoch = Epoch::at(receipt.header().restored_ms, intent.deadline());
+        let Some((envelope, record)) =
+            Envelope::follow(&mut self.core.keys, generation, epoch, &intent)
         else {
             self.lock_out();
             return None;

@@ -303,7 +303,7 @@ impl<'a> Step<'a> {
         }
         let Core { keys, progress, .. } = &mut *self.core;
         if keys.are_lent() && progress.restored_ms > 0 {
-            keys.keep_lost_addresses(progress.generation);
+            keys.keep_lost_addresses(progress.generation, progress.epoch());
         }
         keys.drop_prepared();
         *keys = keys.without_seed();

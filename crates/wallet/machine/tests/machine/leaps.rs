@@ -9,7 +9,7 @@ use crate::{
     world::{BLOCK, Fate, SECOND, World, key},
 };
 
-fn leap(world: &mut World, outage: Duration) {
+pub fn leap(world: &mut World, outage: Duration) {
     let tip = world.chain.tip().clock();
     let elapsed_ms = u64::from(tip.after_a_leap()) - u64::from(tip);
     (world.chain).close(Duration::from_millis(elapsed_ms) + BLOCK, None);

@@ -239,6 +239,50 @@ fn a_restored_wallet_sees_a_new_payment_to_the_second_of_two_lost_rotations() {
 }
 
 #[test]
+fn after_each_loss_a_restored_wallet_sees_payments_to_the_lost_address_and_none_to_the_next() {
+    let mut world = World::new();
+    world.close(10);
+    let rotated = |world: &mut World| {
+        let mut owner = world.restore(0);
+        owner.lend_seed(&seed(0)).unwrap();
+        world.order(&mut owner, &format!("{:?}", world.now), Action::Rotate);
+        world.finish(&mut [&mut owner]);
+        assert_eq!(world.restore(0).address(), owner.address());
+        owner.address()
+    };
+    for losses in 1..=3 {
+        let lost_address = rotated(&mut world);
+        world.chain.lose_blocks_after(5);
+        let restored = tally_protocol::Directive::Restored { time_ms: losses };
+        world.chain.close(SECOND, Some(restored));
+        // A resume leaps twice past the chain that it replaces.
+        (0..2 * losses).for_each(|_| crate::leaps::leap(&mut world, SECOND));
+        let mut restored = world.restore(0).restarted();
+        let mut payer = world.restore(1);
+        world.pay(&mut payer, "k", lost_address, 5);
+        restored.sync();
+        world.finish(&mut [&mut restored]);
+        assert_eq!(restored.notes().count(), 1, "after {losses} losses");
+
+        // Its thief reads only the mailbox, and so is never told that it is shut out.
+        let next_address = rotated(&mut world);
+        let mut thief = restored.restarted();
+        thief.network = Box::new(|call| match call {
+            Call::Account(_) => Fate::Swallow,
+            _ => Fate::Deliver,
+        });
+        world.pay(&mut payer, "next", next_address, 6);
+        world.pay(&mut payer, "lost", lost_address, 7);
+        thief.set_listening(true);
+        world.run(5, &mut [&mut thief]);
+        assert_eq!(
+            Vec::from_iter(thief.notes().map(|it| it.note.amount)),
+            [5, 7]
+        );
+    }
+}
+
+#[test]
 fn a_note_in_the_restored_chain_pays_for_an_order_whose_own_note_was_lost() {
     for (case, amount) in RESTORES.into_iter().flat_map(|it| [(it, 700), (it, 800)]) {
         let mut world = World::new();
