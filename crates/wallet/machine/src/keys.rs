@@ -1,6 +1,7 @@
 //! Every key of a wallet, derived from its recovery phrase.
 
 mod later;
+mod view;
 
 use bip39::{Language, Mnemonic};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,7 +11,8 @@ use tally_protocol::{AccountId, Namespace, NetworkId, PublicKey, SealingKey, Sig
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 pub(crate) use self::later::Epoch;
-use self::later::Later;
+pub use self::view::{ViewKey, ViewKeyError};
+use self::{later::Later, view::ViewedGeneration};
 
 /// Names one set of an account's keys among those that a device holds. Each rotation adds one.
 pub type Generation = u8;
@@ -89,6 +91,7 @@ pub struct Keys {
     account: AccountId,
     #[zeroize(skip)]
     first_owner: PublicKey,
+    /// The secret of generation 0. Keys that come from a view key have zeros, and never read them.
     first: Secret,
     /// Most accounts never rotate. It wipes itself.
     #[zeroize(skip)]
@@ -99,7 +102,10 @@ pub struct Keys {
 impl Keys {
     /// The keys of generation 0.
     pub fn new(seed: &Seed, network: &NetworkId) -> Self {
-        let first_owner = seed.first_owner();
+        Self::owned_by(seed.first_owner(), seed, network)
+    }
+
+    fn owned_by(first_owner: PublicKey, seed: &Seed, network: &NetworkId) -> Self {
         Self {
             network: network.prefix(),
             account: AccountId::derive(network, &first_owner),
@@ -117,13 +123,17 @@ impl Keys {
         self.first_owner
     }
 
+    pub(crate) fn can_sign(&self) -> bool {
+        self.viewed().is_none()
+    }
+
     /// The first address. Like every later one, it stays good for ever.
     pub fn address(&self) -> Address {
         self.address_of(0)
     }
 
     pub fn address_of(&self, generation: Generation) -> Address {
-        let secret = sealing_secret(self.secret(generation));
+        let secret = self.sealing_secret(generation);
         Address {
             network: self.network,
             account: self.account,
@@ -134,25 +144,62 @@ impl Keys {
 
     /// One mailbox serves all generations.
     pub(crate) fn tag(&self) -> Tag {
-        Tag(leading(derive(&self.first, "tag", &self.account.0)))
+        match self.viewed() {
+            None => Tag(leading(derive(&self.first, "tag", &self.account.0))),
+            Some(viewed) => viewed.tag,
+        }
     }
 
-    /// The first owner key, or one that an earlier release rotated to.
-    pub(crate) fn owner(&self, generation: Generation) -> SigningKey {
-        owner_key(self.secret(generation))
+    /// The first owner, or one that an earlier release rotated to.
+    pub(crate) fn owner_of(&self, generation: Generation) -> PublicKey {
+        match self.held(generation) {
+            _ if generation == 0 => self.first_owner,
+            Held::Whole(secret) => owner_key(secret).public(),
+            Held::Viewed(viewed) => viewed.owner,
+        }
+    }
+
+    pub(crate) fn sealing_secret(&self, generation: Generation) -> Zeroizing<Secret> {
+        match self.held(generation) {
+            Held::Whole(secret) => sealing_secret(secret),
+            Held::Viewed(viewed) => Zeroizing::new(viewed.sealing),
+        }
+    }
+
+    pub(crate) fn record_secret(&self, generation: Generation) -> Zeroizing<Secret> {
+        match self.held(generation) {
+            Held::Whole(secret) => self.record_secret_of(secret),
+            Held::Viewed(viewed) => Zeroizing::new(viewed.record),
+        }
     }
 
     /// Bound to the account, so that no two networks share one.
-    pub(crate) fn record_secret(&self, generation: &Secret) -> Zeroizing<Secret> {
+    pub(crate) fn record_secret_of(&self, generation: &Secret) -> Zeroizing<Secret> {
         Zeroizing::new(derive(generation, "record", &self.account.0))
     }
 
-    pub(crate) fn secret(&self, generation: Generation) -> &Secret {
-        match generation.checked_sub(1) {
-            None => &self.first,
-            Some(index) => &self.later().generations[usize::from(index)],
+    /// How many generations come before those in `later`.
+    fn original_generations(&self) -> usize {
+        self.viewed().map_or(1, |it| it.generations.len())
+    }
+
+    fn held(&self, generation: Generation) -> Held<'_> {
+        let generation = usize::from(generation);
+        match (
+            generation.checked_sub(self.original_generations()),
+            self.viewed(),
+        ) {
+            (Some(index), _) => Held::Whole(&self.later().generations[index]),
+            (None, None) => Held::Whole(&self.first),
+            (None, Some(viewed)) => Held::Viewed(&viewed.generations[generation]),
         }
     }
+}
+
+/// What a device has of one generation.
+enum Held<'a> {
+    Whole(&'a Secret),
+    Viewed(&'a ViewedGeneration),
 }
 
 fn numbered(seed: &Secret, number: u8) -> Secret {

@@ -8,7 +8,7 @@ mod record;
 mod request;
 mod subject;
 
-pub use keys::{Generation, Keys, PhraseError, Seed, new_phrase};
+pub use keys::{Generation, Keys, PhraseError, Seed, ViewKey, ViewKeyError, new_phrase};
 pub use machine::{
     BlockMark, CallId, Change, CheckedHistory, DeviceJob, Done, Event, Exposure, HeldNote, Limit,
     List, OpenOrder, Output, Precondition, Progress, ProgressV1, Proving, Saved, Settled, TryId,

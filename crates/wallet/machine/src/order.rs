@@ -222,6 +222,8 @@ pub enum OrderError {
     NotReclaimable,
     #[error("the wallet already has {MAX_ORDERS} unfinished orders")]
     TooManyOrders,
+    #[error("this wallet can only read the account, since it has no key that signs")]
+    ViewOnly,
 }
 
 /// Why an order will never commit.

@@ -95,11 +95,7 @@ pub enum Writer {
 /// The check covers the account's nonce, so all 96 bits keep two transactions' nonces apart.
 pub(crate) fn record_nonce(keys: &Keys, account_nonce: u64, random: [u8; 8]) -> RecordNonce {
     let checked = [random, account_nonce.to_le_bytes()].concat();
-    let mut nonce: RecordNonce = leading(derive(
-        &keys.record_secret(keys.secret(0)),
-        "nonce",
-        &checked,
-    ));
+    let mut nonce: RecordNonce = leading(derive(&keys.record_secret(0), "nonce", &checked));
     nonce[..random.len()].copy_from_slice(&random);
     nonce
 }
@@ -113,22 +109,20 @@ pub(crate) struct Envelope {
 
 impl Envelope {
     pub fn new(keys: &Keys, generation: Generation, nonce: RecordNonce) -> Self {
-        Self {
-            generation,
-            ..Self::of_next(keys, keys.secret(generation), nonce)
-        }
+        Self::under(&keys.record_secret(generation), generation, nonce)
     }
 
     /// For a generation that `keys` do not hold yet.
     pub fn of_next(keys: &Keys, generation: &Secret, nonce: RecordNonce) -> Self {
+        let next = keys.newest().saturating_add(1);
+        Self::under(&keys.record_secret_of(generation), next, nonce)
+    }
+
+    fn under(record_secret: &Secret, generation: Generation, nonce: RecordNonce) -> Self {
         Self {
-            generation: keys.newest().saturating_add(1),
+            generation,
             nonce,
-            secret: Zeroizing::new(derive(
-                &keys.record_secret(generation),
-                "transaction",
-                &nonce,
-            )),
+            secret: Zeroizing::new(derive(record_secret, "transaction", &nonce)),
         }
     }
 
@@ -451,7 +445,7 @@ mod tests {
                 keys.address_of(labelled).sealing_key.to_string(),
             ),
             ("owner 0", keys.first_owner().to_string()),
-            ("owner 1", keys.owner(1).public().to_string()),
+            ("owner 1", keys.owner_of(1).to_string()),
             ("owner after k", keys.owner_after(&k).unwrap().to_string()),
             ("sealing key 0", keys.address().sealing_key.to_string()),
             ("account", keys.account().to_string()),

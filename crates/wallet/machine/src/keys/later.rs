@@ -15,7 +15,8 @@ use tally_kernel::{SealingSecret, map_on_cores};
 use tally_protocol::{ChainTime, PublicKey, SigningKey};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use super::{Generation, Keys, Secret, Seed, derive, numbered, owner_key, sealing_secret};
+use super::view::Viewed;
+use super::{Generation, Held, Keys, Secret, Seed, derive, numbered, owner_key, sealing_secret};
 use crate::Key;
 
 /// A stolen label is drawn again one time in so many, and a search tries so many keys on a note.
@@ -56,7 +57,9 @@ fn labelled(root: &Secret, label: u16) -> Secret {
 
 #[derive(Clone, PartialEq, Eq, ZeroizeOnDrop)]
 pub(super) struct Later {
-    /// From generation 1 on, in the order in which the device met them.
+    /// The first generations, if the device has them from a view key.
+    pub viewed: Option<Viewed>,
+    /// Those after them, or after generation 0, in the order in which the device met them.
     pub generations: Vec<Secret>,
     owners: Vec<Owner>,
     /// The sealing secret of the next numbered generation, which a lost rotation may have had.
@@ -72,6 +75,7 @@ pub(super) struct Later {
 }
 
 static NONE: Later = Later {
+    viewed: None,
     generations: Vec::new(),
     owners: Vec::new(),
     spare: None,
@@ -108,14 +112,17 @@ impl Later {
     /// Each release's part follows the last one's, and empty parts at the end are left out.
     pub fn write(later: &Option<Box<Self>>, out: &mut impl Write) -> io::Result<()> {
         let it = later.as_deref().unwrap_or(&NONE);
-        let has_third =
-            !(it.prepared.is_empty() && it.lost.is_empty() && it.closed_roots.is_empty());
+        let has_third = it.viewed.is_some()
+            || !(it.prepared.is_empty() && it.lost.is_empty() && it.closed_roots.is_empty());
         it.generations.serialize(out)?;
         if has_third || !it.owners.is_empty() || it.spare.is_some() {
             (&it.owners, &it.spare).serialize(out)?;
         }
         if has_third {
             (&it.prepared, &it.lost, &it.closed_roots).serialize(out)?;
+        }
+        if it.viewed.is_some() {
+            it.viewed.serialize(out)?;
         }
         Ok(())
     }
@@ -125,6 +132,7 @@ impl Later {
         it.generations = Vec::deserialize_reader(input)?;
         (it.owners, it.spare) = read_part(input)?;
         (it.prepared, it.lost, it.closed_roots) = read_part(input)?;
+        it.viewed = read_part(input)?;
         Ok(it.boxed())
     }
 
@@ -188,7 +196,7 @@ impl Keys {
     }
 
     pub(crate) fn newest(&self) -> Generation {
-        self.later().generations.len() as Generation
+        (self.original_generations() - 1 + self.later().generations.len()) as Generation
     }
 
     /// The generation that the order under `rotation` leads to.
@@ -266,15 +274,36 @@ impl Keys {
         new.truncate(skipped);
         new.retain(|it| !later.generations.contains(it));
         new.push(found);
-        let generation = Generation::try_from(later.generations.len() + new.len()).ok()?;
+        let generation = Generation::try_from(usize::from(self.newest()) + new.len()).ok()?;
         self.later_mut().generations.extend(new.iter());
         Some(generation)
     }
 
     /// The owner key that the order under `rotation` brings in, if it has been learned.
     pub(crate) fn owner_after(&self, rotation: &Key) -> Option<PublicKey> {
-        let mut owners = self.later().owners.iter();
-        Some(owners.find(|it| it.rotation == *rotation)?.public)
+        Some(self.rotations().find(|(key, _)| *key == rotation)?.1)
+    }
+
+    pub(super) fn rotations(&self) -> impl Iterator<Item = (&Key, PublicKey)> {
+        let viewed = self.viewed().into_iter().flat_map(|it| &it.rotations);
+        let own = self
+            .later()
+            .owners
+            .iter()
+            .map(|it| (&it.rotation, it.public));
+        viewed.map(|(key, owner)| (key, *owner)).chain(own)
+    }
+
+    /// With what opens the notes to lost rotations' addresses, those after the generation `current` included.
+    pub(super) fn later_for_view(&self, viewed: Viewed, current: Generation) -> Option<Box<Later>> {
+        let (later, mut only) = (self.later(), NONE.clone());
+        let after = (current..=self.newest())
+            .skip(1)
+            .map(|it| *self.sealing_secret(it));
+        only.lost = later.lost.iter().copied().chain(after).collect();
+        (only.spare, only.closed_roots) = (later.spare, later.closed_roots.clone());
+        only.viewed = Some(viewed);
+        only.boxed()
     }
 
     /// Keeps that key for good, if the seed is lent.
@@ -312,15 +341,20 @@ impl Keys {
         let held = [current]
             .into_iter()
             .chain(earlier)
-            .map(|it| self.secret(it));
-        let generations = held.chain(later.prepared.iter().map(|it| &it.generation));
+            .map(|it| self.sealing_secret(it));
+        let generations = held.chain(
+            later
+                .prepared
+                .iter()
+                .map(|it| sealing_secret(&it.generation)),
+        );
         let lost = later
             .lost
             .iter()
             .chain(&later.spare)
             .map(SealingSecret::new);
         generations
-            .map(|it| SealingSecret::new(&sealing_secret(it)))
+            .map(|it| SealingSecret::new(&it))
             .chain(lost)
             .collect()
     }
@@ -351,9 +385,13 @@ impl Keys {
         hits.contains(&true)
     }
 
-    /// Signs for a state of that generation and owner.
-    pub(crate) fn signer(&self, generation: Generation, owner: &PublicKey) -> SigningKey {
+    /// Signs for a state of that generation and owner, if the device holds that key.
+    pub(crate) fn signer(&self, generation: Generation, owner: &PublicKey) -> Option<SigningKey> {
         let rotated = self.later().owners.iter().find(|it| it.public == *owner);
-        rotated.map_or_else(|| self.owner(generation), |it| owner_key(&it.secret))
+        let secret = match (rotated, self.held(generation)) {
+            (Some(Owner { secret, .. }), _) | (None, Held::Whole(secret)) => secret,
+            (None, Held::Viewed(_)) => return None,
+        };
+        Some(owner_key(secret)).filter(|it| it.public() == *owner)
     }
 }

@@ -1,5 +1,7 @@
 //! Turns a plan into a signed intent at the end of the chain.
 
+mod signing;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -190,7 +192,9 @@ impl Step<'_> {
             .collect();
         tally_kernel::check_issuer(genesis, &self.charter(), &draft.account, draft.supply)?;
         record.balance = draft.new_state()?.balance;
-        let signer = keys.signer(generation, &old.owner);
+        let signer = keys
+            .signer(generation, &old.owner)
+            .ok_or(KernelError::NotSignedByOwner)?;
         draft.sign(genesis, &signer, envelope.seal(&record))
     }
 

@@ -109,7 +109,7 @@ impl Step<'_> {
             balance: opened.record.balance,
             salt: opened.envelope.salt(),
         };
-        let of_generation = iter::once_with(|| keys.owner(generation).public());
+        let of_generation = iter::once_with(|| keys.owner_of(generation));
         let mut states = owner.into_iter().chain(of_generation).map(with_owner);
         let Some(state) =
             states.find(|it| it.commitment(&keys.account()) == opened.intent.new_commitment())

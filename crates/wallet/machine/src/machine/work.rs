@@ -141,8 +141,9 @@ impl<'a> Step<'a> {
             if let (Lane::Attempt(serial), Call::Prove { .. } | Call::Submit { .. }) =
                 (question.lane, &question.call)
                 && let Some(attempt) = work.chain.get(serial).filter(|_| work.chain.shows_pass)
+                && let Some(first_owner) = core.keys.signer(0, &core.keys.first_owner())
             {
-                request.pass = Some(Pass::new(&core.keys.owner(0), &attempt.signed.intent).into());
+                request.pass = Some(Pass::new(&first_owner, &attempt.signed.intent).into());
             }
             work.outputs.push_back(Output::Send { call, request });
         }

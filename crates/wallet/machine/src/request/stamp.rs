@@ -40,11 +40,7 @@ impl RequestTerms {
     /// Only the account's present `generation` may be believed, since a thief may hold the earlier ones.
     pub fn stamp(&self, id: &str, keys: &Keys, generation: Generation) -> Stamp {
         let terms = encode(&(id, self.amount, self.expires));
-        let hash = derive(
-            &keys.record_secret(keys.secret(generation)),
-            "request",
-            &terms,
-        );
+        let hash = derive(&keys.record_secret(generation), "request", &terms);
         Stamp(u64::from_be_bytes(leading(hash)))
     }
 }

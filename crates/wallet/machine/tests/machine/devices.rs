@@ -343,3 +343,41 @@ fn every_device_reads_a_note_of_any_length_in_the_one_transaction_that_claims_it
         assert_eq!(till.balance() + till.notes().count() as u64, 1);
     }
 }
+
+#[test]
+fn a_view_key_reads_all_until_the_next_rotation_and_cannot_sign() {
+    let mut world = World::new();
+    let (mut owner, mut payer) = (world.device(0), world.device(1));
+    let rotate = |world: &mut World, owner: &mut crate::world::Device, name| {
+        owner.lend_seed(&seed(0)).unwrap();
+        world.order(owner, name, Action::Rotate);
+        world.finish(&mut [owner]);
+    };
+    world.pay(&mut owner, "rent", payer.address(), 100);
+    let first_address = owner.address();
+    rotate(&mut world, &mut owner, "first");
+    world.pay(&mut payer, "old", first_address, 5);
+    world.pay(&mut payer, "new", owner.address(), 6);
+
+    let (text, genesis) = (owner.view_key().to_text(), world.chain.genesis().clone());
+    let parse = str::parse::<tally_wallet_machine::ViewKey>;
+    assert!((0..text.len()).all(|cut| parse(&text[..cut]).is_err()));
+    let keys = parse(&text).unwrap().keys(&genesis.network()).unwrap();
+    let mut viewer = crate::world::Device::new(&genesis, tally_wallet_machine::Wallet::new(keys));
+    viewer.sync();
+    world.finish(&mut [&mut viewer]);
+    assert_eq!(
+        (viewer.address(), viewer.balance()),
+        (owner.address(), owner.balance())
+    );
+    assert_eq!(
+        (viewer.notes().count(), &viewer.store.paid),
+        (2, &owner.store.paid)
+    );
+    assert!(viewer.check_can_sign().is_err() && viewer.view_key() == owner.view_key());
+
+    rotate(&mut world, &mut owner, "second");
+    viewer.sync();
+    world.run(5, &mut [&mut viewer]);
+    assert_eq!(viewer.count(|it| matches!(it, Event::LockedOut)), 1);
+}
