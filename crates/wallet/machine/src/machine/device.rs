@@ -47,7 +47,7 @@ impl Step<'_> {
     }
 
     fn proof_time(&self) -> Option<Duration> {
-        let time = Duration::from_millis(self.core.proof_ms?.into());
+        let time = Duration::from_millis(self.core.proof_ms?.get().into());
         let chain = &self.work.chain;
         (!chain.device_refused).then_some(time.max(chain.slowest_proof))
     }

@@ -42,7 +42,7 @@ mod types;
 mod verdicts;
 mod work;
 
-use std::sync::Arc;
+use std::{num::NonZeroU32, sync::Arc};
 
 use bytes::Bytes;
 use rand::CryptoRng;
@@ -88,7 +88,7 @@ struct Core {
     /// How far that header set the reckoning of the chain clock back. It may be so old.
     tip_set_back_ms: u64,
     /// How long the device takes over a proof, if it can make one.
-    proof_ms: Option<u32>,
+    proof_ms: Option<NonZeroU32>,
     always_proves: bool,
     is_alone: bool,
     next_call: CallId,
@@ -256,10 +256,11 @@ impl Wallet {
     }
 
     pub fn set_proving(&mut self, proving: Proving) {
+        let millis = |time| NonZeroU32::new(calls::millis(time).max(1));
         (self.core.proof_ms, self.core.always_proves) = match proving {
             Proving::Pool => (None, false),
-            Proving::Either(time) => (Some(calls::millis(time)), false),
-            Proving::Device(time) => (Some(calls::millis(time)), true),
+            Proving::Either(time) => (millis(time), false),
+            Proving::Device(time) => (millis(time), true),
         };
     }
 
@@ -498,7 +499,6 @@ impl Wallet {
         if output.is_none() && step.work.is_idle() && !step.core.is_busy() {
             self.work = None;
             self.core.notes.shrink();
-            self.core.progress.unlocated.shrink_to_fit();
         }
         output
     }

@@ -43,7 +43,7 @@ pub struct Progress {
     /// How far that block's clock was past what blocks of the shortest interval add up to.
     pub notes_lag_s: u32,
     /// The block and nonce of each transaction whose reclaimable notes have no position yet.
-    pub unlocated: Vec<(BlockMark, u64)>,
+    pub unlocated: Box<[(BlockMark, u64)]>,
     /// Between [`Change::StartOver`] and [`Change::Reread`].
     pub rereading: bool,
     /// What `state`'s owner stands for, if the account is ruled.

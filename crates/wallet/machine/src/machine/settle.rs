@@ -224,7 +224,9 @@ impl Step<'_> {
                 .iter()
                 .position(|(mark, nonce)| (mark.height, *nonce) == transaction)
             {
-                unlocated.remove(index);
+                *unlocated = [&unlocated[..index], &unlocated[index + 1..]]
+                    .concat()
+                    .into();
                 self.hold_reclaimable(opened, &self.orders_of(opened));
             }
         }
@@ -249,7 +251,9 @@ impl Step<'_> {
             let Some(first_position) = opened.first_position else {
                 // A receipt does not say where its notes are.
                 let transaction = (BlockMark::of(header), opened.intent.nonce());
-                return self.core.progress.unlocated.push(transaction);
+                let unlocated = &mut self.core.progress.unlocated;
+                *unlocated = [&unlocated[..], &[transaction]].concat().into();
+                return;
             };
             let held = Arc::new(HeldNote {
                 position: first_position + index,
