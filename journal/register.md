@@ -68,7 +68,7 @@ Reading it again, we found that a stolen replica could outrank the others by cla
 
 ## What remains
 
-- After a forced resume, a lost revocation stays lost until the notary is back and the operator answers the alarm.
+- After a forced resume, a lost revocation stays lost until the notary is back. The leader then [reinstates it](bugs/notary-1-forced-resume-undoes-restrictions.md).
 - An amendment that was taken while the notary was down is lost with its block, unless a folder has seen it. That folder's next amendment puts it back.
 - A replica of 675d7b9a that is started after the upgrade stops as diverged, and its alarm says to empty its data. Starting it with the new program was enough.
 - operator-15 stays. Such a prover hears only from the thief, so no record in the ledger reaches it.

@@ -168,6 +168,9 @@ pub enum Directive {
     Amend(Arc<Amendment>),
     /// A permit that this officer signs.
     OfficersPermit(Arc<Credential>, Vec<AccountId>),
+    /// An amendment of lost blocks, under its first signature. Only its
+    /// [restrictions](crate::Register::restrictions_of) take effect.
+    Reinstate(Arc<Amendment>),
 }
 
 impl fmt::Display for Directive {
@@ -181,6 +184,9 @@ impl fmt::Display for Directive {
             Self::Amend(amendment) => {
                 let changes = amendment.changes.iter().map(Change::to_string);
                 f.write_str(&Vec::from_iter(changes).join("; "))
+            }
+            Self::Reinstate(lost) => {
+                write!(f, "the restrictions of: {}", Self::Amend(lost.clone()))
             }
             Self::Permit(accounts) | Self::OfficersPermit(_, accounts) => {
                 f.write_str("permit")?;
@@ -201,7 +207,10 @@ impl Directive {
     /// Wallets of release 0.4.0 parse every block that has transactions, and know only the other
     /// kinds. So these go in blocks without batches.
     pub fn needs_own_block(&self) -> bool {
-        matches!(self, Self::Amend(_) | Self::OfficersPermit(..))
+        matches!(
+            self,
+            Self::Amend(_) | Self::OfficersPermit(..) | Self::Reinstate(_)
+        )
     }
 
     pub fn holds_charter(&self) -> bool {
@@ -214,14 +223,17 @@ impl Directive {
     /// Who signs it, if the authority does not.
     pub fn officer(&self) -> Option<&Credential> {
         match self {
-            Self::Amend(amendment) => amendment.officer.as_ref(),
+            Self::Amend(amendment) | Self::Reinstate(amendment) => amendment.officer.as_ref(),
             Self::OfficersPermit(officer, _) => Some(officer),
             _ => None,
         }
     }
 
     fn digest(&self, network: &NetworkId) -> Hash {
-        Namespace::Directive.hash(&(network, self))
+        match self {
+            Self::Reinstate(lost) => Self::Amend(lost.clone()).digest(network),
+            _ => Namespace::Directive.hash(&(network, self)),
+        }
     }
 }
 

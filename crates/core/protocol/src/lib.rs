@@ -22,6 +22,7 @@ pub mod list_tree;
 mod outcome;
 mod recent_chain;
 mod register;
+mod restrictions;
 mod rulebook;
 pub mod sparse;
 mod state_proof;

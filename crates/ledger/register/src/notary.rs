@@ -1,7 +1,8 @@
 //! What the replicas keep of each amendment at the notary, which outlives their snapshots.
 
 use tally_protocol::{
-    Amendment, Change, Control, Controls, Genesis, Revision, SignedAmendment, decode,
+    Amendment, Change, Controls, Directive, Genesis, Register, Revision, SignedAmendment,
+    SignedDirective, decode,
 };
 
 use crate::Remembered;
@@ -31,13 +32,8 @@ impl Record {
 
 /// Whether it is ordered although the notary is down. These answer a theft, or start or resume a network.
 pub fn cannot_wait(amendment: &Amendment, in_force: &Controls) -> bool {
-    let is_urgent = |change: &Change| match change {
-        Change::Revoke(_) | Change::Dismiss(_) | Change::Charter(_) | Change::LeastLeaps(_) => true,
-        Change::Control(Control::Ceiling(Some(new))) => {
-            in_force.ceiling.is_none_or(|it| *new <= it)
-        }
-        Change::Control(control) => control.restricts(),
-        _ => false,
+    let is_urgent = |change: &Change| {
+        matches!(change, Change::Charter(_) | Change::LeastLeaps(_)) || change.restricts(in_force)
     };
     amendment.expects == Revision::EMPTY || amendment.changes.iter().all(is_urgent)
 }
@@ -63,6 +59,23 @@ pub fn read<'a>(
     remembered
 }
 
+/// The next order that puts a restriction of the `lost` amendments back in force. It needs no key,
+/// so a replica gives it.
+pub fn reinstatement(register: &Register, lost: &[SignedAmendment]) -> Option<SignedDirective> {
+    let is_needed = |amendment: &&SignedAmendment| {
+        let is_lifted = |change: &Change| {
+            lost.iter()
+                .any(|it| it.overrules(change, amendment.drafted))
+        };
+        !register.restrictions_of(amendment).iter().all(is_lifted)
+    };
+    let first = lost.iter().filter(is_needed).min_by_key(|it| it.drafted)?;
+    Some(SignedDirective {
+        directive: Directive::Reinstate(first.amendment.clone()),
+        signature: first.signature,
+    })
+}
+
 #[test]
 fn a_ceiling_waits_for_the_notary_only_if_it_rises() {
     let in_force = Controls {
@@ -73,7 +86,7 @@ fn a_ceiling_waits_for_the_notary_only_if_it_rises() {
         let opening = Amendment::opening(Vec::new());
         let amendment = Amendment {
             expects: opening.revision(),
-            changes: vec![Change::Control(Control::Ceiling(ceiling))],
+            changes: vec![Change::Control(tally_protocol::Control::Ceiling(ceiling))],
             ..opening
         };
         cannot_wait(&amendment, &in_force)

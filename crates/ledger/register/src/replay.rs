@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use tally_protocol::{
-    AccountId, Amendment, Change, Control, Genesis, Register, SignedAmendment, SignedCharter,
-    SigningKey,
+    Amendment, Change, Control, Genesis, Register, SignedAmendment, SignedCharter, SigningKey,
 };
 
 /// The amendments that are known outside the ledger. Their signatures have been checked.
@@ -14,35 +13,6 @@ pub struct Remembered {
     pub settled: Vec<SignedAmendment>,
     /// These were on their way to one.
     pub proposed: Vec<SignedAmendment>,
-}
-
-/// What a change sets, if a later change can set it otherwise.
-#[derive(PartialEq, Eq)]
-enum Subject<'a> {
-    Account(AccountId),
-    Ceiling,
-    Permits,
-    TicketKey,
-    Node(&'a str),
-}
-
-fn subject(change: &Change) -> Option<Subject<'_>> {
-    match change {
-        Change::Control(Control::Freeze(it) | Control::Unfreeze(it)) => Some(Subject::Account(*it)),
-        Change::Control(Control::Ceiling(_)) => Some(Subject::Ceiling),
-        Change::Control(Control::RequirePermits(_)) => Some(Subject::Permits),
-        Change::TicketKey(_) => Some(Subject::TicketKey),
-        Change::Node(node) => Some(Subject::Node(&node.name)),
-        _ => None,
-    }
-}
-
-/// The numbered control may have been lost along with the amendment that tells of it.
-fn as_order(change: &Change) -> Change {
-    match change {
-        Change::EarlierControl(control) => Change::Control(*control),
-        other => other.clone(),
-    }
 }
 
 fn revokes_or_freezes(change: &Change) -> bool {
@@ -98,7 +68,7 @@ impl Remembered {
         lost.sort_by_key(|it| it.drafted);
         let mut register = register.clone();
         let follow = |lost: &Amendment| {
-            let changes = lost.changes.iter().map(as_order);
+            let changes = lost.changes.iter().map(Change::as_order);
             let fitted = Amendment {
                 expects: register.revision(),
                 changes: changes.filter(|it| stands(it, lost, &register)).collect(),
@@ -149,42 +119,5 @@ fn stands(change: &Change, lost: &Amendment, register: &Register) -> bool {
             .charter()
             .is_some_and(|it| it.serial >= charter.serial);
     }
-    let Some(own) = subject(change) else {
-        return true;
-    };
-    let later = register
-        .history()
-        .iter()
-        .filter(|it| it.drafted > lost.drafted);
-    !(later.flat_map(|it| &it.changes)).any(|it| subject(&as_order(it)).as_ref() == Some(&own))
-}
-
-#[test]
-fn an_opening_undoes_no_later_control_and_its_replay_restores_the_earlier_ones() {
-    use tally_protocol::{
-        Directive,
-        testing::{TestNetwork, key},
-    };
-
-    let (genesis, account) = (TestNetwork::default().genesis, AccountId([7; 32]));
-    let (network, authority) = (genesis.network(), key(1));
-    let read = vec![Change::EarlierControl(Control::Freeze(account))];
-    let opening = Amendment::opening(read).sign(&network, &authority);
-    let mut register = Register::default();
-    for (serial, control) in [
-        (1, Control::Freeze(account)),
-        (2, Control::Unfreeze(account)),
-    ] {
-        let numbered = Directive::Control { serial, control };
-        register.obey(&genesis, &numbered.sign(&network, &authority), 0);
-    }
-    register.amend(&genesis, &opening, 0).unwrap();
-    assert!(register.controls().frozen.is_empty());
-
-    let (mut restored, mut remembered) = (Register::default(), Remembered::default());
-    remembered.settled.push(opening);
-    for amendment in remembered.replay(&genesis, &authority, &restored) {
-        restored.amend(&genesis, &amendment, 0).unwrap();
-    }
-    assert!(restored.controls().frozen.contains(&account));
+    !(register.history().iter()).any(|it| it.overrules(change, lost.drafted))
 }

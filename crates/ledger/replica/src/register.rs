@@ -16,7 +16,9 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tally_api::{Cause, Refusal};
 use tally_history::NotaryStore;
-use tally_protocol::{AmendmentError, Entry, Register, SignedAmendment, SignedDirective, encode};
+use tally_protocol::{
+    AmendmentError, Directive, Entry, Register, SignedAmendment, SignedDirective, encode,
+};
 use tally_register::{
     Remembered,
     notary::{self, Record, cannot_wait},
@@ -27,7 +29,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::offers::Offers;
+use crate::{machine::Replica, offers::Offers};
 
 type Notary = tally_recovery::Notary<NotaryStore>;
 
@@ -69,6 +71,10 @@ impl Registrar {
             .offers
             .verifier
             .verify_entry(Entry::Directive(signed.clone()))?;
+        if let Directive::Reinstate(_) = signed.directive {
+            let why = "only the leader reinstates an amendment, from the notary";
+            return Err(Refusal::new(Cause::Malformed, why));
+        }
         let register = self.register();
         if let Some(officer) = signed.directive.officer()
             && register.is_revoked(&officer.key)
@@ -132,13 +138,34 @@ impl Registrar {
         unknown.clone()
     }
 
+    /// While this replica leads, it puts the restrictions of [lost](Self::lost) amendments back in
+    /// force. It never ends by itself.
+    pub async fn reinstate(self: Arc<Self>) -> Result<()> {
+        let driver = &self.offers.driver;
+        loop {
+            let register = self.register();
+            // A resume that can read the notary orders them whole, before any replica serves.
+            if driver.serving_tip().is_ok()
+                && let Some(order) = notary::reinstatement(&register, &self.lost())
+                && driver.ask(Replica::is_leader)
+                && (self.offers.order(Entry::Directive(order).to_bytes()).await).is_ok()
+            {
+                let mut tip = driver.tip.subscribe();
+                let taken = tip.wait_for(|tip| !Arc::ptr_eq(tip.view.register(), &register));
+                _ = timeout(STALL, taken).await;
+            } else {
+                sleep(HICCUP).await;
+            }
+        }
+    }
+
     /// Only the authority can sign them again, so that they follow what the ledger has taken since.
     pub fn alarm(&self) -> Option<String> {
         let count = self.lost().len();
         (count > 0 && self.offers.driver.serving_tip().is_ok()).then(|| {
             format!(
-                "the ledger lacks {count} of the orders that the notary holds, so revoked keys may \
-                 prove and frozen accounts pay: run `tally credential publish`"
+                "the ledger lacks {count} of the orders that the notary holds, and the replicas put \
+                 back only revocations and other restrictions: run `tally credential publish`"
             )
         })
     }

@@ -284,6 +284,7 @@ async fn start(
     };
     let registrar = Registrar::new(offers.clone(), storage.notary.clone());
     stages.task(registrar.clone().settle());
+    stages.task(registrar.clone().reinstate());
     publish_status(&driver, &archive, &restore, &registrar);
     for first in amendments::read(&folder.path().join(amendments::OPENING))? {
         stages.task(registrar.clone().open(first));

@@ -76,6 +76,9 @@ impl Directives {
             Directive::Permit(accounts) | Directive::OfficersPermit(_, accounts) => {
                 accounts.iter().for_each(|it| self.permits.insert_mut(*it));
             }
+            Directive::Reinstate(lost) => {
+                Arc::make_mut(&mut self.register).reinstate(genesis, lost, height);
+            }
             Directive::Revoke(_)
             | Directive::Charter(_)
             | Directive::Control { .. }

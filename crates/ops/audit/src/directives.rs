@@ -34,9 +34,9 @@ impl Directives {
         let revoked = register.revoked().clone();
         register.obey(genesis, signed, height);
         let mut orders = Vec::new();
+        let is_control = |it: &&Change| matches!(it, Change::Control(_));
         match &signed.directive {
             Directive::Amend(amendment) if register.revision() != revision => {
-                let is_control = |it: &&Change| matches!(it, Change::Control(_));
                 orders.extend(
                     amendment
                         .changes
@@ -44,6 +44,10 @@ impl Directives {
                         .filter(is_control)
                         .map(Change::to_string),
                 );
+            }
+            Directive::Reinstate(lost) => {
+                let taken = register.reinstate(genesis, lost, height);
+                orders.extend(taken.iter().filter(is_control).map(Change::to_string));
             }
             Directive::Control { control, .. } if register.controls().serial != serial => {
                 orders.push(control.to_string());

@@ -252,6 +252,44 @@ async fn a_revocation_that_a_resume_without_the_notary_missed_raises_an_alarm_un
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restrictions_that_a_resume_without_the_notary_missed_come_back_with_the_notary() {
+    let network = Network::start().await;
+    let old = copy_of_operator(network.dir());
+    let (notary, aside) = (network.dir().join("notary"), network.dir().join("aside"));
+    let [thawed, frozen] = [(); 2].map(|()| network.account().id());
+    let restrict = async || {
+        for command in [
+            format!("control freeze {thawed}"),
+            format!("control unfreeze {thawed}"),
+            format!("control freeze {frozen}"),
+            "credential revoke prover-1".to_owned(),
+        ] {
+            tally(network.dir(), &command).await.success();
+        }
+        fs::rename(&notary, &aside).unwrap();
+        fs::write(&notary, "no folder").unwrap();
+    };
+    lose(&network, restrict).await;
+    tally(old.path(), "backup resume --force").await.success();
+    fs::remove_file(&notary).unwrap();
+    fs::rename(&aside, &notary).unwrap();
+    let key = key_in(&network.folder_path(Peer::prover(1))).credential.key;
+    let is_revoked = async || {
+        network
+            .operator()
+            .revoked()
+            .await
+            .ok()?
+            .1
+            .contains(&key)
+            .then_some(())
+    };
+    eventually("the key is revoked again", is_revoked).await;
+    let shown = tally(old.path(), "control show --json").await.json();
+    assert_eq!(shown["frozen"], serde_json::json!([frozen]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_officer_permits_and_freezes_and_does_nothing_else_until_it_is_revoked() {
     let network = Network::start().await;
     let (folder, account) = (network.dir().join("desk"), network.account().id());

@@ -186,3 +186,22 @@ fn the_chain_clock_takes_the_least_leaps_in_the_block_that_orders_them_and_only_
         assert!(after > before && after.measured_since(before).as_secs() == 0);
     }
 }
+
+#[test]
+fn a_reinstated_amendment_only_restricts_and_undoes_no_later_one() {
+    let mut chain = opened(Vec::new());
+    let control = Change::Control;
+    chain.close(&[amendment(&chain, control(Control::Freeze(account(2))))]);
+    let changes = [
+        Control::Freeze(account(0)),
+        Control::Freeze(account(1)),
+        Control::Unfreeze(account(2)),
+    ];
+    let mut lost = draft(&chain, changes.map(control).into());
+    let mut later = draft(&chain, vec![control(Control::Unfreeze(account(1)))]);
+    (lost.drafted.random, later.drafted.chain) = (1, 1);
+    chain.close(&[chain.directive(Directive::Amend(later.into()))]);
+    chain.close(&[chain.directive(Directive::Reinstate(lost.into()))]);
+    let frozen = &chain.view().register().controls().frozen;
+    assert_eq!(*frozen, [account(0), account(2)].into());
+}

@@ -1,0 +1,101 @@
+//! The part of a lost amendment that the replicas may put back with no key: what it forbids.
+
+use crate::{AccountId, Amendment, Change, Control, Controls, Drafted, Genesis, Register};
+
+/// What a change sets, if a later change can set it otherwise.
+#[derive(PartialEq, Eq)]
+enum Subject<'a> {
+    Account(AccountId),
+    Ceiling,
+    Permits,
+    TicketKey,
+    Node(&'a str),
+}
+
+impl Change {
+    /// Whether it forbids something, and allows nothing that the controls `in_force` forbid.
+    pub fn restricts(&self, in_force: &Controls) -> bool {
+        match self {
+            Self::Revoke(_) | Self::Dismiss(_) => true,
+            Self::Control(Control::Ceiling(Some(new))) => {
+                in_force.ceiling.is_none_or(|it| *new <= it)
+            }
+            Self::Control(control) => control.restricts(),
+            _ => false,
+        }
+    }
+
+    /// A numbered control may have been lost along with the amendment that tells of it.
+    #[must_use]
+    pub fn as_order(&self) -> Self {
+        match self {
+            Self::EarlierControl(control) => Self::Control(*control),
+            other => other.clone(),
+        }
+    }
+
+    fn subject(&self) -> Option<Subject<'_>> {
+        match self {
+            Self::Control(Control::Freeze(it) | Control::Unfreeze(it)) => {
+                Some(Subject::Account(*it))
+            }
+            Self::Control(Control::Ceiling(_)) => Some(Subject::Ceiling),
+            Self::Control(Control::RequirePermits(_)) => Some(Subject::Permits),
+            Self::TicketKey(_) => Some(Subject::TicketKey),
+            Self::Node(node) => Some(Subject::Node(&node.name)),
+            _ => None,
+        }
+    }
+}
+
+impl Amendment {
+    /// Whether this is later than a `change` that was `drafted` then, and sets the same thing.
+    pub fn overrules(&self, change: &Change, drafted: Drafted) -> bool {
+        let own = change.subject();
+        self.drafted > drafted
+            && own.is_some()
+            && self.changes.iter().any(|it| it.as_order().subject() == own)
+    }
+}
+
+impl Register {
+    /// Obeys a [`Directive::Reinstate`](crate::Directive::Reinstate), and returns what took effect.
+    pub fn reinstate(&mut self, genesis: &Genesis, lost: &Amendment, height: u64) -> Vec<Change> {
+        let restrictions = self.restrictions_of(lost);
+        for change in &restrictions {
+            self.change(genesis, change, height);
+        }
+        restrictions
+    }
+
+    /// What a `lost` amendment forbids that is allowed now, and that no later one has allowed.
+    pub fn restrictions_of(&self, lost: &Amendment) -> Vec<Change> {
+        let is_taken = self.history().iter().any(|it| it.drafted == lost.drafted);
+        let is_revoked = lost.officer.is_some_and(|it| self.is_revoked(&it.key));
+        if !self.is_open() || is_taken || is_revoked || !lost.is_within_powers() {
+            return Vec::new();
+        }
+        let is_lacking = |change: &Change| {
+            change.restricts(self.controls())
+                && !self.enforces(change)
+                && !(self.history().iter()).any(|it| it.overrules(change, lost.drafted))
+        };
+        lost.changes
+            .iter()
+            .map(Change::as_order)
+            .filter(is_lacking)
+            .collect()
+    }
+
+    fn enforces(&self, restriction: &Change) -> bool {
+        let controls = self.controls();
+        match restriction {
+            Change::Revoke(key) => self.is_revoked(key),
+            Change::Dismiss(name) => self.is_dismissed(name),
+            Change::Control(Control::Freeze(account)) => controls.frozen.contains(account),
+            Change::Control(Control::Ceiling(supply)) => controls.ceiling == *supply,
+            Change::Control(Control::RequirePermits(_)) => controls.requires_permits,
+            _ => false,
+        }
+    }
+}
