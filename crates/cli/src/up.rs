@@ -191,7 +191,7 @@ async fn start_pool(args: &Args, cluster: &LocalCluster) -> Result<LocalPool> {
         .context("the network has no prover's folder")?;
     LocalPool::start(LocalPoolSpec {
         program: std::env::current_exe()?,
-        prover_dir,
+        prover_dirs: vec![prover_dir],
         log: pool_log(cluster),
         scaler_dir: scaler.map(|scaler| cluster.folder_path(scaler)),
         min: args.provers,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
+use tally_api::Call;
 use tally_node::Role;
 use tally_protocol::{Hash, IntentId, PublicKey};
 
@@ -90,8 +91,8 @@ pub struct WalletSecond {
     pub reads_failed: u32,
     /// By [`GeneratorPart`].
     pub late_ms: [Ms; 4],
-    /// Calls that were handed to a client.
-    pub calls_asked: u32,
+    /// Calls that were handed to a client: submissions, outcomes, accounts, mailboxes and the rest.
+    pub calls_asked: [u32; 5],
     /// What the clients sent for them, with every copy and retry.
     pub calls_sent: u32,
     pub handshakes: u32,
@@ -109,6 +110,16 @@ pub enum GeneratorPart {
 }
 
 impl WalletSecond {
+    pub fn count_asked(&mut self, call: &Call) {
+        self.calls_asked[match call {
+            Call::Prove { .. } | Call::Submit { .. } => 0,
+            Call::Outcome { .. } => 1,
+            Call::Account(_) => 2,
+            Call::Notes { .. } => 3,
+            _ => 4,
+        }] += 1;
+    }
+
     pub fn note_lateness(&mut self, part: GeneratorPart, ms: Ms) {
         let worst = &mut self.late_ms[part as usize];
         *worst = ms.max(*worst);
@@ -162,12 +173,21 @@ impl Evidence {
             ours.expiries += theirs.expiries;
             ours.reads_served += theirs.reads_served;
             ours.reads_failed += theirs.reads_failed;
-            ours.calls_asked += theirs.calls_asked;
+            ours.calls_asked =
+                std::array::from_fn(|kind| ours.calls_asked[kind] + theirs.calls_asked[kind]);
             ours.calls_sent += theirs.calls_sent;
             ours.handshakes += theirs.handshakes;
             ours.late_ms = std::array::from_fn(|part| ours.late_ms[part].max(theirs.late_ms[part]));
         }
     }
+}
+
+/// What one gateway did in one second.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GatewayLoad {
+    pub calls: u64,
+    pub receipts: u64,
+    pub refusals: u64,
 }
 
 /// The servers at the end of one second.
@@ -180,6 +200,9 @@ pub struct ServerSecond {
     /// Jobs that wait for a slot.
     pub queued: u64,
     pub heights: Vec<u64>,
+    pub leader: Option<u32>,
+    /// By index, for those that answered at both ends of the second.
+    pub gateways: BTreeMap<u32, GatewayLoad>,
     /// `None` for servers on other machines.
     pub memory_mb: Option<u64>,
     /// By the name of each role that runs on this machine, the generator included.

@@ -48,7 +48,7 @@ async fn local_pool(network: &Network, min: u32, max: u32) -> LocalPool {
     configure(network, Settings::default());
     let spec = LocalPoolSpec {
         program: TALLY.into(),
-        prover_dir: network.folder_path(Peer::prover(0)),
+        prover_dirs: vec![network.folder_path(Peer::prover(0))],
         log: network.log_path(Peer::prover(0)),
         scaler_dir: Some(network.folder_path(SCALER)),
         min,

@@ -51,8 +51,23 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Makes a new network in `dir` on free ports, and starts nothing. `program` is `tally`.
     pub fn create(program: &Path, dir: &Path, shape: Shape, spec: NetworkSpec) -> Result<Self> {
+        Self::create_in_zones(program, dir, shape, spec, |_| String::new())
+    }
+
+    /// The same, with each node in the zone that `zone_of` names.
+    pub fn create_in_zones(
+        program: &Path,
+        dir: &Path,
+        shape: Shape,
+        spec: NetworkSpec,
+        zone_of: impl Fn(Peer) -> String,
+    ) -> Result<Self> {
         let mut ports = Reservations::default();
-        let place = |node| Place::new(node, "127.0.0.1", || ports.take_free_port());
+        let place = |node| {
+            let place = Place::new(node, "127.0.0.1", || ports.take_free_port())?;
+            let zone = zone_of(node);
+            Ok(Place { zone, ..place })
+        };
         let layout = Layout(shape.peers().map(place).collect::<Result<_>>()?);
         Self::new(program, init(dir, layout, spec)?, ports)
     }

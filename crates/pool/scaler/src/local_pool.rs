@@ -30,8 +30,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct LocalPoolSpec {
     /// The `tally` binary.
     pub program: PathBuf,
-    /// The prover's folder that every node uses.
-    pub prover_dir: PathBuf,
+    /// Provers' folders, such as one for each zone. Node `n` uses the one at `n`, modulo their number.
+    pub prover_dirs: Vec<PathBuf>,
     pub log: PathBuf,
     /// The folder of the scaler that will drive this pool. Its settings are written to match.
     pub scaler_dir: Option<PathBuf>,
@@ -69,8 +69,9 @@ enum State {
 }
 
 struct Nodes {
-    host: Host,
-    spawn_host: Box<dyn Fn() -> Result<Host> + Send>,
+    /// One for each folder.
+    hosts: Vec<Host>,
+    spawn_hosts: Box<dyn Fn() -> Result<Vec<Host>> + Send>,
     states: BTreeMap<NodeId, State>,
     join_delay: RangeInclusive<Duration>,
     rng: Xoshiro256PlusPlus,
@@ -105,11 +106,13 @@ impl LocalPool {
         }
         let log = File::options().create(true).append(true).open(&spec.log);
         let log = log.with_context(|| format!("cannot open {}", spec.log.display()))?;
-        let spawn_host =
-            move || Host::spawn(&spec.program, &spec.prover_dir, log.try_clone()?.into());
+        let spawn_hosts = move || -> Result<Vec<Host>> {
+            let spawn = |dir: &PathBuf| Host::spawn(&spec.program, dir, log.try_clone()?.into());
+            spec.prover_dirs.iter().map(spawn).collect()
+        };
         let mut nodes = Nodes {
-            host: spawn_host()?,
-            spawn_host: Box::new(spawn_host),
+            hosts: spawn_hosts()?,
+            spawn_hosts: Box::new(spawn_hosts),
             states: BTreeMap::new(),
             join_delay: spec.join_delay,
             rng: Xoshiro256PlusPlus::seed_from_u64(spec.seed),
@@ -183,30 +186,31 @@ impl LocalPool {
 
     /// For each dispatcher, the local port of the node's latest link to it.
     pub fn ports(&self, node: u32) -> BTreeMap<u32, u16> {
-        self.nodes.lock().host.ports(&NodeId(node).to_string())
+        let id = NodeId(node);
+        self.nodes.lock().host(id).ports(&id.to_string())
     }
 
     /// The processes that hold the nodes, for reading their CPU time and memory.
     pub fn pids(&self) -> Vec<u32> {
-        vec![self.nodes.lock().host.pid()]
+        self.nodes.lock().hosts.iter().map(Host::pid).collect()
     }
 
     /// By all nodes, dead ones included.
     pub fn proofs_made(&self) -> u64 {
-        self.nodes.lock().host.proofs_made()
+        self.nodes.lock().hosts.iter().map(Host::proofs_made).sum()
     }
 
     /// Says so if the process that holds the nodes ended without being told to.
     pub fn failure(&self) -> Option<String> {
         let mut nodes = self.nodes.lock();
-        (!nodes.stopping && nodes.host.has_exited())
+        (!nodes.stopping && nodes.hosts.iter_mut().any(Host::has_exited))
             .then(|| "the provers' process ended by itself".to_owned())
     }
 
     /// Starts the nodes that were serving in a new process, after a [`Self::failure`].
     pub fn restart_all(&self) -> Result<()> {
         let nodes = &mut *self.nodes.lock();
-        nodes.host = (nodes.spawn_host)()?;
+        nodes.hosts = (nodes.spawn_hosts)()?;
         let running = nodes.select(|state| matches!(state, State::Serving | State::Paused));
         running.into_iter().try_for_each(|id| nodes.serve(id))
     }
@@ -215,7 +219,7 @@ impl LocalPool {
     pub async fn stop(&self) -> Result<()> {
         self.nodes.lock().stop()?;
         let deadline = Instant::now() + STOP_TIMEOUT;
-        while !self.nodes.lock().host.has_exited() {
+        while !self.nodes.lock().hosts.iter_mut().all(Host::has_exited) {
             ensure!(
                 Instant::now() < deadline,
                 "the provers did not stop in {STOP_TIMEOUT:?}"
@@ -226,12 +230,12 @@ impl LocalPool {
     }
 
     fn change(&self, node: u32, from: fn(State) -> bool, to: State, tell: Tell) -> Result<()> {
-        let Nodes { host, states, .. } = &mut *self.nodes.lock();
-        let Some(state) = states.get_mut(&NodeId(node)).filter(|state| from(**state)) else {
+        let (mut nodes, id) = (self.nodes.lock(), NodeId(node));
+        let Some(state) = nodes.states.get_mut(&id).filter(|state| from(**state)) else {
             return Ok(());
         };
         *state = to;
-        tell(host, &NodeId(node).to_string())
+        tell(nodes.host(id), &id.to_string())
     }
 }
 
@@ -245,6 +249,10 @@ impl Drop for LocalPool {
 type Tell = fn(&Host, &str) -> Result<()>;
 
 impl Nodes {
+    fn host(&self, id: NodeId) -> &Host {
+        &self.hosts[id.0 as usize % self.hosts.len()]
+    }
+
     fn select(&self, wanted: impl Fn(State) -> bool) -> Vec<NodeId> {
         let states = self.states.iter().filter(|(_, state)| wanted(**state));
         states.map(|(id, _)| *id).collect()
@@ -252,20 +260,20 @@ impl Nodes {
 
     fn serve(&mut self, id: NodeId) -> Result<()> {
         self.states.insert(id, State::Serving);
-        self.host.start(&id.to_string())
+        self.host(id).start(&id.to_string())
     }
 
     fn remove(&mut self, id: NodeId, tell: Tell) -> Result<()> {
         match self.states.remove(&id) {
-            Some(State::Serving) => tell(&self.host, &id.to_string()),
-            Some(State::Paused) => self.host.kill(&id.to_string()),
+            Some(State::Serving) => tell(self.host(id), &id.to_string()),
+            Some(State::Paused) => self.host(id).kill(&id.to_string()),
             _ => Ok(()),
         }
     }
 
     fn handle(&mut self, request: Request) -> Result<Vec<NodeId>> {
         ensure!(
-            !self.stopping && !self.host.has_exited(),
+            !self.stopping && !self.hosts.iter_mut().any(Host::has_exited),
             "the local pool has stopped"
         );
         match request {
@@ -290,11 +298,13 @@ impl Nodes {
     }
 
     fn signal(&mut self, signal: Signal) -> Result<()> {
-        // Once it has been reaped, its id may be another process's.
-        if !self.host.has_exited()
-            && let Some(pid) = Pid::from_raw(self.host.pid() as i32)
-        {
-            kill_process(pid, signal)?;
+        for host in &mut self.hosts {
+            // Once it has been reaped, its id may be another process's.
+            if !host.has_exited()
+                && let Some(pid) = Pid::from_raw(host.pid() as i32)
+            {
+                kill_process(pid, signal)?;
+            }
         }
         Ok(())
     }

@@ -259,6 +259,9 @@ impl Shard<'_> {
     }
 
     pub fn hand_to_gateway(&mut self, outgoing: Outgoing) {
+        self.evidence
+            .second(self.now)
+            .count_asked(&outgoing.request.call);
         let (asker, request) = (outgoing.asker, outgoing.request.into());
         let (inbox, clock) = (self.world.inboxes[self.index as usize].clone(), self.clock);
         let done = move |reply| {
@@ -268,7 +271,6 @@ impl Shard<'_> {
                 Task::Deliver((asker, reply).into()),
             ));
         };
-        self.evidence.second(self.now).calls_asked += 1;
         let client = &self.shared;
         let sent = match outgoing.route {
             Route::Of(device) => client.send_as(device.number(), request, done),

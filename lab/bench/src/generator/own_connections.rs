@@ -125,7 +125,7 @@ impl Shard<'_> {
             self.schedule(self.now + APP_CLOSES_AFTER_MS, Task::CloseApp(device.id));
         }
         device.used_at = Some(self.now);
-        self.evidence.second(self.now).calls_asked += 1;
+        self.evidence.second(self.now).count_asked(&request.call);
         let own = &mut self.own;
         own.askers.insert(asker.ticket, asker);
         let call = pb::Call {

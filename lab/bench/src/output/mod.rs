@@ -53,6 +53,7 @@ impl Run<'_> {
             tables::write_unresolved(&dir.join("unresolved.csv"), self, &taps)?;
             tables::write_rows(&dir.join("seconds.csv"), &seconds)?;
             tables::write_rows(&dir.join("generator.csv"), &tables::generator(self))?;
+            tables::write_rows(&dir.join("gateways.csv"), &tables::gateways(self))?;
             tables::write_rows(&dir.join("calls.csv"), &calls)?;
             fs::write(
                 dir.join("report.html"),

@@ -51,6 +51,8 @@ pub struct Summary {
     pub ordinary_away_from_faults: Option<Waits>,
     pub ordinary_calm: Option<Waits>,
     pub cold: Option<Waits>,
+    pub cold_calm: Option<Waits>,
+    pub cold_plateau: Option<Waits>,
     pub notice: Option<Waits>,
     pub impatient: Option<Waits>,
     pub all_taps: Option<Waits>,
@@ -86,6 +88,10 @@ pub struct Aftermath {
     pub ordinary_rest: Option<Waits>,
     pub cold_next_10s: Option<Waits>,
     pub cold_rest: Option<Waits>,
+    pub ordinary_on_return: Option<Waits>,
+    pub cold_on_return: Option<Waits>,
+    /// The calls of the busiest gateway that it spared over those of the idlest.
+    pub survivors_load_ratio: Option<f64>,
     pub notice_next_10s: Option<Waits>,
     pub notice_rest: Option<Waits>,
     pub unpaid_taps: usize,
@@ -120,6 +126,7 @@ impl Summary {
             .filter(|second| second.generator_late_ms > LATE_MS)
             .count();
         let plateau = workload.rate.plateau();
+        let on_plateau = within(taps, ms(plateau.start)..ms(plateau.end));
         let plateau = seconds
             .get(plateau.start.ceil() as usize..plateau.end as usize)
             .unwrap_or_default();
@@ -195,6 +202,8 @@ impl Summary {
             ),
             ordinary_calm: Waits::ordinary(taps.iter().filter(|tap| !is_troubled(tap.at))),
             cold: Waits::flagged(taps, "cold"),
+            cold_calm: Waits::flagged(taps.iter().filter(|tap| !is_troubled(tap.at)), "cold"),
+            cold_plateau: Waits::flagged(on_plateau, "cold"),
             notice: Waits::notice(taps, workload),
             impatient: Waits::flagged(taps, "impatient"),
             all_taps: Waits::of(taps.iter().map(Tap::wait)),
@@ -283,6 +292,26 @@ fn longest_stall(receipts: &[Ms], window: Range<Ms>, end: Ms) -> Ms {
     longest
 }
 
+/// From 10 s after the fault begins until it ends.
+fn survivors_load_ratio(run: &Run, fault: &InflictedFault) -> Option<f64> {
+    let end = fault.undone_ms.unwrap_or(run.workload.schedule_end());
+    let [from, to] = [fault.at_ms + WINDOW_MS, end].map(|at| at as usize / 1000);
+    let mut calls = BTreeMap::<u32, u64>::new();
+    for (gateway, load) in run
+        .record
+        .servers
+        .get(from..to)?
+        .iter()
+        .flat_map(|it| &it.gateways)
+    {
+        if !fault.gateways.contains(gateway) {
+            *calls.entry(*gateway).or_default() += load.calls;
+        }
+    }
+    let (most, least) = (*calls.values().max()?, *calls.values().min()?);
+    (calls.len() > 1).then(|| most as f64 / least.max(1) as f64)
+}
+
 impl Aftermath {
     fn new(run: &Run, taps: &[Tap], receipts: &[Ms], fault: &InflictedFault) -> Self {
         let until = fault.undone_ms.unwrap_or(fault.at_ms) + WINDOW_MS;
@@ -291,6 +320,7 @@ impl Aftermath {
             taps,
             fault.at_ms + WINDOW_MS..fault.undone_ms.unwrap_or(Ms::MAX),
         );
+        let on_return = (fault.undone_ms).map_or(&[][..], |back| within(taps, back..until));
         let caught_up = |(replica, back): (u32, Ms)| {
             let mut samples = (1..).zip(&run.record.servers).skip((back / 1000) as usize);
             let found = samples.find(|(_, servers)| {
@@ -314,6 +344,9 @@ impl Aftermath {
             ordinary_rest: Waits::ordinary(rest),
             cold_next_10s: Waits::flagged(first, "cold"),
             cold_rest: Waits::flagged(rest, "cold"),
+            ordinary_on_return: Waits::ordinary(on_return),
+            cold_on_return: Waits::flagged(on_return, "cold"),
+            survivors_load_ratio: survivors_load_ratio(run, fault),
             notice_next_10s: Waits::notice(first, run.workload),
             notice_rest: Waits::notice(rest, run.workload),
             unpaid_taps: (first.iter().chain(rest))

@@ -1,4 +1,4 @@
-//! `payments.csv`, `unresolved.csv`, `seconds.csv` and `generator.csv`.
+//! `payments.csv`, `unresolved.csv`, `seconds.csv`, `generator.csv` and `gateways.csv`.
 
 use std::path::Path;
 
@@ -207,6 +207,33 @@ pub(super) fn generator(run: &Run) -> Vec<GeneratorSecond> {
             servers_late_ms,
             connections_late_ms,
         }
+    });
+    rows.collect()
+}
+
+#[derive(Serialize)]
+pub(super) struct GatewaySecond {
+    second: usize,
+    leader: Option<u32>,
+    gateway: u32,
+    calls: u64,
+    receipts: u64,
+    refusals: u64,
+}
+
+pub(super) fn gateways(run: &Run) -> Vec<GatewaySecond> {
+    let seconds = run.record.servers.iter().enumerate();
+    let rows = seconds.flat_map(|(second, seen)| {
+        seen.gateways
+            .iter()
+            .map(move |(&gateway, load)| GatewaySecond {
+                second,
+                leader: seen.leader,
+                gateway,
+                calls: load.calls,
+                receipts: load.receipts,
+                refusals: load.refusals,
+            })
     });
     rows.collect()
 }

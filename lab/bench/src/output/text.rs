@@ -91,6 +91,11 @@ impl Summary {
             ),
             ("  away from faults".to_owned(), elsewhere),
             ("cold wait".to_owned(), self.cold),
+            (
+                "  in calm".to_owned(),
+                self.cold_calm.filter(|_| !self.faults.is_empty()),
+            ),
+            ("  at the highest rate".to_owned(), self.cold_plateau),
             ("notice".to_owned(), self.notice),
             ("impatient phones' wait".to_owned(), self.impatient),
             ("wait of all taps".to_owned(), self.all_taps),
@@ -158,6 +163,12 @@ impl Summary {
                 if first.is_some() {
                     write!(f, " {kind} {}/{}", p99(first), p99(rest))?;
                 }
+            }
+            if let Some(waits) = after.cold_on_return.or(after.ordinary_on_return) {
+                write!(f, ", on its return {}", waits.p99_ms)?;
+            }
+            if let Some(ratio) = after.survivors_load_ratio {
+                write!(f, ", survivors' loads 1 to {ratio:.2}")?;
             }
             match after.caught_up_after_s {
                 Some(seconds) => writeln!(f, ", caught up in {seconds:.1} s")?,

@@ -28,20 +28,29 @@ pub(super) struct Calls {
     calls_per_tap: Option<f64>,
     /// Of that second's ordinary and cold taps.
     p99_ms: Option<f64>,
+    submissions: u32,
+    outcome_calls: u32,
+    account_reads: u32,
+    mailbox_reads: u32,
 }
 
 pub(super) fn calls(run: &Run, taps: &[Tap]) -> Vec<Calls> {
     let rows = (0..).zip(&run.record.evidence.seconds);
     let rows = rows.map(|(second, wallets)| {
         let taps = within(taps, second * 1000..(second + 1) * 1000);
+        let [submissions, outcome_calls, account_reads, mailbox_reads, _] = wallets.calls_asked;
         let mut row = Calls {
             second,
             taps: taps.len(),
-            calls_asked: wallets.calls_asked,
+            calls_asked: wallets.calls_asked.iter().sum(),
             calls_sent: wallets.calls_sent,
             handshakes: wallets.handshakes,
             calls_per_tap: None,
             p99_ms: phones_waits(taps).map(|waits| waits.p99_ms),
+            submissions,
+            outcome_calls,
+            account_reads,
+            mailbox_reads,
         };
         row.calls_per_tap = calls_per_tap(&[row]);
         row

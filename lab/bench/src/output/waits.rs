@@ -58,8 +58,11 @@ impl Waits {
     }
 
     /// Of taps that would be ordinary but for `flag`.
-    pub(super) fn flagged(taps: &[Tap], flag: &str) -> Option<Self> {
-        let taps = taps.iter().filter(|tap| tap.is_plain(Some(flag)));
+    pub(super) fn flagged<'a>(
+        taps: impl IntoIterator<Item = &'a Tap<'a>>,
+        flag: &str,
+    ) -> Option<Self> {
+        let taps = taps.into_iter().filter(|tap| tap.is_plain(Some(flag)));
         Self::of(taps.map(Tap::wait))
     }
 

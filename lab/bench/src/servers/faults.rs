@@ -26,7 +26,7 @@ use crate::{
     clock::Clock,
     draws::{Purpose, Stream, stream},
     record::InflictedFault,
-    workload::{Action, Fault, Ms, Target, Workload, ms},
+    workload::{Action, Fault, Ms, Target, Workload, Zone, ms},
 };
 
 /// The bulk of a disk is copied this long before the moment that the copy is of.
@@ -77,6 +77,19 @@ struct Faults {
 struct Victims {
     nodes: Vec<Peer>,
     provers: Vec<u32>,
+    /// Theirs, if the fault is of a whole zone.
+    zone: Option<Zone>,
+}
+
+impl Victims {
+    /// For a fault that leaves a zone's processes alone, and harms only its links to the others.
+    fn harm_to_zone(&self, action: Action) -> Option<(Zone, Harm)> {
+        self.zone.zip(match action {
+            Action::Partition => Some(Harm::CutOff),
+            Action::SlowLink => Some(Harm::Slow(Arc::default())),
+            _ => None,
+        })
+    }
 }
 
 impl Faults {
@@ -130,7 +143,7 @@ impl Faults {
         if action == Action::Slow {
             self.limp(&victims, at_ms..until.unwrap_or(run_end)).await?;
         }
-        if action == Action::SlowLink && !victims.provers.is_empty() {
+        if action == Action::SlowLink && fault.target == Target::Provers {
             self.slow_provers_links(&victims.provers, at_ms..until.unwrap_or(run_end))
                 .await;
         }
@@ -139,6 +152,10 @@ impl Faults {
             block_in_place(|| self.undo(action, &victims))?;
         }
         let (hit, replica) = match (&victims.nodes[..], victims.provers.len()) {
+            (nodes, _) if let Some(zone) = victims.zone => {
+                let replica = nodes.iter().find(|node| node.role == Role::Replica);
+                (zone.to_string(), replica.map(|node| node.index))
+            }
             ([], 0) => ("nothing: no target was healthy".to_owned(), None),
             ([], provers) => (format!("{provers} of them"), None),
             ([node], 0) => (
@@ -156,7 +173,12 @@ impl Faults {
             action,
             hit,
             gateways: match fault.target {
-                Target::FrontDoor => victims.nodes.iter().map(|node| node.index).collect(),
+                Target::FrontDoor | Target::Zone => victims
+                    .nodes
+                    .iter()
+                    .filter(|node| node.role == Role::Gateway)
+                    .map(|node| node.index)
+                    .collect(),
                 _ => Vec::new(),
             },
             replica,
@@ -236,6 +258,10 @@ impl Faults {
             links,
             ..
         } = &*self.servers;
+        if let Some((zone, harm)) = victims.harm_to_zone(fault.action) {
+            links.harm(zone, harm);
+            return Ok(());
+        }
         if fault.target == Target::Everything {
             cluster.kill_all();
         }
@@ -271,6 +297,9 @@ impl Faults {
 
     fn undo(&self, action: Action, victims: &Victims) -> Result<()> {
         let pool = &self.servers.pool;
+        if let Some(zone) = victims.zone {
+            self.servers.links.heal(zone);
+        }
         for &node in &victims.nodes {
             let mut ailing = self.ailing.lock();
             ailing.remove(&node);

@@ -28,7 +28,7 @@ pub use watch::watch;
 use crate::{
     clock::Clock,
     history::{Growth, History},
-    workload::{Fault, Target, Workload},
+    workload::{Fault, Target, Workload, Zones},
 };
 use proxy::Switchboard;
 
@@ -42,6 +42,7 @@ pub struct Servers {
     pub history: History,
     pool: LocalPool,
     slots_per_prover: u32,
+    zones: Zones,
     links: Arc<Switchboard>,
     settings: Settings,
 }
@@ -61,14 +62,15 @@ impl Servers {
             .faults
             .iter()
             .any(|f| f.target == Target::Provers && f.for_s.is_none());
+        let zones = workload.zones;
         let shape = Shape {
             replicas: workload.replicas.0,
-            gateways: settings.gateways,
-            provers: 1,
+            gateways: settings.gateways * zones.count(),
+            dispatchers: Shape::default().dispatchers.max(zones.count()),
+            provers: zones.count(),
             scaler: provers.min < provers.max || loses_provers,
-            ..Shape::default()
         };
-        let links = Arc::new(Switchboard::default());
+        let links = Arc::new(Switchboard::new(zones));
         let proxied = workload.faults.iter().filter_map(Fault::role_to_proxy);
         let mut spec = settings.spec();
         spec.settings.insert(0, growth.replica_settings());
@@ -84,7 +86,9 @@ impl Servers {
             route: Some(links.route(proxied.collect())),
             ..spec
         };
-        let cluster = block_in_place(|| LocalCluster::create(&program, dir, shape, spec))?;
+        let cluster = block_in_place(|| {
+            LocalCluster::create_in_zones(&program, dir, shape, spec, |node| zones.name_for(node))
+        })?;
         let history = block_in_place(|| growth.age(&cluster))?;
         let nodes = cluster.nodes().into_iter();
         let nodes: Vec<_> = nodes
@@ -92,15 +96,17 @@ impl Servers {
             .collect();
         settings.start(&cluster, &nodes).await?;
 
-        let prover = Peer::new(Role::Prover, 0);
+        let hosts = cluster.nodes_of(Role::Prover);
         let grants = vec![Grant::Prover; provers.max as usize];
         let keys = cluster.operator().issue_keys(&grants).await?;
-        Host::give_keys(&cluster.folder(prover)?, &keys)?;
+        for &host in &hosts {
+            Host::give_keys(&cluster.folder(host)?, &keys)?;
+        }
         let join_delay = workload.join_delay_s;
         let pool = LocalPool::start(LocalPoolSpec {
             program,
-            prover_dir: cluster.folder_path(prover),
-            log: cluster.log_path(prover),
+            prover_dirs: hosts.iter().map(|&it| cluster.folder_path(it)).collect(),
+            log: cluster.log_path(hosts[0]),
             scaler_dir: shape.scaler.then(|| cluster.folder_path(SCALER)),
             min: provers.min,
             at_start: provers.start,
@@ -116,6 +122,7 @@ impl Servers {
             cluster,
             history,
             slots_per_prover: slots,
+            zones,
             links,
             settings: settings.clone(),
         };

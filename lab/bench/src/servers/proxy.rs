@@ -15,6 +15,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
+use crate::workload::{Zone, Zones};
+
 /// Every prover may connect in the same moment.
 const BACKLOG: u32 = 4096;
 const SLOW_DELAY: Duration = Duration::from_millis(100);
@@ -22,7 +24,14 @@ const SLOW_BYTES_PER_S: u32 = 2_000_000;
 /// What a slow link may take ahead of its rate, so that a timer's coarseness does not lower it.
 const SLOW_BUFFER: Duration = Duration::from_millis(10);
 
-/// What is wrong with one node's links.
+/// Whose links are harmed. A zone's are those that leave it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, derive_more::From)]
+pub enum Site {
+    Node(Peer),
+    Zone(Zone),
+}
+
+/// What is wrong with one site's links.
 #[derive(Clone)]
 pub enum Harm {
     CutOff,
@@ -33,7 +42,8 @@ pub enum Harm {
 
 #[derive(Default)]
 pub struct Switchboard {
-    harms: watch::Sender<BTreeMap<Peer, Harm>>,
+    zones: Zones,
+    harms: watch::Sender<BTreeMap<Site, Harm>>,
 }
 
 /// One direction of one connection.
@@ -41,31 +51,53 @@ pub struct Switchboard {
 struct Wire {
     /// From, and to.
     ends: [Peer; 2],
-    harms: watch::Receiver<BTreeMap<Peer, Harm>>,
+    zones: [Zone; 2],
+    one_way: Duration,
+    harms: watch::Receiver<BTreeMap<Site, Harm>>,
 }
 
 impl Switchboard {
-    /// A proxy costs CPU and time, so only links with an end in one of `roles` get one.
+    pub fn new(zones: Zones) -> Self {
+        Self {
+            zones,
+            ..Self::default()
+        }
+    }
+
+    /// A proxy costs CPU and time, so only links between zones, or with an end in one of `roles`, get one.
     pub fn route(self: &Arc<Self>, roles: Vec<Role>) -> Route {
         let board = self.clone();
         Box::new(move |from, to, address| {
-            match roles.contains(&from.role) || roles.contains(&to.role) {
+            let is_far = board.zones.of(from) != board.zones.of(to);
+            match is_far || roles.contains(&from.role) || roles.contains(&to.role) {
                 true => board.add_link([from, to], address),
                 false => Ok(address.to_owned()),
             }
         })
     }
 
-    pub fn harm(&self, node: Peer, harm: Harm) {
-        self.harms.send_modify(|harms| _ = harms.insert(node, harm));
+    pub fn harm(&self, site: impl Into<Site>, harm: Harm) {
+        self.harms
+            .send_modify(|harms| _ = harms.insert(site.into(), harm));
     }
 
-    pub fn heal(&self, node: Peer) {
-        self.harms.send_modify(|harms| _ = harms.remove(&node));
+    pub fn heal(&self, site: impl Into<Site>) {
+        self.harms
+            .send_modify(|harms| _ = harms.remove(&site.into()));
     }
 
     pub fn heal_all(&self) {
         self.harms.send_modify(BTreeMap::clear);
+    }
+
+    fn wire(&self, ends: [Peer; 2]) -> Wire {
+        let zones = ends.map(|end| self.zones.of(end));
+        Wire {
+            ends,
+            zones,
+            one_way: self.zones.round_trip(zones) / 2,
+            harms: self.harms.subscribe(),
+        }
     }
 
     /// Returns the address to dial in place of `target`.
@@ -84,10 +116,7 @@ impl Switchboard {
                 tokio::task::yield_now().await;
                 continue;
             };
-            let mut wire = Wire {
-                ends,
-                harms: self.harms.subscribe(),
-            };
+            let mut wire = self.wire(ends);
             if ends[0].role == Role::Prover {
                 wire.ends[0] = prover_link(ends[1].index, from.port());
             }
@@ -106,6 +135,7 @@ impl Wire {
     async fn connect(mut self, caller: TcpStream, target: &str) -> io::Result<()> {
         let mut back = self.clone();
         back.ends.reverse();
+        back.zones.reverse();
         // The handshake's two packets.
         for wire in [&mut self, &mut back] {
             if let Some(arrival) = wire.take(0).await {
@@ -123,7 +153,13 @@ impl Way for Wire {
     const PIECE_BYTES: usize = 32 << 10;
 
     async fn take(&mut self, bytes: usize) -> Option<Instant> {
-        let ends = self.ends;
+        let (ends, zones) = (self.ends, self.zones);
+        // Each with the way that the bytes pass it: out, or in.
+        let sites = || {
+            let crossed = zones.into_iter().filter(|_| zones[0] != zones[1]);
+            let nodes = ends.into_iter().map(Site::Node).enumerate();
+            nodes.chain(crossed.map(Site::Zone).enumerate())
+        };
         let is_cut = |harm: &Harm| match harm {
             Harm::CutOff => true,
             Harm::CutFrom(other) => ends.contains(other),
@@ -131,11 +167,12 @@ impl Way for Wire {
         };
         let (passed, delay) = {
             let harms = (self.harms)
-                .wait_for(|harms| !ends.iter().filter_map(|end| harms.get(end)).any(is_cut));
+                .wait_for(|harms| !sites().filter_map(|it| harms.get(&it.1)).any(is_cut));
             let harms = harms.await.ok()?;
-            let (mut passed, mut delay) = (None, Duration::ZERO);
-            for (direction, end) in ends.iter().enumerate() {
-                if let Some(Harm::Slow(link)) = harms.get(end) {
+            let (mut passed, mut delay) =
+                ((!self.one_way.is_zero()).then(Instant::now), self.one_way);
+            for (direction, site) in sites() {
+                if let Some(Harm::Slow(link)) = harms.get(&site) {
                     passed = passed.max(Some(link[direction].reserve(bytes, SLOW_BYTES_PER_S)));
                     delay += SLOW_DELAY;
                 }
@@ -157,10 +194,21 @@ mod tests {
     use super::*;
 
     fn wire(board: &Switchboard, from: u32, to: u32) -> Wire {
-        Wire {
-            ends: [from, to].map(Peer::replica),
-            harms: board.harms.subscribe(),
-        }
+        board.wire([from, to].map(Peer::replica))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn zones_are_half_their_round_trip_apart_and_a_cut_one_keeps_its_own_links() {
+        let zones = Zones::try_from(vec![30.0, 50.0, 70.0]).unwrap();
+        let board = Switchboard::new(zones);
+        let ms = |(from, to)| {
+            let arrival = wire(&board, from, to).take(1).now_or_never()?;
+            Some(arrival.map_or(0, |at| (at - Instant::now()).as_millis()))
+        };
+        let links = [(0, 3), (1, 0), (0, 2), (2, 4)];
+        assert_eq!(links.map(ms), [0, 15, 25, 35].map(Some));
+        board.harm(zones.of(Peer::replica(0)), Harm::CutOff);
+        assert_eq!(links.map(ms), [Some(0), None, None, Some(35)]);
     }
 
     #[tokio::test]

@@ -23,7 +23,7 @@ pub struct Settings {
     /// Keep all of a role's processes on these cores, to narrow that stage: --pin gateway=0-1
     #[arg(long, value_name = "ROLE=CORES", value_parser = pin)]
     pin: Vec<(Role, Cores)>,
-    /// How many gateways to run.
+    /// How many gateways to run in each zone.
     #[arg(long, default_value_t = Shape::default().gateways, value_parser = clap::value_parser!(u32).range(1..=64))]
     pub gateways: u32,
 }

@@ -4,20 +4,21 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use futures::future::join_all;
-use tally_cluster::Operator;
+use tally_cluster::{NodeReport, Operator, Reading};
 use tally_dispatch::{PoolAdmin, Report};
-use tally_node::Role;
+use tally_node::{Peer, Role};
 use tally_scaler::LocalCounts;
+use tokio::time::timeout;
 
 use super::Servers;
 use crate::{
     clock::Clock,
     meter::{GENERATOR, Meter},
-    record::{ServerSecond, Usage},
+    record::{GatewayLoad, ServerSecond, Usage},
     workload::Ms,
 };
 
-/// A replica that has not answered by then counts as down.
+/// A server that has not answered by then counts as down.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(800);
 const PROGRESS_S: u32 = 60;
 
@@ -51,11 +52,22 @@ pub async fn watch(
             meter.usage.clear();
         }
     }
-    let mut proofs = ProofCounters::default();
+    let (mut proofs, mut earlier) = (ProofCounters::default(), BTreeMap::new());
     for (second, answer) in own.iter_mut().zip(asked) {
-        let (heights, reports) = answer.await?;
+        let Answers {
+            replicas,
+            gateways,
+            dispatchers: reports,
+        } = answer.await?;
         let figures = || reports.iter().flatten().map(|report| &report.figures);
-        second.heights = heights;
+        second.heights = replicas
+            .iter()
+            .map(|it| it.status.height.unwrap_or(0))
+            .collect();
+        second.leader = NodeReport::leader(&replicas).map(|it| it.index);
+        let load = |(&index, later)| Some((index, load_between(earlier.get(&index)?, later)));
+        second.gateways = gateways.iter().filter_map(load).collect();
+        earlier = gateways;
         second.queued = figures().map(|figures| figures.queued.total()).sum();
         if servers.is_none() {
             second.provers_serving = figures().map(|figures| figures.provers_serving).sum();
@@ -66,20 +78,43 @@ pub async fn watch(
     Ok((own.split_off(1), meter.usage))
 }
 
-async fn ask(operator: Operator, admin: PoolAdmin) -> (Vec<u64>, Vec<Option<Report>>) {
-    let height = async |node| {
-        let status = tokio::time::timeout(STATUS_TIMEOUT, operator.status(node)).await;
-        status
-            .ok()
-            .and_then(|status| status.ok()?.height)
-            .unwrap_or(0)
+/// What the servers said at one moment.
+struct Answers {
+    replicas: Vec<NodeReport>,
+    gateways: BTreeMap<u32, Reading>,
+    dispatchers: Vec<Option<Report>>,
+}
+
+async fn ask(operator: Operator, admin: PoolAdmin) -> Answers {
+    let nodes = |role| Vec::from_iter(operator.layout().of(role).map(|place| place.node));
+    let report = async |node| {
+        let status = timeout(STATUS_TIMEOUT, operator.status(node)).await;
+        NodeReport::new(node, status.unwrap_or_else(|late| Err(late.into())))
     };
-    let replicas = operator
-        .layout()
-        .of(Role::Replica)
-        .map(|place| place.node)
-        .collect::<Vec<_>>();
-    tokio::join!(join_all(replicas.into_iter().map(height)), admin.figures())
+    let read = async |node: Peer| {
+        let text = timeout(STATUS_TIMEOUT, operator.metrics(node)).await;
+        Some((node.index, Reading::parse(&text.ok()?.ok()?)))
+    };
+    let (replicas, gateways, dispatchers) = tokio::join!(
+        join_all(nodes(Role::Replica).into_iter().map(report)),
+        join_all(nodes(Role::Gateway).into_iter().map(read)),
+        admin.figures()
+    );
+    Answers {
+        replicas,
+        gateways: gateways.into_iter().flatten().collect(),
+        dispatchers,
+    }
+}
+
+fn load_between(earlier: &Reading, later: &Reading) -> GatewayLoad {
+    let growth = later.since(earlier);
+    let count = |name| growth.get(name).unwrap_or(0.0) as u64;
+    GatewayLoad {
+        calls: count("gateway_calls_served_total") + count("gateway_calls_shed_total"),
+        receipts: count("transactions_receipted_total"),
+        refusals: count("refusals_total"),
+    }
 }
 
 /// The proofs that each life of each dispatcher has counted.

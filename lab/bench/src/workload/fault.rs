@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tally_node::Role;
 
-use super::{Amount, Share};
+use super::{Amount, Share, Zones};
 
 #[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,6 +28,8 @@ pub enum Target {
     FrontDoor,
     Coordinator,
     Provers,
+    /// Every server and prover in the leader's zone.
+    Zone,
     /// Every process at once. A file cannot name it: only `--blackouts` does.
     #[serde(skip_deserializing)]
     Everything,
@@ -57,7 +59,7 @@ impl Target {
             Self::Leader | Self::Follower => Some(Role::Replica),
             Self::FrontDoor => Some(Role::Gateway),
             Self::Coordinator => Some(Role::Dispatcher),
-            Self::Provers | Self::Everything | Self::Named => None,
+            Self::Provers | Self::Zone | Self::Everything | Self::Named => None,
         }
     }
 }
@@ -73,7 +75,15 @@ impl Fault {
         }
     }
 
-    pub(super) fn check(&self) -> Result<()> {
+    pub(super) fn check(&self, zones: Zones) -> Result<()> {
+        if self.target == Target::Zone {
+            use Action::*;
+            ensure!(zones.count() > 1, "a fault of a `zone` needs `zone_rtt_ms`");
+            ensure!(
+                matches!(self.action, Kill | Pause | Partition | Slow | SlowLink),
+                "a `zone` can meet `kill`, `pause`, `partition`, `slow` or `slow_link`"
+            );
+        }
         ensure!(
             self.target == Target::Provers || self.share.is_none_or(|share| share.0 == 1.0),
             "`share` is only for `provers`"

@@ -2,6 +2,7 @@
 
 mod fault;
 mod values;
+mod zones;
 
 use std::{fs, path::Path};
 
@@ -15,6 +16,7 @@ pub use values::{
     Amount, Burst, ClaimDelay, Count, Curve, Drops, Flood, Impatience, Interval, LogNormal,
     PoolLimits, SelfProve, Share, Skew,
 };
+pub use zones::{Zone, Zones};
 
 /// Milliseconds from the start of the schedule, or a length of time.
 pub type Ms = u32;
@@ -81,6 +83,8 @@ pub struct Workload {
     pub listening: Count,
     pub background_share: Share,
     pub flood: Option<Flood>,
+    #[serde(rename = "zone_rtt_ms")]
+    pub zones: Zones,
 }
 
 impl Workload {
@@ -280,7 +284,7 @@ impl Workload {
         );
         for (number, fault) in (1..).zip(&self.faults) {
             fault
-                .check()
+                .check(self.zones)
                 .with_context(|| format!("in fault {number}"))?;
         }
         Ok(())
@@ -367,6 +371,8 @@ mod tests {
             ("listening = 9001", "of only 9000 phones"),
             ("flood = [1, 2, 0]", "1 to 1000 times"),
             ("replicas = 4", "3 or 5"),
+            ("zone_rtt_ms = [30, 50]", "expected [a to b"),
+            (&fault.replace("leader", "zone"), "needs `zone_rtt_ms`"),
             (&format!("{fault}share = 0.5"), "only for `provers`"),
             (&format!("{fault}until = 3"), "unknown field `until`"),
         ] {

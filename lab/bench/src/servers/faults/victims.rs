@@ -21,7 +21,9 @@ impl Faults {
         let cluster = &self.servers.cluster;
         match (target, target.server_role()) {
             (_, Some(role)) => cluster.nodes_of(role),
-            (Target::Everything, _) => cluster.pids().into_iter().map(|(node, _)| node).collect(),
+            (Target::Everything | Target::Zone, _) => {
+                cluster.pids().into_iter().map(|(node, _)| node).collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -60,6 +62,18 @@ impl Faults {
         nodes.retain(|&node| {
             !ailing.contains_key(&node) && self.servers.cluster.pid(node).is_some()
         });
+        if fault.target == Target::Zone {
+            let zones = self.servers.zones;
+            let leader = NodeReport::leader(statuses).or_else(|| nodes.choose(rng).copied());
+            let (zone, mut provers) = (leader.map(|it| zones.of(it)), self.servers.pool.serving());
+            nodes.retain(|&node| Some(zones.of(node)) == zone);
+            provers.retain(|&prover| Some(zones.of(Peer::prover(prover))) == zone);
+            return Victims {
+                nodes,
+                provers,
+                zone,
+            };
+        }
         if matches!(fault.target, Target::Provers | Target::Everything) {
             let serving = self.servers.pool.serving();
             let share = fault.share.map_or(1.0, |share| share.0);
@@ -68,6 +82,7 @@ impl Faults {
             return Victims {
                 nodes,
                 provers: serving.sample(rng, count).copied().collect(),
+                zone: None,
             };
         }
         let leads = |node: &Peer| {
