@@ -7,7 +7,9 @@ mod open;
 mod pay;
 mod payout;
 mod phrase;
+mod policy;
 pub mod receipt;
+mod recover;
 mod request;
 mod serve;
 mod setup;
@@ -89,6 +91,11 @@ enum Command {
     },
     /// After a theft: shut out every other device. It reads the recovery phrase from standard input.
     Rotate(setup::SeedSource),
+    #[command(flatten)]
+    Policies(policy::Command),
+    /// Regain an account whose phrase is lost, through its guardians.
+    #[command(subcommand)]
+    Recover(recover::Command),
     /// Set, change or remove the passphrase.
     Passphrase(setup::PassphraseArgs),
     /// Take the gateways from a newer client.json of the same network.
@@ -160,6 +167,8 @@ async fn execute(wallet: &WalletArgs, command: Command) -> Result<()> {
         Command::Request(args) => request::run(wallet, args),
         Command::Receipt { key, offline } => receipt::show(wallet, &key, offline).await,
         Command::Rotate(source) => setup::rotate(wallet, source).await,
+        Command::Policies(command) => policy::run(wallet, command).await,
+        Command::Recover(command) => recover::run(wallet, command).await,
         Command::Passphrase(args) => setup::passphrase(wallet, args),
         Command::Network { file } => setup::network(wallet, &file),
     }

@@ -313,6 +313,11 @@ async fn report_delays(mut events: Receiver<Event>, may_prove: bool) {
             Ok(Event::Expired { key }) => format!(
                 "this try under key {key:?} has expired unpaid, and it fails for good once the key is void"
             ),
+            Ok(Event::RecoveryPending(recovery)) => format!(
+                "a guardian has let the key {} start a recovery of this account. If that is not yours, run `tally wallet recover veto`",
+                recovery.heir
+            ),
+            Ok(Event::ClaimForbidden(why)) => format!("payments wait unclaimed: {why}"),
             Ok(Event::Outrun) => {
                 "another device of this account keeps paying first, so the pool makes the proof"
                     .to_owned()

@@ -11,7 +11,9 @@ use serde_json::json;
 use tally_api::Call;
 use tally_client::Client;
 use tally_node::{ClientFile, Secret, files};
-use tally_wallet::{Book, Keys, OpenWallet, Passphrase, Seed, Store, Unpublished, new_phrase};
+use tally_wallet::{
+    Book, Keys, OpenWallet, Options, Passphrase, Seed, Store, Unpublished, new_phrase,
+};
 use zeroize::Zeroizing;
 
 use super::{
@@ -63,6 +65,12 @@ pub struct PassphraseArgs {
 }
 
 impl NewArgs {
+    /// What a wallet for an existing account is made from.
+    pub fn read(&self, wallet: &WalletArgs) -> Result<(ClientFile, Seed, Options)> {
+        let (network, seed) = (self.network.read()?, self.source.read()?);
+        Ok((network, seed, wallet.options(self.passphrase(wallet)?)?))
+    }
+
     fn passphrase(&self, wallet: &WalletArgs) -> Result<Option<Passphrase>> {
         let file = wallet.passphrase_file.as_deref();
         (self.protect || file.is_some())
@@ -76,13 +84,17 @@ impl SeedSource {
         if let Some(file) = &self.issuer_key {
             return Ok(Seed::from_bytes(*Secret::read(file)?));
         }
-        let phrase = if io::stdin().is_terminal() {
-            ask_for_phrase()?
-        } else {
-            Zeroizing::new(files::text_of(io::stdin())?)
-        };
-        Ok(Seed::from_phrase(&phrase)?)
+        read_phrase()
     }
+}
+
+pub fn read_phrase() -> Result<Seed> {
+    let phrase = if io::stdin().is_terminal() {
+        ask_for_phrase()?
+    } else {
+        Zeroizing::new(files::text_of(io::stdin())?)
+    };
+    Ok(Seed::from_phrase(&phrase)?)
 }
 
 pub async fn new(wallet: &WalletArgs, args: NewArgs) -> Result<()> {
@@ -132,8 +144,7 @@ pub async fn new(wallet: &WalletArgs, args: NewArgs) -> Result<()> {
 }
 
 pub async fn restore(wallet: &WalletArgs, args: RestoreArgs) -> Result<()> {
-    let (network, seed) = (args.network.read()?, args.source.read()?);
-    let options = wallet.options(args.passphrase(wallet)?)?;
+    let (network, seed, options) = args.read(wallet)?;
     let open = OpenWallet::restore(&wallet.path, &network, &seed, options).await?;
     let balance = open.balance().await;
     let unused = |book: &Book| book.is_unused()?.then(|| book.address()).transpose();
@@ -152,7 +163,15 @@ pub async fn rotate(wallet: &WalletArgs, source: SeedSource) -> Result<()> {
             "This locks out a stolen wallet file. If issuer.key itself is stolen, only `tally credential replace issuer` stops it."
         );
     }
-    let rotate = async |open: &OpenWallet| Ok((open.rotate(&seed).await?, open.address().await?));
+    let rotate = async |open: &OpenWallet| {
+        let commit = open.rotate(&seed).await?;
+        if open.is_ruled().await? {
+            eprintln!(
+                "Every earlier kit is now useless, also for a recovery. Save a new one from `tally wallet policy kit`."
+            );
+        }
+        Ok((commit, open.address().await?))
+    };
     let (commit, address) = wallet.with(rotate).await?;
     let text = format!(
         "Rotated in block {}. Other devices must be restored from the phrase.\n\

@@ -1,14 +1,12 @@
 //! Builds an intent that the kernel will accept.
 
-use std::sync::Arc;
-
 use tally_protocol::{
     AccountId, BlockPath, Genesis, Header, Intent, IntentFields, Output, PublicKey, Signature,
     SigningKey, Supply,
 };
 
 use crate::{
-    AccountState, Address, InputNote, KernelError, Note, OutputNote, Ruled, Rules, Salt, SignerKey,
+    AccountState, Address, InputNote, KernelError, Note, OutputNote, Ruled, Salt, SignerKey,
     Witness,
     execute::{check_output, new_balance, nullifiers},
     map_on_cores,
@@ -46,8 +44,6 @@ pub struct UnsignedIntent {
     pub intent: Intent,
     /// The key that must sign the intent's id.
     pub signer: SignerKey,
-    /// The account's after this transaction.
-    pub rules: Option<Arc<Rules>>,
     /// Its signature is zeros.
     pub witness: Witness,
 }
@@ -140,7 +136,7 @@ impl Draft {
         }
         let spent = &nullifiers(genesis, &account, deadline, &self.blocks, inputs)?;
 
-        let (signer, new, rules, fields) = if let Some(ruled) = &mut self.ruled {
+        let (signer, new, fields) = if let Some(ruled) = &mut self.ruled {
             ruled.sealing_keys = self.outputs.iter().map(|(_, to)| to.sealing_key).collect();
             let transition = Transition {
                 genesis,
@@ -157,12 +153,8 @@ impl Draft {
             };
             // As for a reclaim, a draft may be made before the time that it waits for.
             let effects = transition.apply(Span::new(deadline.into(), deadline.into()), &record)?;
-            (
-                effects.signer,
-                effects.new,
-                Some(effects.rules),
-                effects.fields,
-            )
+            ruled.after = Some(effects.rules);
+            (effects.signer, effects.new, effects.fields)
         } else {
             let new = self.new_state()?;
             (self.outputs.iter()).try_for_each(|(note, _)| check_output(&account, note))?;
@@ -177,7 +169,7 @@ impl Draft {
                 outputs: seal_all(genesis, &self.outputs)?,
                 record,
             };
-            (self.old.owner.into(), new, None, fields)
+            (self.old.owner.into(), new, fields)
         };
 
         let outputs = self.outputs.into_iter().map(|(note, to)| OutputNote {
@@ -187,7 +179,6 @@ impl Draft {
         Ok(UnsignedIntent {
             intent: fields.encode(&genesis.network())?,
             signer,
-            rules,
             witness: Witness {
                 old: self.old,
                 new,

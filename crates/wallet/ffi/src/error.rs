@@ -44,6 +44,8 @@ impl From<Error> for WalletError {
         let kind = match error {
             Error::Refused(_)
             | Error::Request(_)
+            | Error::Document(_)
+            | Error::Vetoed
             | Error::IdReused(_)
             | Error::PaidLate(_)
             | Error::CannotClaim(_)

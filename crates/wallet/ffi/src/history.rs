@@ -11,6 +11,7 @@ pub enum Kind {
     Minted,
     Redeemed,
     Rotated,
+    Governed,
 }
 
 #[uniffi::remote(Enum)]

@@ -4,6 +4,7 @@
 
 mod error;
 mod history;
+mod policies;
 mod process;
 mod record;
 mod types;

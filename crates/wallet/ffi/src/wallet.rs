@@ -43,8 +43,12 @@ pub trait ExpiryListener: Send + Sync {
 pub struct Wallet(Unforked<OpenWallet>);
 
 impl Wallet {
-    fn new(open: OpenWallet) -> Self {
+    pub(crate) fn new(open: OpenWallet) -> Self {
         Self(Unforked::new(open))
+    }
+
+    pub(crate) fn open(&self) -> Result<&OpenWallet> {
+        self.0.get()
     }
 }
 
@@ -372,10 +376,12 @@ fn tell(call: impl FnOnce()) {
     _ = catch_unwind(AssertUnwindSafe(call));
 }
 
-fn seed(phrase: &str) -> Result<Seed> {
+pub(crate) fn seed(phrase: &str) -> Result<Seed> {
     Seed::from_phrase(phrase).map_err(invalid)
 }
 
-fn wait<T>(work: impl Future<Output = std::result::Result<T, tally_wallet::Error>>) -> Result<T> {
+pub(crate) fn wait<T>(
+    work: impl Future<Output = std::result::Result<T, tally_wallet::Error>>,
+) -> Result<T> {
     Ok(runtime().block_on(work)?)
 }

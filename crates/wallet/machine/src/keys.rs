@@ -1,6 +1,7 @@
 //! Every key of a wallet, derived from its recovery phrase.
 
 mod later;
+mod member;
 mod view;
 
 use bip39::{Language, Mnemonic};
@@ -11,6 +12,7 @@ use tally_protocol::{AccountId, Namespace, NetworkId, PublicKey, SealingKey, Sig
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 pub(crate) use self::later::Epoch;
+pub(crate) use self::member::{Identity, sealing_key_of};
 pub use self::view::{ViewKey, ViewKeyError};
 use self::{later::Later, view::ViewedGeneration};
 
@@ -91,7 +93,7 @@ pub struct Keys {
     account: AccountId,
     #[zeroize(skip)]
     first_owner: PublicKey,
-    /// The secret of generation 0. Keys that come from a view key have zeros, and never read them.
+    /// The secret of generation 0. Keys that come from a view key have that of a member's phrase, or zeros.
     first: Secret,
     /// Most accounts never rotate. It wipes itself.
     #[zeroize(skip)]
@@ -124,7 +126,7 @@ impl Keys {
     }
 
     pub(crate) fn can_sign(&self) -> bool {
-        self.viewed().is_none()
+        self.first != Secret::default()
     }
 
     /// The first address. Like every later one, it stays good for ever.
@@ -140,6 +142,14 @@ impl Keys {
             sealing_key: SealingKey::from_secret(&secret),
             tag: self.tag(),
         }
+    }
+
+    /// The one that an unfinished rotation leads to.
+    pub(crate) fn address_after(&self, rotation: &crate::Key) -> Option<Address> {
+        Some(Address {
+            sealing_key: SealingKey::from_secret(&sealing_secret(self.prepared(rotation)?)),
+            ..self.address()
+        })
     }
 
     /// One mailbox serves all generations.

@@ -1,5 +1,6 @@
 //! A wallet's keys and payment logic. [`Wallet`] is a state machine with no I/O.
 
+mod governance;
 mod keys;
 mod machine;
 mod order;
@@ -8,11 +9,14 @@ mod record;
 mod request;
 mod subject;
 
+pub use governance::{
+    Approvals, DocumentError, Governance, Kit, PolicyTerms, Proposed, RecoveryRequest,
+};
 pub use keys::{Generation, Keys, PhraseError, Seed, ViewKey, ViewKeyError, new_phrase};
 pub use machine::{
-    BlockMark, CallId, Change, CheckedHistory, DeviceJob, Done, Event, Exposure, HeldNote, Limit,
-    List, OpenOrder, Output, Precondition, Progress, ProgressV1, Proving, Saved, Settled, TryId,
-    TryStart, Wallet, is_unsound,
+    BlockMark, CallId, Change, CheckedHistory, DeviceJob, Done, Event, Evidence, Exposure,
+    HeldNote, Limit, List, OpenOrder, Output, Precondition, Progress, ProgressV1, Proving, Saved,
+    Settled, TryId, TryStart, Wallet, is_unsound,
 };
 pub use order::{
     Action, Failure, Key, MAX_KEY_BYTES, MAX_ORDERS, Order, OrderError, Payment, Time,

@@ -9,7 +9,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::{MontgomeryPoint, constants::EIGHT_TORSION};
-use tally_kernel::{Address, AddressError, MAX_MEMO_BYTES};
+use tally_kernel::{Address, AddressError, Forbidden, MAX_MEMO_BYTES, PolicyError};
 use tally_protocol::{AccountId, Genesis, Keyring};
 
 /// The device's clock. It never falls while a wallet is loaded, and it runs on while the device
@@ -155,6 +155,9 @@ pub enum Action {
     Redeem(u64),
     /// Moves the account to the next generation of keys. It needs `Wallet::lend_seed` first.
     Rotate,
+    Govern(crate::Governance),
+    /// Nobody orders this. A key of the account's policy sent so much, and its record does not say where.
+    Unexplained(u64),
 }
 
 impl Action {
@@ -171,6 +174,8 @@ impl Action {
             Self::Mint(_) | Self::Redeem(_) if *account != keyring.issuer_account() => {
                 Err(OrderError::NotIssuer)
             }
+            Self::Govern(crate::Governance::SetPolicy(terms)) => Ok(terms.check()?),
+            Self::Unexplained(_) => Err(Forbidden::NoPower.into()),
             _ => Ok(()),
         }
     }
@@ -185,8 +190,10 @@ impl Action {
     /// What it takes from the balance.
     pub fn cost(&self) -> u64 {
         match self {
-            Self::Pay(Payment { amount, .. }) | Self::Redeem(amount) => *amount,
-            Self::Mint(_) | Self::Rotate => 0,
+            Self::Pay(Payment { amount, .. })
+            | Self::Redeem(amount)
+            | Self::Unexplained(amount) => *amount,
+            Self::Mint(_) | Self::Rotate | Self::Govern(_) => 0,
         }
     }
 }
@@ -212,6 +219,10 @@ pub enum OrderError {
     MemoTooLong(usize),
     #[error(transparent)]
     Address(#[from] AddressError),
+    #[error(transparent)]
+    Policy(#[from] PolicyError),
+    #[error(transparent)]
+    Forbidden(#[from] Forbidden),
     #[error("only the issuer mints and redeems")]
     NotIssuer,
     #[error("this recovery phrase belongs to another account")]
@@ -253,6 +264,9 @@ pub enum Failure {
     /// No final answer either: such an account can make no transaction, and so void no key.
     #[error("the account has never had money")]
     Unfunded,
+    /// Nor is this: another role, another day or more approvals may allow the order.
+    #[error(transparent)]
+    Forbidden(Forbidden),
 }
 
 #[cfg(test)]

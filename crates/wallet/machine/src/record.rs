@@ -2,18 +2,19 @@
 //! one, needs to carry on. It leaves out whatever the intent shows or its nonce derives.
 
 mod extension;
+mod ruled;
 
 use std::io;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_kernel::{Address, Moment, Note, Reclaim, Salt};
+use tally_kernel::{Address, CheckedRecord, Moment, Note, Reclaim, RuledRecord, Salt};
 use tally_protocol::{FIRST_VERSION, Intent, Supply, Tag, VERSION, max_record_bytes};
 use zeroize::Zeroizing;
 
 pub(crate) use self::extension::{ClaimedNote, Extension};
 use crate::{
-    Action, Done, Generation, Key, Keys, Payment,
+    Action, Done, Generation, Governance, Key, Keys, Payment, PolicyTerms,
     keys::{Epoch, Secret, derive, leading},
     order::{read_short_text, write_short_text},
 };
@@ -26,6 +27,10 @@ const RETURN_ADDRESS: u8 = 1;
 const RECLAIMABLE: u8 = 2;
 const SUPPLY_CHANGE: u8 = 4;
 const ROTATION: u8 = 8;
+// Only in the annex of a ruled account's record.
+const NEW_POLICY: u8 = 32;
+const VETO: u8 = 33;
+const RECOVERY: u8 = 34;
 
 pub(crate) type RecordNonce = [u8; 12];
 
@@ -42,6 +47,8 @@ pub(crate) struct Record {
     /// One for each reclaimable payment.
     pub moments: Vec<Moment>,
     pub extension: Option<Extension>,
+    /// The part that the kernel wrote, if the account is ruled.
+    pub checked: Option<Box<CheckedRecord>>,
 }
 
 /// What a record can spend on voided keys. Its notes bring room of their own.
@@ -132,7 +139,8 @@ impl Envelope {
         let mut generations = (likely..=keys.newest()).chain(0..likely);
         generations.find_map(|generation| {
             let envelope = Self::new(keys, generation, nonce);
-            envelope.unseal(intent).map(|record| (envelope, record))
+            let plain = envelope.unseal(intent).map(|record| (envelope, record));
+            plain.or_else(|| Self::open_ruled(keys, generation, intent))
         })
     }
 
@@ -143,20 +151,30 @@ impl Envelope {
         epoch: Epoch,
         intent: &Intent,
     ) -> Option<(Self, Record)> {
-        let nonce = *intent.record().first_chunk()?;
         Self::open(keys, likely, intent).or_else(|| {
+            let annex = RuledRecord::split(intent.record()).map(|it| it.annex);
             let found = keys.follow(epoch, |keys, it| {
-                Self::of_next(keys, it, nonce).unseal(intent).is_some()
+                let opens =
+                    |sealed: &[u8]| Self::of_next(keys, it, *sealed.first_chunk()?).decrypt(sealed);
+                opens(intent.record()).or_else(|| opens(annex?)).is_some()
             })?;
             Self::open(keys, found, intent)
         })
     }
 
     fn unseal(&self, intent: &Intent) -> Option<Record> {
-        let mut buffer = intent.record()[self.nonce.len()..].to_vec();
+        Record::read(&self.decrypt(intent.record())?, intent, None).ok()
+    }
+
+    fn decrypt(&self, sealed: &[u8]) -> Option<Vec<u8>> {
+        let mut buffer = sealed.get(self.nonce.len()..)?.to_vec();
         let (key, nonce) = self.cipher();
-        let plain = key.open_in_place(nonce, Aad::empty(), &mut buffer).ok()?;
-        Record::read(plain, intent).ok()
+        let length = key
+            .open_in_place(nonce, Aad::empty(), &mut buffer)
+            .ok()?
+            .len();
+        buffer.truncate(length);
+        Some(buffer)
     }
 
     pub fn seal(&self, record: &Record) -> Vec<u8> {
@@ -245,6 +263,10 @@ impl Record {
             match action {
                 Action::Mint(_) | Action::Redeem(_) => (SUPPLY_CHANGE, key).serialize(out)?,
                 Action::Rotate => (ROTATION, key).serialize(out)?,
+                Action::Govern(Governance::SetPolicy(_)) => (NEW_POLICY, key).serialize(out)?,
+                Action::Govern(Governance::Veto) => (VETO, key).serialize(out)?,
+                Action::Govern(Governance::StartRecovery) => (RECOVERY, key).serialize(out)?,
+                Action::Unexplained(_) => return Err(io::ErrorKind::InvalidInput.into()),
                 Action::Pay(payment) => {
                     let Payment { to, amount, .. } = payment;
                     let kind = RETURN_ADDRESS * u8::from(payment.return_address)
@@ -266,7 +288,12 @@ impl Record {
         Ok(())
     }
 
-    fn read(mut plain: &[u8], intent: &Intent) -> io::Result<Self> {
+    /// An annex leaves the positions and the policy to `checked`.
+    fn read(
+        mut plain: &[u8],
+        intent: &Intent,
+        checked: Option<&CheckedRecord>,
+    ) -> io::Result<Self> {
         let input = &mut plain;
         if next::<u8>(input)? != intent.version() {
             return Err(malformed());
@@ -277,6 +304,7 @@ impl Record {
             balance: next(input)?,
             consumed: intent
                 .nullifiers()
+                .filter(|_| checked.is_none())
                 .map(|_| next(input))
                 .collect::<io::Result<_>>()?,
             ..Self::default()
@@ -288,6 +316,14 @@ impl Record {
                 (SUPPLY_CHANGE, Supply::Mint(amount)) => Action::Mint(amount),
                 (SUPPLY_CHANGE, Supply::Redeem(amount)) => Action::Redeem(amount),
                 (ROTATION, _) => Action::Rotate,
+                (NEW_POLICY, _) => {
+                    let policy = checked
+                        .and_then(|it| it.policy.as_ref())
+                        .ok_or_else(malformed)?;
+                    Action::Govern(Governance::SetPolicy(PolicyTerms::of(policy).into()))
+                }
+                (VETO, _) if checked.is_some() => Action::Govern(Governance::Veto),
+                (RECOVERY, _) if checked.is_some() => Action::Govern(Governance::StartRecovery),
                 (..SUPPLY_CHANGE, _) => {
                     let public_tag = outputs.next().ok_or_else(malformed)?.tag;
                     Action::Pay(record.read_payment(input, kind, intent, public_tag)?)
@@ -386,6 +422,7 @@ mod tests {
         };
         let sample = write(Record {
             extension: None,
+            checked: None,
             previous_height: None,
             moments: vec![Moment::Clock(7)],
             balance: 8,
@@ -393,7 +430,7 @@ mod tests {
             orders: (0..).map(Key::from).zip(actions).collect(),
         });
         tally_fuzz::fuzz(&[sample], |bytes| {
-            let read = Record::read(bytes, &intent);
+            let read = Record::read(bytes, &intent, None);
             read.map(|it| assert_eq!(write(it), bytes)).is_ok()
         });
     }
@@ -424,6 +461,7 @@ mod tests {
         };
         let record = Record {
             extension: None,
+            checked: None,
             previous_height: None,
             moments: vec![Moment::Clock(70_000)],
             balance: 1000,

@@ -1,14 +1,19 @@
 use std::path::PathBuf;
 
 use rusqlite::{ErrorCode, ffi::SQLITE_IOERR_DATA};
+use tally_kernel::Forbidden;
 
-use crate::{Commit, Failure, Key, OrderError, ProofError, RequestError};
+use crate::{Commit, DocumentError, Failure, Key, OrderError, ProofError, RequestError};
 
 /// Only `Failed` says that an order will never commit.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
     Refused(#[from] OrderError),
+    #[error(transparent)]
+    Document(#[from] DocumentError),
+    #[error("no recovery by this key is pending: it was vetoed or replaced, or its block was lost")]
+    Vetoed,
     #[error(transparent)]
     Request(#[from] RequestError),
     #[error("request {0:?} was made for another amount, and its link may be paid: give a new id")]
@@ -125,6 +130,14 @@ impl Error {
             }
             Self::Refused(OrderError::NotReclaimable) => "not_reclaimable",
             Self::Refused(OrderError::TooManyOrders) => "overloaded",
+            Self::Refused(OrderError::Forbidden(why)) => match why {
+                Forbidden::NeedsApproval => "needs_approval",
+                Forbidden::RoleAmount | Forbidden::RoleTransactions => "over_limit",
+                Forbidden::RecoveryTooSoon => "too_soon",
+                _ => "forbidden",
+            },
+            Self::Vetoed => "vetoed",
+            Self::Document(_) => "invalid",
             Self::Refused(_) | Self::Request(_) | Self::Proof(_) | Self::Setup(_) => "invalid",
             Self::Failed(_, Failure::Overdraft | Failure::NotOpen)
             | Self::Short { .. }

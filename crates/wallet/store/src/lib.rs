@@ -5,13 +5,18 @@
 
 mod error;
 pub mod payout;
+mod policy;
 mod shell;
 mod store;
 
 pub use error::Error;
+pub use policy::{
+    PendingRecovery, PolicyStatus, RoleUsage, WrittenPolicy, WrittenProposal, WrittenRole,
+    payment_to_propose,
+};
 pub use shell::{
-    Claimed, DeviceProver, Loss, NoteStatus, OpenWallet, Options, Placed, Refund, Submitted, Terms,
-    look_up, shows_a_later_restore,
+    Approved, Claimed, DeviceProver, Loss, NoteStatus, OpenWallet, Options, Placed, Refund,
+    Submitted, Terms, approve_recovery, look_up, request_recovery, shows_a_later_restore,
 };
 pub use store::{
     Balance, Book, Commit, Entry, Fate, HistoryPage, Incoming, Kind, Movement, MovementKind,

@@ -6,6 +6,7 @@ mod connections;
 mod finding;
 mod monitoring;
 mod orders;
+mod policies;
 mod reads;
 mod webhooks;
 
@@ -144,6 +145,7 @@ fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
         .route("/v1/reclaims", post(orders::reclaim))
         .route("/v1/requests", post(orders::request).get(reads::request))
         .route("/v1/balance", get(reads::balance))
+        .merge(policies::routes())
         .route("/v1/receipt", get(reads::receipt))
         .route("/v1/incoming", get(reads::incoming))
         .route("/v1/history", get(reads::history))

@@ -115,6 +115,9 @@ pub struct Ruled {
     pub refunds: Vec<Refund>,
     /// The key in each output's address. A draft fills these in.
     pub sealing_keys: Vec<SealingKey>,
+    /// The rules that the transaction leaves. A draft fills them in for its maker, and they are not sent.
+    #[borsh(skip)]
+    pub after: Option<Arc<Rules>>,
 }
 
 impl Ruled {
@@ -136,6 +139,7 @@ impl Ruled {
             day: day_of(begun_ms).max(last),
             refunds: Vec::new(),
             sealing_keys: Vec::new(),
+            after: None,
         }
     }
 }

@@ -121,17 +121,21 @@ impl Policy {
     }
 
     pub fn check(&self) -> Result<(), PolicyError> {
-        let has = |power| self.roles.iter().any(|it| it.power == power);
-        if self.roles.len() > MAX_ROLES {
+        Self::check_roles(&self.roles, self.recovery_delay_ms)
+    }
+
+    pub fn check_roles(roles: &[Role], recovery_delay_ms: u64) -> Result<(), PolicyError> {
+        let has = |power| roles.iter().any(|it| it.power == power);
+        if roles.len() > MAX_ROLES {
             Err(PolicyError::TooManyRoles)
         } else if !has(Power::Govern) {
             Err(PolicyError::NobodyGoverns)
-        } else if has(Power::Recover) && self.recovery_delay_ms == 0 {
+        } else if has(Power::Recover) && recovery_delay_ms == 0 {
             Err(PolicyError::NoDelay)
-        } else if has_repeat(&self.roles, |a, b| a.name == b.name) {
+        } else if has_repeat(roles, |a, b| a.name == b.name) {
             Err(PolicyError::BadName)
         } else {
-            self.roles.iter().try_for_each(Role::check)
+            roles.iter().try_for_each(Role::check)
         }
     }
 }

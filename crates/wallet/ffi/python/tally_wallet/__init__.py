@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from . import _buffer, _equality
 from ._generated.tally_wallet import (
+    Approved,
     Balance,
     Claimed,
     Commit,
@@ -20,15 +21,26 @@ from ._generated.tally_wallet import (
     Options,
     Payment,
     PaymentRequest,
+    PendingRecovery,
+    Policy,
+    PolicyStatus,
+    Power,
+    Proposal,
     ProvedPayment,
+    Role,
+    RoleUsage,
     Standing,
     Status,
     Submitted,
     Wallet,
     account_of,
+    approve_recovery,
     drop_inherited_locks,
+    member_key,
     new_phrase,
+    parse_proposal,
     parse_request,
+    request_recovery,
     verify_receipt,
 )
 
@@ -53,6 +65,7 @@ _equality.install()
 os.register_at_fork(after_in_child=drop_inherited_locks)
 
 __all__ = [
+    "Approved",
     "Balance",
     "Claimed",
     "Commit",
@@ -68,14 +81,25 @@ __all__ = [
     "Options",
     "Payment",
     "PaymentRequest",
+    "PendingRecovery",
+    "Policy",
+    "PolicyStatus",
+    "Power",
+    "Proposal",
     "ProvedPayment",
+    "Role",
+    "RoleUsage",
     "Standing",
     "Status",
     "Submitted",
     "Wallet",
     "WalletError",
     "account_of",
+    "approve_recovery",
+    "member_key",
     "new_phrase",
+    "parse_proposal",
     "parse_request",
+    "request_recovery",
     "verify_receipt",
 ]

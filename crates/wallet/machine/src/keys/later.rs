@@ -51,6 +51,12 @@ fn all_labelled(root: Secret) -> impl Iterator<Item = Secret> {
     LABELS.map(move |label| labelled(&root, label))
 }
 
+/// The secret of the owner key that the order under `rotation` brings in.
+pub(super) fn rotated(seed: &Secret, rotation: &Key) -> Secret {
+    let root = Zeroizing::new(derive(seed, "rotations", &[]));
+    derive(&root, "rotation", rotation.as_str().as_bytes())
+}
+
 fn labelled(root: &Secret, label: u16) -> Secret {
     derive(root, "generation", &label.to_le_bytes())
 }
@@ -174,13 +180,12 @@ impl Keys {
         self.later.get_or_insert_with(|| NONE.clone().into())
     }
 
-    /// Whether `seed` is this account's. If so, these keys can make and follow rotations.
+    /// Whether `seed` is the one that set this device up. If so, these keys can make and follow rotations.
     pub(crate) fn lend(&mut self, seed: &Seed) -> bool {
-        let is_own = numbered(&seed.secret, 0) == self.first;
-        if is_own {
-            self.later_mut().lent = Some(seed.secret);
-        }
-        is_own
+        let mut both = [seed.clone(), seed.as_member()].into_iter();
+        let own = both.find(|it| numbered(&it.secret, 0) == self.first);
+        own.map(|it| self.later_mut().lent = Some(it.secret))
+            .is_some()
     }
 
     pub(crate) fn are_lent(&self) -> bool {
@@ -284,6 +289,10 @@ impl Keys {
         Some(self.rotations().find(|(key, _)| *key == rotation)?.1)
     }
 
+    pub(super) fn learned_owners(&self) -> impl Iterator<Item = PublicKey> {
+        self.later().owners.iter().map(|it| it.public)
+    }
+
     pub(super) fn rotations(&self) -> impl Iterator<Item = (&Key, PublicKey)> {
         let viewed = self.viewed().into_iter().flat_map(|it| &it.rotations);
         let own = self
@@ -308,12 +317,11 @@ impl Keys {
 
     /// Keeps that key for good, if the seed is lent.
     pub(crate) fn learn(&mut self, rotation: &Key) {
-        if self.owner_after(rotation).is_none()
-            && let Some(later) = &mut self.later
+        if let Some(later) = &mut self.later
+            && later.owners.iter().all(|it| it.rotation != *rotation)
             && let Some(seed) = &later.lent
         {
-            let root = Zeroizing::new(derive(seed, "rotations", &[]));
-            let secret = derive(&root, "rotation", rotation.as_str().as_bytes());
+            let secret = rotated(seed, rotation);
             later.owners.push(Owner {
                 rotation: rotation.clone(),
                 public: owner_key(&secret).public(),
@@ -387,11 +395,13 @@ impl Keys {
 
     /// Signs for a state of that generation and owner, if the device holds that key.
     pub(crate) fn signer(&self, generation: Generation, owner: &PublicKey) -> Option<SigningKey> {
+        let is_it = |key: &SigningKey| key.public() == *owner;
         let rotated = self.later().owners.iter().find(|it| it.public == *owner);
         let secret = match (rotated, self.held(generation)) {
             (Some(Owner { secret, .. }), _) | (None, Held::Whole(secret)) => secret,
-            (None, Held::Viewed(_)) => return None,
+            (None, Held::Viewed(_)) => return self.first_signer().filter(is_it),
         };
-        Some(owner_key(secret)).filter(|it| it.public() == *owner)
+        let likeliest = Some(owner_key(secret)).filter(is_it);
+        likeliest.or_else(|| self.first_signer().filter(is_it))
     }
 }

@@ -9,6 +9,7 @@ use tally_protocol::{AccountLeaf, CheckedHeader, EMPTY_COMMITMENT, Hash};
 use super::{
     CallId, Change, Core, Event,
     calls::{Lane, Question},
+    governing::Governing,
     settle::Opened,
     work::{Step, Work, unsound},
 };
@@ -25,6 +26,7 @@ pub(super) struct AccountReader {
     /// The last height that [`read_once_at`](Self::read_once_at) was given.
     read_height: Option<u64>,
     pub reclaim_when_located: BTreeSet<Hash>,
+    pub governing: Governing,
     walk: Option<Walk>,
     /// The lowest nonce at which a walk has failed since the wallet last caught up.
     stuck_at: Option<u64>,
@@ -231,6 +233,7 @@ impl Step<'_> {
     fn caught_up(&mut self, reading: &Reading) {
         self.work.account.checked = reading.call;
         self.work.account.stuck_at = None;
+        self.tell_of_recovery();
         let clock_ms = self.genesis().clock_at(&reading.tip);
         self.give_verdicts(reading.call, clock_ms, reading.asked_at);
         let spent = self.core.notes.spent();

@@ -1,5 +1,6 @@
 //! Turns a plan into a signed intent at the end of the chain.
 
+mod ruled;
 mod signing;
 
 use std::{sync::Arc, time::Duration};
@@ -10,7 +11,7 @@ use rand::{
     distr::{Alphanumeric, SampleString},
 };
 use tally_api::{Cause, Refusal};
-use tally_kernel::{AccountState, Draft, InputNote, KernelError, Moment, SignedIntent};
+use tally_kernel::{AccountState, Draft, InputNote, KernelError, Moment, SignedIntent, SignerKey};
 use tally_protocol::Supply;
 use tally_timing::{RESTART, RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_ROUND_TRIP};
 
@@ -80,9 +81,17 @@ impl Step<'_> {
             plan.voids = self.keys_to_void(&plan);
         }
         self.hurry(&mut plan);
-        match self.sign(old, &plan, rng) {
+        let mut signed = self.sign(old, &plan, rng);
+        while !matches!(signed, Ok(_) | Err(KernelError::Seal(_)))
+            && self.is_ruled(&plan)
+            && self.shrink(&mut plan, old)
+        {
+            signed = self.sign(old, &plan, rng);
+        }
+        match signed {
             Ok(signed) => self.start(plan, Arc::new(signed)),
             Err(KernelError::Seal(_)) if self.doom_unusable_addresses(&plan) => {}
+            Err(KernelError::Forbidden(why)) => self.forbid(plan.goal, old.nonce, why),
             Err(error) => {
                 self.work.chain.not_before = self.now + RETRY_PAUSE;
                 self.has_reached(self.now + RETRY_PAUSE);
@@ -171,6 +180,7 @@ impl Step<'_> {
                 Action::Mint(amount) => draft.supply = Supply::Mint(*amount),
                 Action::Redeem(amount) => draft.supply = Supply::Redeem(*amount),
                 Action::Rotate => draft.new_owner = keys.owner_after(key).expect("it was learned"),
+                Action::Govern(_) | Action::Unexplained(_) => {}
                 Action::Pay(payment) => {
                     let moment = |blocks| match self.reclaim_ms(blocks) {
                         0 => Moment::Clock(self.chain_now()),
@@ -183,7 +193,7 @@ impl Step<'_> {
         }
         let voids = plan.voids.iter().map(|key| (key.clone(), Action::Rotate));
         record.orders.extend(voids);
-        self.share_note(&mut record, rng);
+        self.share_note(&mut record, self.is_ruled(plan), rng);
         let addresses = record.payments().map(|payment| payment.to);
         draft.outputs = envelope
             .notes(keys, &record)
@@ -191,16 +201,25 @@ impl Step<'_> {
             .zip(addresses)
             .collect();
         tally_kernel::check_issuer(genesis, &self.charter(), &draft.account, draft.supply)?;
-        record.balance = draft.new_state()?.balance;
-        let signer = keys
-            .signer(generation, &old.owner)
-            .ok_or(KernelError::NotSignedByOwner)?;
-        draft.sign(genesis, &signer, envelope.seal(&record))
+        let unsigned = if self.is_ruled(plan) {
+            record.consumed.clear();
+            self.prepare_ruled(draft, plan, envelope.seal(&record))?
+        } else {
+            record.balance = draft.new_state()?.balance;
+            draft.prepare(genesis, envelope.seal(&record))?
+        };
+        let signer = match unsigned.signer {
+            SignerKey::Ed25519(key) => keys.signer(generation, &key),
+            SignerKey::P256(_) => None,
+        };
+        let signature =
+            (signer.ok_or(KernelError::NotSignedByOwner)?).sign(&unsigned.intent.id().into());
+        Ok(unsigned.signed(signature))
     }
 
     /// Tells the account's other devices of a note that came from a receipt. A record's room grows
-    /// only with its outputs, so for a long note the account pays itself 1.
-    fn share_note(&self, record: &mut Record, rng: &mut impl CryptoRng) {
+    /// only with its outputs, so for a long note a plain account pays itself 1.
+    fn share_note(&self, record: &mut Record, is_ruled: bool, rng: &mut impl CryptoRng) {
         let first = record
             .consumed
             .first()
@@ -210,7 +229,7 @@ impl Step<'_> {
         };
         debug_assert!(record.consumed.len() == 1 && record.orders.is_empty());
         let extension = Extension::ClaimedNote(ClaimedNote::of(&entry.held));
-        if !extension.fits_in_a_claim() {
+        if !is_ruled && !extension.fits_in_a_claim() {
             let key = Alphanumeric.sample_string(rng, ROOM_KEY_BYTES);
             let own = self.core.keys.address_of(self.core.progress.generation);
             let key = Key::new(&key).expect("it is short and plain");

@@ -220,7 +220,7 @@ impl Step<'_> {
         let mut found = false;
         for ((listed, &position), note) in listed.iter().zip(positions).zip(self.unseal(listed)) {
             // A payer can seal anything.
-            if let Some(note) = note {
+            if let Some(note) = note.filter(|it| it.amount > 0) {
                 found = true;
                 self.found(HeldNote {
                     position,
@@ -231,7 +231,7 @@ impl Step<'_> {
                     note,
                 });
             } else if self.work.mailbox.is_subscribed() {
-                // It may be sealed to keys that a rotation elsewhere has brought in.
+                // It may tell of a recovery, or be sealed to keys that a rotation elsewhere has brought in.
                 self.work.account.read_by(self.now);
             }
         }

@@ -25,6 +25,7 @@ mod clock;
 mod device;
 mod doubts;
 mod expiry;
+mod governing;
 mod lists;
 mod losses;
 mod mailbox;
@@ -59,6 +60,7 @@ use self::{
     work::{Step, Work},
 };
 pub use self::{
+    governing::Evidence,
     lists::List,
     precondition::{CheckedHistory, Precondition},
     saved::*,
@@ -428,6 +430,7 @@ impl Wallet {
     /// Takes back a note that this account sent, as soon as its reclaim moment allows. It ends in
     /// `NoteConsumed` or `NoteLost`.
     pub fn reclaim(&mut self, commitment: Hash) -> Result<(), OrderError> {
+        self.check_may_pay()?;
         let work = self.work.get_or_insert_default();
         if !self.core.notes.make_one_due(&commitment) {
             if self.core.progress.unlocated.is_empty() {

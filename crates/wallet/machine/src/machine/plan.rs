@@ -43,6 +43,8 @@ impl Step<'_> {
         self.overtake_waiting_voids();
         while let Some(state) = self.state_to_build_on()
             && let Some(plan) = self.next_plan(state)
+            && (!(plan.goal.is_claim() || plan.goal == Goal::Race)
+                || self.may_claim_on(state.nonce))
         {
             self.build(state, plan, rng);
         }
@@ -212,7 +214,7 @@ impl Step<'_> {
                 let overflows = supply.is_some_and(|it| it.supply.checked_add(*amount).is_none());
                 overflows.then_some(Failure::Overflow)
             }
-            Action::Rotate if lacks => Some(Failure::NotOpen),
+            Action::Rotate | Action::Govern(_) if lacks => Some(Failure::NotOpen),
             _ => lacks.then_some(Failure::Overdraft),
         }
     }

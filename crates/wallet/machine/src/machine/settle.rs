@@ -110,7 +110,11 @@ impl Step<'_> {
             salt: opened.envelope.salt(),
         };
         let of_generation = iter::once_with(|| keys.owner_of(generation));
-        let mut states = owner.into_iter().chain(of_generation).map(with_owner);
+        let checked = opened.record.checked.as_ref();
+        let ruled =
+            checked.and_then(|it| it.apply(progress.rules.as_deref(), opened.intent.nonce()));
+        let plain = owner.into_iter().chain(of_generation).map(with_owner);
+        let mut states = ruled.iter().map(|(state, _)| *state).chain(plain);
         let Some(state) =
             states.find(|it| it.commitment(&keys.account()) == opened.intent.new_commitment())
         else {
@@ -118,6 +122,7 @@ impl Step<'_> {
             return false;
         };
         (progress.state, progress.generation) = (Some(state), generation);
+        progress.rules = ruled.map(|(_, rules)| rules.into());
         progress.last_height = opened.receipt.header().height;
         if rotated {
             self.save(Change::Keys(self.core.keys.without_seed()));

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_api::{Cause, Refusal, Request};
-use tally_kernel::{Executed, KernelError, Note, SignedIntent, execute};
+use tally_kernel::{Executed, Forbidden, KernelError, Note, Recovery, SignedIntent, execute};
 use tally_protocol::{CheckedHeader, CheckedReceipt, Hash, Intent, IntentId, Keyring, Rulebook};
 
 use super::Change;
@@ -129,6 +129,10 @@ pub enum Event {
     NoteLost(Arc<HeldNote>),
     /// A transaction of this account, from this device or another, after the events that it caused.
     Settled(Arc<Settled>),
+    /// Guardians have let another key start a recovery. Any transaction of a governing key vetoes it.
+    RecoveryPending(Recovery),
+    /// The account's rules allow no claim or void now. The wallet tries again later.
+    ClaimForbidden(Forbidden),
     /// `sync` has finished.
     Synced,
     /// The chain no longer holds a block that the wallet saw, at or below `seen_height`. The

@@ -30,7 +30,11 @@ impl Work {
     /// One that is doomed already keeps its first cause, unless that is a withdrawal, which is no answer.
     pub fn doom_alone(&mut self, core: &mut Core, key: &Key, failure: Failure) {
         match self.orders.get(key).map(|it| it.stage) {
-            Some(Stage::Waiting | Stage::Dormant | Stage::Doomed(Failure::Withdrawn)) => {}
+            Some(
+                Stage::Waiting
+                | Stage::Dormant
+                | Stage::Doomed(Failure::Withdrawn | Failure::Forbidden(_)),
+            ) => {}
             None | Some(Stage::Doomed(_)) => return,
             Some(Stage::Riding(serial)) => self.drop_attempts_from(core, serial),
         }
@@ -47,6 +51,15 @@ impl Work {
         self.mark_withdrawn(key);
         self.doom(core, key, Failure::Withdrawn);
         self.orders.get(key).is_some()
+    }
+
+    /// Like a withdrawal, of its whole list if it has one, but with a cause to tell the caller.
+    pub fn refuse(&mut self, core: &mut Core, key: &Key, failure: Failure) {
+        let list = self.orders.get(key).and_then(|it| it.list);
+        for key in list.map_or_else(|| vec![key.clone()], |it| self.orders.members(it)) {
+            self.mark_withdrawn(&key);
+            self.doom_alone(core, &key, failure);
+        }
     }
 
     pub fn withdraw_alone(&mut self, core: &mut Core, key: &Key) {

@@ -14,7 +14,7 @@ use super::{FIXED_BYTES, listed_bytes};
 use crate::{Action, HeldNote, Key, MAX_KEY_BYTES};
 
 /// Unicode reserves it for a program's own use, so no text has it.
-const MARK: char = '\u{fdd0}';
+pub(super) const MARK: char = '\u{fdd0}';
 
 /// A reader that does not know a kind takes its parts for voids, as 0.4.0 does.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

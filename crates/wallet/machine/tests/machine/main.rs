@@ -10,6 +10,7 @@ mod losses;
 mod notes;
 mod outages;
 mod payments;
+mod policies;
 mod pool;
 mod preconditions;
 mod random;

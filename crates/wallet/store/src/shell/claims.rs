@@ -92,6 +92,7 @@ impl OpenWallet {
         let is_one = key.is_some();
         let claimed = self.consume(move |driver| {
             let Some(key) = key else {
+                driver.wallet.check_may_pay().map_err(OrderError::from)?;
                 driver.wallet.reclaim_all();
                 return Ok(Wanted::Sent);
             };

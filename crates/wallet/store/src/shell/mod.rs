@@ -17,7 +17,9 @@ mod note_marks;
 mod options;
 mod orders;
 mod payouts;
+mod policies;
 mod pulse;
+mod recovery;
 mod refunds;
 mod requests;
 mod saving;
@@ -50,6 +52,8 @@ pub use self::{
     losses::Loss,
     options::{DeviceProver, Options},
     orders::{Placed, Submitted, Terms},
+    policies::Approved,
+    recovery::{approve_recovery, request_recovery},
     refunds::Refund,
 };
 pub(crate) use self::{
@@ -98,9 +102,19 @@ impl OpenWallet {
         seed: &Seed,
         options: Options,
     ) -> Result<Self, Error> {
-        // Only a finished file knows which generation of keys the account is at.
         let keys = Keys::new(seed, &network.keyring.network());
-        let mut file = Unpublished::create(path, network, &keys, options.passphrase())?;
+        Self::restore_with(path, network, &keys, seed, options).await
+    }
+
+    async fn restore_with(
+        path: &Path,
+        network: &ClientFile,
+        keys: &Keys,
+        seed: &Seed,
+        options: Options,
+    ) -> Result<Self, Error> {
+        // Only a finished file knows which generation of keys the account is at.
+        let mut file = Unpublished::create(path, network, keys, options.passphrase())?;
         let lent = file.lend_keys()?;
         let meanwhile = Options {
             passphrase: Some(lent.clone()),

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 
+use tally_kernel::Forbidden;
 use tally_protocol::Hash;
 
 use super::{OpenWallet, Terms, call, driver::Driver, orders::only_outcome};
@@ -38,9 +39,15 @@ impl OpenWallet {
         let prepared =
             self.catch_up_on_repeats(refund.terms(), new_try, vec![key.clone()], Vec::new());
         let prepared = prepared.await?;
+        let mut evidence = None;
         loop {
+            let shown = evidence.take();
+            let was_shown = shown.is_some();
             let placed = self.with(move |driver| {
                 let action = driver.plan_refund(refund)?;
+                if let Some(shown) = shown {
+                    driver.wallet.show(refund.key(refund.part), shown);
+                }
                 let order = (refund.key(refund.part), action.clone());
                 Ok((action, driver.place(vec![order], prepared)?))
             });
@@ -51,6 +58,9 @@ impl OpenWallet {
             match outcome {
                 Ok((action, commit)) => return Ok((key, action, commit)),
                 Err(Error::Failed(_, Failure::Withdrawn)) => has_synced = false,
+                Err(Error::Refused(OrderError::Forbidden(Forbidden::NoRefund))) if !was_shown => {
+                    evidence = Some(self.evidence_of_sale(refund.note, &key).await?);
+                }
                 // Another device may have claimed it, or made this part or those before.
                 Err(
                     Error::NoRefund(_)

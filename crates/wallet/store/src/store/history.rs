@@ -19,6 +19,8 @@ pub enum Kind {
     Minted,
     Redeemed,
     Rotated,
+    /// A new policy, a veto, or the start of a recovery.
+    Governed,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -280,6 +282,8 @@ pub(super) fn ordered(genesis: &Genesis, order: StoredOrder, since: Option<Statu
         Action::Pay(payment) => (Kind::Sent, payment.amount, payment.memo, Some(payment.to)),
         Action::Mint(amount) => (Kind::Minted, amount, String::new(), None),
         Action::Redeem(amount) => (Kind::Redeemed, amount, String::new(), None),
+        Action::Govern(_) => (Kind::Governed, 0, String::new(), None),
+        Action::Unexplained(amount) => (Kind::Sent, amount, String::new(), None),
         Action::Rotate => (Kind::Rotated, 0, String::new(), None),
     };
     let (memo, request) = split(&memo);
@@ -299,7 +303,7 @@ pub(super) fn ordered(genesis: &Genesis, order: StoredOrder, since: Option<Statu
         memo,
         request,
         address,
-        key: Some(order.key.to_string()),
+        key: (!order.key.is_made_up()).then(|| order.key.to_string()),
         height: commit.map(|commit| commit.height),
         time_ms: commit.map(|commit| commit.time_ms),
         reclaimable: commit

@@ -238,7 +238,7 @@ impl Store {
                 }
                 Change::Failed(order, Failure::Unfunded) => forget_order(&db, &order.key)?,
                 Change::Failed(order, why)
-                    if *why == Failure::Withdrawn
+                    if matches!(why, Failure::Withdrawn | Failure::Forbidden(_))
                         || (*why != Failure::Cancelled
                             && self.is_unfinished_row(&order.key)?) =>
                 {

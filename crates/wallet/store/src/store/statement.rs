@@ -318,9 +318,10 @@ impl Book {
                 },
                 (Action::Mint(amount), _) => summary.movement(MovementKind::Minted, amount),
                 (Action::Redeem(amount), _) => summary.movement(MovementKind::Redeemed, amount),
+                (Action::Unexplained(amount), _) => summary.movement(MovementKind::Sent, amount),
                 _ => return None,
             };
-            movement.key = Some(key.to_string());
+            movement.key = (!key.is_made_up()).then(|| key.to_string());
             Some(movement)
         };
         Ok(self

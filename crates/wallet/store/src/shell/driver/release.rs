@@ -38,6 +38,7 @@ impl Driver {
             Event::Failed { key, failure } => {
                 let error = match failure {
                     Failure::KeyReused => OrderError::KeyReused(key.clone()).into(),
+                    Failure::Forbidden(why) => OrderError::Forbidden(why).into(),
                     Failure::Unfunded => Error::Unfunded,
                     _ => Error::Failed(key.clone(), failure),
                 };
@@ -87,6 +88,8 @@ impl Driver {
             Event::LockedOut => return Err(Error::LockedOut),
             Event::TooSlow { .. }
             | Event::Outrun
+            | Event::RecoveryPending(_)
+            | Event::ClaimForbidden(_)
             | Event::ProofMissed
             | Event::ProofRefused(_)
             | Event::Committed { .. } => {}

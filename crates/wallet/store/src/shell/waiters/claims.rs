@@ -65,6 +65,9 @@ impl Claim {
             }
             return Some(Ok(std::mem::take(&mut self.so_far)));
         };
+        if let Some(why) = wallet.claims_are_forbidden() {
+            return Some(Err(crate::OrderError::Forbidden(why).into()));
+        }
         let is_late = is_ripe
             && now - *self.stalled_at.get_or_insert(now) >= limit.saturating_add(self.quoted);
         is_late.then(|| Err(Error::Unreachable(NOT_PROVED.to_owned())))

@@ -1,0 +1,270 @@
+//! Policies, their members, and the orders that several members must approve.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use tally_kernel::SignerKey;
+use tally_node::files;
+use tally_wallet::{
+    Action, Approved, DocumentError, Key, OpenWallet, PaymentRequest, PolicyStatus, Proposed, Seed,
+    Terms, WrittenProposal, new_phrase, payment_to_propose, payout::parse_amount,
+};
+
+use super::{
+    format_time,
+    history::print_balance,
+    open::WalletArgs,
+    pay::commit_json,
+    setup::{NewArgs, read_phrase},
+};
+
+/// An order that waits for approvals is not made, and has not failed.
+const NEEDS_APPROVAL_EXIT_CODE: i32 = 7;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Say which keys may do what with the account.
+    #[command(subcommand)]
+    Policy(PolicyCommand),
+    /// Make or show a key that a policy can name. It needs no wallet.
+    #[command(subcommand)]
+    Member(MemberCommand),
+    /// Make a wallet for an account whose policy names the phrase on standard input.
+    Join {
+        /// The output of `policy kit`.
+        kit: PathBuf,
+        #[command(flatten)]
+        new: NewArgs,
+    },
+    /// Carry out an order, or print a proposal if other keys must approve it.
+    Propose {
+        /// The idempotency key.
+        #[arg(long, global = true)]
+        key: Option<Key>,
+        #[command(subcommand)]
+        order: ProposedOrder,
+    },
+    /// Show what a proposal would do. It needs no wallet.
+    Proposal { file: PathBuf },
+    /// Approve a proposal. It is carried out if that is enough, or else printed for the next approver.
+    Approve { file: PathBuf },
+}
+
+#[derive(clap::Subcommand)]
+pub enum PolicyCommand {
+    /// Print the policy, what each role has used today, and any pending recovery.
+    Show,
+    /// Set the policy. Wallets of 0.4.0 can still pay the account, but can no longer use it.
+    Set {
+        #[command(flatten)]
+        policy: PolicyFile,
+        /// The idempotency key. [default: a random one]
+        #[arg(long)]
+        key: Option<Key>,
+    },
+    /// Print the kit that members join with, and that a recovery needs.
+    Kit,
+}
+
+#[derive(clap::Subcommand)]
+pub enum MemberCommand {
+    /// Make a phrase, and show it once with its key.
+    New,
+    /// Show the key of the phrase on standard input.
+    Key,
+}
+
+#[derive(clap::Subcommand)]
+pub enum ProposedOrder {
+    /// Pay an address or a payment request.
+    Pay {
+        to: PaymentRequest,
+        #[arg(value_parser = parse_amount, allow_negative_numbers = true)]
+        amount: Option<u64>,
+        #[arg(long)]
+        memo: Option<String>,
+    },
+    /// Set the policy.
+    Policy(PolicyFile),
+    /// Add money to the issuer's account.
+    Mint {
+        #[arg(value_parser = parse_amount, allow_negative_numbers = true)]
+        amount: u64,
+    },
+    /// Take money out of circulation from the issuer's account.
+    Redeem {
+        #[arg(value_parser = parse_amount, allow_negative_numbers = true)]
+        amount: u64,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct PolicyFile {
+    /// The policy, in JSON.
+    file: PathBuf,
+    /// Allow a policy in which none of the keys that govern now goes on governing.
+    #[arg(long)]
+    hand_over: bool,
+}
+
+impl PolicyFile {
+    async fn order(&self, open: &OpenWallet) -> Result<Action> {
+        Ok(open
+            .policy_order(files::read_json(&self.file)?, self.hand_over)
+            .await?)
+    }
+}
+
+pub fn read_document<T: std::str::FromStr<Err = DocumentError>>(file: &Path) -> Result<T> {
+    (files::read_text(file)?.parse()).with_context(|| format!("cannot use {}", file.display()))
+}
+
+pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
+    match command {
+        Command::Policy(PolicyCommand::Show) => show(
+            wallet,
+            wallet.with(async |open| Ok(open.policy().await?)).await?,
+        ),
+        Command::Policy(PolicyCommand::Set { policy, key }) => {
+            let set = async |open: &OpenWallet| govern(open, key, policy.order(open).await?).await;
+            let answer = wallet.with(set).await?;
+            let text = match answer["repeat"] == true {
+                true => "Nothing changed now: this is a repeat. That policy was set in block",
+                false => "New members and guardians need a new kit. The policy was set in block",
+            };
+            wallet.print(&answer, format_args!("{text} {}.", answer["height"]))
+        }
+        Command::Policy(PolicyCommand::Kit) => {
+            let kit = wallet.with(async |open| Ok(open.kit().await?)).await?;
+            wallet.print(&json!({"kit": kit.to_string()}), kit)
+        }
+        Command::Member(MemberCommand::New) => {
+            let phrase = new_phrase(&mut rand::rng());
+            let key = SignerKey::from(Seed::from_phrase(&phrase)?.member_key()).to_string();
+            let text = "Write down this phrase. It is not stored, and not shown again:";
+            wallet.print(
+                &json!({"key": key, "phrase": *phrase}),
+                format_args!("Key: {key}\n\n{text}\n\n{}", *phrase),
+            )
+        }
+        Command::Member(MemberCommand::Key) => {
+            let key = SignerKey::from(read_phrase()?.member_key());
+            wallet.print(&json!({"key": key.to_string()}), key)
+        }
+        Command::Join { kit, new } => {
+            let (kit, (network, seed, options)) = (read_document(&kit)?, new.read(wallet)?);
+            let open = OpenWallet::join(&wallet.path, &network, &kit, &seed, options).await?;
+            let balance = open.balance().await;
+            open.close().await;
+            print_balance(wallet, balance?)
+        }
+        Command::Propose { key, order } => {
+            let key = key.context("give a --key, under which the order is made at most once")?;
+            let propose = async |open: &OpenWallet| {
+                let action = match order {
+                    ProposedOrder::Pay { to, amount, memo } => {
+                        payment_to_propose(&to.with_memo(memo)?, amount)?
+                    }
+                    ProposedOrder::Policy(policy) => policy.order(open).await?,
+                    ProposedOrder::Mint { amount } => Action::Mint(amount),
+                    ProposedOrder::Redeem { amount } => Action::Redeem(amount),
+                };
+                propose(open, key, action).await
+            };
+            print_approved(wallet, wallet.with(propose).await?)
+        }
+        Command::Proposal { file } => {
+            let shown = WrittenProposal::of(&read_document(&file)?)?;
+            wallet.print(&shown, serde_json::to_string_pretty(&shown)?)
+        }
+        Command::Approve { file } => {
+            let proposed = read_document(&file)?;
+            print_approved(
+                wallet,
+                wallet
+                    .with(async |open| approve(open, proposed).await)
+                    .await?,
+            )
+        }
+    }
+}
+
+fn show(wallet: &WalletArgs, status: PolicyStatus) -> Result<()> {
+    // Standard output is a file for `policy set`.
+    wallet.print(&status, serde_json::to_string_pretty(&status.policy)?)?;
+    if wallet.json {
+        return Ok(());
+    }
+    eprintln!(
+        "This device's key: {}",
+        status.own_key.as_deref().unwrap_or("none")
+    );
+    if !status.ruled {
+        eprintln!("The account has no policy yet, which comes to this one.");
+        return Ok(());
+    }
+    eprintln!(
+        "In the day that ends at {}:",
+        format_time(status.day_ends_ms)
+    );
+    for used in status.today {
+        eprintln!(
+            "  {:?} has sent {} in {} transactions",
+            used.role, used.sent, used.transactions
+        );
+    }
+    if let Some(pending) = status.recovery {
+        let ready = format_time(pending.ready_time_ms);
+        eprintln!(
+            "Unless it is vetoed, {} can take the account from {ready}.",
+            pending.heir
+        );
+    }
+    Ok(())
+}
+
+pub async fn govern(open: &OpenWallet, key: Option<Key>, action: Action) -> Result<Value> {
+    let key = key.unwrap_or_else(Key::random);
+    let commit = open
+        .order_on(Terms::default(), key.clone(), action.clone())
+        .await?;
+    Ok(commit_json(open, &key, &action, &commit))
+}
+
+pub async fn propose(open: &OpenWallet, key: Key, action: Action) -> Result<Value> {
+    let approved = open.propose(key.clone(), action.clone()).await?;
+    Ok(approved_json(open, &key, &action, approved))
+}
+
+pub async fn approve(open: &OpenWallet, proposed: Proposed) -> Result<Value> {
+    let (key, action) = (proposed.key.clone(), proposed.action.clone());
+    Ok(approved_json(
+        open,
+        &key,
+        &action,
+        open.approve(proposed).await?,
+    ))
+}
+
+fn approved_json(open: &OpenWallet, key: &Key, action: &Action, approved: Approved) -> Value {
+    match approved {
+        Approved::Committed(commit) => commit_json(open, key, action, &commit),
+        Approved::NeedsApproval(proposed) => {
+            json!({"status": "needs_approval", "key": key.as_str(), "proposal": proposed.to_string()})
+        }
+    }
+}
+
+fn print_approved(wallet: &WalletArgs, answer: Value) -> Result<()> {
+    let Some(proposal) = answer["proposal"].as_str() else {
+        let text = match answer["repeat"] == true {
+            true => "Nothing moved now: this is a repeat. It was carried out in block",
+            false => "Carried out in block",
+        };
+        return wallet.print(&answer, format_args!("{text} {}.", answer["height"]));
+    };
+    wallet.print(&answer, proposal)?;
+    eprintln!("It needs more approvals. Give this proposal to the next approver.");
+    crate::process::exit(NEEDS_APPROVAL_EXIT_CODE)
+}

@@ -1,0 +1,8 @@
+//! The rules of accounts that have a policy. Each test names what a cheating wallet cannot do.
+
+#[path = "../common/mod.rs"]
+#[allow(dead_code)]
+mod common;
+mod recovery;
+mod roles;
+mod shop;

@@ -1,0 +1,270 @@
+//! Policies, approvals and recovery. Keys, kits, proposals and requests are text.
+
+use tally_kernel::{Power, SignerKey};
+use tally_wallet::{
+    self as wallet, Action, Governance, Key, Kind, OpenWallet, PaymentRequest, PendingRecovery,
+    PolicyStatus, RecoveryRequest, RoleUsage, WrittenPolicy as Policy, WrittenRole as Role,
+};
+
+use crate::{
+    client_file,
+    error::{WalletError, invalid},
+    process::reseed,
+    types::{self, Commit, Options},
+    wallet::{Wallet, seed, wait},
+};
+
+type Result<T> = std::result::Result<T, WalletError>;
+
+#[uniffi::remote(Enum)]
+pub enum Power {
+    /// Claims payments, and gives them back.
+    Till,
+    /// Also pays, and reclaims.
+    Pay,
+    /// Also changes the policy, and vetoes a recovery.
+    Govern,
+    /// Approves a recovery, and does nothing else.
+    Recover,
+}
+
+#[uniffi::remote(Record)]
+pub struct Role {
+    pub name: String,
+    pub power: Power,
+    /// Each from `member_key`, or "self" for this device's.
+    pub keys: Vec<String>,
+    /// So many of the keys must agree. 1 if absent.
+    #[uniffi(default = None)]
+    pub threshold: Option<u8>,
+    #[uniffi(default = None)]
+    pub daily_amount: Option<u64>,
+    #[uniffi(default = None)]
+    pub daily_transactions: Option<u32>,
+}
+
+#[uniffi::remote(Record)]
+pub struct Policy {
+    pub roles: Vec<Role>,
+    /// A week if absent.
+    #[uniffi(default = None)]
+    pub recovery_delay_seconds: Option<u64>,
+}
+
+#[uniffi::remote(Record)]
+pub struct RoleUsage {
+    pub role: String,
+    pub sent: u64,
+    pub transactions: u32,
+}
+
+#[uniffi::remote(Record)]
+pub struct PendingRecovery {
+    pub heir: String,
+    pub ready_time_ms: u64,
+    pub is_ready: bool,
+}
+
+#[uniffi::remote(Record)]
+pub struct PolicyStatus {
+    /// If not, `policy` is what a plain account amounts to.
+    pub ruled: bool,
+    pub policy: Policy,
+    pub own_key: Option<String>,
+    pub today: Vec<RoleUsage>,
+    pub day_ends_ms: u64,
+    pub recovery: Option<PendingRecovery>,
+}
+
+/// All that an approver agrees to.
+#[derive(uniffi::Record)]
+pub struct Proposal {
+    account: String,
+    key: String,
+    kind: Kind,
+    amount: u64,
+    to: Option<String>,
+    memo: String,
+    policy: Option<Policy>,
+}
+
+/// Exactly one of these is set.
+#[derive(uniffi::Record)]
+pub struct Approved {
+    commit: Option<Commit>,
+    /// The order needs more approvals. Give this to the next approver.
+    proposal: Option<String>,
+}
+
+impl From<wallet::Approved> for Approved {
+    fn from(approved: wallet::Approved) -> Self {
+        let (commit, proposal) = match approved {
+            wallet::Approved::Committed(commit) => (Some((*commit).into()), None),
+            wallet::Approved::NeedsApproval(proposed) => (None, Some(proposed.to_string())),
+        };
+        Self { commit, proposal }
+    }
+}
+
+pub(crate) fn parse<T: std::str::FromStr<Err: ToString>>(text: &str) -> Result<T> {
+    text.parse().map_err(invalid)
+}
+
+/// The key that a policy names, to give the holder of this phrase a role.
+#[uniffi::export]
+fn member_key(phrase: &str) -> Result<String> {
+    Ok(SignerKey::from(seed(phrase)?.member_key()).to_string())
+}
+
+/// What to show an approver before calling `approve`.
+#[uniffi::export]
+fn parse_proposal(proposal: &str) -> Result<Proposal> {
+    let shown = wallet::WrittenProposal::of(&parse(proposal)?)?;
+    Ok(Proposal {
+        account: shown.account.to_string(),
+        key: shown.key,
+        kind: shown.kind,
+        amount: shown.amount,
+        to: shown.to.map(|it| it.to_string()),
+        memo: shown.memo,
+        policy: shown.policy,
+    })
+}
+
+/// Asks the guardians of the kit's account to give it to the holder of a new `phrase`.
+#[uniffi::export]
+fn request_recovery(network: &str, kit: &str, phrase: &str) -> Result<String> {
+    let (network, kit, heir) = (client_file(network)?, parse(kit)?, seed(phrase)?);
+    reseed();
+    let patience = types::options(None)?.patience;
+    Ok(wait(wallet::request_recovery(&network, &kit, &heir, patience))?.to_string())
+}
+
+/// Gives the request back with a guardian's approval. `heir` is the `member_key` that the guardian has
+/// from the account's owner in person.
+#[uniffi::export]
+fn approve_recovery(network: &str, request: &str, heir: &str, phrase: &str) -> Result<String> {
+    let (network, mut request, guardian) = (client_file(network)?, parse(request)?, seed(phrase)?);
+    reseed();
+    let patience = types::options(None)?.patience;
+    wait(wallet::approve_recovery(
+        &network,
+        &mut request,
+        heir,
+        &guardian,
+        patience,
+    ))?;
+    Ok(request.to_string())
+}
+
+#[uniffi::export]
+impl Wallet {
+    /// Makes the file of a device that acts for the kit's account, in the roles that `phrase` has.
+    #[uniffi::constructor(default(options = None))]
+    fn join(
+        path: &str,
+        network: &str,
+        kit: &str,
+        phrase: &str,
+        options: Option<Options>,
+    ) -> Result<Self> {
+        let (network, kit, options) =
+            (client_file(network)?, parse(kit)?, types::options(options)?);
+        reseed();
+        wait(OpenWallet::join(
+            path.as_ref(),
+            &network,
+            &kit,
+            &seed(phrase)?,
+            options,
+        ))
+        .map(Self::new)
+    }
+
+    /// Makes the heir's file, and starts the delay. `approved` is the request as each guardian has
+    /// returned it. It is safe to repeat.
+    #[uniffi::constructor(default(options = None))]
+    fn start_recovery(
+        path: &str,
+        network: &str,
+        kit: &str,
+        approved: Vec<String>,
+        phrase: &str,
+        options: Option<Options>,
+    ) -> Result<Self> {
+        let (network, kit, options) =
+            (client_file(network)?, parse(kit)?, types::options(options)?);
+        let (first, others) = approved
+            .split_first()
+            .ok_or_else(|| invalid("give at least one approval"))?;
+        let (mut request, heir): (RecoveryRequest, _) = (parse(first)?, seed(phrase)?);
+        for other in others {
+            request.merge(parse(other)?).map_err(invalid)?;
+        }
+        reseed();
+        let started =
+            OpenWallet::start_recovery(path.as_ref(), &network, (&kit, &request), &heir, options);
+        Ok(Self::new(wait(started)?.0))
+    }
+
+    /// After the delay, takes the account and gives its new kit, which the app must keep.
+    fn finish_recovery(&self, phrase: &str) -> Result<String> {
+        Ok(wait(self.open()?.finish_recovery(&seed(phrase)?))?.to_string())
+    }
+
+    /// Stops any pending recovery.
+    fn veto_recovery(&self, key: &str) -> Result<Commit> {
+        Ok(wait(
+            self.open()?
+                .order(parse(key)?, Action::Govern(Governance::Veto)),
+        )?
+        .into())
+    }
+
+    /// Catches up, and says who controls the account. Look at its `recovery` after each `changed`.
+    fn policy(&self) -> Result<PolicyStatus> {
+        wait(self.open()?.policy())
+    }
+
+    /// Unless it is a `hand_over`, a key that governs now must go on governing.
+    #[uniffi::method(default(hand_over = false))]
+    fn set_policy(&self, key: &str, policy: Policy, hand_over: bool) -> Result<Commit> {
+        let (open, key): (_, Key) = (self.open()?, parse(key)?);
+        let action = wait(open.policy_order(policy, hand_over))?;
+        Ok(wait(open.order(key, action))?.into())
+    }
+
+    /// What members join with, and what a recovery needs. Get a new one after `set_policy` and `rotate`.
+    fn kit(&self) -> Result<String> {
+        Ok(wait(self.open()?.kit())?.to_string())
+    }
+
+    /// Pays an address or a `tally:` URI, or gives a proposal if other keys must approve that.
+    #[uniffi::method(default(amount = None, memo = None))]
+    fn propose_payment(
+        &self,
+        key: &str,
+        to: &str,
+        amount: Option<u64>,
+        memo: Option<String>,
+    ) -> Result<Approved> {
+        let request = parse::<PaymentRequest>(to)?
+            .with_memo(memo)
+            .map_err(invalid)?;
+        let action = wallet::payment_to_propose(&request, amount)?;
+        Ok(wait(self.open()?.propose(parse(key)?, action))?.into())
+    }
+
+    /// The same for `set_policy`.
+    #[uniffi::method(default(hand_over = false))]
+    fn propose_policy(&self, key: &str, policy: Policy, hand_over: bool) -> Result<Approved> {
+        let (open, key): (_, Key) = (self.open()?, parse(key)?);
+        let action = wait(open.policy_order(policy, hand_over))?;
+        Ok(wait(open.propose(key, action))?.into())
+    }
+
+    /// Adds this device's approval, and carries the order out if that makes enough.
+    fn approve(&self, proposal: &str) -> Result<Approved> {
+        Ok(wait(self.open()?.approve(parse(proposal)?))?.into())
+    }
+}

@@ -1,0 +1,109 @@
+//! What people exchange and order to run an account that has a policy.
+
+mod kit;
+mod proposal;
+mod recovery;
+mod text;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_kernel::{Address, Policy, PolicyError, Power, Role, SignerKey};
+
+pub use self::{
+    kit::Kit,
+    proposal::{Approvals, Proposed},
+    recovery::RecoveryRequest,
+};
+
+/// An order that moves no money.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Governance {
+    /// A plain account becomes ruled by it, for good.
+    SetPolicy(Arc<PolicyTerms>),
+    /// Ends any pending recovery.
+    Veto,
+    /// Makes this device's key the heir. It needs the guardians' approval.
+    StartRecovery,
+}
+
+/// What an owner chooses of a [`Policy`]. The wallet supplies the rest.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PolicyTerms {
+    pub roles: Vec<Role>,
+    pub recovery_delay_ms: u64,
+}
+
+impl PolicyTerms {
+    pub fn of(policy: &Policy) -> Self {
+        Self {
+            roles: policy.roles.clone(),
+            recovery_delay_ms: policy.recovery_delay_ms,
+        }
+    }
+
+    pub fn check(&self) -> Result<(), PolicyError> {
+        Policy::check_roles(&self.roles, self.recovery_delay_ms)
+    }
+
+    pub fn at(&self, address: &Address) -> Policy {
+        Policy {
+            sealing_key: address.sealing_key,
+            tag: address.tag,
+            recovery_delay_ms: self.recovery_delay_ms,
+            roles: self.roles.clone(),
+        }
+    }
+
+    /// After a recovery only the heir and the guardians are left, since the lost device may have held
+    /// any other key.
+    pub(crate) fn inherited_by(mut self, heir: SignerKey) -> Self {
+        let governor = self.roles.iter().find(|it| it.power == Power::Govern);
+        let heir = Role::of(
+            &governor.expect("a policy has one").name,
+            Power::Govern,
+            heir,
+        );
+        self.roles.retain(|it| it.power == Power::Recover);
+        self.roles.insert(0, heir);
+        self
+    }
+
+    pub(crate) fn replacing(mut self, old: SignerKey, new: SignerKey) -> Self {
+        let keys = self.roles.iter_mut().flat_map(|it| &mut it.keys);
+        keys.filter(|it| **it == old).for_each(|it| *it = new);
+        self
+    }
+}
+
+/// Why a kit, a proposal or a request for a recovery cannot be used.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum DocumentError {
+    #[error("not a {name}: it must start with {prefix:?}")]
+    OtherKind {
+        name: &'static str,
+        prefix: &'static str,
+    },
+    #[error("the {0} is damaged or cut short")]
+    Damaged(&'static str),
+    #[error("the {0} belongs to another account or network")]
+    Foreign(&'static str),
+    #[error(
+        "the kit was not made for this phrase's key: add that to the policy, and make a new kit"
+    )]
+    NoMember,
+    #[error("this phrase's key is not among the account's guardians")]
+    NoGuardian,
+    #[error("the request was made with another phrase")]
+    OtherHeir,
+    #[error("no guardian has approved a request that was made from this kit")]
+    Unapproved,
+    #[error("these are approvals of different requests")]
+    Unrelated,
+    #[error("that signature is not by that key, over this document's digest")]
+    BadSignature,
+    #[error("the policy has changed since this was proposed: propose it again")]
+    Outdated,
+    #[error("only a payment, a mint, a redemption or a policy of a ruled account can be proposed")]
+    NotProposable,
+}

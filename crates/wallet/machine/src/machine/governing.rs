@@ -1,0 +1,170 @@
+//! What a wallet knows and offers because its account has a policy.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rand::CryptoRng;
+use tally_kernel::{Forbidden, Power, Recovery, Refund, Rules, SignerKey};
+use tally_protocol::{Header, NetworkId, Nullifier};
+
+use super::{CallId, Core, Event, Wallet, work::Step};
+use crate::{Action, Approvals, DocumentError, Key, Kit, Proposed, Time};
+
+/// What the kernel must be shown before this device's role may carry out an order.
+#[derive(Debug, Clone)]
+pub enum Evidence {
+    Approvals(Approvals),
+    /// With the header that its proof is under.
+    Refund(Box<(Refund, Header)>),
+}
+
+/// How it stands with transactions that carry no order: claims, and voids.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Claims {
+    #[default]
+    Allowed,
+    /// The kernel refused one, perhaps by rules that calls from this one on will show to have changed.
+    Doubted(CallId),
+    /// None is planned on the state with this nonce before that time.
+    Forbidden {
+        nonce: u64,
+        until: Time,
+        why: Forbidden,
+    },
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Governing {
+    /// By the key of an unfinished order. It is not saved, so a later run refuses such an order until it
+    /// is given again.
+    pub evidence: BTreeMap<Key, Evidence>,
+    pub claims: Claims,
+    told_of: Option<Recovery>,
+}
+
+impl Core {
+    pub fn own_keys(&self) -> Vec<SignerKey> {
+        let held = self.keys.own_keys(self.progress.generation);
+        held.into_iter().map(SignerKey::from).collect()
+    }
+}
+
+impl Wallet {
+    /// As of the last transaction that the wallet has read. `None` for a plain account.
+    pub fn rules(&self) -> Option<&Arc<Rules>> {
+        self.core.progress.rules.as_ref()
+    }
+
+    /// The keys that this device can sign with. The account may name none of them.
+    pub fn own_keys(&self) -> Vec<SignerKey> {
+        self.core.own_keys()
+    }
+
+    /// Refuses a device of a ruled account that has at most a till's power.
+    pub fn check_may_pay(&self) -> Result<(), Forbidden> {
+        let may_pay = self.rules().is_none_or(|rules| {
+            let (own, roles) = (self.own_keys(), rules.policy.roles.iter());
+            let paying = roles.filter(|it| matches!(it.power, Power::Pay | Power::Govern));
+            paying.flat_map(|it| &it.keys).any(|it| own.contains(it))
+        });
+        may_pay.then_some(()).ok_or(Forbidden::NoPower)
+    }
+
+    /// Why the notes that are due cannot be claimed now, if they cannot.
+    pub fn claims_are_forbidden(&self) -> Option<Forbidden> {
+        match self.work.as_ref()?.account.governing.claims {
+            Claims::Forbidden { nonce, why, .. } if nonce == self.core.nonce() => Some(why),
+            _ => None,
+        }
+    }
+
+    /// Call it just before the order under `key` is given.
+    pub fn show(&mut self, key: Key, evidence: Evidence) {
+        let work = self.work.get_or_insert_default();
+        (work.account.governing.evidence).retain(|key, _| work.orders.get(key).is_some());
+        work.account.governing.evidence.insert(key, evidence);
+    }
+
+    /// `None` for a plain account.
+    pub fn kit(&self, network: NetworkId, rng: &mut impl CryptoRng) -> Option<Kit> {
+        let Core { keys, progress, .. } = &self.core;
+        Some(Kit::new(
+            keys,
+            progress.generation,
+            &self.rules()?.policy,
+            rng,
+            network,
+        ))
+    }
+
+    /// `expiry` is on the chain clock, and `era` is any that the ledger has reached.
+    pub fn propose(
+        &self,
+        order: (Key, Action),
+        expiry: u64,
+        era: u32,
+    ) -> Result<Proposed, DocumentError> {
+        let rules = self.rules().ok_or(DocumentError::NotProposable)?;
+        Ok(Proposed::new(
+            &self.core.keys,
+            &rules.policy,
+            order,
+            expiry,
+            era,
+        ))
+    }
+
+    /// Signs with each key that the device holds and the policy names, and gives the proposal's stamp.
+    pub fn approve(
+        &self,
+        network: &NetworkId,
+        proposed: &mut Proposed,
+    ) -> Result<Nullifier, DocumentError> {
+        let Core { keys, progress, .. } = &self.core;
+        let policy = &self.rules().ok_or(DocumentError::NotProposable)?.policy;
+        let stamp = proposed.stamp(network, keys, policy)?;
+        let held = keys.own_keys(progress.generation).into_iter();
+        let named = held.filter(|key| {
+            policy
+                .roles
+                .iter()
+                .any(|it| it.keys.contains(&(*key).into()))
+        });
+        for signer in named.filter_map(|key| keys.signer(progress.generation, &key)) {
+            let signature = signer.sign(&stamp.digest);
+            proposed
+                .approvals
+                .add(&stamp.digest, signer.public().into(), signature)?;
+        }
+        Ok(stamp)
+    }
+}
+
+impl Step<'_> {
+    /// The wallet has read every transaction.
+    pub fn tell_of_recovery(&mut self) {
+        let pending = self
+            .core
+            .progress
+            .rules
+            .as_ref()
+            .and_then(|it| it.counters.recovery);
+        if std::mem::replace(&mut self.work.account.governing.told_of, pending) != pending
+            && let Some(recovery) = pending.filter(|it| !self.core.own_keys().contains(&it.heir))
+        {
+            self.tell(Event::RecoveryPending(recovery));
+        }
+    }
+
+    pub fn may_claim_on(&mut self, nonce: u64) -> bool {
+        if let Claims::Forbidden {
+            nonce: on, until, ..
+        } = self.work.account.governing.claims
+        {
+            if on == nonce && !self.has_reached(until) {
+                return false;
+            }
+            self.work.account.governing.claims = Claims::Allowed;
+        }
+        true
+    }
+}

@@ -1,0 +1,88 @@
+//! Reads a ruled account's record.
+//!
+//! The kernel wrote its first part. The annex, which names the orders, is the word of whichever key made
+//! the transaction, and that may be a stolen one. So it counts only if it agrees with the rest.
+
+use std::collections::HashSet;
+
+use tally_kernel::{CheckedRecord, Note, RuledRecord, SealingSecret};
+use tally_protocol::{Intent, Supply};
+
+use super::{Envelope, Record, extension::MARK};
+use crate::{Action, Generation, Governance, Key, Keys};
+
+impl Envelope {
+    pub(super) fn open_ruled(
+        keys: &Keys,
+        generation: Generation,
+        intent: &Intent,
+    ) -> Option<(Self, Record)> {
+        let annex = RuledRecord::split(intent.record())?.annex;
+        let secret = SealingSecret::new(&keys.sealing_secret(generation));
+        let checked = CheckedRecord::open(&secret, intent)?;
+        let nonce = annex.first_chunk().copied().unwrap_or_default();
+        let envelope = Self::new(keys, generation, nonce);
+        let told = envelope.decrypt(annex);
+        let told = told.and_then(|it| Record::read(&it, intent, Some(&checked)).ok());
+        let told = told.filter(|it| envelope.is_truthful(keys, it, &checked, intent));
+        let mut record = told.unwrap_or_else(|| unexplained(&checked, intent));
+        (record.balance, record.consumed) = (checked.balance, checked.consumed.clone());
+        record.checked = Some(checked.into());
+        Some((envelope, record))
+    }
+
+    fn is_truthful(
+        &self,
+        keys: &Keys,
+        annex: &Record,
+        checked: &CheckedRecord,
+        intent: &Intent,
+    ) -> bool {
+        let notes = self.notes(keys, annex);
+        let made = intent.outputs().map(|it| it.commitment).take(notes.len());
+        let orders = || annex.orders.iter().filter(|it| it.1 != Action::Rotate);
+        let cost: u128 = orders().map(|(_, action)| u128::from(action.cost())).sum();
+        let mints = orders()
+            .filter(|it| matches!(it.1, Action::Mint(_)))
+            .count();
+        let mut seen = HashSet::new();
+        let is_borne_out = |action: &Action| match action {
+            Action::Govern(Governance::Veto) => checked.counters.recovery.is_none(),
+            Action::Govern(Governance::StartRecovery) => checked.role.is_none(),
+            _ => true,
+        };
+        made.eq(notes.iter().map(Note::commitment))
+            && cost == checked.sent.into()
+            && mints == usize::from(matches!(intent.supply(), Supply::Mint(_)))
+            && orders().all(|(_, action)| is_borne_out(action))
+            && orders().all(|(key, _)| !key.is_made_up() && seen.insert(key))
+    }
+}
+
+/// Enough for the books to add up.
+fn unexplained(checked: &CheckedRecord, intent: &Intent) -> Record {
+    let mut record = Record::default();
+    if let Supply::Mint(amount) = intent.supply() {
+        record
+            .orders
+            .push((Key::made_up("mint", intent), Action::Mint(amount)));
+    }
+    if checked.sent > 0 {
+        record.orders.push((
+            Key::made_up("sent", intent),
+            Action::Unexplained(checked.sent),
+        ));
+    }
+    record
+}
+
+impl Key {
+    fn made_up(what: &str, intent: &Intent) -> Self {
+        Self::new(&format!("{MARK}{what}-{}", intent.nonce())).expect("it is short and plain")
+    }
+
+    /// It names something that a transaction did and nobody ordered, and means nothing to a user.
+    pub fn is_made_up(&self) -> bool {
+        self.as_str().starts_with(MARK)
+    }
+}

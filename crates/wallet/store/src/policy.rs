@@ -1,0 +1,173 @@
+//! A policy as people write and read it, in JSON.
+
+use serde::{Deserialize, Serialize};
+use tally_kernel::{Address, Power, Role, SignerKey};
+use tally_protocol::AccountId;
+
+use crate::{
+    Action, DocumentError, Error, Governance, Kind, OrderError, PaymentRequest, PolicyTerms,
+    Proposed,
+};
+
+/// Stands for the key with which this device acts.
+const OWN_KEY: &str = "self";
+/// A week lets an owner who is on holiday veto.
+const DEFAULT_DELAY_SECONDS: u64 = 7 * 24 * 3600;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WrittenPolicy {
+    pub roles: Vec<WrittenRole>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub recovery_delay_seconds: Option<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WrittenRole {
+    pub name: String,
+    #[serde(with = "WrittenPower")]
+    pub power: Power,
+    pub keys: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub threshold: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub daily_amount: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub daily_transactions: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Power", rename_all = "snake_case")]
+enum WrittenPower {
+    Till,
+    Pay,
+    Govern,
+    Recover,
+}
+
+/// Who controls an account, as of the last block that the wallet has read.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct PolicyStatus {
+    /// If not, `policy` is what a plain account amounts to.
+    pub ruled: bool,
+    pub policy: WrittenPolicy,
+    /// The key with which this device acts.
+    pub own_key: Option<String>,
+    /// For each role, in the policy's order.
+    pub today: Vec<RoleUsage>,
+    /// When the daily limits start again, in ms since 1970.
+    pub day_ends_ms: u64,
+    pub recovery: Option<PendingRecovery>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct RoleUsage {
+    pub role: String,
+    pub sent: u64,
+    pub transactions: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct PendingRecovery {
+    pub heir: String,
+    /// When the heir may take the account, in ms since 1970. An outage can make it later.
+    pub ready_time_ms: u64,
+    pub is_ready: bool,
+}
+
+impl WrittenPolicy {
+    pub(crate) fn of(terms: &PolicyTerms) -> Self {
+        let written = |role: &Role| WrittenRole {
+            name: role.name.clone(),
+            power: role.power,
+            keys: role.keys.iter().map(ToString::to_string).collect(),
+            threshold: Some(role.threshold).filter(|it| *it > 1),
+            daily_amount: role.daily_amount,
+            daily_transactions: role.daily_transactions,
+        };
+        let has_guardians = terms.roles.iter().any(|it| it.power == Power::Recover);
+        Self {
+            roles: terms.roles.iter().map(written).collect(),
+            recovery_delay_seconds: has_guardians.then(|| terms.recovery_delay_ms.div_ceil(1000)),
+        }
+    }
+
+    pub(crate) fn terms(self, own: Option<SignerKey>) -> Result<PolicyTerms, Error> {
+        let role = |written: WrittenRole| {
+            let refuse =
+                |why: String| Error::Setup(format!("in the role {:.40?}: {why}", written.name));
+            let key = |text: &String| match text.as_str() {
+                OWN_KEY => own.ok_or_else(|| refuse("this device has no key".to_owned())),
+                text => text
+                    .parse::<SignerKey>()
+                    .map_err(|why| refuse(why.to_string())),
+            };
+            Ok(Role {
+                keys: written.keys.iter().map(key).collect::<Result<_, Error>>()?,
+                name: written.name,
+                power: written.power,
+                threshold: written.threshold.unwrap_or(1),
+                daily_amount: written.daily_amount,
+                daily_transactions: written.daily_transactions,
+            })
+        };
+        let delay = self.recovery_delay_seconds.unwrap_or(DEFAULT_DELAY_SECONDS);
+        let terms = PolicyTerms {
+            roles: self
+                .roles
+                .into_iter()
+                .map(role)
+                .collect::<Result<_, Error>>()?,
+            recovery_delay_ms: delay.saturating_mul(1000),
+        };
+        terms.check().map_err(OrderError::from)?;
+        Ok(terms)
+    }
+}
+
+/// All that an approver agrees to.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct WrittenProposal {
+    pub account: AccountId,
+    pub key: String,
+    pub kind: Kind,
+    pub amount: u64,
+    pub to: Option<Address>,
+    pub memo: String,
+    pub policy: Option<WrittenPolicy>,
+}
+
+impl WrittenProposal {
+    pub fn of(proposed: &Proposed) -> Result<Self, Error> {
+        let (kind, amount, policy) = match &proposed.action {
+            Action::Pay(payment) => (Kind::Sent, payment.amount, None),
+            Action::Mint(amount) => (Kind::Minted, *amount, None),
+            Action::Redeem(amount) => (Kind::Redeemed, *amount, None),
+            Action::Govern(Governance::SetPolicy(terms)) => {
+                (Kind::Governed, 0, Some(WrittenPolicy::of(terms)))
+            }
+            _ => return Err(DocumentError::NotProposable.into()),
+        };
+        let payment = proposed.action.payment();
+        Ok(Self {
+            account: proposed.account,
+            key: proposed.key.to_string(),
+            kind,
+            amount,
+            to: payment.map(|it| it.to),
+            memo: payment.map(|it| it.memo.clone()).unwrap_or_default(),
+            policy,
+        })
+    }
+}
+
+/// Approvals can take days, so it refuses a request that expires.
+pub fn payment_to_propose(request: &PaymentRequest, amount: Option<u64>) -> Result<Action, Error> {
+    match request.expires {
+        None => Ok(Action::Pay(request.payment(amount)?)),
+        Some(_) => Err(Error::Setup(
+            "a request that expires cannot wait for approvals".to_owned(),
+        )),
+    }
+}

@@ -1,0 +1,270 @@
+//! Setting a policy, joining an account that has one, and gathering approvals.
+
+use std::{path::Path, time::Duration};
+
+use tally_api::{Call, NullifiersAnswer};
+use tally_config::ClientFile;
+use tally_kernel::{DAY_MS, Forbidden, Policy, Power, SignerKey, day_of};
+use tally_protocol::{CheckedHeader, Hash, Nullifier};
+
+use super::{
+    OpenWallet, Options, Terms, call, driver::Driver, live::unreachable, orders::only_outcome,
+};
+use crate::{
+    Action, Commit, Error, Evidence, Failure, Fate, Governance, Key, Kit, OrderError,
+    PendingRecovery, PolicyStatus, PolicyTerms, Proposed, RoleUsage, Seed, WrittenPolicy,
+};
+
+/// Long enough for an approver who is away for a weekend.
+const PROPOSAL_LIFE: Duration = Duration::from_secs(4 * 24 * 3600);
+
+#[derive(Debug, Clone)]
+pub enum Approved {
+    Committed(Box<Commit>),
+    /// With this device's approval. It goes to the next approver.
+    NeedsApproval(Box<Proposed>),
+}
+
+impl OpenWallet {
+    /// Makes the file of a device that acts for the kit's account, with the key of `seed`.
+    pub async fn join(
+        path: &Path,
+        network: &ClientFile,
+        kit: &Kit,
+        seed: &Seed,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let keys = kit.join(&network.keyring.network(), seed)?;
+        let joined = Self::restore_with(path, network, &keys, seed, options).await;
+        joined.map_err(blame_the_kit)
+    }
+
+    /// As far as the wallet has read. It does not use the network.
+    pub async fn is_ruled(&self) -> Result<bool, Error> {
+        self.with(|driver| Ok(driver.wallet.rules().is_some()))
+            .await
+    }
+
+    /// It catches up first.
+    pub async fn policy(&self) -> Result<PolicyStatus, Error> {
+        self.sync_with(None).await?;
+        self.with(|driver| driver.policy_status()).await
+    }
+
+    /// The order that sets `policy`. Unless it is meant to `hand_over` the account, a key that governs
+    /// now must go on governing, so that a mistyped key cannot lose the money.
+    pub async fn policy_order(
+        &self,
+        policy: WrittenPolicy,
+        hand_over: bool,
+    ) -> Result<Action, Error> {
+        self.sync_with(None).await?;
+        self.with(move |driver| {
+            let (old, new) = (driver.policy_terms()?, policy.terms(driver.own_key()?)?);
+            let governors = |terms: &PolicyTerms| {
+                let roles = terms.roles.iter().filter(|it| it.power == Power::Govern);
+                Vec::from_iter(roles.flat_map(|it| it.keys.clone()))
+            };
+            if !hand_over && !governors(&old).iter().any(|it| governors(&new).contains(it)) {
+                let why = "no key that governs the account would govern it any more: if that is meant, say that it is a hand-over";
+                return Err(Error::Setup(why.to_owned()));
+            }
+            Ok(Action::Govern(Governance::SetPolicy(new.into())))
+        })
+        .await
+    }
+
+    /// What members join with, and what a recovery starts from. A rotation makes it useless.
+    pub async fn kit(&self) -> Result<Kit, Error> {
+        self.sync_with(None).await?;
+        let network = self.genesis().network();
+        let kit = self.with(move |driver| Ok(driver.wallet.kit(network, &mut rand::rng())));
+        (kit.await?).ok_or_else(|| Error::Setup("the account has no policy yet".to_owned()))
+    }
+
+    /// Carries the order out if this device may do so alone, and otherwise starts its round of approvals.
+    pub async fn propose(&self, key: Key, action: Action) -> Result<Approved, Error> {
+        call::as_one(async {
+            self.sync_with(None).await?;
+            let proposed = self.with(move |driver| {
+                let keyring = driver.handles.headers.keyring();
+                action.check(keyring, &driver.wallet.account())?;
+                let tip = driver.tip()?;
+                let expiry = tip.clock_ms + PROPOSAL_LIFE.as_millis() as u64;
+                Ok(driver.wallet.propose(
+                    (key, action),
+                    expiry,
+                    keyring.era_of(tip.first_position),
+                )?)
+            });
+            self.sign_and_try(proposed.await?).await
+        })
+        .await
+    }
+
+    /// Adds this device's approval, and carries the order out if that makes enough.
+    pub async fn approve(&self, proposed: Proposed) -> Result<Approved, Error> {
+        call::as_one(async {
+            self.sync_with(None).await?;
+            self.sign_and_try(proposed).await
+        })
+        .await
+    }
+
+    async fn sign_and_try(&self, mut proposed: Proposed) -> Result<Approved, Error> {
+        let (key, action) = (proposed.key.clone(), proposed.action.clone());
+        if self.has_ended(key.clone()).await? {
+            return Ok(Approved::Committed(self.order(key, action).await?.into()));
+        }
+        let network = self.genesis().network();
+        let signed =
+            self.with(move |it| Ok((it.wallet.approve(&network, &mut proposed)?, proposed)));
+        let (stamp, proposed) = signed.await?;
+        let evidence = Evidence::Approvals(proposed.approvals.clone());
+        match self.order_with(evidence, stamp, (key, action)).await {
+            Err(Error::Refused(OrderError::Forbidden(
+                Forbidden::NeedsApproval
+                | Forbidden::NoPower
+                | Forbidden::NoRefund
+                | Forbidden::RoleAmount
+                | Forbidden::RoleTransactions,
+            ))) => Ok(Approved::NeedsApproval(proposed.into())),
+            outcome => Ok(Approved::Committed(outcome?.into())),
+        }
+    }
+
+    async fn has_ended(&self, key: Key) -> Result<bool, Error> {
+        let fate = self.read(move |book| book.fate(&key)).await?;
+        Ok(matches!(fate, Some(Fate::Committed(_) | Fate::Failed(_))))
+    }
+
+    /// Whether the ledger has `stamp`, from any order but the one under `key`.
+    async fn is_used_up(&self, stamp: Nullifier, key: &Key) -> Result<bool, Error> {
+        let read = async { self.ledger().nullifier(stamp).await.map_err(unreachable) };
+        if self.patiently(read).await?.1.is_none() {
+            return Ok(false);
+        }
+        self.sync_with(None).await?;
+        Ok(!self.has_ended(key.clone()).await?)
+    }
+
+    pub(super) async fn order_with(
+        &self,
+        evidence: Evidence,
+        stamp: Nullifier,
+        order: (Key, Action),
+    ) -> Result<Commit, Error> {
+        if self.is_used_up(stamp, &order.0).await? {
+            return Err(Error::Setup(
+                "these approvals have been used already".to_owned(),
+            ));
+        }
+        loop {
+            let (evidence, order) = (evidence.clone(), order.clone());
+            let placed = self.with(move |driver| {
+                driver.wallet.show(order.0.clone(), evidence);
+                driver.place(vec![order], Terms::default().into())
+            });
+            match only_outcome(placed.await?).await {
+                Err(Error::Failed(_, Failure::Withdrawn)) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// What a till must show, to give back the claimed payment `id` under `key`.
+    pub(super) async fn evidence_of_sale(&self, id: Hash, key: &Key) -> Result<Evidence, Error> {
+        self.sync_with(None).await?;
+        let refuse = |why: &str| Error::NoRefund(why.to_owned());
+        let held = self.read(move |book| book.refundable(&id)).await?;
+        let held = held.ok_or_else(|| refuse("the payment has not been claimed"))?;
+        let (genesis, position) = (self.genesis(), held.position);
+        if self
+            .is_used_up(held.note.refund_stamp(genesis, position), key)
+            .await?
+        {
+            return Err(refuse(
+                "a till refunds each payment once, so the rest needs a key that may pay",
+            ));
+        }
+        let nullifier = held.note.nullifier(genesis, position);
+        let read = async {
+            self.ledger()
+                .ask(Call::Nullifiers(vec![nullifier]))
+                .await
+                .map_err(unreachable)
+        };
+        let NullifiersAnswer { tip, mut proofs } = self.patiently(read).await?;
+        let tip = self.headers.check(tip).map_err(unreachable)?;
+        let spent = proofs
+            .pop()
+            .filter(|it| matches!(it.check(genesis, &tip, &nullifier), Ok(Some(_))));
+        let spent =
+            spent.ok_or_else(|| unreachable("the gateway does not show the payment's claim"))?;
+        let refund = tally_kernel::Refund {
+            note: held.note,
+            position,
+            spent,
+        };
+        Ok(Evidence::Refund((refund, (*tip).clone()).into()))
+    }
+}
+
+/// The keys in a kit do not read what came after the account's next rotation.
+pub(super) fn blame_the_kit(error: Error) -> Error {
+    match error {
+        Error::LockedOut => Error::Setup(
+            "the account's keys were rotated after this kit was made: use a newer kit".to_owned(),
+        ),
+        other => other,
+    }
+}
+
+impl Driver {
+    fn tip(&self) -> Result<&CheckedHeader, Error> {
+        self.wallet.tip().ok_or(Error::NotRead)
+    }
+
+    fn policy_terms(&self) -> Result<PolicyTerms, Error> {
+        let owner = self.wallet.progress().state.ok_or(Error::NotRead)?.owner;
+        Ok(match self.wallet.rules() {
+            Some(rules) => PolicyTerms::of(&rules.policy),
+            None => PolicyTerms::of(&Policy::of_one_key(&self.wallet.address(), owner.into())),
+        })
+    }
+
+    /// One that the account names, or else the first.
+    fn own_key(&self) -> Result<Option<SignerKey>, Error> {
+        let (own, terms) = (self.wallet.own_keys(), self.policy_terms()?);
+        let mut named = terms.roles.iter().flat_map(|it| &it.keys);
+        Ok(named.find(|it| own.contains(it)).or(own.first()).copied())
+    }
+
+    fn policy_status(&self) -> Result<PolicyStatus, Error> {
+        let (tip, terms, rules) = (self.tip()?, self.policy_terms()?, self.wallet.rules());
+        let now_ms = tip.clock().measured_ms();
+        let date_of = |ms: u64| tip.time_ms.saturating_add(ms).saturating_sub(now_ms);
+        let today = (0..).zip(&terms.roles).map(|(place, role)| {
+            let used = rules
+                .map(|it| it.usage_on(day_of(now_ms), place))
+                .unwrap_or_default();
+            RoleUsage {
+                role: role.name.clone(),
+                sent: used.sent,
+                transactions: used.transactions,
+            }
+        });
+        Ok(PolicyStatus {
+            ruled: rules.is_some(),
+            policy: WrittenPolicy::of(&terms),
+            own_key: self.own_key()?.map(|it| it.to_string()),
+            today: today.collect(),
+            day_ends_ms: date_of((now_ms + 1).next_multiple_of(DAY_MS)),
+            recovery: (rules.and_then(|it| it.counters.recovery)).map(|it| PendingRecovery {
+                heir: it.heir.to_string(),
+                ready_time_ms: date_of(it.ready_ms),
+                is_ready: it.ready_ms <= now_ms,
+            }),
+        })
+    }
+}

@@ -1,0 +1,151 @@
+//! Regaining an account whose keys and phrase are lost.
+
+use std::{path::Path, time::Duration};
+
+use tally_client::CheckedReader;
+use tally_config::ClientFile;
+use tally_kernel::{Forbidden, Power, Proposal};
+use tally_protocol::CheckedHeader;
+
+use super::{OpenWallet, Options, connect, live::unreachable, policies::blame_the_kit};
+use crate::{
+    Action, DocumentError, Error, Evidence, Governance, Key, Kit, OrderError, PendingRecovery,
+    PolicyStatus, RecoveryRequest, Seed,
+};
+
+/// The guardians' approvals must be gathered and used within this time.
+const REQUEST_LIFE_MS: u64 = 7 * 24 * 3_600_000;
+/// The guardian's gateway may be somewhat behind the heir's.
+const GATEWAY_LAG_MS: u64 = 3_600_000;
+
+async fn read_tip(network: &ClientFile, patience: Duration) -> Result<CheckedHeader, Error> {
+    let ledger = CheckedReader::new(
+        connect(network, Default::default())?,
+        network.keyring.clone(),
+    );
+    let tip = tokio::time::timeout(patience, ledger.tip()).await;
+    tip.map_err(unreachable)?.map_err(unreachable)
+}
+
+/// What the owner of `heir` sends to the guardians of the kit's account.
+pub async fn request_recovery(
+    network: &ClientFile,
+    kit: &Kit,
+    heir: &Seed,
+    patience: Duration,
+) -> Result<RecoveryRequest, Error> {
+    let tip = read_tip(network, patience).await?;
+    let proposal = Proposal {
+        id: rand::random(),
+        expiry: tip.clock_ms + REQUEST_LIFE_MS,
+        era: network.keyring.era_of(tip.first_position),
+    };
+    let request = RecoveryRequest::new(&network.keyring.network(), kit, heir, proposal)?;
+    let unguarded =
+        || Error::Setup("the account had no guardian when this kit was made".to_owned());
+    request
+        .has_guardians()
+        .then_some(request)
+        .ok_or_else(unguarded)
+}
+
+/// `heir` is the key that the guardian has heard from the account's owner, and not from the request.
+pub async fn approve_recovery(
+    network: &ClientFile,
+    request: &mut RecoveryRequest,
+    heir: &str,
+    guardian: &Seed,
+    patience: Duration,
+) -> Result<(), Error> {
+    let refuse = |why: &str| Err(Error::Setup(why.to_owned()));
+    if heir.parse() != Ok(tally_kernel::SignerKey::from(request.heir)) {
+        return refuse("nothing was approved: the request would give the account to another key");
+    }
+    let (now_ms, expiry) = (
+        read_tip(network, patience).await?.clock_ms,
+        request.approvals.proposal.expiry,
+    );
+    if expiry <= now_ms {
+        return refuse("nothing was approved: the request has expired, so ask for a new one");
+    } else if expiry > now_ms + REQUEST_LIFE_MS + GATEWAY_LAG_MS {
+        return refuse("nothing was approved: the request could be used for over a week");
+    }
+    Ok(request.approve(&network.keyring.network(), guardian)?)
+}
+
+impl OpenWallet {
+    /// Makes the heir's file unless an earlier call has, and starts the recovery unless one has.
+    pub async fn start_recovery(
+        path: &Path,
+        network: &ClientFile,
+        (kit, request): (&Kit, &RecoveryRequest),
+        heir: &Seed,
+        options: Options,
+    ) -> Result<(Self, PendingRecovery), Error> {
+        let keys = request.keys(&network.keyring.network(), kit, heir)?;
+        let wallet = match path.exists() {
+            true => Self::open(path, options).await,
+            false => Self::restore_with(path, network, &keys, heir, options).await,
+        };
+        let wallet = wallet.map_err(blame_the_kit)?;
+        match wallet.claim_account(request).await {
+            Ok(pending) => Ok((wallet, pending)),
+            Err(error) => {
+                wallet.close().await;
+                Err(blame_the_kit(error))
+            }
+        }
+    }
+
+    async fn claim_account(&self, request: &RecoveryRequest) -> Result<PendingRecovery, Error> {
+        let own = self.with(|it| Ok((it.wallet.account(), it.wallet.own_keys().first().copied())));
+        if own.await? != (request.account, Some(request.heir.into())) {
+            return Err(DocumentError::Foreign("wallet file").into());
+        }
+        if let Some(pending) = self.policy().await?.own_recovery() {
+            return Ok(pending);
+        }
+        let (stamp, evidence) = (
+            request.stamp(),
+            Evidence::Approvals(request.approvals.clone()),
+        );
+        // The stamp lets it commit once, and a key of its own would stay void after a give-up.
+        let order = (Key::random(), Action::Govern(Governance::StartRecovery));
+        self.order_with(evidence, stamp, order).await?;
+        self.policy().await?.own_recovery().ok_or(Error::Vetoed)
+    }
+
+    /// Takes the account, once the delay has passed, and shuts out every other device. It is safe to
+    /// repeat. Keep the new kit: the heir's phrase finds the account only with that.
+    pub async fn finish_recovery(&self, heir: &Seed) -> Result<Kit, Error> {
+        self.sync_with(Some(heir.clone())).await?;
+        if self.policy().await?.own_recovery().is_some() {
+            match self.rotate(heir).await {
+                Ok(_) | Err(Error::Refused(OrderError::Forbidden(Forbidden::NoPower))) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        match self.policy().await?.own_key_governs() {
+            true => self.kit().await,
+            false => Err(Error::Vetoed),
+        }
+    }
+}
+
+impl PolicyStatus {
+    fn own_recovery(self) -> Option<PendingRecovery> {
+        self.recovery
+            .filter(|it| Some(&it.heir) == self.own_key.as_ref())
+    }
+
+    fn own_key_governs(&self) -> bool {
+        let governing = self
+            .policy
+            .roles
+            .iter()
+            .filter(|it| it.power == Power::Govern);
+        governing
+            .flat_map(|it| &it.keys)
+            .any(|it| Some(it) == self.own_key.as_ref())
+    }
+}
