@@ -59,7 +59,6 @@ async def test_a_wrongly_sealed_note_commits_and_its_payee_passes_it_over(net: N
     assert payee.worth() == 0
 
 
-@known("record-11")
 async def test_a_payment_gets_its_turn_beside_a_device_that_claims(net: Network) -> None:
     """The till claims five notes a second. The phone's round trip is about 200 ms."""
     net.init(funded=150, gateways=1, slots=8).start().ready()
@@ -100,9 +99,8 @@ async def test_a_tills_key_is_not_taken_for_a_payrolls_row(net: Network) -> None
     expect(paid.returncode == 0, paid.stdout + paid.stderr)
 
 
-@known("clerk-5")
 def test_watch_finishes_a_very_slow_claim_beside_steady_commands(net: Network) -> None:
-    """The link carries 8 kB a second. With no other command, it prints after about 70 s."""
+    """The link carries 8 kB a second. One claim of all the notes would take 70 s."""
     net.init(gateways=1).start().ready()
     bank, till = issuer(net), Device(net, "till").new()
     payroll = net.scratch / "payroll.csv"

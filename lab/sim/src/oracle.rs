@@ -303,7 +303,7 @@ impl Oracle {
         question: &Question,
         reply: &Result<Response, Refusal>,
     ) -> Result<()> {
-        let Ok(Response { height, answer }) = reply else {
+        let Ok(Response { height, answer, .. }) = reply else {
             return Ok(());
         };
         let (intent, outcome) = match (&question.request.call, answer) {

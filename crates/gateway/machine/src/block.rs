@@ -153,6 +153,8 @@ pub struct Receipts<C> {
     transactions: Arc<ListTree>,
     /// Each with its transaction's index.
     pub(crate) callers: Vec<(u32, C)>,
+    /// By the same index, for the few transactions that have any.
+    pub(crate) lost_races: foldhash::HashMap<u32, Vec<Bytes>>,
     /// For each transaction, whether or not its caller stayed.
     pub waits: Vec<Waits>,
     /// Freed wherever the receipts are built.
@@ -172,6 +174,7 @@ impl<C> Receipts<C> {
             signed: block.signed.clone(),
             transactions: block.transactions.clone(),
             callers: Vec::new(),
+            lost_races: Default::default(),
             waits: Vec::new(),
             finished: Vec::new(),
         }
@@ -185,6 +188,7 @@ impl<C> Receipts<C> {
                 height: self.height,
                 outcome: Some(Outcome::Committed(receipt.into())),
                 tip: Bytes::new(),
+                lost_races: self.lost_races.get(&index).cloned().unwrap_or_default(),
             };
             (caller, ReplyBody::Outcome(response))
         })

@@ -16,6 +16,7 @@ mod jobs;
 mod lanes;
 pub mod limits;
 mod listeners;
+mod lost_races;
 mod offers;
 mod outbox;
 mod peers;

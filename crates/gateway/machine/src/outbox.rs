@@ -11,6 +11,7 @@ use crate::{
     jobs::JobId,
     limits::{HELD_REFUSALS, POOL_FULL_COST, REFUSAL_COST, REFUSAL_HOLD},
     listeners::Listener,
+    lost_races::LostRaces,
     reads::{Audience, Reads, too_many_reads},
     relayed::RelayedTip,
 };
@@ -60,6 +61,7 @@ pub(crate) struct Outbox<C> {
     pub commands: Vec<Command>,
     pub reads: Reads<Purpose<C>>,
     pub relayed: RelayedTip,
+    pub lost_races: LostRaces,
     refusals: Budget,
     held: VecDeque<(Instant, C, Refusal)>,
     last_stream: StreamId,
@@ -73,6 +75,7 @@ impl<C: Caller> Outbox<C> {
             commands: Vec::new(),
             reads: Reads::default(),
             relayed: RelayedTip::default(),
+            lost_races: LostRaces::default(),
             refusals: Budget::default(),
             held: VecDeque::new(),
             last_stream: 0,
@@ -131,6 +134,7 @@ impl<C: Caller> Outbox<C> {
 
     pub fn tick(&mut self) {
         self.refusals.forget_paid(self.now);
+        self.lost_races.tick(self.now);
         while let Some((_, caller, refusal)) = self.held.pop_front_if(|it| it.0 <= self.now) {
             self.refuse_now(caller, refusal);
         }

@@ -110,6 +110,19 @@ impl View {
         &self.0.summary.directives.permits
     }
 
+    /// Why no transaction of `account` would be accepted now, if a control says so.
+    pub fn control_on(&self, account: &AccountId) -> Option<tally_protocol::Rejection> {
+        use tally_protocol::Rejection::{Frozen, NoPermit};
+        let lacks_permit = self.controls().requires_permits
+            && !self.permits().contains(account)
+            && *account != self.0.summary.directives.issuer(&self.0.genesis)
+            && self.account(account).is_none();
+        let is_frozen = self.controls().frozen.contains(account);
+        is_frozen
+            .then_some(Frozen)
+            .or(lacks_permit.then_some(NoPermit))
+    }
+
     pub fn is_revoked(&self, key: &PublicKey) -> bool {
         self.register().is_revoked(key)
     }

@@ -6,7 +6,7 @@ use tally_protocol::{
     Receipt, Reference, SignedHeader, Tag, decode, encode,
 };
 
-use crate::pb;
+use crate::{AccountControl, LostRace, pb};
 
 pub(crate) trait Field: Sized {
     type Wire;
@@ -46,6 +46,7 @@ as_bytes!(copy_bytes: AccountId = "account id", Hash = "note commitment", Tag = 
 as_bytes!(to_bytes:
     AccountProof = "account proof",
     BlockPath = "block path",
+    LostRace = "lost race",
     NotePath = "note path",
     Nullifier = "nullifier",
     NullifierProof = "nullifier proof",
@@ -71,6 +72,18 @@ macro_rules! as_it_is {
 }
 
 as_it_is!(bool, u32, u64, Bytes, pb::BlockEntry);
+
+impl Field for AccountControl {
+    type Wire = i32;
+
+    fn to_wire(self) -> i32 {
+        self.into()
+    }
+
+    fn from_wire(wire: i32) -> Result<Self, DecodeError> {
+        Ok(wire.try_into().unwrap_or_default())
+    }
+}
 
 impl<T: Field> Field for Option<T> {
     type Wire = Option<T::Wire>;

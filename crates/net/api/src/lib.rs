@@ -4,6 +4,7 @@
 pub mod datagram;
 mod field;
 pub mod frames;
+mod lost_race;
 mod pass;
 mod refusal;
 mod request;
@@ -11,8 +12,11 @@ mod response;
 pub mod serve;
 mod summary;
 
+pub use lost_race::LostRace;
 pub use pass::Pass;
-pub use pb::{Refusal, call::Body as CallBody, refusal::Cause, reply::Body as ReplyBody};
+pub use pb::{
+    AccountControl, Refusal, call::Body as CallBody, refusal::Cause, reply::Body as ReplyBody,
+};
 pub use request::{Call, Request};
 pub use response::{
     AccountAnswer, Answer, BlockPage, BlockPathAnswer, CommittedTransaction, LedgerNote, NotesPage,

@@ -7,7 +7,7 @@ use tally_protocol::{
 };
 
 use crate::{
-    Cause, Refusal, ReplyBody,
+    AccountControl, Cause, LostRace, Refusal, ReplyBody,
     field::{Field, to_bytes},
     pb::{self, never::Reason, outcome_response::Outcome as WireOutcome},
 };
@@ -17,6 +17,18 @@ pub struct Response {
     /// The committed height at which the answer holds.
     pub height: u64,
     pub answer: Answer,
+    /// Only with a receipt.
+    pub lost_races: Vec<LostRace>,
+}
+
+impl Response {
+    pub fn new(height: u64, answer: Answer) -> Self {
+        Self {
+            height,
+            answer,
+            lost_races: Vec::new(),
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -54,6 +66,7 @@ pub struct BlockPage {
 pub struct AccountAnswer {
     pub tip: SignedHeader,
     pub proof: AccountProof,
+    pub control: AccountControl,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -173,7 +186,7 @@ macro_rules! answers {
 answers! {
     GetBlockPathResponse = BlockPathAnswer { tip, path }
     GetBlockResponse = BlockPage { header, entries, entry_count }
-    GetAccountResponse = AccountAnswer { tip, proof }
+    GetAccountResponse = AccountAnswer { tip, proof, control }
     GetNullifiersResponse = NullifiersAnswer { tip, proofs }
     NotesResponse = NotesPage { tip, notes, blocks, next_position, more }
     GetNotePositionsResponse = PositionsPage { positions, next_position, more }
@@ -181,7 +194,13 @@ answers! {
 }
 
 impl From<Response> for ReplyBody {
-    fn from(Response { height, answer }: Response) -> Self {
+    fn from(
+        Response {
+            height,
+            answer,
+            lost_races,
+        }: Response,
+    ) -> Self {
         match answer {
             Answer::Genesis(keyring) => {
                 let json = serde_json::to_string(keyring.genesis()).expect("genesis is plain data");
@@ -203,7 +222,10 @@ impl From<Response> for ReplyBody {
             Answer::Notes(it) => Self::Notes(it.at(height)),
             Answer::NotePositions(it) => Self::NotePositions(it.at(height)),
             Answer::Transactions(it) => Self::Transactions(it.at(height)),
-            Answer::Outcome(outcome) => Self::Outcome(outcome_to_wire(height, outcome)),
+            Answer::Outcome(outcome) => Self::Outcome(pb::OutcomeResponse {
+                lost_races: lost_races.to_wire(),
+                ..outcome_to_wire(height, outcome)
+            }),
         }
     }
 }
@@ -219,7 +241,11 @@ impl ReplyBody {
         })
     }
 
-    fn try_decode(self) -> Result<Result<Response, Refusal>, DecodeError> {
+    fn try_decode(mut self) -> Result<Result<Response, Refusal>, DecodeError> {
+        let lost_races = match &mut self {
+            Self::Outcome(it) => Field::from_wire(std::mem::take(&mut it.lost_races))?,
+            _ => Vec::new(),
+        };
         let (height, answer) = match self {
             Self::Refusal(refusal) => return Ok(Err(refusal)),
             Self::Genesis(r) => {
@@ -242,7 +268,11 @@ impl ReplyBody {
             Self::Transactions(r) => (r.height, Answer::Transactions(r.try_into()?)),
             Self::Outcome(r) => (r.height, Answer::Outcome(outcome_from_wire(r)?)),
         };
-        Ok(Ok(Response { height, answer }))
+        Ok(Ok(Response {
+            height,
+            answer,
+            lost_races,
+        }))
     }
 }
 
@@ -272,6 +302,7 @@ fn outcome_to_wire(height: u64, outcome: Outcome) -> pb::OutcomeResponse {
         height,
         outcome,
         tip,
+        ..Default::default()
     }
 }
 

@@ -88,7 +88,7 @@ impl CheckedReader {
         account: AccountId,
     ) -> Result<(CheckedHeader, Option<AccountLeaf>), ReadError> {
         let floor = self.highest_seen.load(Relaxed);
-        let AccountAnswer { tip, proof } = self.ask(Call::Account(account)).await?;
+        let AccountAnswer { tip, proof, .. } = self.ask(Call::Account(account)).await?;
         let tip = self.check_tip(tip, floor)?;
         let leaf = proof.check(&tip, &account)?;
         Ok((tip, leaf))

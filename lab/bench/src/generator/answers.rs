@@ -91,7 +91,7 @@ impl Shard<'_> {
             }
             (Answer::Outcome(Outcome::Committed(_)), ..) => true,
             (answer, _, CallPurpose::Read(phone)) => {
-                matches!(answer, Answer::Account(AccountAnswer { tip, proof })
+                matches!(answer, Answer::Account(AccountAnswer { tip, proof, .. })
                 if tip.header.height >= asker.seen_height
                     && matches!(proof.check(&tip.header, &self.world.readers[phone as usize]), Ok(Some(_))))
             }

@@ -91,6 +91,7 @@ fn answers(chain: &Chain) -> Vec<Answer> {
         Answer::Account(AccountAnswer {
             tip: chain.tip(),
             proof: chain.view.account_proof(&intent.account()),
+            control: tally_api::AccountControl::Free,
         }),
         Answer::Nullifiers(NullifiersAnswer {
             tip: chain.tip(),
@@ -154,7 +155,7 @@ fn a_reply_that_decodes_can_be_passed_on_unchanged() {
     };
     let decode = |bytes: &[u8]| pb::Reply::decode(bytes).ok()?.body?.into_response().ok();
     let answers = answers(&Chain::new()).into_iter();
-    let samples = answers.map(|answer| encode(Response { height: 2, answer }));
+    let samples = answers.map(|answer| encode(Response::new(2, answer)));
     fuzz(&Vec::from_iter(samples), |bytes| {
         let again = |it: &Response| assert_eq!(decode(&encode(it.clone())).as_ref(), Some(it));
         decode(bytes).inspect(again).is_some()

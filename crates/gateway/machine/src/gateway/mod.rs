@@ -69,7 +69,7 @@ impl<C: Caller> Gateway<C> {
         } = config;
         let answer = Answer::Genesis(keyring.clone());
         Self {
-            genesis_reply: Response { height: 0, answer }.into(),
+            genesis_reply: Response::new(0, answer).into(),
             key: credential.key,
             datagram_key,
             has_gateway_list,
@@ -178,6 +178,7 @@ impl<C: Caller> Gateway<C> {
 
     pub fn handle_bulletin(&mut self, now: Instant, from: u32, bulletin: pb::Bulletin) {
         self.out.now = now;
+        self.out.lost_races.hear(now, &bulletin);
         (self.jobs).hear_peer(self.chain.as_ref(), &mut self.out, from, bulletin);
     }
 
@@ -319,7 +320,8 @@ impl<C: Caller> Gateway<C> {
             return Some(Output::Offer(offered));
         }
         self.jobs.send_copies(self.chain.as_ref(), now);
-        if let Some((peer, bulletin)) = self.jobs.peers.poll(now) {
+        if let Some((peer, mut bulletin)) = self.jobs.peers.poll(now) {
+            self.out.lost_races.tell(peer, &mut bulletin);
             return Some(Output::Bulletin(peer, bulletin));
         }
         if !self.out.commands.is_empty() {

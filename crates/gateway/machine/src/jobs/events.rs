@@ -209,6 +209,8 @@ impl<C: Caller> Jobs<C> {
                 foreign -= usize::from(job.is_sent());
                 if std::mem::take(&mut is_first) {
                     self.suspects.committed(&row.account);
+                    let lost = out.lost_races.of(&row.account);
+                    (receipts.lost_races).extend(lost.map(|it| (index as u32, it)));
                     self.totals.taken += u64::from(!job.is_owners);
                     self.totals.committed += 1;
                     self.fruitless_since = None;

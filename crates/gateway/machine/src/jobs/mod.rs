@@ -357,9 +357,11 @@ fn look_up<C: Caller>(chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, inten
             height: chain.height(),
             outcome: Some(pb::outcome_response::Outcome::Never(never)),
             tip: chain.signed.clone(),
+            ..Default::default()
         };
         return out.reply(asker.caller, ReplyBody::Outcome(response));
     }
+    out.lost_races.note(out.now, chain, asker.client, intent);
     let min_height = asker.min_height.max(chain.accounts.newest());
     out.forward(
         asker.caller,

@@ -195,6 +195,7 @@ fn tell_accepted<C: Caller>(chain: &Chain, out: &mut Outbox<C>, job: &Job<C>, as
             expected_wait_ms: millis(job.wait_for_proof(out.now)),
         })),
         tip: chain.signed.clone(),
+        ..Default::default()
     };
     out.reply(asker.caller, ReplyBody::Outcome(response));
 }

@@ -7,6 +7,7 @@ mod expiries;
 mod health;
 mod lanes;
 mod listening;
+mod lost_races;
 mod network;
 mod outages;
 mod overload;

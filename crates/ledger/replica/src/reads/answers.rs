@@ -4,13 +4,15 @@ use std::io;
 
 use bytes::Bytes;
 use tally_api::{
-    AccountAnswer, Answer, BlockPage, BlockPathAnswer, Call, Cause, LedgerNote, MAX_ITEMS,
-    NotesPage, NullifiersAnswer, PAGE_BYTES, PositionsPage, Refusal, Request, Response,
+    AccountAnswer, AccountControl, Answer, BlockPage, BlockPathAnswer, Call, Cause, LedgerNote,
+    MAX_ITEMS, NotesPage, NullifiersAnswer, PAGE_BYTES, PositionsPage, Refusal, Request, Response,
     pb::BlockEntry,
 };
 use tally_archive::{Archive, LANDMARK_NONCES, ReadError, StoredBlock};
 use tally_ledger::{Outlook, StorageError};
-use tally_protocol::{Intent, NeverReason, NotePath, Nullifier, Outcome, SignedHeader, Tag};
+use tally_protocol::{
+    Intent, NeverReason, NotePath, Nullifier, Outcome, Rejection, SignedHeader, Tag,
+};
 
 use super::{
     budget::{self, Budget},
@@ -79,7 +81,7 @@ impl Answers<'_> {
             return Err(behind(height, needed).into());
         }
         let answer = self.answer(&request.call, &mut Budget::full())?;
-        Ok(Response { height, answer })
+        Ok(Response::new(height, answer))
     }
 
     /// The tip must have reached the call's [`needed_height`].
@@ -99,6 +101,11 @@ impl Answers<'_> {
             Call::Account(account) => Answer::Account(AccountAnswer {
                 tip: header.signed().clone(),
                 proof: view.account_proof(account),
+                control: match view.control_on(account) {
+                    None => AccountControl::Free,
+                    Some(Rejection::Frozen) => AccountControl::Frozen,
+                    Some(_) => AccountControl::NoPermit,
+                },
             }),
             Call::Nullifiers(nullifiers) => {
                 Answer::Nullifiers(self.nullifiers(nullifiers, budget)?)

@@ -245,7 +245,7 @@ impl Reads {
             Ok(answer) => {
                 self.served.inc();
                 let height = tip.header.height;
-                responder.respond(Ok(Response { height, answer }));
+                responder.respond(Ok(Response::new(height, answer)));
             }
             Err(Failure::Refused(refusal)) => self.refuse(responder, refusal),
             Err(Failure::Costly | Failure::Remote) => self.refuse(responder, overloaded()),

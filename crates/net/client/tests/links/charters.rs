@@ -138,7 +138,7 @@ async fn relay_a_new_header(serial: u32, tells_its_charter: bool) -> Result<bool
                 Call::Genesis => Err(Refusal::new(Cause::Behind, "it has stopped serving")),
                 _ => Ok(Answer::Header(signed.clone())),
             };
-            held.respond(answer.map(|answer| Response { height: 1, answer }));
+            held.respond(answer.map(|answer| Response::new(1, answer)));
         }
         !relayed.is_empty()
     })

@@ -25,7 +25,7 @@ fn empty_page() -> Response {
         next_position: 0,
         more: false,
     });
-    Response { height: 0, answer }
+    Response::new(0, answer)
 }
 
 /// The clock jumps only once the bytes of an exchange have come back, as they would have by then.

@@ -74,7 +74,7 @@ pub fn tip(height: u64) -> Response {
         ..network.genesis.header()
     };
     let answer = Answer::Header(network.sign(header));
-    Response { height, answer }
+    Response::new(height, answer)
 }
 
 pub fn receipt(bytes: usize) -> ReplyBody {

@@ -90,7 +90,7 @@ impl Handler for Ledger {
                     };
                     let (height, tip) = (tip.height, self.network.sign(tip.clone()));
                     let answer = Answer::BlockPath(BlockPathAnswer { tip, path });
-                    responder.respond(Ok(tally_api::Response { height, answer }));
+                    responder.respond(Ok(tally_api::Response::new(height, answer)));
                 }
                 _ => responder.refuse(Refusal::new(Cause::Behind, "no such block")),
             }

@@ -139,6 +139,8 @@ struct Abandoned {
 pub(super) struct Chain {
     pub attempts: VecDeque<Attempt>,
     built: u64,
+    /// One of its attempts has, so the link carries them.
+    pub has_committed: bool,
     /// No attempt up to this one can still commit.
     pub dead_through: Serial,
     /// The last attempt that left the device with an order in it.
@@ -231,6 +233,7 @@ impl Work {
             if self.chain.abandoned.len() == MAX_ABANDONED {
                 self.chain.abandoned.pop_front();
             }
+            self.turn.remember(&attempt.signed.witness.new, Time::ZERO);
             let intent = &attempt.signed.intent;
             self.chain.abandoned.push_back(Abandoned {
                 id: intent.id(),
@@ -267,9 +270,7 @@ impl Step<'_> {
                 if attempt.goal == Goal::ContestedNotes {
                     self.work.contests.won();
                 }
-                if attempt.goal.is_claim() {
-                    self.work.turn.last_claim_at = self.now;
-                }
+                self.work.chain.has_committed = true;
                 Some(attempt.serial)
             }
             None => {
@@ -289,6 +290,7 @@ impl Step<'_> {
         chain.outrun = serial.map_or(chain.outrun.saturating_add(lost_a_race.into()), |_| 0);
         (chain.setbacks, chain.needs_pause, chain.not_before) = Default::default();
         (chain.device_refused, chain.pool_refused) = (false, false);
+        self.note_turn(serial.is_some());
         serial
     }
 }

@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tally_api::Call;
 use tally_protocol::{AccountId, BULK_CLAIM_NOTES, MAX_NOTES};
-use tally_timing::{PHONE_ROUND_TRIP, PROOF};
 
 use super::{
     CallId, HeldNote, Wallet,
@@ -13,38 +12,19 @@ use super::{
     chain::{Attempt, Goal},
     clock::to_ms,
     notes::Entry,
+    turns::LONGEST_PAUSE,
     work::Step,
 };
-use crate::Time;
 
 /// How long a claim may queue before it is built again.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(600);
 /// A claim ends before any of its safe notes can be reclaimed, and lives at least this long.
-const SHORTEST_CLAIM: Duration = Duration::from_secs(15);
+const SHORTEST_CLAIM: Duration = LONGEST_PAUSE;
 /// A reclaim may wait for days, and is over once the payee has claimed. It looks for that this often.
 const LOOK_UP_PERIOD: Duration = Duration::from_secs(60);
 const MAX_RIVALS: usize = 1 << 16;
-/// A device that claims without a break is always a nonce ahead of the account's other devices, and
-/// nothing shows it that one is waiting. So after each of these times it leaves a gap for a phone with
-/// that round trip. One on a poor link gets two chances in the usual two minutes.
-const TURNS: [(Duration, Duration); 3] = [
-    (Duration::from_secs(3), PHONE_ROUND_TRIP),
-    (Duration::from_secs(10), Duration::from_millis(500)),
-    (Duration::from_secs(45), Duration::from_secs(1)),
-];
-
-/// Time for a phone to hear that it lost, read the account and its records, and be proved, after
-/// one try that began too early.
-fn gap_for(round_trip: Duration) -> Duration {
-    4 * round_trip + 2 * PROOF
-}
-
-/// The runs of claims with no gap in them.
-#[derive(Clone, Default)]
-pub(super) struct Turn {
-    began_at: [Time; TURNS.len()],
-    pub last_claim_at: Time,
-}
+/// The slowest link carries their paths and their claim in about 15 s.
+const FIRST_CLAIM_NOTES: usize = 128;
 
 /// What the wallet has learnt from races for notes. One spent note voids a whole transaction.
 #[derive(Clone, Default)]
@@ -131,40 +111,37 @@ impl Step<'_> {
 
     pub fn plan_claim(&mut self) -> Option<Plan> {
         self.work.chain.order_is_next &= self.work.orders.waiting().next().is_some();
-        if self.work.chain.order_is_next || self.leaves_a_gap() {
+        if self.work.chain.order_is_next {
             return None;
         }
-        let plan = self
-            .plan_safe_claim()
-            .or_else(|| self.plan_contested_claim());
+        // Whoever claims for the account knows neither this device's reclaims nor its receipts.
+        let stands_by = self.leaves_claims_to_another();
+        let is_own_job = move |it: &&Entry| !stands_by || !it.incoming || it.is_from_receipt;
+        let plan =
+            (self.plan_safe_claim(is_own_job)).or_else(|| self.plan_contested_claim(is_own_job));
         self.await_reclaim_moment();
         plan
     }
 
-    fn leaves_a_gap(&mut self) -> bool {
-        if self.core.is_alone || !self.work.mailbox.watching {
-            return false;
+    /// A watcher begins with one small claim, so that even a slow link soon has something to show.
+    fn most_notes_in_a_claim(&self) -> usize {
+        let is_trial = |it: &Attempt| it.positions().len() >= FIRST_CLAIM_NOTES && !it.is_queued();
+        let chain = &self.work.chain;
+        if !self.work.mailbox.watching || chain.has_committed || !chain.quoted_wait.is_zero() {
+            MAX_NOTES
+        } else if chain.attempts.iter().any(is_trial) {
+            0
+        } else {
+            FIRST_CLAIM_NOTES
         }
-        let is_claiming = self.work.chain.attempts.iter().any(|it| it.goal.is_claim());
-        let (turn, mut paused_until) = (&mut self.work.turn, None);
-        for (began_at, (length, round_trip)) in turn.began_at.iter_mut().zip(TURNS) {
-            let gap_ends_at = turn.last_claim_at + gap_for(round_trip);
-            if !is_claiming && self.now >= gap_ends_at {
-                *began_at = self.now;
-            }
-            if self.now >= *began_at + length {
-                paused_until = Some(gap_ends_at);
-            }
-        }
-        paused_until.is_some_and(|at| is_claiming || !self.has_reached(at))
     }
 
-    fn plan_safe_claim(&mut self) -> Option<Plan> {
-        let notes: Vec<_> = self
-            .safe_due_notes()
-            .take(MAX_NOTES)
-            .map(position)
-            .collect();
+    fn plan_safe_claim(&mut self, is_own_job: impl Fn(&&Entry) -> bool) -> Option<Plan> {
+        let notes = self.safe_due_notes().filter(is_own_job);
+        let notes = Vec::from_iter(notes.take(self.most_notes_in_a_claim()).map(position));
+        if notes.is_empty() || self.makes_way_until().is_some() {
+            return None;
+        }
         // While the pool is behind, small claims gather.
         let queued = self.work.chain.attempts.iter().any(Attempt::is_queued);
         let least = if queued { BULK_CLAIM_NOTES } else { 1 };
@@ -182,7 +159,7 @@ impl Step<'_> {
     }
 
     /// Whatever is built on it dies if it loses, and is then built again ahead of the next one.
-    fn plan_contested_claim(&mut self) -> Option<Plan> {
+    fn plan_contested_claim(&mut self, is_own_job: impl Fn(&&Entry) -> bool) -> Option<Plan> {
         let (notes, contests) = (&self.core.notes, &self.work.contests);
         let is_racing = |it: &Attempt| it.goal == Goal::ContestedNotes && !it.is_full();
         if self.work.chain.attempts.iter().any(is_racing) || self.is_looking_up_notes() {
@@ -190,7 +167,8 @@ impl Step<'_> {
         }
         let due = || {
             let sent = notes.due(false, 0, self.core.progress.seen_clock_ms);
-            notes.due(true, 0, self.safe_horizon()).chain(sent)
+            let received = notes.due(true, 0, self.safe_horizon());
+            received.chain(sent).filter(&is_own_job)
         };
         let is_clean = |entry: &&Entry| {
             let reclaim = entry.held.note.reclaim;

@@ -248,6 +248,7 @@ impl Step<'_> {
             first_call: self.core.next_call,
             ..Checks::default()
         };
+        work.turn.forget_states();
         work.mailbox.read = 0;
         work.read_everything(self.core);
         self.save(Change::StartOver);

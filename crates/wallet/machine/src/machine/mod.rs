@@ -39,6 +39,7 @@ mod saved;
 mod settle;
 mod stops;
 mod tries;
+mod turns;
 mod types;
 mod verdicts;
 mod work;

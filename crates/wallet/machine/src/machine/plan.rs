@@ -15,6 +15,7 @@ use super::{
     notes::Entry,
     orders::Pending,
     paths::Inputs,
+    turns::LONGEST_PAUSE,
     work::Step,
 };
 use crate::{Action, Failure};
@@ -68,6 +69,12 @@ impl Step<'_> {
         let has_work = has_orders || self.core.notes.has_due();
         if has_work && self.needs_clock() {
             return None;
+        }
+        // A void and an order that is short of time do not wait for another device.
+        let soonest = self.work.orders.next_give_up().map(|it| it.give_up_at);
+        let can_wait = |until| soonest.is_some_and(|at| at > until + LONGEST_PAUSE);
+        if has_orders && !self.wants_to_void() && self.makes_way_until().is_some_and(can_wait) {
+            return self.plan_claim();
         }
         self.plan_orders(state)
             .or_else(|| self.plan_race(state))

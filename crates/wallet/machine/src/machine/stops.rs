@@ -8,8 +8,8 @@ use super::{
 use crate::{Failure, Key};
 
 impl Wallet {
-    /// Promises that no other device is given this one's keys, or has to get past its claims. An
-    /// order then fails with no transaction, even while the pool is down, and claims leave no gaps.
+    /// Promises that no other device is given this one's keys. An order then fails with no
+    /// transaction, even while the pool is down.
     ///
     /// It is off because a broken promise lets another device pay what this one has called failed.
     /// Turn it on in an app that draws its own keys and shows them to nobody. See

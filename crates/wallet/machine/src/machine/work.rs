@@ -12,12 +12,13 @@ use super::{
     account::AccountReader,
     calls::{Calls, Lane, Question, millis},
     chain::Chain,
-    claims::{Contests, Turn},
+    claims::Contests,
     expiry::Spread,
     losses::Checks,
     mailbox::Mailbox,
     orders::Orders,
     paths::PathCache,
+    turns::Turns,
 };
 use crate::{Action, Time};
 
@@ -35,7 +36,7 @@ pub(super) struct Work {
     pub mailbox: Mailbox,
     pub paths: PathCache,
     pub contests: Contests,
-    pub turn: Turn,
+    pub turn: Turns,
     pub spread: Spread,
     pub chain: Chain,
     pub checks: Checks,
@@ -56,7 +57,7 @@ impl Work {
     }
 
     pub fn is_idle(&self) -> bool {
-        let quiet = self.calls.is_empty() && self.alarm.is_none();
+        let quiet = self.calls.is_empty() && self.alarm.is_none() && !self.turn.is_kept;
         quiet && !self.is_busy() && !self.locked_out && !self.mailbox.is_subscribed()
     }
 
@@ -153,7 +154,11 @@ impl<'a> Step<'a> {
         let Some(question) = self.work.calls.take(call) else {
             return reply.is_ok();
         };
-        let handled = reply.and_then(|response| self.answer(&question, response.answer));
+        let mut lost_races = Vec::new();
+        let handled = reply.and_then(|response| {
+            lost_races = response.lost_races;
+            self.answer(&question, response.answer)
+        });
         if handled.is_ok() {
             self.work.calls.answered();
         }
@@ -165,6 +170,7 @@ impl<'a> Step<'a> {
             self.refused(question, refusal);
         }
         self.settle_receipts();
+        self.make_way_for(&lost_races);
         is_progress
     }
 

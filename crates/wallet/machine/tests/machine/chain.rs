@@ -39,6 +39,8 @@ pub struct Chain {
     /// While this is set, the pool quotes it and keeps every job in `held`.
     pub pool_wait: Option<Duration>,
     pub held: Vec<Intent>,
+    /// Each with the chain clock at which it was told so.
+    pub lost_races: std::cell::RefCell<Vec<(u64, Intent)>>,
     pub interval: Duration,
     /// The most notes or transactions in one answer.
     pub page_size: usize,
@@ -84,6 +86,7 @@ impl Chain {
             queue: Vec::new(),
             pool_wait: None,
             held: Vec::new(),
+            lost_races: Default::default(),
             page_size: usize::MAX,
         }
     }

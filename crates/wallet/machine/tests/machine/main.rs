@@ -16,6 +16,7 @@ mod preconditions;
 mod random;
 mod server;
 mod store;
+mod turns;
 mod upgrade;
 mod verdicts;
 mod voids;

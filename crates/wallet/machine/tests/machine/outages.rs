@@ -31,6 +31,7 @@ fn through(world: &mut World, outage: Outage, taps: u32, give_up: Duration) -> D
         (Outage::Refusals, _) => Fate::refuse(Refusal::new(Cause::Unavailable, "no ledger")),
         (_, Call::Prove { .. }) => Fate::Reply(Box::new(Ok(Response {
             height: tip.header.height,
+            lost_races: Vec::new(),
             answer: Answer::Outcome(Outcome::Pending {
                 tip: tip.clone().into(),
             }),

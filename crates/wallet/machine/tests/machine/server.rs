@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use tally_api::{
-    AccountAnswer, Answer, BlockPathAnswer, Call, Cause, CommittedTransaction, NotesPage,
+    AccountAnswer, Answer, BlockPathAnswer, Call, Cause, CommittedTransaction, LostRace, NotesPage,
     NullifiersAnswer, Refusal, Request, Response, TransactionsPage,
 };
 use tally_kernel::{SealingSecret, Witness, execute};
@@ -116,6 +116,7 @@ impl Chain {
             Call::Account(id) => Answer::Account(AccountAnswer {
                 tip,
                 proof: view.account_proof(id),
+                control: tally_api::AccountControl::Free,
             }),
             Call::Nullifiers(asked) => {
                 let proofs = asked
@@ -149,8 +150,31 @@ impl Chain {
         };
         Some(Response {
             height: self.tip().height,
+            lost_races: self.lost_races_with(call, &answer),
             answer,
         })
+    }
+
+    /// Notes an intent that has lost its nonce, and gives those of its account with a receipt.
+    fn lost_races_with(&self, call: &Call, answer: &Answer) -> Vec<LostRace> {
+        let (Call::Prove { intent, .. } | Call::Submit { intent, .. }) = call else {
+            return Vec::new();
+        };
+        let (intent, mut lost) = (self.decode(intent), self.lost_races.borrow_mut());
+        let clock_ms = self.tip().clock_ms;
+        lost.retain(|(at_ms, _)| at_ms + 10_000 > clock_ms);
+        if let Answer::Outcome(Outcome::Never {
+            reason: NeverReason::NonceTaken,
+            ..
+        }) = answer
+        {
+            lost.push((clock_ms, intent.clone()));
+        }
+        let is_receipt = matches!(answer, Answer::Outcome(Outcome::Committed(_)));
+        let own = lost
+            .iter()
+            .filter(|(_, it)| is_receipt && it.account() == intent.account());
+        own.filter_map(|(_, it)| LostRace::of(it)).collect()
     }
 
     fn holds(&self, block: Reference) -> bool {

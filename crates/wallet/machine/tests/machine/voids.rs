@@ -164,9 +164,7 @@ fn a_phone_on_a_poor_link_gets_past_a_device_that_claims_a_stream_of_notes() {
     }
 }
 
-/// A known issue: a gap that long would hold up every busy till.
 #[test]
-#[should_panic(expected = "it starves")]
 fn a_phone_on_the_slowest_link_gets_past_a_device_that_claims_a_stream_of_notes() {
     assert!(gets_a_turn(3 * SECOND, 8, GIVE_UP), "it starves");
 }

@@ -398,7 +398,7 @@ impl World {
             let answer = Answer::Outcome(outcome);
             device
                 .on_the_way
-                .push((self.now, call, Ok(Response { height, answer })));
+                .push((self.now, call, Ok(Response::new(height, answer))));
         };
         let delay = match fate {
             Fate::Deliver => Duration::ZERO,

@@ -207,6 +207,7 @@ impl Ledger {
             Call::Account(account) => Answer::Account(AccountAnswer {
                 tip,
                 proof: self.prove(account),
+                control: tally_api::AccountControl::Free,
             }),
             Call::Outcome { intent, .. } => {
                 let intent = Intent::decode(&tip.header.network, intent.clone()).unwrap();

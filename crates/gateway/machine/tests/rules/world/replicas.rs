@@ -99,11 +99,7 @@ impl World {
                 true if height < request.min_height => {
                     ReplyBody::Refusal(Refusal::new(Cause::Behind, "behind"))
                 }
-                true => Response {
-                    height,
-                    answer: it.ledger.answer(&request.call),
-                }
-                .into(),
+                true => Response::new(height, it.ledger.answer(&request.call)).into(),
             };
             it.reads_in_flight -= 1;
             it.gateway.handle_read(it.now, id, reply);

@@ -1,0 +1,233 @@
+//! Shares the account's nonce among its devices. A device that is alone never waits.
+//!
+//! - One that sends without a break is always a nonce ahead. When a gateway shows it that another
+//!   device has lost to it, it makes way until that one has committed.
+//! - Of two that watch, the one that sees the other claim stands by, until notes are left waiting.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tally_api::LostRace;
+use tally_kernel::{AccountState, Salt};
+use tally_timing::PROOF;
+
+use super::{Wallet, work::Step};
+use crate::{
+    Time, Writer,
+    record::{Envelope, Record},
+};
+
+/// A calm claim takes a fifth of this. With its own claim, a standby has taken over within 3 s.
+const TAKE_OVER_AFTER: Duration = Duration::from_millis(1500);
+/// How often a device that waits for another reads the account.
+const LOOK_EVERY: Duration = Duration::from_millis(125);
+/// What a try takes beside its round trips: a proof and a block, with room to spare.
+const SHORTEST_PAUSE: Duration = PROOF.saturating_mul(4);
+/// Enough for the slowest link. A note that its sender can take back sooner is claimed regardless.
+pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(15);
+/// A minute of transactions, at one in each block.
+const REMEMBERED: usize = 512;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Role {
+    #[default]
+    Claiming,
+    /// Another device claims. It has left notes waiting since then.
+    Standby { waiting_since: Option<Time> },
+    /// The same, and the caller says when to take over.
+    Following,
+}
+
+#[derive(Clone, Copy)]
+struct Pause {
+    /// The nonce that the other device last lost.
+    nonce: u64,
+    length: Duration,
+    from: Time,
+}
+
+/// A state that the account has had, or that a dropped attempt of this device would have given it.
+#[derive(Clone)]
+struct KnownState {
+    nonce: u64,
+    salt: Salt,
+    at: Time,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Turns {
+    role: Role,
+    pub is_kept: bool,
+    /// The note that was next to be claimed when another device's transaction was read.
+    first_due: Option<u64>,
+    pause: Option<Pause>,
+    /// When the first of the pauses began that have followed each other.
+    paused_since: Option<Time>,
+    /// After a pause this device has the account for as long, so it keeps half of the time.
+    keeps_until: Time,
+    /// The last pause, if the other device did not commit in it.
+    too_short: Duration,
+    /// Races up to this nonce need no more pause.
+    answered_through: u64,
+    known: VecDeque<KnownState>,
+    next_look: Time,
+}
+
+impl Turns {
+    pub fn remember(&mut self, state: &AccountState, at: Time) {
+        if self.known.len() == REMEMBERED {
+            let oldest = self.known.pop_front().expect("it is full");
+            self.answered_through = self.answered_through.max(oldest.nonce);
+        }
+        let (nonce, salt) = (state.nonce, state.salt);
+        self.known.push_back(KnownState { nonce, salt, at });
+    }
+
+    /// The chain has lost blocks, so nonces will be used again.
+    pub fn forget_states(&mut self) {
+        *self = Self {
+            role: self.role,
+            is_kept: self.is_kept,
+            ..Self::default()
+        };
+    }
+
+    fn end_pause(&mut self, at: Time) {
+        self.pause = None;
+        if let Some(since) = self.paused_since.take() {
+            self.keeps_until = at + at.saturating_sub(since);
+        }
+    }
+}
+
+impl Wallet {
+    /// Keeps its working memory between calls, so that it makes way even when it pays one order after
+    /// another. Every real device does. It is off at first only so that a benchmark can hold millions
+    /// of idle wallets. See `journal/taking-turns.md`.
+    pub fn stay_awake(&mut self) {
+        self.work.get_or_insert_default().turn.is_kept = true;
+    }
+
+    /// While this is on, a watching wallet reads what another device claims, and claims nothing.
+    pub fn set_following(&mut self, on: bool) {
+        self.work.get_or_insert_default().turn.role = match on {
+            true => Role::Following,
+            false => Role::Claiming,
+        };
+    }
+}
+
+impl Step<'_> {
+    /// A transaction has just brought the account to its present state. Its notes are still held.
+    pub fn note_turn(&mut self, is_own: bool) {
+        let turn = &mut self.work.turn;
+        let state = self.core.progress.state.expect("it has just been set");
+        turn.remember(&state, self.now);
+        if is_own {
+            return;
+        }
+        turn.answered_through = state.nonce;
+        turn.too_short = Duration::ZERO;
+        if turn.pause.is_some_and(|it| it.nonce < state.nonce) {
+            turn.end_pause(self.now);
+        }
+        let first = self.core.notes.due(true, 0, u64::MAX).next();
+        let first = first.filter(|_| self.work.mailbox.watching);
+        turn.first_due = turn.first_due.or(first.map(|it| it.held.position));
+    }
+
+    /// Call it once the receipt that `races` came with has been settled.
+    pub fn make_way_for(&mut self, races: &[LostRace]) {
+        for race in races {
+            let Some(won_at) = self.won_against_another_device(race) else {
+                continue;
+            };
+            // The loser's view of the account was about that old when its try arrived.
+            let length = SHORTEST_PAUSE + 2 * self.now.saturating_sub(won_at);
+            let turn = &mut self.work.turn;
+            turn.answered_through = race.nonce;
+            if self.now > turn.keeps_until + LONGEST_PAUSE {
+                turn.too_short = Duration::ZERO;
+            }
+            turn.pause = Some(Pause {
+                nonce: race.nonce,
+                length: length.max(2 * turn.too_short).min(LONGEST_PAUSE),
+                from: self.now.max(turn.keeps_until),
+            });
+        }
+    }
+
+    /// When this device won that race, if it is news and the loser holds the account's keys.
+    fn won_against_another_device(&self, race: &LostRace) -> Option<Time> {
+        let (turn, keys) = (&self.work.turn, &self.core.keys);
+        if !(turn.answered_through + 1..=self.core.nonce()).contains(&race.nonce) {
+            return None;
+        }
+        let (record_nonce, sealed) = race.record_start.split_first_chunk()?;
+        let envelope = Envelope::new(keys, self.core.progress.generation, *record_nonce);
+        let known = || turn.known.iter().filter(|it| it.nonce == race.nonce);
+        let (won_at, salt) = (known().map(|it| it.at).max()?, envelope.salt());
+        // A record of 0.4.0 has no check in its nonce. Only its balance shows who wrote it, and a
+        // sealed balance of 0 is the stream that the cipher has added to that.
+        let fits_commitment = || {
+            let stream = envelope.seal(&Record::default());
+            let balance_in = |bytes: &[u8]| bytes.last_chunk().copied().map(u64::from_le_bytes);
+            let state = AccountState {
+                nonce: race.nonce,
+                balance: balance_in(sealed)? ^ balance_in(&stream[..race.record_start.len()])?,
+                salt,
+                ..self.core.progress.state?
+            };
+            Some(state.commitment(&keys.account()) == race.new_commitment)
+        };
+        let is_owners =
+            envelope.writer(keys, race.nonce) == Writer::Current || fits_commitment() == Some(true);
+        (is_owners && known().all(|it| it.salt != salt)).then_some(won_at)
+    }
+
+    /// Until when this device makes way for another, if it does now.
+    pub fn makes_way_until(&mut self) -> Option<Time> {
+        let pause = self.work.turn.pause.filter(|it| it.from <= self.now)?;
+        let until = pause.from + pause.length;
+        if self.has_reached(until) {
+            self.work.turn.end_pause(until);
+            self.work.turn.too_short = pause.length;
+            return None;
+        }
+        self.work.turn.paused_since.get_or_insert(self.now);
+        self.look_at_account();
+        Some(until)
+    }
+
+    pub fn leaves_claims_to_another(&mut self) -> bool {
+        let turn = &mut self.work.turn;
+        let was_taken = (turn.first_due.take()).is_some_and(|it| self.core.notes.get(it).is_none());
+        if was_taken && turn.role != Role::Following {
+            turn.role = Role::Standby {
+                waiting_since: None,
+            };
+        }
+        let is_waiting = self.core.notes.due(true, 0, u64::MAX).next().is_some();
+        if !self.work.mailbox.watching || !is_waiting {
+            return false;
+        }
+        if let Role::Standby { waiting_since } = &mut self.work.turn.role {
+            let take_over_at = *waiting_since.get_or_insert(self.now) + TAKE_OVER_AFTER;
+            if self.has_reached(take_over_at) {
+                self.work.turn.role = Role::Claiming;
+            }
+        }
+        let leaves_them = self.work.turn.role != Role::Claiming;
+        if leaves_them {
+            self.look_at_account();
+        }
+        leaves_them
+    }
+
+    fn look_at_account(&mut self) {
+        if self.has_reached(self.work.turn.next_look) {
+            self.work.turn.next_look = self.now + LOOK_EVERY;
+            self.has_reached(self.now + LOOK_EVERY);
+            self.work.account.read_by(self.now);
+        }
+    }
+}

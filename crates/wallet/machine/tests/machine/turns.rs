@@ -1,0 +1,147 @@
+//! Devices of one account share its nonce.
+
+use tally_api::Call;
+use tally_protocol::Intent;
+use tally_wallet_machine::Event;
+
+use crate::world::{BLOCK, Device, Fate, World};
+
+struct Shop {
+    world: World,
+    crowd: Device,
+    taps: u64,
+}
+
+impl Shop {
+    fn new() -> Self {
+        let world = World::new();
+        Self {
+            crowd: world.device(1),
+            world,
+            taps: 0,
+        }
+    }
+
+    fn till(&self) -> Device {
+        let mut till = self.world.device(0);
+        till.set_watching(true);
+        till
+    }
+
+    /// A payment comes in every block. Gives the most that ever waited for their claim.
+    fn trade(&mut self, blocks: u32, devices: &mut [&mut Device]) -> u64 {
+        let mut longest = 0;
+        for _ in 0..blocks {
+            self.taps += 1;
+            let shop = self.world.keys(0).address();
+            self.world
+                .tap(&mut self.crowd, &self.taps.to_string(), shop, 1);
+            self.world.exchange(&mut self.crowd);
+            self.world.run(1, devices);
+            let claimed: usize = self
+                .world
+                .chain
+                .committed()
+                .map(|it| it.nullifiers().len())
+                .sum();
+            longest = longest.max(self.taps - claimed as u64);
+        }
+        longest
+    }
+}
+
+#[test]
+fn a_till_that_is_alone_never_pauses() {
+    let mut shop = Shop::new();
+    let mut till = shop.till();
+    assert!(shop.trade(480, &mut [&mut till]) <= 2);
+    assert!(!till.calls().iter().any(|it| matches!(it, Call::Account(_))));
+}
+
+#[test]
+fn two_tills_waste_few_proofs_and_one_takes_over_within_three_seconds() {
+    for lags in [[0, 0], [0, 1], [1, 2]] {
+        let mut shop = Shop::new();
+        let [mut first, mut second] = lags.map(|lag| {
+            let mut till = shop.till();
+            till.network = Box::new(move |_| Fate::Late(lag * BLOCK));
+            till
+        });
+        shop.trade(480, &mut [&mut first, &mut second]);
+        let own = |it: &Device| it.count(|event| matches!(event, Event::Settled(it) if it.own));
+        let (proofs, commits) = (
+            first.submissions() + second.submissions(),
+            own(&first) + own(&second),
+        );
+        assert!(
+            100 * (proofs - commits) < 5 * proofs,
+            "{lags:?}: {commits} of {proofs}"
+        );
+        let mut standby = std::cmp::min_by_key(first, second, own);
+        let waited = shop.trade(80, &mut [&mut standby]);
+        assert!((8..=24).contains(&waited), "{lags:?}: {waited}");
+    }
+}
+
+#[test]
+fn a_follower_reads_every_claim_and_makes_none_until_it_is_told_to() {
+    let mut shop = Shop::new();
+    let (mut leader, mut follower) = (shop.till(), shop.till());
+    follower.set_following(true);
+    shop.trade(40, &mut [&mut leader, &mut follower]);
+    assert!(follower.notes().count() <= 3);
+    assert!(shop.trade(80, &mut [&mut follower]) >= 80);
+    assert_eq!(follower.submissions(), 0);
+    follower.set_following(false);
+    shop.trade(4, &mut [&mut follower]);
+    assert!(shop.trade(8, &mut [&mut follower]) <= 2);
+}
+
+/// The same bytes with one bit changed, so many bytes before the end.
+fn changed(world: &World, intent: &Intent, from_end: usize) -> Intent {
+    let mut bytes = intent.bytes().to_vec();
+    *bytes.iter_mut().nth_back(from_end).unwrap() ^= 1;
+    Intent::decode(&world.chain.genesis().network(), bytes.into()).unwrap()
+}
+
+#[test]
+fn no_stranger_can_make_a_till_pause_with_copies_of_its_transactions() {
+    let mut shop = Shop::new();
+    let mut till = shop.till();
+    shop.trade(8, &mut [&mut till]);
+    for from_end in 0..100 {
+        let chain = &shop.world.chain;
+        let last = chain
+            .committed()
+            .filter(|it| it.account() == till.account())
+            .last()
+            .unwrap();
+        let forged = changed(&shop.world, last, from_end % last.record().len());
+        chain
+            .lost_races
+            .borrow_mut()
+            .push((chain.tip().clock_ms, forged));
+        assert!(shop.trade(1, &mut [&mut till]) <= 2);
+    }
+}
+
+#[test]
+fn two_devices_that_both_pay_without_a_break_both_get_on() {
+    let mut world = World::new();
+    let (mut near, mut far, to) = (world.device(0), world.device(0), world.keys(2).address());
+    near.stay_awake();
+    far.stay_awake();
+    far.network = Box::new(|_| Fate::Late(3 * BLOCK));
+    for block in 0..240_u32 {
+        for (device, name) in [(&mut near, "near"), (&mut far, "far")] {
+            world.tap(device, &format!("{name} {block}"), to, 1);
+            if let Some(earlier) = block.checked_sub(64) {
+                assert!(
+                    matches!(device.outcome(&format!("{name} {earlier}")), Some(Ok(_))),
+                    "{name} {earlier}"
+                );
+            }
+        }
+        world.run(1, &mut [&mut near, &mut far]);
+    }
+}
