@@ -20,6 +20,7 @@ mod payouts;
 mod payrolls;
 mod phones;
 mod phrases;
+mod policies;
 mod random;
 mod refunds;
 mod rulebooks;

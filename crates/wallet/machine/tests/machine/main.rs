@@ -7,6 +7,7 @@ mod devices;
 mod leaps;
 mod lists;
 mod losses;
+mod members;
 mod notes;
 mod outages;
 mod payments;

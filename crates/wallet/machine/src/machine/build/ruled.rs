@@ -11,10 +11,10 @@ use tally_kernel::{
 };
 use tally_protocol::ChainTime;
 
-use super::Plan;
+use super::{FIRST_ATTEMPT, Plan};
 use crate::{
     Action, Event, Evidence, Failure, Governance, Order, PolicyTerms,
-    machine::{chain::Goal, governing::Claims, work::Step},
+    machine::{chain::Goal, clock::to_ms, governing::Claims, work::Step},
 };
 
 /// A claim that was forbidden is tried again this often, since the day or the rulebook may change.
@@ -86,6 +86,14 @@ impl Step<'_> {
             }
             Some(Evidence::Refund(it)) => draft.anchor = Some(it.1.clone()),
             None => {}
+        }
+        if plan.governance() == Some(&Governance::StartRecovery) {
+            let delay_ms = self
+                .rules_to_build_on()
+                .map_or(0, |it| it.policy.recovery_delay_ms);
+            let life_ms = delay_ms.max(to_ms(FIRST_ATTEMPT + 2 * self.work.chain.quoted_wait));
+            // The delay counts from the deadline, so a short one gets a near deadline.
+            draft.deadline = draft.deadline.min(self.chain_now().saturating_add(life_ms));
         }
         let mut refusal = Forbidden::NoPower.into();
         for (actor, key) in self.actors(plan, &draft)? {
