@@ -10,6 +10,7 @@ use std::{
         mpsc::{self, Sender, SyncSender},
     },
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -21,8 +22,9 @@ use tally_protocol::{
 
 use crate::{
     NewBlock, ReadError, StoredBlock,
+    ids::{Candidates, IdStart, Ids},
     links::Passed,
-    mailbox::{self, Mailbox, Run},
+    mailbox::{self, Mailbox},
     store::Store,
     upkeep::{self, Job},
 };
@@ -36,14 +38,18 @@ pub struct Limits {
     /// Blocks that may wait for the disk before [`Archive::append`] does.
     #[default(16)]
     pub unwritten_blocks: usize,
-    /// Blocks that are synced together, and whose mailbox rows are written as one file.
+    /// Blocks that are synced together, and whose rows of an index are written as one file.
     #[default(32)]
     pub blocks_per_flush: usize,
+    /// How long a block stays in the index of ids, at least.
+    #[default(Duration::from_secs(31 * 24 * 60 * 60))]
+    pub ids_kept: Duration,
 }
 
 pub(crate) struct Shared {
     pub store: Store,
     pub mailbox: Mailbox,
+    pub ids: Ids,
     pub limits: Limits,
     pub stopping: AtomicBool,
     /// Why the writing thread stopped.
@@ -58,7 +64,7 @@ pub struct Archive {
     pub(crate) fills: AtomicU64,
     pub(crate) passed: Passed,
     jobs: SyncSender<Job>,
-    _tidying: Sender<()>,
+    _tidying: [Sender<()>; 2],
     /// Last, so that the threads have been told to stop when it is dropped.
     _threads: Joined,
 }
@@ -83,7 +89,8 @@ impl Archive {
         let store = Store::open(dir, bodies, limits.recent_bytes)?;
         let restorer = Mutex::new((store.bodies.writer(), store.indexes.writer()));
         let shared = Arc::new(Shared {
-            mailbox: Mailbox::open(&dir.join(mailbox::FOLDER), store.damage.clone())?,
+            mailbox: Mailbox::open(dir, store.damage.clone())?,
+            ids: Ids::open(dir, store.damage.clone())?,
             store,
             limits,
             stopping: AtomicBool::new(false),
@@ -97,7 +104,11 @@ impl Archive {
             }
         })?;
         let tidier = spawn("archive-tidy", &shared, move |shared| {
-            tally_files::with_remote_reads(|| upkeep::tidy(shared, &closed));
+            upkeep::tidy_mailbox(shared, &closed);
+        })?;
+        let (tidying_ids, closed) = mpsc::channel();
+        let ids_tidier = spawn("archive-ids", &shared, move |shared| {
+            upkeep::tidy_ids(shared, &closed);
         })?;
         let archive = Self {
             shared,
@@ -105,8 +116,8 @@ impl Archive {
             fills: AtomicU64::new(0),
             passed: Passed::default(),
             jobs,
-            _tidying: tidying,
-            _threads: Joined(vec![writer, tidier]),
+            _tidying: [tidying, tidying_ids],
+            _threads: Joined(vec![writer, tidier, ids_tidier]),
         };
         archive.append(NewBlock {
             header: CheckedHeader::genesis(genesis),
@@ -132,7 +143,7 @@ impl Archive {
                 nonces.push((intent.account(), intent.nonce()));
             }
             let (tags, nonces) = (tags.into_iter(), nonces.into_iter());
-            mailbox.add(Run::of_block(&block.header, tags, nonces));
+            mailbox.add(mailbox::run_of(&block.header, tags, nonces));
         }
         let (block, index) = StoredBlock::build(block, &store.bodies)?;
         let block = Arc::new(block);
@@ -229,6 +240,11 @@ impl Archive {
         limit: usize,
     ) -> Result<Vec<u64>, ReadError> {
         self.shared.mailbox.find(tag, positions, limit)
+    }
+
+    /// Where to look for a block's hash, a transaction's id or a note's commitment.
+    pub fn find_id(&self, id: IdStart) -> Result<Candidates, ReadError> {
+        self.shared.ids.candidates(id)
     }
 
     /// Shows that block `height` is block `later`, or one of its ancestors.

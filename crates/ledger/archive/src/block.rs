@@ -197,7 +197,18 @@ impl StoredBlock {
 
     /// Of the accepted transactions.
     pub fn transaction_ids(&self) -> io::Result<Vec<Hash>> {
-        self.ids(0..self.layout.transactions.rows)
+        match &self.home {
+            Home::Memory { transactions, .. } => Ok(transactions.leaves().to_vec()),
+            Home::Disk { .. } => self.ids(0..self.layout.transactions.rows),
+        }
+    }
+
+    pub(crate) fn note_commitments(&self) -> io::Result<Vec<Hash>> {
+        if let Home::Memory { notes, .. } = &self.home {
+            return Ok(notes.leaves().to_vec());
+        }
+        let notes = self.notes(0..self.layout.notes.rows)?;
+        Ok(notes.iter().map(|note| note.commitment).collect())
     }
 
     /// Reads every byte of the block against its checksums.

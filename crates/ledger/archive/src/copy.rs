@@ -13,7 +13,8 @@ use crate::{
     Archive, StoredBlock,
     catalog::{self, Catalog, Listing},
     chain::{self, ChainTree},
-    mailbox,
+    ids, mailbox,
+    runs::{Row, run_files},
     slots::Slots,
     store::INDEXES,
 };
@@ -21,6 +22,8 @@ use crate::{
 /// The files that are written in place. Away from their ends they change only with
 /// [`Archive::fills`], or by gaining what can be worked out again.
 pub const IN_PLACE_FILES: [&str; 2] = [catalog::FILE, chain::FILE];
+
+const RUN_FOLDERS: [&str; 2] = [mailbox::Row::FOLDER, ids::Row::FOLDER];
 
 /// The blocks that a copy lacks if it has these `bytes` at `offset` of one of the [`IN_PLACE_FILES`].
 pub fn blocks_lost_in(file: &str, offset: u64, bytes: &[u8]) -> Vec<u64> {
@@ -32,8 +35,16 @@ pub fn blocks_lost_in(file: &str, offset: u64, bytes: &[u8]) -> Vec<u64> {
 
 /// The files other than segments that never change. A copy that lacks one is still whole.
 pub fn finished_files(dir: &Path) -> io::Result<Vec<PathBuf>> {
-    let runs = mailbox::run_files(&dir.join(mailbox::FOLDER))?;
-    Ok(runs.into_iter().map(|(path, _)| path).collect())
+    let mut files = Vec::new();
+    // An archive of release 0.4.0 has no index of ids.
+    for runs in RUN_FOLDERS
+        .map(|it| dir.join(it))
+        .iter()
+        .filter(|it| it.exists())
+    {
+        files.extend(run_files(runs)?.into_iter().map(|(path, _)| path));
+    }
+    Ok(files)
 }
 
 /// Makes a copy hold the blocks below `end`, which the original had synced, and no trace of a
@@ -55,16 +66,18 @@ pub fn forget_blocks(dir: &Path, heights: Range<u64>) -> io::Result<()> {
     delete_runs(dir, heights)
 }
 
-/// Those of the mailbox index that cover any of these blocks.
+/// Those that cover any of these blocks.
 fn delete_runs(dir: &Path, heights: Range<u64>) -> io::Result<()> {
-    let runs = dir.join(mailbox::FOLDER);
-    tally_files::create_folder(&runs)?;
-    for (path, run) in mailbox::run_files(&runs)? {
-        if run.end > heights.start && run.start < heights.end {
-            fs::remove_file(path)?;
+    for runs in RUN_FOLDERS.map(|it| dir.join(it)) {
+        tally_files::create_folder(&runs)?;
+        for (path, run) in run_files(&runs)? {
+            if run.end > heights.start && run.start < heights.end {
+                fs::remove_file(path)?;
+            }
         }
+        tally_files::sync_folder(&runs)?;
     }
-    tally_files::sync_folder(&runs)
+    Ok(())
 }
 
 /// The blocks of an archive that no replica has open. It needs only [`Self::FILES`] and the segments.

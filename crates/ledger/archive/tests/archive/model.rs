@@ -24,6 +24,7 @@ pub const ON_DISK: Limits = Limits {
     recent_bytes: 0,
     unwritten_blocks: 2,
     blocks_per_flush: 2,
+    ids_kept: Duration::MAX,
 };
 
 pub fn tag(number: u8) -> Tag {
@@ -87,6 +88,7 @@ impl Chain {
                 version,
                 parent: parent.hash(),
                 height: parent.height + 1,
+                clock_ms: parent.clock_ms + 1000 * u64::from(version > 1),
                 first_position: parent.next_position(),
                 note_count: notes.leaves().len() as u32,
                 transaction_count: transactions.leaves().len() as u32,

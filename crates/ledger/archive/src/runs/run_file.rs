@@ -18,22 +18,24 @@ use super::{Extent, Row};
 use crate::files::{self, CHECKSUM_BYTES};
 
 pub const EXTENSION: &str = "run";
-/// A run with no landmarks is written as version 1, whose head has zeros where their count is.
+/// A run with no other rows is written as version 1, whose head has zeros where their count is.
 const VERSION: u32 = 2;
 const PAGE_BYTES: usize = 4096;
-const ROW_BYTES: usize = 16;
-const PAGE_ROWS: usize = (PAGE_BYTES - CHECKSUM_BYTES) / ROW_BYTES;
 const WRITE_BYTES: usize = 256 << 10;
 /// Syncing as we go keeps a large merge from queueing ahead of the log's own syncs.
 const SYNC_PAGES: u64 = 1024;
 
-pub struct RunFile {
+const fn page_rows<R: Row>() -> u64 {
+    ((PAGE_BYTES - CHECKSUM_BYTES) / R::BYTES) as u64
+}
+
+pub struct RunFile<R> {
     file: LazyFile,
     /// Mixed into every checksum, so that a page of another run does not pass.
     salt: u64,
     /// The leaves first.
     levels: Vec<Level>,
-    root: Vec<Row>,
+    root: Vec<R>,
 }
 
 #[derive(Clone, Copy)]
@@ -43,17 +45,17 @@ struct Level {
 }
 
 impl Level {
-    fn pages(self) -> u64 {
-        self.rows.div_ceil(PAGE_ROWS as u64)
+    fn pages<R: Row>(self) -> u64 {
+        self.rows.div_ceil(page_rows::<R>())
     }
 }
 
-impl RunFile {
+impl<R: Row> RunFile<R> {
     /// `rows` are sorted, and as many as the extent says.
     pub fn write(
         dir: &Path,
         extent: &Extent,
-        rows: impl Iterator<Item = io::Result<Row>>,
+        rows: impl Iterator<Item = io::Result<R>>,
     ) -> io::Result<Self> {
         let name = format!("{:012}-{:012}", extent.heights.start, extent.heights.end);
         let path = dir.join(name).with_extension(EXTENSION);
@@ -86,9 +88,9 @@ impl RunFile {
             rows: extent.rows(),
         };
         let above = |level: &Level| {
-            (level.pages() > 1).then(|| Level {
-                first_page: level.first_page + level.pages(),
-                rows: level.pages(),
+            (level.pages::<R>() > 1).then(|| Level {
+                first_page: level.first_page + level.pages::<R>(),
+                rows: level.pages::<R>(),
             })
         };
         run.levels = std::iter::successors(Some(leaves), above).collect();
@@ -104,24 +106,23 @@ impl RunFile {
     }
 
     /// The rows from `first` on, in order.
-    pub fn rows_from(&self, first: Row) -> io::Result<impl Iterator<Item = io::Result<Row>>> {
+    pub fn rows_from(&self, first: R) -> io::Result<impl Iterator<Item = io::Result<R>>> {
         let (mut page, mut rows) = (0, self.root.clone());
         for level in self.levels.iter().rev().skip(1) {
             let child = rows.partition_point(|row| *row <= first).saturating_sub(1);
-            page = page * PAGE_ROWS as u64 + child as u64;
+            page = page * page_rows::<R>() + child as u64;
             rows = self.read_rows(*level, page)?;
         }
         rows.drain(..rows.partition_point(|row| *row < first));
         let leaves = self.levels[0];
-        let later = (page + 1..leaves.pages()).map(move |page| self.read_rows(leaves, page));
+        let later = (page + 1..leaves.pages::<R>()).map(move |page| self.read_rows(leaves, page));
         Ok(std::iter::once(Ok(rows)).chain(later).flatten_ok())
     }
 
-    fn read_rows(&self, level: Level, page: u64) -> io::Result<Vec<Row>> {
-        let count = (level.rows - page * PAGE_ROWS as u64).min(PAGE_ROWS as u64);
+    fn read_rows(&self, level: Level, page: u64) -> io::Result<Vec<R>> {
+        let count = (level.rows - page * page_rows::<R>()).min(page_rows::<R>());
         self.read_page(level.first_page + page, |bytes| {
-            let rows = &bytes.as_chunks::<ROW_BYTES>().0[..count as usize];
-            Ok(rows.iter().map(Row::from_bytes).collect())
+            Ok(R::read_all(&bytes[..count as usize * R::BYTES]))
         })
     }
 
@@ -145,14 +146,14 @@ fn salt(extent: &Extent) -> u64 {
     extent.heights.start.rotate_left(32) ^ extent.heights.end
 }
 
-fn write_pages(
+fn write_pages<R: Row>(
     file: &File,
     extent: &Extent,
-    rows: impl Iterator<Item = io::Result<Row>>,
+    rows: impl Iterator<Item = io::Result<R>>,
 ) -> io::Result<()> {
     let mut writer = PageWriter {
         out: BufWriter::with_capacity(WRITE_BYTES, file),
-        content: borsh::to_vec(&(if extent.landmarks == 0 { 1 } else { VERSION }, extent))?,
+        content: borsh::to_vec(&(if extent.other_rows == 0 { 1 } else { VERSION }, extent))?,
         page: 0,
         salt: 0,
     };
@@ -174,15 +175,18 @@ struct PageWriter<'a> {
 
 impl PageWriter<'_> {
     /// Returns the first row of each page.
-    fn write_level(&mut self, rows: impl Iterator<Item = io::Result<Row>>) -> io::Result<Vec<Row>> {
+    fn write_level<R: Row>(
+        &mut self,
+        rows: impl Iterator<Item = io::Result<R>>,
+    ) -> io::Result<Vec<R>> {
         let mut firsts = Vec::new();
         for row in rows {
             let row = row?;
             if self.content.is_empty() {
                 firsts.push(row);
             }
-            self.content.extend_from_slice(&row.to_bytes());
-            if self.content.len() == PAGE_ROWS * ROW_BYTES {
+            row.write(&mut self.content);
+            if self.content.len() == page_rows::<R>() as usize * R::BYTES {
                 self.end_page()?;
             }
         }

@@ -1,5 +1,4 @@
-//! The mailbox index: which positions hold notes with a given tag, and which block holds each
-//! landmark of an account.
+//! An index of the whole chain, as sorted runs of rows.
 //!
 //! Each block becomes a sorted run in memory. Those are written out together every few seconds,
 //! and neighbouring files are merged, so that there are only a few dozen however old the chain is.
@@ -21,15 +20,13 @@ use std::{
 use itertools::Itertools;
 use parking_lot::RwLock;
 use rangemap::RangeSet;
-use run::{Extent, Row, Rows};
-pub use run::{LANDMARK_NONCES, Run};
+use run::{Extent, Rows};
+pub use run::{Row, Run};
 use run_file::RunFile;
 use sieve::Sieve;
-use tally_protocol::{AccountId, Tag};
 
 use crate::{ReadError, damage::DamageLog, files};
 
-pub const FOLDER: &str = "mailbox";
 /// Files that are merged at once.
 const MERGED_RUNS: usize = 8;
 /// A merge is worth doing if it makes even its largest run this many times longer.
@@ -37,10 +34,10 @@ const MERGE_GAIN: u64 = 3;
 /// Bounds the spare disk that a merge needs to 8 GB.
 const MAX_MERGED_ROWS: u64 = 1 << 29;
 
-pub struct Mailbox {
+pub struct Runs<R> {
     dir: PathBuf,
     /// By rising height, with no overlap. Replaced whole, so that no reader holds the lock long.
-    runs: RwLock<Arc<[Arc<Run>]>>,
+    runs: RwLock<Arc<[Arc<Run<R>>]>>,
     damage: Arc<DamageLog>,
 }
 
@@ -59,8 +56,9 @@ pub fn run_files(dir: &Path) -> io::Result<Vec<(PathBuf, Range<u64>)>> {
     Ok(runs)
 }
 
-impl Mailbox {
-    pub fn open(dir: &Path, damage: Arc<DamageLog>) -> io::Result<Self> {
+impl<R: Row> Runs<R> {
+    pub fn open(archive: &Path, damage: Arc<DamageLog>) -> io::Result<Self> {
+        let dir = &archive.join(R::FOLDER);
         tally_files::create_folder(dir)?;
         let mut found = Vec::new();
         for entry in fs::read_dir(dir)? {
@@ -70,7 +68,7 @@ impl Mailbox {
                 Some(run_file::EXTENSION) => match RunFile::open(&path) {
                     Ok(run) => found.push(run),
                     Err(error) if files::is_damage(&error) => {
-                        damage.report(damage_message(&error));
+                        damage.report(damage_message::<R>(&error));
                         fs::remove_file(&path)?;
                     }
                     Err(error) => return Err(error),
@@ -101,7 +99,7 @@ impl Mailbox {
         })
     }
 
-    pub fn runs(&self) -> Arc<[Arc<Run>]> {
+    pub fn runs(&self) -> Arc<[Arc<Run<R>>]> {
         self.runs.read().clone()
     }
 
@@ -111,79 +109,8 @@ impl Mailbox {
     }
 
     /// Does nothing if the run's blocks are indexed already.
-    pub fn add(&self, run: Run) {
+    pub fn add(&self, run: Run<R>) {
         self.replace(&[], run);
-    }
-
-    /// The first `limit` of these positions that hold a note with the tag.
-    pub fn find(
-        &self,
-        tag: Tag,
-        positions: Range<u64>,
-        limit: usize,
-    ) -> Result<Vec<u64>, ReadError> {
-        let runs = self.runs();
-        let skipped = runs.partition_point(|run| run.extent.positions.end <= positions.start);
-        let mut next_height = runs[..skipped]
-            .last()
-            .map_or(0, |run| run.extent.heights.end);
-        let (mut found, mut next) = (Vec::new(), positions.start);
-        let end = Row::new(tag, positions.end);
-        for run in &runs[skipped..] {
-            if next >= positions.end || found.len() >= limit || run.extent.positions.start > next {
-                break;
-            }
-            let mut search = || {
-                let rows = run.rows_from(Row::new(tag, next))?;
-                for row in rows.take(limit - found.len()) {
-                    match row? {
-                        row if row < end => found.push(row.position()),
-                        _ => break,
-                    }
-                }
-                Ok(())
-            };
-            if run.sieve.passes(end) {
-                search().map_err(|error| self.judge(run, error))?;
-            }
-            (next, next_height) = (run.extent.positions.end, run.extent.heights.end);
-        }
-        if next < positions.end && found.len() < limit {
-            return Err(ReadError::NotHereYet {
-                height: next_height,
-            });
-        }
-        Ok(found)
-    }
-
-    /// The newest block up to `last` that is listed for this landmark and that `holds` it.
-    pub fn find_landmark(
-        &self,
-        account: &AccountId,
-        nonce: u64,
-        last: u64,
-        holds: impl Fn(u64) -> Result<bool, ReadError>,
-    ) -> Result<Option<u64>, ReadError> {
-        let runs = self.runs();
-        let [from, to] = [0, last].map(|height| Row::landmark(account, nonce, height));
-        let may_list = |run: &&Arc<Run>| {
-            run.extent.landmarks > 0 && run.sieve.passes(from) && run.extent.heights.start <= last
-        };
-        for run in runs.iter().rev().filter(may_list) {
-            let judge = |error| self.judge(run, error);
-            for row in run.rows_from(from).map_err(judge)? {
-                match row.map_err(judge)? {
-                    row if row > to => break,
-                    row if holds(row.landmark_height())? => return Ok(Some(row.landmark_height())),
-                    _ => {}
-                }
-            }
-        }
-        let covered: RangeSet<_> = runs.iter().map(|run| run.extent.heights.clone()).collect();
-        let gap = covered.gaps(&(0..last + 1)).next();
-        gap.map_or(Ok(None), |gap| {
-            Err(ReadError::NotHereYet { height: gap.start })
-        })
     }
 
     /// Writes out the runs that are in memory.
@@ -198,7 +125,7 @@ impl Mailbox {
         let runs = self.runs();
         let worthwhile = runs.windows(MERGED_RUNS).filter(|window| {
             let whole = Extent::of(window);
-            let gains = |run: &Run| run.extent.blocks() * MERGE_GAIN <= whole.blocks();
+            let gains = |run: &Run<R>| run.extent.blocks() * MERGE_GAIN <= whole.blocks();
             // First, since only consecutive runs have a count of rows.
             window.is_sorted_by(|a, b| a.is_followed_by(b))
                 && whole.rows() <= MAX_MERGED_ROWS
@@ -211,24 +138,28 @@ impl Mailbox {
     }
 
     /// Puts one file in the place of each stretch of consecutive runs. They need not have been added.
-    pub fn merge(&self, runs: &[Arc<Run>], stopping: &dyn Fn() -> bool) -> Result<(), ReadError> {
+    pub fn merge(
+        &self,
+        runs: &[Arc<Run<R>>],
+        stopping: &dyn Fn() -> bool,
+    ) -> Result<(), ReadError> {
         runs.chunk_by(|a, b| a.is_followed_by(b))
             .try_for_each(|stretch| self.merge_consecutive(stretch, stopping))
     }
 
     fn merge_consecutive(
         &self,
-        runs: &[Arc<Run>],
+        runs: &[Arc<Run<R>>],
         stopping: &dyn Fn() -> bool,
     ) -> Result<(), ReadError> {
         let extent = Extent::of(runs);
         let sources = runs.iter().map(|run| {
-            let rows = run.rows_from(Row::default());
+            let rows = run.rows_from(R::default());
             let rows = rows.map_err(|error| self.judge(run, error))?;
             Ok(rows.map(|row| row.map_err(|error| io::Error::other(self.judge(run, error)))))
         });
         let sources: Vec<_> = sources.collect::<Result<_, ReadError>>()?;
-        let errors_first = |a: &io::Result<Row>, b: &io::Result<Row>| match (a, b) {
+        let errors_first = |a: &io::Result<R>, b: &io::Result<R>| match (a, b) {
             (Ok(a), Ok(b)) => a < b,
             (a, _) => a.is_err(),
         };
@@ -237,7 +168,7 @@ impl Mailbox {
             true => Err(io::ErrorKind::Interrupted.into()),
             false => row,
         });
-        let mut sieve = Sieve::for_rows(extent.rows());
+        let mut sieve = Sieve::for_rows::<R>(extent.rows());
         let rows = rows.map(|row| row.inspect(|row| sieve.insert(*row)));
         let rows = Rows::Disk(RunFile::write(&self.dir, &extent, rows)?);
         self.replace(
@@ -252,9 +183,9 @@ impl Mailbox {
         Ok(())
     }
 
-    fn replace(&self, old: &[Arc<Run>], new: Run) {
+    fn replace(&self, old: &[Arc<Run<R>>], new: Run<R>) {
         let mut runs = self.runs.write();
-        let is_kept = |run: &&Arc<Run>| !old.iter().any(|old| Arc::ptr_eq(old, run));
+        let is_kept = |run: &&Arc<Run<R>>| !old.iter().any(|old| Arc::ptr_eq(old, run));
         let mut kept: Vec<_> = runs.iter().filter(is_kept).cloned().collect();
         let heights = &new.extent.heights;
         let at = kept.partition_point(|run| run.extent.heights.end <= heights.start);
@@ -264,16 +195,24 @@ impl Mailbox {
         }
     }
 
+    /// Returns whether it was still there.
+    pub fn remove(&self, run: &Arc<Run<R>>) -> bool {
+        let mut runs = self.runs.write();
+        let Some(at) = runs.iter().position(|other| Arc::ptr_eq(other, run)) else {
+            return false;
+        };
+        delete(run);
+        *runs = [&runs[..at], &runs[at + 1..]].concat().into();
+        true
+    }
+
     /// A damaged run is dropped, which leaves its blocks to be indexed again.
-    fn judge(&self, run: &Arc<Run>, error: io::Error) -> ReadError {
+    pub fn judge(&self, run: &Arc<Run<R>>, error: io::Error) -> ReadError {
         if !files::is_damage(&error) {
             return error.into();
         }
-        let mut runs = self.runs.write();
-        if let Some(at) = runs.iter().position(|other| Arc::ptr_eq(other, run)) {
-            delete(run);
-            *runs = [&runs[..at], &runs[at + 1..]].concat().into();
-            self.damage.report(damage_message(&error));
+        if self.remove(run) {
+            self.damage.report(damage_message::<R>(&error));
         }
         ReadError::NotHereYet {
             height: run.extent.heights.start,
@@ -281,11 +220,12 @@ impl Mailbox {
     }
 }
 
-fn damage_message(error: &io::Error) -> String {
-    format!("part of the mailbox index was damaged, and is rebuilt from the blocks: {error}")
+fn damage_message<R: Row>(error: &io::Error) -> String {
+    let name = R::FOLDER;
+    format!("part of the {name} index was damaged, and is rebuilt from the blocks: {error}")
 }
 
-fn delete(run: &Run) {
+fn delete<R: Row>(run: &Run<R>) {
     if let Rows::Disk(file) = &run.rows
         && let Err(error) = file.delete()
     {
