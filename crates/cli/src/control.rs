@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tally_cluster::{Operator, accounts_in};
-use tally_node::files;
+use tally_node::{Role, files};
 use tally_page::views::parse_account;
 use tally_protocol::Control;
 
@@ -56,6 +56,11 @@ pub enum Setting {
 
 pub async fn run(args: Args) -> Result<()> {
     let operator = args.folder.open()?;
+    ensure!(
+        operator.folder().config.role != Role::Monitor
+            || matches!(args.command, Command::Show { .. }),
+        "a monitor can only read: use an officer's or the operator's folder"
+    );
     let parse = |account: &str| parse_account(&operator.genesis().network(), account.trim());
     let control = match args.command {
         Command::Freeze { account } => Control::Freeze(parse(&account)?),

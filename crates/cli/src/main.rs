@@ -101,6 +101,8 @@ enum Command {
     Account(look_up::AccountArgs),
     /// Show whether a note is spent, with a checked proof either way.
     Nullifier(look_up::NullifierArgs),
+    /// Find a payment, a transaction or a block of the last 31 days by its id.
+    Find(look_up::FindArgs),
     /// Issue, list, revoke and replace keys, and renew certificates.
     Credential(credential::Args),
     /// Add, remove or move replicas of a running network.
@@ -167,6 +169,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Block(args) => look_up::block(args).await,
         Command::Account(args) => look_up::account(args).await,
         Command::Nullifier(args) => look_up::nullifier(args).await,
+        Command::Find(args) => look_up::find(args).await,
         Command::Backup(args) => tally_backup::run(args).await,
         Command::Credential(args) => credential::run(args).await,
     }

@@ -16,6 +16,8 @@ gateway:
   serviceType: LoadBalancer
   # Replaces what the chart works out for EKS and GKE: `udp`, `class` and `annotations`.
   balancer: {}
+  # An OpenTelemetry collector for traces, such as http://collector:4318.
+  otlpEndpoint: ""
 dispatcher:
   count: 2
   resources:

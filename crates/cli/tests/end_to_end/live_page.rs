@@ -70,7 +70,7 @@ async fn the_page_finds_an_old_claim_and_an_old_payment_by_whatever_its_receipt_
         async |id| ask_page(&address, &format!("GET /api/look-up?q={id}"), "localhost").await;
     let answer = find(claim.intent.id().to_string()).await;
     assert!(
-        answer.contains(&format!(r#"["committed in block","{claimed_at}"]"#)),
+        answer.contains(&format!(r#"["committed_in_block","{claimed_at}"]"#)),
         "{answer}"
     );
     assert!(
@@ -90,7 +90,7 @@ async fn the_page_finds_an_old_claim_and_an_old_payment_by_whatever_its_receipt_
             "localhost",
         )
         .await;
-        let place = format!(r#"["committed in block","{height}"]"#);
+        let place = format!(r#"["committed_in_block","{height}"]"#);
         assert!(
             answer.contains(&place) && answer.contains(&id.to_string()),
             "{answer}"
@@ -158,6 +158,7 @@ async fn use_the_page(network: &Network, browser: &Client, address: &str) {
     wait_for_text(browser, "#ready", |text| text == "9 of 9").await;
     wait_for_text(browser, "#provers", |text| text == "2").await;
     wait_for_text(browser, "#nodes", |text| text.contains("leader")).await;
+    wait_for_text(browser, "#nodes", |text| text.contains("provers 2 serving")).await;
     wait_for_text(browser, "#blocks", |text| text.lines().count() > 3).await;
 
     let is_positive = |text: &str| text.replace(',', "").parse().is_ok_and(|n: u64| n > 0);
@@ -208,10 +209,11 @@ async fn use_the_page(network: &Network, browser: &Client, address: &str) {
         text.starts_with("dispatcher-1 unreachable")
     })
     .await;
+    wait_for_text(browser, "#verdict.warning", |it| it.contains("not ready (")).await;
     let run = async |script| browser.execute(script, vec![]).await.unwrap();
     let selected = run("getSelection().selectAllChildren($('blocks').rows[0].cells[4]); return `${getSelection()}`").await;
     network.kill(Peer::dispatcher(0));
-    wait_for_text(browser, "#verdict", |it| {
+    wait_for_text(browser, "#verdict.bad", |it| {
         it.contains("no dispatcher answers")
     })
     .await;
@@ -221,12 +223,13 @@ async fn use_the_page(network: &Network, browser: &Client, address: &str) {
         .wait_for_height(network.tip().await.height + 30)
         .await;
     network.start_all().await.unwrap();
-    wait_for_text(browser, "#verdict", |it| {
+    wait_for_text(browser, "#verdict.warning", |it| {
         it.contains("blocks are stretched")
     })
     .await;
     let shows_outage = |it: &str| it.contains("no dispatcher") && it.contains("work again");
     wait_for_text(browser, "#events", shows_outage).await;
+    look_up(browser, selected.as_str().unwrap(), "account_root").await;
 
     // Its plots are drawn again each second.
     run("document.body.style.width = '360px'").await;

@@ -28,4 +28,5 @@ mod ports;
 mod releases;
 mod replicas;
 mod scaling;
+mod support;
 mod wallets;

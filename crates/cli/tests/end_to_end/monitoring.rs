@@ -9,6 +9,7 @@ use crate::{
 };
 
 const ALERTS: &str = include_str!("../../../../ops/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../ops/dashboard.json");
 const MANUAL: &str = include_str!("../../../../docs/operations.md");
 
 fn words_from<'a>(text: &'a str, prefix: &str) -> BTreeSet<&'a str> {
@@ -24,7 +25,7 @@ fn the_manual_says_what_to_do_for_every_alert() {
 }
 
 #[tokio::test]
-async fn every_metric_that_an_alert_reads_is_exported_and_every_stage_is_timed() {
+async fn every_metric_that_an_alert_or_the_dashboard_reads_is_exported_and_every_stage_is_timed() {
     let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
     let up = Up::start(dir.path()).await;
     for command in &up.commands {
@@ -37,7 +38,7 @@ async fn every_metric_that_an_alert_reads_is_exported_and_every_stage_is_timed()
         exported += &eventually("the node answers", read).await;
     }
     let (wanted, found) = (
-        words_from(ALERTS, "tally_"),
+        &words_from(ALERTS, "tally_") | &words_from(DASHBOARD, "tally_"),
         words_from(&exported, "tally_"),
     );
     let missing: Vec<_> = wanted.difference(&found).collect();

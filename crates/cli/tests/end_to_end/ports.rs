@@ -35,7 +35,7 @@ const SERVICES: [(Role, &str, &[Role]); 6] = [
     (
         Role::Replica,
         "tally.v1.Authority",
-        &[Role::Operator, Role::Officer],
+        &[Role::Operator, Role::Officer, Role::Monitor],
     ),
     (Role::Replica, "tally.peer.v1.Blocks", &[Role::Replica]),
     (

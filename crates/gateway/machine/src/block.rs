@@ -148,7 +148,7 @@ fn place_of(tag: u64, seen: &[u64]) -> (usize, u64) {
 
 /// Some of one block's receipts, not yet built.
 pub struct Receipts<C> {
-    height: u64,
+    pub height: u64,
     signed: Bytes,
     transactions: Arc<ListTree>,
     /// Each with its transaction's index.
@@ -162,6 +162,8 @@ pub struct Receipts<C> {
 }
 
 pub struct Waits {
+    /// Its place among the finished jobs.
+    pub(crate) job: usize,
     pub in_all: Duration,
     /// To its proof, from there to its batch, and from there to its block, if this gateway sent it.
     pub stages: Option<[Duration; 3]>,
@@ -178,6 +180,10 @@ impl<C> Receipts<C> {
             waits: Vec::new(),
             finished: Vec::new(),
         }
+    }
+
+    pub fn intent_of(&self, waits: &Waits) -> &tally_protocol::Intent {
+        &self.finished[waits.job].intent
     }
 
     pub fn into_replies(self) -> impl ExactSizeIterator<Item = (C, ReplyBody)> {

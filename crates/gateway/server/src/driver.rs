@@ -305,6 +305,7 @@ impl Driver {
 }
 
 fn hand_out(mut receipts: Receipts<Wallet>, metrics: &Metrics) {
+    metrics.traces.record(&receipts);
     let waits = std::mem::take(&mut receipts.waits);
     Responder::reply_all((receipts.into_replies()).map(|(wallet, reply)| (wallet.0, reply)));
     metrics.observe(&waits);

@@ -7,6 +7,7 @@ mod driver;
 mod metrics;
 mod peers;
 mod streams;
+mod traces;
 
 use std::sync::Arc;
 
@@ -39,7 +40,7 @@ const SIDE_MESSAGE_BYTES: usize = 4096;
 /// Serves until `shutdown`, then sends new calls elsewhere and finishes those under way.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let listener = folder.bind()?;
-    let metrics = Arc::new(Metrics::default());
+    let metrics = Arc::new(Metrics::new(traces::Traces::new(folder.peer())?));
     let (driver, figures) = Driver::new(&folder, metrics.clone())?;
     let (door, calls) = Door::new(&folder, figures.clone(), metrics);
     let (health, drained) = (HealthReporter::new(), CancellationToken::new());

@@ -5,7 +5,10 @@ use tally_api::{Cause, Refusal};
 use tally_gateway_machine::{Figures, Lane, Waits};
 use tally_node::metrics::{self, Counter, Histogram, Stage, show, show_total};
 
+use crate::traces::Traces;
+
 pub(crate) struct Metrics {
+    pub traces: Traces,
     pub busy_microseconds: Counter,
     receipt_seconds: Histogram,
     pool_seconds: Histogram,
@@ -15,8 +18,8 @@ pub(crate) struct Metrics {
     refusals: Vec<Counter>,
 }
 
-impl Default for Metrics {
-    fn default() -> Self {
+impl Metrics {
+    pub fn new(traces: Traces) -> Self {
         let causes = (0..).map_while(|number: i32| Cause::try_from(number).ok());
         let refusals = |cause: Cause| {
             let label = cause.as_str_name().to_lowercase();
@@ -27,6 +30,7 @@ impl Default for Metrics {
             )
         };
         Self {
+            traces,
             busy_microseconds: metrics::counter(
                 "gateway_busy_microseconds",
                 "Time in the one task that owns the table",
@@ -43,9 +47,7 @@ impl Default for Metrics {
             refusals: causes.map(refusals).collect(),
         }
     }
-}
 
-impl Metrics {
     pub fn count(&self, refusal: &Refusal) {
         self.refusals[refusal.cause() as usize].inc();
     }

@@ -1,24 +1,31 @@
-//! The `Authority` service, by which the operator sees what its directives have come to.
+//! The `Authority` service, by which the operator sees what its directives have come to, and where
+//! a payment is.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tally_api::pb::{
-    GetRegisterRequest, GetRulesRequest, RegisterHistory, Rules,
+    Candidates, FindIdRequest, GetRegisterRequest, GetRulesRequest, RegisterHistory, Rules,
     authority_server::{Authority, AuthorityServer},
 };
+use tally_archive::Archive;
 use tally_node::Role;
 use tally_protocol::{AccountId, Revision, decode, encode};
 use tonic::{Request, Response, Status};
 
 use crate::{driver::Driver, register::Registrar};
 
-pub const CALLERS: &[Role] = &[Role::Operator, Role::Officer];
+pub const ORDERERS: &[Role] = &[Role::Operator, Role::Officer];
+pub const CALLERS: &[Role] = &[Role::Operator, Role::Officer, Role::Monitor];
 
-pub struct Service(Arc<Driver>, Arc<Registrar>);
+pub struct Service(Arc<Driver>, Arc<Registrar>, Arc<Archive>);
 
-pub fn server(driver: Arc<Driver>, registrar: Arc<Registrar>) -> AuthorityServer<Service> {
-    AuthorityServer::new(Service(driver, registrar))
+pub fn server(
+    driver: Arc<Driver>,
+    registrar: Arc<Registrar>,
+    archive: Arc<Archive>,
+) -> AuthorityServer<Service> {
+    AuthorityServer::new(Service(driver, registrar, archive))
 }
 
 #[tonic::async_trait]
@@ -63,6 +70,23 @@ impl Authority for Service {
             unused_permits: view.permits().size() as u64,
             frozen: pack(controls.frozen.iter().copied()),
             without_permit: pack(asked.filter(lacks_permit)),
+        }))
+    }
+
+    async fn find_id(
+        &self,
+        request: Request<FindIdRequest>,
+    ) -> Result<Response<Candidates>, Status> {
+        let (id, archive) = (request.get_ref().id.first_chunk().copied(), self.2.clone());
+        let id = id.ok_or_else(|| Status::invalid_argument("the id is too short"))?;
+        let found = tokio::task::spawn_blocking(move || archive.find_id(id)).await;
+        let found = (found.map_err(|it| Status::from_error(it.into()))?)
+            .map_err(|it| Status::from_error(it.into()))?;
+        let searched = found.searched.last().cloned().unwrap_or_default();
+        Ok(Response::new(Candidates {
+            heights: found.heights,
+            searched_start: searched.start,
+            searched_end: searched.end,
         }))
     }
 }

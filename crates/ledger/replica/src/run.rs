@@ -297,7 +297,7 @@ async fn start(
     let server = InternalServer::on_chain(&folder.tls, restore.chain())
         .service(consensus.service(), &[Role::Replica])
         .service(
-            authority::server(driver.clone(), registrar),
+            authority::server(driver.clone(), registrar, archive.clone()),
             authority::CALLERS,
         )
         .service(peers::server(archive, driver), &[Role::Replica])

@@ -70,7 +70,7 @@ impl Replica for Service {
         let network = self.driver.tip.borrow().header.network;
         match Entry::decode(&network, request.get_ref().entry.clone()) {
             Ok(Entry::Directive(signed)) if signed.directive.needs_own_block() => {
-                Peer::require(&request, authority::CALLERS)?;
+                Peer::require(&request, authority::ORDERERS)?;
                 self.registrar.order(signed).await?;
             }
             _ => {

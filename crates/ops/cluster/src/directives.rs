@@ -172,7 +172,11 @@ impl Operator {
                     answers.push(answer);
                     deadline = deadline.min(Instant::now() + 5 * HICCUP);
                 }
-                Ok(Some(Err(error))) => failure = error,
+                // A status prints as a dump of all its fields.
+                Ok(Some(Err(error))) => match error.downcast::<tonic::Status>() {
+                    Ok(status) => failure = anyhow!("{}: {}", status.code(), status.message()),
+                    Err(error) => failure = error,
+                },
                 Ok(None) | Err(_) => break,
             }
         }

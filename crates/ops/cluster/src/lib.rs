@@ -8,6 +8,7 @@ mod date;
 mod directives;
 mod drill;
 mod funding;
+mod ids;
 mod imports;
 mod init;
 mod layout;

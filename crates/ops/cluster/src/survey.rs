@@ -87,7 +87,12 @@ impl Survey {
         let (ready, replicas) = self.ready_voters();
         let leads = self.ready(Role::Replica).any(|it| it.status.leader);
         if ready <= replicas / 2 || !leads {
-            let detail = format!(", with {ready} of {replicas} replicas ready");
+            // A replica that has lost its majority is not ready either, though nothing is wrong with it.
+            let silent = self.of(Role::Replica).filter(|it| !it.has_answered());
+            let detail = match Vec::from_iter(silent.map(|it| it.node.to_string())).join(", ") {
+                names if names.is_empty() => format!(", with {ready} of {replicas} replicas ready"),
+                names => format!(", with no answer from {names}"),
+            };
             return Some(Reason::new("the chain has stalled", detail));
         }
         // No witness of their rollback would talk to them.
@@ -335,6 +340,16 @@ mod tests {
         assert!(stuck(9).is_same_state(&stuck(10)));
         let no_spare = survey(&[Peer::replica(1)], "tally_pool_slots 4").verdict();
         assert!(!no_spare.is_same_state(&stuck(0)) && !no_spare.is_same_state(&stuck(9)));
+    }
+
+    #[test]
+    fn a_stall_names_the_replicas_that_are_down_and_not_the_one_that_waits_for_them() {
+        let mut survey = survey(&[Peer::replica(0)], "tally_pool_slots 4");
+        for report in &mut survey.reports[1..3] {
+            *report = NodeReport::new(report.node, Err(anyhow::anyhow!("refused")));
+        }
+        let said = survey.verdict().to_string();
+        assert!(said.ends_with("stalled, with no answer from replica-1, replica-2"));
     }
 
     #[test]

@@ -65,15 +65,15 @@ function drawPlots(samples) {
   for (const figure of old) figure.remove();
 }
 
-function announce(text, good, stale) {
+function announce(text, level, stale) {
   write($("verdict"), text);
-  $("verdict").className = `card ${good ? "good" : "bad"}`;
+  $("verdict").className = `card ${level}`;
   document.body.classList.toggle("stale", stale);
 }
 
 function show({ network, verdict, age_s, events, samples, nodes, blocks }) {
-  if (age_s > STALE_AFTER_S) announce(`These figures are ${age_s} s old: the nodes are slow to answer.`, false, true);
-  else if (verdict) announce(`${verdict.text} (since ${date(verdict.since_ms)}).`, verdict.good, false);
+  if (age_s > STALE_AFTER_S) announce(`These figures are ${age_s} s old: the nodes are slow to answer.`, "bad", true);
+  else if (verdict) announce(`${verdict.text} (since ${date(verdict.since_ms)}).`, verdict.level, false);
   update($("events"), events.length ? events.map((e) => [date(e.time_ms), e.what]) : [["None since this page's server started"]]);
   const latest = samples.at(-1) ?? {};
   const well = (node) => node.ready && !node.alarm;
@@ -84,7 +84,10 @@ function show({ network, verdict, age_s, events, samples, nodes, blocks }) {
   write($("provers"), whole(latest.provers_serving));
   write($("ready"), `${nodes.filter(well).length} of ${nodes.length}`);
   drawPlots(samples);
-  update($("nodes"), nodes.map((n) => [n.node, n.state, whole(n.height), n.remarks]), (i) => (well(nodes[i]) ? "" : "bad"));
+  // A scaler's provers are not among the nodes.
+  const pool = { node: "provers", state: `${whole(latest.provers_serving)} serving`, ready: latest.provers_serving > 0, remarks: `${whole(latest.provers_joining ?? 0)} joining` };
+  const rows = [...nodes, pool];
+  update($("nodes"), rows.map((n) => [n.node, n.state, whole(n.height), n.remarks]), (i) => (well(rows[i]) ? "" : "bad"));
   update($("blocks"), blocks.map((b) => [b.height, time(b.time_ms), b.transactions, b.notes, b.hash.slice(0, 12)]));
 }
 
@@ -92,7 +95,7 @@ async function refresh() {
   try {
     show(await get("api/overview", STALE_AFTER_S));
   } catch (error) {
-    announce(`Not updating, so these figures are old: ${error.message}`, false, true);
+    announce(`Not updating, so these figures are old: ${error.message}`, "bad", true);
   }
   setTimeout(refresh, REFRESH_MS);
 }

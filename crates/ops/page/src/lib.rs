@@ -7,6 +7,7 @@ mod server;
 pub mod views;
 mod watch;
 
+pub use search::find;
 pub use server::serve;
 
 /// Defines `plot(parent, {title, unit, log, series, marks})`.

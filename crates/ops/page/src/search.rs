@@ -1,109 +1,153 @@
-//! The page's one look-up box, which takes whatever the page or a receipt prints.
-
-use std::time::{Duration, Instant};
+//! One look-up for whatever the page, a receipt or another command prints.
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use serde::Serialize;
 use tally_client::CheckedReader;
-use tally_protocol::{Hash, Intent};
+use tally_cluster::Operator;
+use tally_protocol::{Hash, Intent, Nullifier};
 
-use crate::views;
+use crate::views::{self, AccountView, BlockView, NullifierView, TransactionView};
 
-const TRANSACTIONS_SHOWN: usize = 100;
-/// The ledger keeps no index of ids. A bare one is sought from the newest block back, until one of
-/// these two limits is reached.
-const SEARCHED_TRANSACTIONS: usize = 200_000;
-const SEARCH_TIME: Duration = Duration::from_secs(15);
-const HEADERS_AT_ONCE: u64 = 8;
+/// As many as the page shows of a block's hash.
+const LEAST_ID_BYTES: usize = 6;
+/// An honest replica names a wrong block in about one search of twenty.
+const MOST_BLOCKS_CHECKED: usize = 16;
 
-type Rows = Vec<(String, String)>;
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum Found {
+    Block(Box<BlockView>),
+    Account(AccountView),
+    Nullifier(NullifierView),
+    Transaction {
+        committed_in_block: u64,
+        committed_at: String,
+        #[serde(flatten)]
+        transaction: TransactionView,
+    },
+}
 
-pub async fn find(reader: &CheckedReader, query: &str) -> Result<Rows> {
-    let words: Vec<_> = query.split_whitespace().collect();
-    let id = words.iter().find_map(|word| word.parse::<Hash>().ok());
-    let named = words.windows(2).find(|pair| pair[0] == "block");
-    let bare = words.last().filter(|_| words.len() <= 2);
-    let height = named.map(|pair| &pair[1]).or(bare);
-    match (
-        id,
-        height.and_then(|word| word.replace(',', "").parse().ok()),
-    ) {
-        (Some(id), Some(height)) => {
-            let (found, _) = in_block(reader, id, height).await?;
-            found.with_context(|| format!("block {height} holds no such transaction or payment"))
+#[derive(Debug, PartialEq)]
+enum Query<'a> {
+    Nullifier(Nullifier),
+    /// An id or its start, with the block to look in.
+    Id(Vec<u8>, Option<u64>),
+    Block(u64),
+    Account(&'a str),
+}
+
+impl<'a> Query<'a> {
+    fn parse(text: &'a str) -> Self {
+        let bare = |word: &'a str| word.trim_matches(|it: char| !it.is_alphanumeric());
+        let words: Vec<_> = text.split_whitespace().map(bare).collect();
+        if let Some(nullifier) = words.iter().find_map(|word| word.parse().ok()) {
+            return Self::Nullifier(nullifier);
         }
-        (Some(id), None) => anywhere(reader, id).await,
-        (None, Some(height)) if words.len() == 1 || named.is_some() => block(reader, height).await,
-        _ => views::rows(&views::account(reader, query).await?),
+        // Among other words, a long number is more likely an amount or a date.
+        let least = if words.len() == 1 {
+            LEAST_ID_BYTES
+        } else {
+            size_of::<Hash>()
+        };
+        let mut ids = words.iter().filter_map(|word| hex::decode(word).ok());
+        let id = ids.find(|it| (least..=size_of::<Hash>()).contains(&it.len()));
+        let named = words.windows(2).find(|pair| pair[0] == "block");
+        let last = words
+            .last()
+            .filter(|_| words.len() == 1 + usize::from(id.is_some()));
+        let height = named.map(|pair| &pair[1]).or(last);
+        match (id, height.and_then(|it| it.replace(',', "").parse().ok())) {
+            (Some(id), height) => Self::Id(id, height),
+            (None, Some(height)) => Self::Block(height),
+            (None, None) => Self::Account(text),
+        }
     }
 }
 
-async fn block(reader: &CheckedReader, height: u64) -> Result<Rows> {
-    let mut block = views::block(reader, Some(height)).await?;
-    let hidden = block.transactions.len().saturating_sub(TRANSACTIONS_SHOWN);
-    block.transactions.truncate(TRANSACTIONS_SHOWN);
-    let mut rows = views::rows(&block)?;
-    if hidden > 0 {
-        let rest = format!("{hidden} more: run `tally block {height}`");
-        rows.push(("not shown".to_owned(), rest));
-    }
-    Ok(rows)
+/// `operator` may be a monitor's folder. Whatever is found has been checked against a block proof.
+pub async fn find(operator: &Operator, reader: &CheckedReader, query: &str) -> Result<Found> {
+    Ok(match Query::parse(query.trim()) {
+        Query::Nullifier(it) => Found::Nullifier(views::nullifier(reader, it).await?),
+        Query::Block(height) => Found::Block(views::block(reader, Some(height)).await?.into()),
+        Query::Account(text) => Found::Account(views::account(reader, text, views::LATEST).await?),
+        Query::Id(id, None) => anywhere(operator, reader, &id).await?,
+        Query::Id(id, height) => {
+            let height = views::existing(reader, height).await?;
+            (in_block(reader, &id, height).await?)
+                .with_context(|| format!("block {height} holds no such transaction or payment"))?
+        }
+    })
 }
 
-/// The transaction with this id, or the one that made the payment with it. Also returns how many
-/// transactions the block has.
-async fn in_block(reader: &CheckedReader, id: Hash, height: u64) -> Result<(Option<Rows>, usize)> {
-    let block = reader
-        .block(views::existing(reader, Some(height)).await?)
-        .await?;
+/// The block if it has this hash, or else its transaction with this id, or the one that made the
+/// payment with it.
+async fn in_block(reader: &CheckedReader, id: &[u8], height: u64) -> Result<Option<Found>> {
+    let block = reader.block(height).await?;
+    let is_id = |hash: Hash| hash.0.starts_with(id);
+    if is_id(block.signed.header.hash()) {
+        return Ok(Some(Found::Block(BlockView::of(&block).into())));
+    }
     let is_meant =
-        |it: &&Intent| Hash::from(it.id()) == id || it.outputs().any(|note| note.commitment == id);
-    let place = || vec![("committed in block".to_owned(), height.to_string())];
-    let found = block.transactions().find(is_meant).map(views::transaction);
-    let rows = found.as_ref().map(views::rows).transpose()?;
-    let count = block.signed.header.transaction_count as usize;
-    Ok((rows.map(|rows| [place(), rows].concat()), count))
+        |it: &&Intent| is_id(it.id().into()) || it.outputs().any(|it| is_id(it.commitment));
+    let intent = block.transactions().find(is_meant);
+    Ok(intent.map(|intent| Found::Transaction {
+        committed_in_block: height,
+        committed_at: views::date(&block.signed.header),
+        transaction: views::transaction(intent),
+    }))
 }
 
-async fn account_root(reader: &CheckedReader, height: u64) -> Result<(u64, Hash)> {
-    Ok((height, reader.header(height).await?.account_root))
-}
-
-async fn anywhere(reader: &CheckedReader, id: Hash) -> Result<Rows> {
-    let account = views::account(reader, &id.to_string()).await?;
-    if account.exists {
-        return views::rows(&account);
+async fn anywhere(operator: &Operator, reader: &CheckedReader, id: &[u8]) -> Result<Found> {
+    let mut no_account = String::new();
+    if id.len() == size_of::<Hash>() {
+        let account = views::account(reader, &hex::encode(id), views::LATEST).await?;
+        if account.exists {
+            return Ok(Found::Account(account));
+        }
+        let tip = account.proved_at_height;
+        no_account = format!(". Of the accounts, none has this id, as of block {tip}");
     }
-    let (tip, began) = (account.proved_at_height, Instant::now());
-    // The accounts' root after some blocks, oldest first. Every transaction changes it, so there is none
-    // between two that are equal. All blocks after the last of them have been searched.
-    let root_at = |height| account_root(reader, height);
-    let (mut roots, mut searched) = (try_join_all([0, tip].map(root_at)).await?, 0);
-    while let [.., (low, before), (high, after)] = roots[..]
-        && searched < SEARCHED_TRANSACTIONS
-        && began.elapsed() < SEARCH_TIME
-    {
-        roots.pop();
-        if before != after && high > low + 1 {
-            let step = (high - low).div_ceil(HEADERS_AT_ONCE) as usize;
-            let between = Vec::from_iter((low..high).step_by(step).skip(1).map(root_at));
-            roots.extend(try_join_all(between).await?);
-            roots.push((high, after));
-        } else if before != after {
-            match in_block(reader, id, high).await? {
-                (Some(rows), _) => return Ok(rows),
-                (None, count) => searched += count,
-            }
+    let candidates = (operator.find_id(id).await).context("the index of ids cannot be read")?;
+    for &height in candidates.heights.iter().take(MOST_BLOCKS_CHECKED) {
+        if let Some(found) = in_block(reader, id, height).await? {
+            return Ok(found);
         }
     }
-    let oldest = roots.last().filter(|it| it.0 > 0).map_or(0, |it| it.0 + 1);
-    let advice = format!(
-        "not found by a search of blocks {oldest} to {tip}. To be sure, give the id, a space and \
-         its block's height, or paste all that `tally receipt verify` prints"
+    anyhow::ensure!(
+        candidates.heights.len() <= MOST_BLOCKS_CHECKED,
+        "too many ids start alike: give the id, a space and its block's height"
     );
-    let no_account = format!("none has this id, as of block {tip}");
-    Ok(vec![
-        ("payment or transaction".to_owned(), advice),
-        ("account".to_owned(), no_account),
-    ])
+    anyhow::bail!(
+        "not found by a search of blocks {} to {}{no_account}. For any other block, give the id, a \
+         space and the block's height, or paste all that `tally receipt verify` prints",
+        candidates.searched_start,
+        candidates.searched_end.saturating_sub(1),
+    )
+}
+
+#[test]
+fn a_query_is_read_as_people_paste_it() {
+    let (text, id) = ("ab".repeat(32), vec![0xab; 32]);
+    for pasted in [
+        text.to_uppercase(),
+        format!("\"id\": \"{text}\","),
+        format!("Payment id: {text}."),
+    ] {
+        assert_eq!(Query::parse(&pasted), Query::Id(id.clone(), None));
+    }
+    for pasted in [
+        format!("{text} 1,204"),
+        format!("100000000000 paid in block 1204. Id: {text}"),
+    ] {
+        assert_eq!(Query::parse(&pasted), Query::Id(id.clone(), Some(1204)));
+    }
+    assert_eq!(
+        Query::parse("010203040506"),
+        Query::Id(vec![1, 2, 3, 4, 5, 6], None)
+    );
+    assert_eq!(Query::parse("1204"), Query::Block(1204));
+    assert!(matches!(
+        Query::parse(&format!("3:{text}")),
+        Query::Nullifier(_)
+    ));
 }

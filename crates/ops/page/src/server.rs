@@ -19,11 +19,17 @@ use serde::Deserialize;
 use tally_cluster::Operator;
 use tokio::{net::TcpListener, sync::Semaphore};
 
-use crate::{PLOT_JS, STYLE_CSS, search::find, watch::Watcher};
+use crate::{
+    PLOT_JS, STYLE_CSS,
+    search::{Found, find},
+    views,
+    watch::Watcher,
+};
 
 const INDEX_HTML: &str = include_str!("../assets/index.html");
 const LIVE_JS: &str = include_str!("../assets/live.js");
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+const TRANSACTIONS_SHOWN: usize = 100;
 /// A look-up may fetch a whole block.
 static LOOK_UPS: Semaphore = Semaphore::const_new(4);
 
@@ -82,8 +88,21 @@ async fn look_up(State(watcher): State<Arc<Watcher>>, Query(query): Query<LookUp
     let Ok(_turn) = LOOK_UPS.try_acquire() else {
         return (StatusCode::TOO_MANY_REQUESTS, "too many look-ups at once").into_response();
     };
-    match find(&watcher.reader, query.q.trim()).await {
+    let found = find(&watcher.operator, &watcher.reader, &query.q).await;
+    match found.and_then(rows) {
         Ok(rows) => Json(rows).into_response(),
         Err(error) => (StatusCode::UNPROCESSABLE_ENTITY, format!("{error:#}")).into_response(),
     }
+}
+
+fn rows(mut found: Found) -> Result<Vec<(String, String)>> {
+    let mut rest = None;
+    if let Found::Block(block) = &mut found
+        && block.transactions.len() > TRANSACTIONS_SHOWN
+    {
+        let hidden = block.transactions.drain(TRANSACTIONS_SHOWN..).len();
+        let advice = format!("{hidden} more: run `tally block {}`", block.header.height);
+        rest = Some(("not shown".to_owned(), advice));
+    }
+    Ok(views::rows(&found)?.into_iter().chain(rest).collect())
 }

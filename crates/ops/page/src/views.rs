@@ -1,19 +1,28 @@
 //! Blocks, accounts and nullifiers as people see them. Each is checked against a block proof first.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::Value;
+use tally_api::{Call, TransactionsPage};
 use tally_client::CheckedReader;
 use tally_kernel::Address;
 use tally_protocol::{
-    AccountId, AccountLeaf, Entry, Hash, Header, Intent, IntentId, NetworkId, Nullifier, Supply,
+    AccountId, AccountLeaf, Block, Entry, Hash, Header, Intent, IntentId, NetworkId, Nullifier,
+    Supply,
 };
+
+/// How many of an account's transactions are shown, unless more are asked for.
+pub const LATEST: u64 = 10;
+/// The last moment of the year 9999.
+const LAST_DATE_MS: u64 = 253_402_300_799_999;
 
 #[derive(Serialize)]
 pub struct BlockView {
     hash: Hash,
     #[serde(flatten)]
-    header: Header,
+    pub header: Header,
     attested_by: Vec<u8>,
     rejected_count: usize,
     directives: Vec<String>,
@@ -37,6 +46,16 @@ pub struct AccountView {
     pub exists: bool,
     state: Option<AccountLeaf>,
     pub proved_at_height: u64,
+    /// The latest, newest first.
+    transactions: Vec<PastTransaction>,
+}
+
+#[derive(Serialize)]
+struct PastTransaction {
+    block: u64,
+    time: String,
+    #[serde(flatten)]
+    transaction: TransactionView,
 }
 
 #[derive(Serialize)]
@@ -61,25 +80,35 @@ pub(crate) async fn existing(reader: &CheckedReader, height: Option<u64>) -> Res
 /// The newest block, unless `height` names another.
 pub async fn block(reader: &CheckedReader, height: Option<u64>) -> Result<BlockView> {
     let block = reader.block(existing(reader, height).await?).await?;
-    let entries = || block.entries.iter().map(|judged| &judged.entry);
-    let transactions: Vec<_> = block.transactions().map(transaction).collect();
-    let ordered: usize = entries().map(|entry| entry.intents().len()).sum();
-    Ok(BlockView {
-        hash: block.signed.header.hash(),
-        header: block.signed.header.clone(),
-        attested_by: block
-            .signed
-            .attestations
-            .iter()
-            .map(|word| word.replica)
-            .collect(),
-        rejected_count: ordered - transactions.len(),
-        directives: entries().filter_map(directive).collect(),
-        transactions,
-    })
+    Ok(BlockView::of(&block))
 }
 
-pub async fn account(reader: &CheckedReader, id_or_address: &str) -> Result<AccountView> {
+impl BlockView {
+    pub(crate) fn of(block: &Block) -> Self {
+        let entries = || block.entries.iter().map(|judged| &judged.entry);
+        let transactions: Vec<_> = block.transactions().map(transaction).collect();
+        let ordered: usize = entries().map(|entry| entry.intents().len()).sum();
+        Self {
+            hash: block.signed.header.hash(),
+            header: block.signed.header.clone(),
+            attested_by: block
+                .signed
+                .attestations
+                .iter()
+                .map(|word| word.replica)
+                .collect(),
+            rejected_count: ordered - transactions.len(),
+            directives: entries().filter_map(directive).collect(),
+            transactions,
+        }
+    }
+}
+
+pub async fn account(
+    reader: &CheckedReader,
+    id_or_address: &str,
+    latest: u64,
+) -> Result<AccountView> {
     let account = parse_account(&reader.headers().genesis().network(), id_or_address)?;
     let (tip, state) = reader.account(account).await?;
     Ok(AccountView {
@@ -87,7 +116,82 @@ pub async fn account(reader: &CheckedReader, id_or_address: &str) -> Result<Acco
         exists: state.is_some(),
         state,
         proved_at_height: tip.height,
+        transactions: match state {
+            Some(leaf) => latest_transactions(reader, account, leaf, latest).await?,
+            None => Vec::new(),
+        },
     })
+}
+
+/// It stops early at a block of protocol version 1, which names no earlier one.
+async fn latest_transactions(
+    reader: &CheckedReader,
+    account: AccountId,
+    leaf: AccountLeaf,
+    count: u64,
+) -> Result<Vec<PastTransaction>> {
+    let network = reader.headers().genesis().network();
+    let from_nonce = leaf.nonce.saturating_sub(count) + 1;
+    let (mut found, mut wanted, mut next) = (Vec::new(), leaf.nonce, Some(leaf.height));
+    while let Some(block) = next
+        && wanted >= from_nonce
+    {
+        let page: TransactionsPage = reader
+            .ask(Call::Transactions {
+                account,
+                block,
+                from_nonce,
+            })
+            .await?;
+        let (mut read, mut more) = (page.transactions, page.more);
+        while let Some(last) = read.last().filter(|_| more) {
+            let from_nonce = Intent::decode(&network, last.intent.clone())?
+                .nonce()
+                .saturating_add(1);
+            ensure!(
+                read.len() as u64 <= count,
+                "a gateway repeats the account's transactions"
+            );
+            let rest: TransactionsPage = reader
+                .ask(Call::Transactions {
+                    account,
+                    block,
+                    from_nonce,
+                })
+                .await?;
+            more = rest.more && !rest.transactions.is_empty();
+            read.extend(rest.transactions);
+        }
+        let before = wanted;
+        for committed in read.into_iter().rev() {
+            let intent = Intent::decode(&network, committed.intent)?;
+            if (intent.account(), intent.nonce()) == (account, wanted) {
+                let (block, time) = (
+                    committed.receipt.height(),
+                    date(&committed.receipt.block.header),
+                );
+                committed.receipt.check(reader.headers(), intent.id())?;
+                let transaction = transaction(&intent);
+                found.push(PastTransaction {
+                    block,
+                    time,
+                    transaction,
+                });
+                wanted -= 1;
+            }
+        }
+        ensure!(
+            wanted < before,
+            "a gateway left out the account's transaction {wanted}"
+        );
+        next = page.earlier_block;
+    }
+    Ok(found)
+}
+
+pub(crate) fn date(header: &Header) -> String {
+    let time = UNIX_EPOCH + Duration::from_millis(header.time_ms.min(LAST_DATE_MS));
+    humantime::format_rfc3339_millis(time).to_string()
 }
 
 pub async fn nullifier(reader: &CheckedReader, nullifier: Nullifier) -> Result<NullifierView> {

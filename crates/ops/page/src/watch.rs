@@ -55,7 +55,7 @@ impl Seen {
 }
 
 pub struct Watcher {
-    operator: Operator,
+    pub operator: Operator,
     pub reader: CheckedReader,
     seen: Mutex<Seen>,
 }
@@ -72,7 +72,12 @@ impl Watcher {
     pub fn overview(&self) -> Value {
         let seen = self.seen.lock();
         let verdict = seen.verdict.as_ref().map(|(verdict, since_ms)| {
-            json!({ "text": verdict.to_string(), "good": verdict.reasons.is_empty(), "since_ms": since_ms })
+            let level = match (verdict.payments_work, verdict.reasons.is_empty()) {
+                (true, true) => "good",
+                (true, false) => "warning",
+                (false, _) => "bad",
+            };
+            json!({ "text": verdict.to_string(), "level": level, "since_ms": since_ms })
         });
         json!({
             "verdict": verdict,
@@ -101,6 +106,11 @@ impl Watcher {
         let survey = self.operator.survey().await;
         let date_ms = unix_ms();
         let (mut verdict, mut seen) = (survey.verdict(), self.seen.lock());
+        let unready = survey.reports.iter().filter(|it| !it.status.ready).count();
+        if unready > 0 && verdict.payments_work {
+            let detail = format!(" ({unready} of {})", survey.reports.len());
+            (verdict.reasons).push(Reason::new("some nodes are not ready", detail));
+        }
         let usual_ms = self.operator.genesis().shortest_interval().as_millis();
         if let Some(interval_ms) = seen.interval_ms()
             && 2 * u128::from(interval_ms) > 3 * usual_ms

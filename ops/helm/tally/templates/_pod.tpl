@@ -49,6 +49,10 @@ spec:
         - name: TALLY_PROVER_NAME
           valueFrom:
             fieldRef: { fieldPath: metadata.name }
+      {{- else if and (eq .role "gateway") .values.gateway.otlpEndpoint }}
+      env:
+        - name: OTEL_EXPORTER_OTLP_ENDPOINT
+          value: {{ quote .values.gateway.otlpEndpoint }}
       {{- end }}
       resources: {{ toJson (index .values .role).resources }}
       securityContext:

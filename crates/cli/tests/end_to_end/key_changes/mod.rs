@@ -278,6 +278,13 @@ struct Stale(Rules, Arc<Notify>, RegisterHistory);
 
 #[tonic::async_trait]
 impl Authority for Stale {
+    async fn find_id(
+        &self,
+        _: tonic::Request<tally_api::pb::FindIdRequest>,
+    ) -> Result<tonic::Response<tally_api::pb::Candidates>, tonic::Status> {
+        Err(tonic::Status::unimplemented("it has no blocks"))
+    }
+
     async fn get_register(
         &self,
         _: Request<GetRegisterRequest>,

@@ -222,6 +222,7 @@ impl<C: Caller> Jobs<C> {
                         self.margin.committed(out.now, proved);
                     }
                     receipts.waits.push(Waits {
+                        job: receipts.finished.len(),
                         in_all: out.now - job.arrived,
                         stages: stages.map(|[came, proved, sent]| {
                             [proved - came, sent - proved, out.now - sent]
