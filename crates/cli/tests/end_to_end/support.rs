@@ -83,6 +83,22 @@ async fn an_account_shows_its_freeze_and_its_latest_transactions() {
         as_monitor(&["control", "show", "--json"]).await.json()["frozen"][0],
         payer
     );
+    let shows = async |account: &str, control: &str| {
+        let read = async || network.tally(&["account", account, "--json"]).await.json();
+        eventually(control, async || {
+            (read().await["control"] == control).then_some(())
+        })
+        .await;
+    };
+    shows(&payer, "frozen").await;
+    let newcomer = "07".repeat(32);
+    network.tally(&["control", "permits", "on"]).await.success();
+    shows(&newcomer, "needs_permit").await;
+    network
+        .tally(&["control", "permit", &newcomer])
+        .await
+        .success();
+    shows(&newcomer, "may_open").await;
     network.finish().await;
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::Value;
-use tally_api::{Call, TransactionsPage};
+use tally_api::{AccountAnswer, AccountControl, Call, TransactionsPage};
 use tally_client::CheckedReader;
 use tally_kernel::Address;
 use tally_protocol::{
@@ -44,6 +44,8 @@ pub struct TransactionView {
 pub struct AccountView {
     account: AccountId,
     pub exists: bool,
+    /// A replica's word, with no proof.
+    control: Option<&'static str>,
     state: Option<AccountLeaf>,
     pub proved_at_height: u64,
     /// The latest, newest first.
@@ -111,9 +113,17 @@ pub async fn account(
 ) -> Result<AccountView> {
     let account = parse_account(&reader.headers().genesis().network(), id_or_address)?;
     let (tip, state) = reader.account(account).await?;
+    let AccountAnswer { control, .. } = reader.ask(Call::Account(account)).await?;
     Ok(AccountView {
         account,
         exists: state.is_some(),
+        control: match control {
+            AccountControl::Unknown => None,
+            AccountControl::Free if state.is_none() => Some("may_open"),
+            AccountControl::Free => Some("none"),
+            AccountControl::Frozen => Some("frozen"),
+            AccountControl::NoPermit => Some("needs_permit"),
+        },
         state,
         proved_at_height: tip.height,
         transactions: match state {
