@@ -110,6 +110,7 @@ impl Store {
             Change::Note(held) if saved.notes.contains(&held) => {}
             Change::Note(held) => saved.notes.push(held),
             Change::NoteLost(position) => saved.notes.retain(|it| it.position != position),
+            Change::HoldExpired(_) => bail!("a wallet reports a hold that nobody made"),
             Change::StartOver | Change::Reread => bail!("P1: a wallet says that blocks were lost"),
         }
         saved

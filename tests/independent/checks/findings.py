@@ -38,6 +38,7 @@ class Check(Enum):
         "P6 a transaction with a revoked key, or a false reference, era or form committed"
     )
     NO_FORGERY = "P6 a forgery, or a transaction that its owner never built, committed"
+    HOLD_TERMS = "P6 a hold was consumed outside its time, or its rest did not go back"
     REMOVED_KEY = "P1 a key that was removed or replaced attests new blocks, or still could"
     NEWEST_CHARTER = "P3 a server gave a false charter, or one older than its answer's height"
     CONTROLS_HOLD = "P6 a transaction committed past a freeze, the ceiling or the need of a permit"

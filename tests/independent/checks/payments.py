@@ -6,6 +6,7 @@ from tally.v1 import public_pb2 as api
 
 from checks.decoded import Decoded
 from checks.findings import Check, Findings
+from checks.holds import check_holds
 from checks.replay import Chain
 from protocol.encoding import decode
 from protocol.headers import Genesis
@@ -77,6 +78,7 @@ def check_payments(
         if (first := paid.setdefault(attempt.payment, transaction)) != transaction:
             findings.add(Check.PAYMENT_ONCE, f"{place} repeats {first.hex()}")
         witness = decode(Witness.read, attempt.witness)
+        check_holds(chain, done, witness, findings)
         balances[done.intent.account] = witness.new.balance
         minted += done.intent.minted
         for position, (note, _) in enumerate(witness.outputs, done.first_position):

@@ -142,15 +142,15 @@ async def cheat_the_kernel(home: Household, payer: Wallet, payee: Wallet) -> Non
         "a long memo": replace(plan, pays=[(note._replace(memo="x" * 141), address)]),
         "a note in another's mailbox": replace(plan, pays=[(note, payer.address)]),
         "a reclaim of version 1": replace(
-            plan, pays=[(note._replace(reclaim=Reclaim(payer.account, 0, 1)), address)]
+            plan, pays=[(note._replace(condition=Reclaim(payer.account, 0, 1)), address)]
         ),
         "a note for a third to reclaim": replace(
-            plan, pays=[(note._replace(reclaim=Reclaim(payee.account, 0)), address)]
+            plan, pays=[(note._replace(condition=Reclaim(payee.account, 0)), address)]
         ),
     }
     if payer.account != home.genesis.issuer_account:
         plans["a mint by a stranger"] = replace(plan, minted=5)
-    if others := {at: found for at, found in payee.unclaimed.items() if not found.reclaim}:
+    if others := {at: found for at, found in payee.unclaimed.items() if not found.condition}:
         plans["another's note"] = replace(plan, consumes=some(home, others, 1))
     what = home.rng.choice([*plans, "money from nowhere"])
     forged = await home.build(plans.get(what, plan))
@@ -164,7 +164,7 @@ async def cheat_the_kernel(home: Household, payer: Wallet, payee: Wallet) -> Non
 async def reclaim_early(home: Household, payer: Wallet, payee: Wallet) -> None:
     note, address = home.note_for(payee)
     # A leap adds 2^40 to the clock, so this moment is a million leaps away.
-    note = note._replace(reclaim=Reclaim(payer.account, 1 << 60))
+    note = note._replace(condition=Reclaim(payer.account, 1 << 60))
     await home.carry_out(Plan(payer, "pay", pays=[(note, address)]))
     await home.read_mailbox(payee)
     if locked := {at: found for at, found in payee.unclaimed.items() if found == note}:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from itertools import product
 from pathlib import Path
 
-from client import controls, forgeries, scenarios, watchers
+from client import controls, forgeries, holds, scenarios, watchers
 from client.caller import Caller
 from client.copier import Copier, reread
 from client.household import Household
@@ -51,6 +51,10 @@ WEIGHTS: dict[Scenario, int] = {
     forgeries.prove_with_revoked_key: 1,
     forgeries.cheat_the_kernel: 2,
     forgeries.reclaim_early: 1,
+    holds.capture_a_part: 2,
+    holds.capture_near_expiry: 1,
+    holds.race_charge_and_cancel: 1,
+    holds.cheat_on_a_hold: 1,
     forgeries.cheat_the_ledger: 2,
     forgeries.break_the_form: 1,
 }

@@ -64,7 +64,7 @@ async def race_two_devices(home: Household, payer: Wallet, payee: Wallet) -> Non
 
 async def pay_revocably(home: Household, payer: Wallet, payee: Wallet) -> None:
     now, (note, address) = await home.caller.header(), home.note_for(payee)
-    note = note._replace(reclaim=Reclaim(payer.account, now.clock_ms, now.version))
+    note = note._replace(condition=Reclaim(payer.account, now.clock_ms, now.version))
     plan = Plan(payer, "pay", pays=[(note, address)])
     await home.settle(home.save(build(plan, payer.state, now, Page(now, [], []))), rebuild=False)
 
@@ -75,7 +75,7 @@ async def race_claim_and_reclaim(home: Household, payer: Wallet, payee: Wallet) 
     await home.read_mailbox(payee)
     now = (await home.caller.header()).clock_ms
     for position, note in payee.unclaimed.items():
-        if note.reclaim and note.reclaim.moment <= now:
+        if isinstance(note.condition, Reclaim) and note.condition.moment <= now:
             plans = (
                 Plan(payee, "contested claim", {position: note}),
                 Plan(payer, "reclaim", {position: note}),

@@ -64,6 +64,9 @@ class Transaction:
     def id(self) -> bytes:
         return intent_id(self.plan.wallet.genesis.network, self.intent.encode())
 
+    def with_deadline(self, deadline: int) -> "Transaction":
+        return replace(self, intent=self.intent._replace(deadline=deadline)).signed()
+
     def signed(self) -> "Transaction":
         signature = self.plan.wallet.owners[self.witness.old.owner].sign(self.id)
         return replace(self, witness=replace(self.witness, signature=signature))

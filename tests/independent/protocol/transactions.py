@@ -74,13 +74,43 @@ class Reclaim(NamedTuple):
     """On the chain clock, or a height in version 1."""
     version: int = 2
 
-    @classmethod
-    def read(cls, reader: Reader) -> Self | None:
-        version = reader.uint(1)
-        return cls(reader.take(32), reader.uint(8), version) if version else None
-
     def encode(self) -> bytes:
         return uint(self.version, 1) + self.sender + uint(self.moment, 8)
+
+
+class Hold(NamedTuple):
+    opens: int
+    expires: int
+    """Both are in the chain clock's measured time."""
+    is_cancellable: bool
+
+    def encode(self) -> bytes:
+        return b"\3" + uint(self.opens, 8) + uint(self.expires, 8) + uint(self.is_cancellable, 1)
+
+
+class Change(NamedTuple):
+    hold: int
+
+    def encode(self) -> bytes:
+        return b"\4" + uint(self.hold, 8)
+
+
+def read_condition(reader: Reader) -> Reclaim | Hold | Change | None:
+    match reader.uint(1):
+        case 0:
+            return None
+        case 1 | 2 as version:
+            return Reclaim(reader.take(32), reader.uint(8), version)
+        case 3:
+            return Hold(reader.uint(8), reader.uint(8), bool(reader.uint(1)))
+        case 4:
+            return Change(reader.uint(8))
+    raise Invalid("a note has an unknown condition")
+
+
+def measured(clock_ms: int) -> int:
+    """The chain clock without its leaps."""
+    return clock_ms % (1 << 40)
 
 
 class Note(NamedTuple):
@@ -89,7 +119,7 @@ class Note(NamedTuple):
     serial: bytes
     memo: str = ""
     return_address: Address | None = None
-    reclaim: Reclaim | None = None
+    condition: Reclaim | Hold | Change | None = None
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -99,7 +129,7 @@ class Note(NamedTuple):
             reader.take(16),
             reader.take(reader.uint(4)).decode(),
             reader.option(Address.read),
-            Reclaim.read(reader),
+            read_condition(reader),
         )
 
     @classmethod
@@ -114,7 +144,7 @@ class Note(NamedTuple):
         return (
             (self.recipient + uint(self.amount, 8) + self.serial + uint(len(memo), 4) + memo)
             + option(b"".join(self.return_address) if self.return_address else None)
-            + (self.reclaim.encode() if self.reclaim else b"\0")
+            + (self.condition.encode() if self.condition else b"\0")
         )
 
     def commitment(self) -> bytes:
@@ -126,6 +156,13 @@ class Note(NamedTuple):
         context = context_for(address.sealing_key, domain("sealed note"), ephemeral)
         mailbox = address.mailbox() if version > 1 else address.tag
         return Output(commitment, mailbox, context.seal(commitment, encoded[32:]))
+
+    def change(self, position: int, rest: int) -> tuple["Note", Address]:
+        """Of this hold, with the address that it is sealed to."""
+        assert self.return_address
+        serial = named_hash("change", self.serial + uint(position, 8))[:16]
+        note = Note(self.return_address.account, rest, serial, condition=Change(position))
+        return note, self.return_address
 
     def nullifier(self, position: int, era_size: int) -> bytes:
         digest = named_hash("nullifier", self.serial + self.commitment() + uint(position, 8))

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import doctored_answers  # noqa: F401
 import doctored_chains  # noqa: F401
+import doctored_holds  # noqa: F401
 import doctored_keys  # noqa: F401
 import doctored_progress  # noqa: F401
 import pytest

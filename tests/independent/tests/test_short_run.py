@@ -24,6 +24,7 @@ def test_the_run_tried_everything(short_run: ShortRun, findings: Findings) -> No
     assert checked["answers"]["get_note_positions"]
     assert checked["passes"]["true"] and checked["passes"]["false_and_turned_away"]
     scenarios = {"pay", "claim", "two devices", "near expiry", "old anchor", "chain", "replayed"}
+    scenarios |= {"hold", "capture"}
     assert scenarios <= checked["client"]["committed"].keys()
     assert (
         checked["payments_go_on"]["checked_s"] and checked["subscriptions"] and checked["replays"]

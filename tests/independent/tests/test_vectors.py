@@ -58,6 +58,17 @@ def test_sealing() -> None:
     )
 
 
+def test_hold_and_change() -> None:
+    hold, example = decode(Note.read, vector("hold")), VECTORS["hold"]
+    assert hold.encode() == vector("hold")
+    change, address = hold.change(example["position"], hold.amount - example["taken"])
+    assert change.encode() == vector("hold", "change")
+    intent = Intent.decode(vector("hold", "capture_intent"))
+    assert intent.outputs == [change.sealed_to(address)]
+    assert intent.nullifiers == [hold.nullifier(example["position"], GENESIS.era_size)]
+    assert decode(Witness.read, vector("hold", "capture_witness")).new.balance == example["taken"]
+
+
 def test_proof_and_entries() -> None:
     authority = Signer(vector("secrets", "authority"))
     prover = Prover(GENESIS, authority, PROVER_GRANT, Signer(vector("secrets", "prover")))

@@ -81,6 +81,12 @@ pub fn print_balance(wallet: &WalletArgs, balance: Balance) -> Result<()> {
     if balance.reclaimable > 0 {
         text += &format!("\nSent and still reclaimable: {}", balance.reclaimable);
     }
+    if balance.held > 0 {
+        text += &format!("\nIn holds: {}", balance.held);
+    }
+    if balance.mandated > 0 {
+        text += &format!("\nIn mandates: {}", balance.mandated);
+    }
     if balance.lost_payments > 0 {
         text += &format!(
             "\nPayments that the network has lost: {}",
@@ -243,7 +249,7 @@ fn as_text(text: &str) -> String {
     cell
 }
 
-fn name(variant: &impl Serialize) -> String {
+pub fn name(variant: &impl Serialize) -> String {
     let value = serde_json::to_value(variant).unwrap_or_default();
     value.as_str().unwrap_or_default().to_owned()
 }

@@ -3,6 +3,7 @@
 mod claim;
 mod errors;
 mod history;
+mod holds;
 mod open;
 mod pay;
 mod payout;
@@ -39,6 +40,8 @@ enum Command {
     New(setup::NewArgs),
     /// Make a wallet for an existing account from its recovery phrase, read from standard input.
     Restore(setup::RestoreArgs),
+    /// Print a view key, with which `restore --view` makes a wallet that reads and cannot spend.
+    ExportView,
     /// Show the address that others pay.
     Address,
     /// Show the balance, and what waits in notes.
@@ -56,6 +59,8 @@ enum Command {
     },
     /// Give a claimed payment back to its return address, whole or in part.
     Refund(pay::RefundArgs),
+    #[command(flatten)]
+    Holds(holds::Command),
     /// Claim the notes that were paid to this account.
     Claim {
         /// Claim the one note in a payer's receipt.
@@ -156,6 +161,8 @@ async fn execute(wallet: &WalletArgs, command: Command) -> Result<()> {
         Command::Pay(args) => pay::pay(wallet, args).await,
         Command::Cancel { key } => pay::cancel(wallet, key).await,
         Command::Refund(args) => pay::refund(wallet, args).await,
+        Command::Holds(command) => holds::run(wallet, command).await,
+        Command::ExportView => setup::export_view(wallet).await,
         Command::Serve(args) => serve::run(wallet, args).await,
         Command::Claim { receipt } => claim::claim(wallet, receipt).await,
         Command::Reclaim { key } => claim::reclaim(wallet, key).await,

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tally_protocol::Hash;
 use tally_wallet::{
     Action, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, Reclaimable, Refund,
-    Submitted, Terms, payout::parse_amount,
+    Submitted, Terms, hold_id, payout::parse_amount,
 };
 
 use super::{format_time, open::WalletArgs, serve::Server};
@@ -226,6 +226,7 @@ fn verb_and_amount(action: &Action) -> (&'static str, u64) {
     match *action {
         Action::Mint(amount) => ("Minted", amount),
         Action::Redeem(amount) => ("Redeemed", amount),
+        Action::Hold(_) => ("Set aside", action.cost()),
         _ => ("Paid", action.cost()),
     }
 }
@@ -233,7 +234,7 @@ fn verb_and_amount(action: &Action) -> (&'static str, u64) {
 pub fn commit_json(open: &OpenWallet, key: &Key, action: &Action, commit: &Commit) -> Value {
     let note = commit.note.as_ref();
     let reclaimable = Reclaimable::of_commit(open.genesis(), commit);
-    json!({
+    let mut json = json!({
         "status": "committed",
         "repeat": commit.repeat,
         "key": key.as_str(),
@@ -243,7 +244,11 @@ pub fn commit_json(open: &OpenWallet, key: &Key, action: &Action, commit: &Commi
         "note": note.map(|note| note.commitment()),
         "reclaim_height": reclaimable.reclaim_height,
         "reclaim_time_ms": reclaimable.reclaim_time_ms,
-    })
+    });
+    if let Some(id) = note.and_then(hold_id) {
+        json["hold"] = json!(id);
+    }
+    json
 }
 
 fn print_commit(
@@ -266,7 +271,8 @@ fn print_commit(
         ),
         false => format!("{verb} {amount} in block {height}"),
     };
-    let text = format!("{done}\nKey: {key}\nTransaction: {id}");
+    let mut text = format!("{done}\nKey: {key}\nTransaction: {id}");
+    text.extend(json["hold"].as_str().map(|id| format!("\nId: {id}")));
     wallet.print(&json, text).map_err(|why| {
         let why = format!("its block is {height}, but the answer could not be printed: {why}");
         Error::Unknown(key.clone(), why).into()

@@ -18,7 +18,7 @@ use zeroize::Zeroizing;
 
 use super::{
     history::print_balance,
-    open::{WalletArgs, new_passphrase},
+    open::{WalletArgs, ask, new_passphrase},
     phrase::ask_for_phrase,
 };
 use crate::network::NetworkArg;
@@ -45,7 +45,14 @@ pub struct NewArgs {
     source: SeedSource,
 }
 
-pub type RestoreArgs = NewArgs;
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    #[command(flatten)]
+    new: NewArgs,
+    /// Read a view key from `export-view` in place of the phrase. The wallet then only reads.
+    #[arg(long, conflicts_with = "issuer_key")]
+    view: bool,
+}
 
 #[derive(clap::Args)]
 pub struct SeedSource {
@@ -143,9 +150,22 @@ pub async fn new(wallet: &WalletArgs, args: NewArgs) -> Result<()> {
     Ok(())
 }
 
-pub async fn restore(wallet: &WalletArgs, args: RestoreArgs) -> Result<()> {
-    let (network, seed, options) = args.read(wallet)?;
-    let open = OpenWallet::restore(&wallet.path, &network, &seed, options).await?;
+pub async fn restore(
+    wallet: &WalletArgs,
+    RestoreArgs { new: args, view }: RestoreArgs,
+) -> Result<()> {
+    let open = if view {
+        let network = args.network.read()?;
+        let key = match io::stdin().is_terminal() {
+            true => ask("View key: ")?,
+            false => Zeroizing::new(files::text_of(io::stdin())?),
+        };
+        let (key, options) = (key.parse()?, wallet.options(args.passphrase(wallet)?)?);
+        OpenWallet::restore_view(&wallet.path, &network, &key, options).await?
+    } else {
+        let (network, seed, options) = args.read(wallet)?;
+        OpenWallet::restore(&wallet.path, &network, &seed, options).await?
+    };
     let balance = open.balance().await;
     let unused = |book: &Book| book.is_unused()?.then(|| book.address()).transpose();
     let unused = open.read(unused).await;
@@ -154,6 +174,14 @@ pub async fn restore(wallet: &WalletArgs, args: RestoreArgs) -> Result<()> {
         eprintln!("This account has never been used. If yours has, check the phrase.\n{address}");
     }
     print_balance(wallet, balance?)
+}
+
+pub async fn export_view(wallet: &WalletArgs) -> Result<()> {
+    let key = wallet
+        .with(async |open| Ok(open.view_key().await?))
+        .await?
+        .to_text();
+    wallet.print(&json!({"view_key": *key}), &*key)
 }
 
 pub async fn rotate(wallet: &WalletArgs, source: SeedSource) -> Result<()> {

@@ -93,7 +93,7 @@ async fn a_made_up_state_never_reaches_the_log_and_a_spent_note_only_once() {
         from: Moment::Clock(0),
     });
     let note = Note {
-        reclaim,
+        condition: reclaim.into(),
         ..recipient.note(7)
     };
     let paid = network.send(&mut sender, note, &recipient).await;

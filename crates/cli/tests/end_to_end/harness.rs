@@ -305,7 +305,7 @@ impl Account {
             serial: rand::random(),
             memo: String::new(),
             return_address: None,
-            reclaim: None,
+            condition: tally_kernel::Condition::Final,
         }
     }
 

@@ -45,7 +45,7 @@ async fn a_leap_ends_every_deadline_and_no_reclaim_window() {
         from: Moment::Clock(from.into()),
     });
     let note = Note {
-        reclaim,
+        condition: reclaim.into(),
         ..recipient.note(7)
     };
     let paid = network.send(&mut sender, note, &recipient).await;

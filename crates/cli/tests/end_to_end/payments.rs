@@ -188,7 +188,7 @@ async fn of_two_transactions_racing_for_a_note_exactly_one_commits() {
             from: Moment::Clock(0),
         });
         let note = Note {
-            reclaim,
+            condition: reclaim.into(),
             ..recipient.note(7)
         };
         let paid = network.send(&mut sender, note, &recipient).await;

@@ -1,12 +1,21 @@
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, sync::LazyLock};
 
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::{MontgomeryPoint, constants::EIGHT_TORSION};
 use tally_protocol::{AccountId, NetworkId, SealingKey, Tag, decode, encode};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("tally");
 /// Of the text form, which no later version of the rules has changed.
 const VERSION: u8 = 1;
+
+/// The curve's points of small order, and its twist's, which adds only -1.
+static SMALL_ORDER: LazyLock<Vec<MontgomeryPoint>> = LazyLock::new(|| {
+    let mut minus_one = [0xff; 32];
+    (minus_one[0], minus_one[31]) = (0xec, 0x7f);
+    let on_the_curve = EIGHT_TORSION[..5].iter().map(|it| it.to_montgomery());
+    on_the_curve.chain([MontgomeryPoint(minus_one)]).collect()
+});
 
 /// Where to send money. Its text form is Bech32m and starts with `tally1`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -42,6 +51,11 @@ impl Address {
     /// The public tag of every note that is sent to this address.
     pub fn mailbox(&self) -> Tag {
         self.tag.mailbox_of(&self.account)
+    }
+
+    /// Nothing can be sealed to a key of small order.
+    pub fn is_sealable(&self) -> bool {
+        !SMALL_ORDER.contains(&MontgomeryPoint(self.sealing_key.0))
     }
 
     pub fn check_network(&self, network: &NetworkId) -> Result<(), AddressError> {

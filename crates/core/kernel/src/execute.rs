@@ -8,8 +8,8 @@ use tally_protocol::{
 };
 
 use crate::{
-    Address, AddressError, Forbidden, InputNote, MAX_MEMO_BYTES, Moment, Note, OutputNote,
-    PolicyError, Ruled, SealError, Witness,
+    Address, AddressError, Forbidden, HoldError, InputNote, MAX_MEMO_BYTES, Moment, Note,
+    OutputNote, PolicyError, Ruled, SealError, Witness,
     ruled::{Span, Transition},
 };
 
@@ -42,6 +42,8 @@ pub enum KernelError {
     Overflow,
     #[error("value is not conserved")]
     NotConserved,
+    #[error(transparent)]
+    Hold(#[from] HoldError),
     #[error(transparent)]
     Forbidden(#[from] Forbidden),
     #[error(transparent)]
@@ -170,6 +172,7 @@ fn run(
         None => check_plain(intent, witness, &spent)?,
         Some(ruled) => check_ruled(genesis, intent, witness, ruled, &spent, span)?,
     }
+    crate::hold::check(genesis, intent, witness, &spent, clock_ms.into())?;
     let transaction = Transaction {
         intent: intent.clone(),
         reference: Reference::of(reference),
@@ -289,11 +292,11 @@ pub(crate) fn nullifiers(
 }
 
 pub(crate) fn check_output(account: &AccountId, note: &Note) -> Result<(), KernelError> {
-    if note.amount == 0 {
+    if note.amount == 0 && note.change_of().is_none() {
         Err(KernelError::EmptyNote)
     } else if note.memo.len() > MAX_MEMO_BYTES {
         Err(KernelError::MemoTooLong)
-    } else if note.reclaim.is_some_and(|reclaim| {
+    } else if note.reclaim().is_some_and(|reclaim| {
         reclaim.sender != *account || matches!(reclaim.from, Moment::Height(_))
     }) {
         Err(KernelError::WrongSender)

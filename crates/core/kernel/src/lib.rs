@@ -6,6 +6,7 @@ mod address;
 mod cores;
 mod draft;
 mod execute;
+mod hold;
 mod note;
 mod ruled;
 mod signer_key;
@@ -16,7 +17,8 @@ pub use address::{Address, AddressError};
 pub use cores::map_on_cores;
 pub use draft::{Draft, SignedIntent, UnsignedIntent};
 pub use execute::{Executed, Execution, KernelError, check_issuer, execute, execute_all};
-pub use note::{MAX_MEMO_BYTES, Moment, Note, Reclaim};
+pub use hold::{Hold, HoldError};
+pub use note::{Condition, MAX_MEMO_BYTES, Moment, Note, Reclaim};
 pub use ruled::{
     Actor, Approval, CheckedRecord, Counters, DAY_GRACE_MS, DAY_MS, Forbidden, MAX_KEYS, MAX_ROLES,
     Policy, PolicyError, Power, Proposal, Recovery, Refund, Role, Ruled, RuledRecord, Rules,

@@ -5,7 +5,7 @@ use tally_protocol::{
     AccountId, ChainTime, Genesis, Hash, Namespace, Nullifier, Output, decode, encode,
 };
 
-use crate::{Address, Salt, SealError, SealingSecret};
+use crate::{Address, Hold, Salt, SealError, SealingSecret};
 
 pub const MAX_MEMO_BYTES: usize = 140;
 
@@ -23,8 +23,26 @@ pub struct Note {
     pub serial: Salt,
     pub memo: String,
     pub return_address: Option<Address>,
-    #[borsh(serialize_with = "write_reclaim", deserialize_with = "read_reclaim")]
-    pub reclaim: Option<Reclaim>,
+    pub condition: Condition,
+}
+
+/// Who can consume a note, and how.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Condition {
+    /// Only its recipient.
+    Final,
+    Reclaimable(Reclaim),
+    Hold(Hold),
+    /// Final, and what was left of the hold at this position. It may be nothing.
+    Change {
+        hold: u64,
+    },
+}
+
+impl From<Option<Reclaim>> for Condition {
+    fn from(reclaim: Option<Reclaim>) -> Self {
+        reclaim.map_or(Self::Final, Self::Reclaimable)
+    }
 }
 
 /// Lets `sender` consume the note in a transaction whose reference block has reached `from`.
@@ -56,35 +74,65 @@ impl Moment {
     }
 }
 
-/// One byte says whether there is a reclaim and of which kind, so old notes keep their bytes.
-fn write_reclaim(reclaim: &Option<Reclaim>, out: &mut impl io::Write) -> io::Result<()> {
-    match reclaim.map(|reclaim| (reclaim.sender, reclaim.from)) {
-        None => 0u8.serialize(out),
-        Some((sender, Moment::Height(height))) => (1u8, sender, height).serialize(out),
-        Some((sender, Moment::Clock(clock_ms))) => (2u8, sender, clock_ms).serialize(out),
+/// The bytes 1 and 2 both stand for a reclaim, so notes of version 1 keep theirs.
+impl BorshSerialize for Condition {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        match *self {
+            Self::Final => 0u8.serialize(out),
+            Self::Reclaimable(Reclaim { sender, from }) => match from {
+                Moment::Height(height) => (1u8, sender, height).serialize(out),
+                Moment::Clock(clock_ms) => (2u8, sender, clock_ms).serialize(out),
+            },
+            Self::Hold(hold) => (3u8, hold).serialize(out),
+            Self::Change { hold } => (4u8, hold).serialize(out),
+        }
     }
 }
 
-fn read_reclaim(input: &mut impl io::Read) -> io::Result<Option<Reclaim>> {
-    let moment = match u8::deserialize_reader(input)? {
-        0 => return Ok(None),
-        1 => Moment::Height,
-        2 => Moment::Clock,
-        _ => {
-            return Err(io::Error::new(
+impl BorshDeserialize for Condition {
+    fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+        let reclaimable = |input: &mut R, moment: fn(u64) -> Moment| {
+            let (sender, value) = BorshDeserialize::deserialize_reader(input)?;
+            let from = moment(value);
+            Ok(Self::Reclaimable(Reclaim { sender, from }))
+        };
+        match u8::deserialize_reader(input)? {
+            0 => Ok(Self::Final),
+            1 => reclaimable(input, Moment::Height),
+            2 => reclaimable(input, Moment::Clock),
+            3 => Hold::deserialize_reader(input).map(Self::Hold),
+            4 => u64::deserialize_reader(input).map(|hold| Self::Change { hold }),
+            _ => Err(io::Error::new(
                 io::ErrorKind::InvalidData,
-                "unknown kind of reclaim",
-            ));
+                "unknown kind of note",
+            )),
         }
-    };
-    let (sender, value) = BorshDeserialize::deserialize_reader(input)?;
-    Ok(Some(Reclaim {
-        sender,
-        from: moment(value),
-    }))
+    }
 }
 
 impl Note {
+    pub fn reclaim(&self) -> Option<Reclaim> {
+        match self.condition {
+            Condition::Reclaimable(reclaim) => Some(reclaim),
+            _ => None,
+        }
+    }
+
+    pub fn hold(&self) -> Option<Hold> {
+        match self.condition {
+            Condition::Hold(hold) => Some(hold),
+            _ => None,
+        }
+    }
+
+    /// The position of the hold whose change this is.
+    pub fn change_of(&self) -> Option<u64> {
+        match self.condition {
+            Condition::Change { hold } => Some(hold),
+            _ => None,
+        }
+    }
+
     pub fn commitment(&self) -> Hash {
         Namespace::Note.hash(self)
     }
@@ -106,9 +154,17 @@ impl Note {
         made: ChainTime,
         now: ChainTime,
     ) -> bool {
-        let is_reclaim =
-            |it: Reclaim| it.sender == *account && it.from.as_of(genesis, made, now) <= now;
-        self.recipient == *account || self.reclaim.is_some_and(is_reclaim)
+        self.recipient == *account
+            || match self.condition {
+                Condition::Final | Condition::Change { .. } => false,
+                Condition::Reclaimable(it) => {
+                    it.sender == *account && it.from.as_of(genesis, made, now) <= now
+                }
+                Condition::Hold(it) => {
+                    self.return_address.is_some_and(|it| it.account == *account)
+                        && (it.is_cancellable || it.expires_ms <= now.measured_ms())
+                }
+            }
     }
 
     /// `to.account` must be the note's recipient, or nobody will be able to open it.

@@ -206,7 +206,7 @@ fn two_equal_notes_are_both_spendable_and_one_note_only_once() {
 fn a_sender_reclaims_from_its_moment_on_and_races_for_the_same_nullifier() {
     let (genesis, ann, bo) = cast();
     let reclaimable = |from| Note {
-        reclaim: Some(Reclaim {
+        condition: tally_kernel::Condition::Reclaimable(Reclaim {
             sender: ann.address.account,
             from,
         }),
@@ -235,7 +235,7 @@ fn no_number_of_leaps_ends_a_reclaim_window() {
     let (genesis, ann, bo) = cast();
     let from = ANCHOR_CLOCK + 10_000;
     let note = Note {
-        reclaim: Some(Reclaim {
+        condition: tally_kernel::Condition::Reclaimable(Reclaim {
             sender: ann.address.account,
             from: Moment::Clock(from),
         }),
@@ -380,7 +380,7 @@ fn amounts_and_memos_stay_in_range() {
     let fullest = Note {
         memo: "x".repeat(MAX_MEMO_BYTES),
         return_address: Some(ann.address),
-        reclaim,
+        condition: reclaim.into(),
         ..bo.note(10)
     };
     assert!(

@@ -4,7 +4,9 @@ mod common;
 
 use common::{FIRST_POSITION, Person, reference};
 use serde_json::{Value, json};
-use tally_kernel::{Draft, Moment, Note, Reclaim, SealingSecret, SignedIntent, Witness, execute};
+use tally_kernel::{
+    Condition, Draft, Hold, Moment, Note, Reclaim, SealingSecret, SignedIntent, Witness, execute,
+};
 use tally_proof::{Batcher, Effort, Prover, Verifier};
 use tally_protocol::{
     AccountLeaf, Close, Directive, Entry, Grant, Hash, Header, ListTree, Pace, Receipt, encode,
@@ -37,7 +39,7 @@ fn the_formats_match_the_published_vectors() {
     });
     let made = Note {
         return_address: Some(payer.address),
-        reclaim,
+        condition: reclaim.into(),
         ..payee.note(30)
     };
     let draft = Draft {
@@ -125,13 +127,28 @@ fn the_formats_match_the_published_vectors() {
         height: 4,
     };
     let spent = [[0x20; 32], [0x30; 32], [0xc0; 32]].map(|digest| (digest, spent_leaf(&digest, 3)));
+    let hold = Note {
+        return_address: Some(payer.address),
+        condition: Condition::Hold(Hold {
+            opens_ms: 500,
+            expires_ms: 600_000,
+            is_cancellable: false,
+        }),
+        ..payee.note(50)
+    };
+    let (change, to) = hold.change(FIRST_POSITION, 13).unwrap();
+    let capture = Draft {
+        outputs: vec![(change.clone(), to)],
+        ..payee.draft(genesis, 0, std::slice::from_ref(&hold))
+    };
+    let capture = capture.sign(genesis, &payee.key, Vec::new()).unwrap();
     let seed = |byte: u8| hex::encode([byte; 32]);
 
     let computed = json!({
         "secrets": {
             "authority": seed(1), "issuer": seed(2), "pool": hex::encode(TestNetwork::POOL_SECRET),
             "replicas": [seed(10), seed(11), seed(12)], "prover": seed(20), "gateway": seed(21),
-            "payer": seed(30), "payee_sealing": hex::encode(payee.sealing_secret),
+            "payer": seed(30), "payee": seed(31), "payee_sealing": hex::encode(payee.sealing_secret),
         },
         "genesis": {
             "json": genesis, "network": network,
@@ -148,6 +165,10 @@ fn the_formats_match_the_published_vectors() {
             "nullifier": bytes(&consumed.nullifier(genesis, FIRST_POSITION)),
         },
         "made_note": { "bytes": bytes(&made), "commitment": made.commitment(), "sealed": hex::encode(sealed_note), "address": payee.address, "mailbox": payee.address.mailbox() },
+        "hold": {
+            "bytes": bytes(&hold), "position": FIRST_POSITION, "taken": 37, "change": bytes(&change),
+            "capture_intent": hex::encode(capture.intent.bytes()), "capture_witness": bytes(&capture.witness),
+        },
         "transaction": { "reference_header": bytes(&reference), "anchor_path": anchor_path, "reference": bytes(&transaction.reference), "id": transaction.id() },
         "intent": { "bytes": hex::encode(intent.bytes()), "id": id },
         "witness": { "bytes": bytes(&witness), "sealed": hex::encode(sealed_witness) },

@@ -19,7 +19,7 @@ fn what_version_1_stored_reads_and_hashes_as_it_did() {
 
     let note: Note = decode("note", &bytes("/made_note/bytes")).unwrap();
     assert_eq!(note.commitment().to_string(), text("/made_note/commitment"));
-    assert_eq!(note.reclaim.unwrap().from.clock_ms(&genesis), 500 * 250);
+    assert_eq!(note.reclaim().unwrap().from.clock_ms(&genesis), 500 * 250);
     let secret = SealingSecret::new(&bytes("/secrets/payee_sealing").try_into().unwrap());
     let opened = Note::open(
         &secret,

@@ -22,6 +22,7 @@ pub enum Namespace {
     AccountState,
     Note,
     Nullifier,
+    Change,
     /// A version 1 intent.
     Statement,
     Credential,
@@ -61,6 +62,7 @@ impl Namespace {
             Self::AccountState => b"tally1 account state\n",
             Self::Note => b"tally1 note\n",
             Self::Nullifier => b"tally1 nullifier\n",
+            Self::Change => b"tally1 change\n",
             Self::Statement => b"tally1 statement\n",
             Self::Credential => b"tally1 credential\n",
             Self::Work => b"tally1 work\n",

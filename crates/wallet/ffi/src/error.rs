@@ -45,6 +45,7 @@ impl From<Error> for WalletError {
             Error::Refused(_)
             | Error::Request(_)
             | Error::Document(_)
+            | Error::Hold(_)
             | Error::Vetoed
             | Error::IdReused(_)
             | Error::PaidLate(_)

@@ -12,6 +12,10 @@ pub enum Kind {
     Redeemed,
     Rotated,
     Governed,
+    Held,
+    Captured,
+    Released,
+    Returned,
 }
 
 #[uniffi::remote(Enum)]
@@ -66,6 +70,8 @@ record! {
         duplicate_of: Option<String> = optional_text,
         /// Only the device that claimed it can read its memo, its request and its return address.
         unreadable: bool,
+        /// The id of the hold or the mandate that it was captured from.
+        hold: Option<String> = optional_text,
     }
 }
 
@@ -86,6 +92,8 @@ pub enum MovementKind {
     Reclaimed,
     Minted,
     Redeemed,
+    Held,
+    Returned,
 }
 
 record! {

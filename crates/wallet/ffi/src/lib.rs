@@ -4,6 +4,7 @@
 
 mod error;
 mod history;
+mod holds;
 mod policies;
 mod process;
 mod record;

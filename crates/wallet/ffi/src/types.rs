@@ -151,6 +151,10 @@ pub struct Balance {
     pub height: u64,
     /// Sent or received in blocks that the network has lost. The history names them.
     pub lost_payments: u64,
+    /// In holds that it has given, and that have not ended.
+    pub held: u64,
+    /// The same for mandates, which it can cancel.
+    pub mandated: u64,
 }
 
 #[derive(uniffi::Record)]

@@ -83,6 +83,31 @@ impl Wallet {
         .map(Self::new)
     }
 
+    /// Like `restore`, from what `view_key` gave. The wallet reads, and cannot spend.
+    #[uniffi::constructor(default(options = None))]
+    fn restore_view(
+        path: &str,
+        network: &str,
+        view_key: &str,
+        options: Option<Options>,
+    ) -> Result<Self> {
+        let (network, options) = (client_file(network)?, types::options(options)?);
+        let key = view_key.parse().map_err(invalid)?;
+        reseed();
+        wait(OpenWallet::restore_view(
+            path.as_ref(),
+            &network,
+            &key,
+            options,
+        ))
+        .map(Self::new)
+    }
+
+    /// A secret that reads the account until its next rotation, and cannot spend.
+    fn view_key(&self) -> Result<String> {
+        Ok(wait(self.0.get()?.view_key())?.to_text().to_string())
+    }
+
     #[uniffi::constructor(default(options = None))]
     fn load(path: &str, options: Option<Options>) -> Result<Self> {
         wait(OpenWallet::open(path.as_ref(), types::options(options)?)).map(Self::new)
@@ -115,6 +140,7 @@ impl Wallet {
                         Event::Settled(_)
                         | Event::NoteFound(_)
                         | Event::NoteLost(_)
+                        | Event::HoldExpired(_)
                         | Event::Failed { .. }
                         | Event::Reread,
                     )

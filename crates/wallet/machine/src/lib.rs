@@ -1,6 +1,7 @@
 //! A wallet's keys and payment logic. [`Wallet`] is a state machine with no I/O.
 
 mod governance;
+mod holds;
 mod keys;
 mod machine;
 mod order;
@@ -12,6 +13,7 @@ mod subject;
 pub use governance::{
     Approvals, DocumentError, Governance, Kit, PolicyTerms, Proposed, RecoveryRequest,
 };
+pub use holds::{Authorisation, Capture, MAX_PERIODS, Period, Schedule, hold_id};
 pub use keys::{Generation, Keys, PhraseError, Seed, ViewKey, ViewKeyError, new_phrase};
 pub use machine::{
     BlockMark, CallId, Change, CheckedHistory, DeviceJob, Done, Event, Evidence, Exposure,

@@ -1,16 +1,12 @@
 //! What a caller asks of a wallet, and the ways it can go wrong.
 
-use std::{
-    io,
-    str::FromStr,
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::{io, str::FromStr, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::{MontgomeryPoint, constants::EIGHT_TORSION};
 use tally_kernel::{Address, AddressError, Forbidden, MAX_MEMO_BYTES, PolicyError};
 use tally_protocol::{AccountId, Genesis, Keyring};
+
+use crate::{Authorisation, Capture, MAX_PERIODS};
 
 /// The device's clock. It never falls while a wallet is loaded, and it runs on while the device
 /// sleeps. Across restarts it should count from the same epoch, and may be wrong.
@@ -19,14 +15,6 @@ pub type Time = Duration;
 pub const MAX_KEY_BYTES: usize = 64;
 /// The most unfinished orders that a wallet holds: ten of the largest payrolls.
 pub const MAX_ORDERS: usize = 1_000_000;
-
-/// The curve's points of small order, and its twist's, which adds only -1.
-static SMALL_ORDER: LazyLock<Vec<MontgomeryPoint>> = LazyLock::new(|| {
-    let mut minus_one = [0xff; 32];
-    (minus_one[0], minus_one[31]) = (0xec, 0x7f);
-    let on_the_curve = EIGHT_TORSION[..5].iter().map(|it| it.to_montgomery());
-    on_the_curve.chain([MontgomeryPoint(minus_one)]).collect()
-});
 
 /// An idempotency key. An account carries out at most one order under each.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Debug, derive_more::Display)]
@@ -142,7 +130,7 @@ impl Payment {
 
     /// Refuses an address whose key has small order.
     pub fn check_sealable(&self) -> Result<(), Failure> {
-        (!SMALL_ORDER.contains(&MontgomeryPoint(self.to.sealing_key.0)))
+        (self.to.is_sealable())
             .then_some(())
             .ok_or(Failure::UnusableAddress)
     }
@@ -155,6 +143,8 @@ pub enum Action {
     Redeem(u64),
     /// Moves the account to the next generation of keys. It needs `Wallet::lend_seed` first.
     Rotate,
+    Hold(Authorisation),
+    Capture(Capture),
     Govern(crate::Governance),
     /// Nobody orders this. A key of the account's policy sent so much, and its record does not say where.
     Unexplained(u64),
@@ -171,6 +161,7 @@ impl Action {
                 Err(OrderError::MemoTooLong(payment.memo.len()))
             }
             Self::Pay(payment) => Ok(payment.to.check_network(&keyring.network())?),
+            Self::Hold(it) => it.check(&keyring.network(), account),
             Self::Mint(_) | Self::Redeem(_) if *account != keyring.issuer_account() => {
                 Err(OrderError::NotIssuer)
             }
@@ -187,13 +178,30 @@ impl Action {
         }
     }
 
+    pub fn capture(&self) -> Option<&Capture> {
+        match self {
+            Self::Capture(capture) => Some(capture),
+            _ => None,
+        }
+    }
+
+    /// How many of its transaction's outputs are its own.
+    pub(crate) fn output_count(&self) -> usize {
+        match self {
+            Self::Pay(_) | Self::Capture(_) => 1,
+            Self::Hold(it) => it.schedule.parts().1.into(),
+            _ => 0,
+        }
+    }
+
     /// What it takes from the balance.
     pub fn cost(&self) -> u64 {
         match self {
             Self::Pay(Payment { amount, .. })
             | Self::Redeem(amount)
             | Self::Unexplained(amount) => *amount,
-            Self::Mint(_) | Self::Rotate | Self::Govern(_) => 0,
+            Self::Hold(it) => it.total(),
+            Self::Mint(_) | Self::Rotate | Self::Capture(_) | Self::Govern(_) => 0,
         }
     }
 }
@@ -235,6 +243,14 @@ pub enum OrderError {
     TooManyOrders,
     #[error("this wallet can only read the account, since it has no key that signs")]
     ViewOnly,
+    #[error("a hold is for another account")]
+    HoldForItself,
+    #[error(
+        "a hold or a period lasts from a second to a year, and is written like 90s, 15min, 2h, 3days, 1week or 1month"
+    )]
+    BadPeriod,
+    #[error("a mandate has 1 to {MAX_PERIODS} periods, whose amounts add up to less than 2^64")]
+    BadPeriodCount,
 }
 
 /// Why an order will never commit.
@@ -267,10 +283,13 @@ pub enum Failure {
     /// Nor is this: another role, another day or more approvals may allow the order.
     #[error(transparent)]
     Forbidden(Forbidden),
+    #[error("the hold had ended: it expired, or was captured, released or cancelled")]
+    HoldEnded,
 }
 
 #[cfg(test)]
 mod tests {
+    use curve25519_dalek::constants::EIGHT_TORSION;
     use tally_protocol::{SealingKey, hpke, testing::TestNetwork};
 
     use super::*;

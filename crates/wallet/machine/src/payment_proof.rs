@@ -41,6 +41,8 @@ pub enum ProofError {
     Receipt(#[from] ReceiptError),
     #[error("the transaction did not make this note")]
     OtherNote,
+    #[error("a hold or its change is no payment, and has no receipt")]
+    NoPayment,
     #[error("the payment is to another address")]
     OtherRecipient,
     #[error(
@@ -113,6 +115,9 @@ impl PaymentProof {
         let receipt: Receipt = decode("receipt", &self.receipt)?;
         let receipt = receipt.check(headers, intent.id())?;
         let note: Note = decode("note", &self.note)?;
+        if note.hold().is_some() || note.change_of().is_some() {
+            return Err(ProofError::NoPayment);
+        }
         let commitment = note.commitment();
         let mut outputs = intent.outputs().enumerate().peekable();
         let first_output = outputs.peek().ok_or(ProofError::OtherNote)?.1.commitment;

@@ -4,17 +4,18 @@
 mod extension;
 mod ruled;
 
-use std::io;
+use std::{cell::LazyCell, io, mem};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_kernel::{Address, CheckedRecord, Moment, Note, Reclaim, RuledRecord, Salt};
+use tally_kernel::{Address, CheckedRecord, Condition, Moment, Note, Reclaim, RuledRecord, Salt};
 use tally_protocol::{FIRST_VERSION, Intent, Supply, Tag, VERSION, max_record_bytes};
 use zeroize::Zeroizing;
 
 pub(crate) use self::extension::{ClaimedNote, Extension};
 use crate::{
-    Action, Done, Generation, Governance, Key, Keys, Payment, PolicyTerms,
+    Action, Authorisation, Done, Generation, Governance, Key, Keys, Payment, PolicyTerms,
+    holds::Start,
     keys::{Epoch, Secret, derive, leading},
     order::{read_short_text, write_short_text},
 };
@@ -27,6 +28,8 @@ const RETURN_ADDRESS: u8 = 1;
 const RECLAIMABLE: u8 = 2;
 const SUPPLY_CHANGE: u8 = 4;
 const ROTATION: u8 = 8;
+const HOLD: u8 = 16;
+const CAPTURE: u8 = 17;
 // Only in the annex of a ruled account's record.
 const NEW_POLICY: u8 = 32;
 const VETO: u8 = 33;
@@ -46,6 +49,8 @@ pub(crate) struct Record {
     pub orders: Vec<(Key, Action)>,
     /// One for each reclaimable payment.
     pub moments: Vec<Moment>,
+    /// One for each hold.
+    pub starts: Vec<Start>,
     pub extension: Option<Extension>,
     /// The part that the kernel wrote, if the account is ruled.
     pub checked: Option<Box<CheckedRecord>>,
@@ -198,39 +203,75 @@ impl Envelope {
         leading(derive(&self.secret, "salt", &[]))
     }
 
-    /// The note that each of the record's payments makes.
-    pub fn notes(&self, keys: &Keys, record: &Record) -> Vec<Note> {
-        let (mut own_address, mut moments) = (None, record.moments.iter());
-        let note = |(payment, index): (&Payment, u16)| Note {
-            recipient: payment.to.account,
-            amount: payment.amount,
-            serial: leading(derive(&self.secret, "serial", &index.to_le_bytes())),
-            memo: payment.memo.clone(),
-            return_address: payment
-                .return_address
-                .then(|| *own_address.get_or_insert_with(|| keys.address_of(self.generation))),
-            reclaim: payment
-                .reclaim_after
-                .and_then(|_| moments.next())
-                .map(|&from| Reclaim {
-                    sender: keys.account(),
-                    from,
-                }),
-        };
-        record.payments().zip(0..).map(note).collect()
+    /// The notes that the record's payments and holds make, each with its place among the outputs.
+    /// A capture's change is left out, since only the hold shows it.
+    pub fn notes(&self, keys: &Keys, record: &Record) -> Vec<(usize, Note, Address)> {
+        let own_address = LazyCell::new(|| keys.address_of(self.generation));
+        let (mut moments, mut starts) = (record.moments.iter(), record.starts.iter());
+        let mut notes = Vec::new();
+        for (first, action) in record.first_outputs() {
+            let note = |to: &Address, amount, memo: &String, return_address, condition| Note {
+                recipient: to.account,
+                amount,
+                serial: leading(derive(
+                    &self.secret,
+                    "serial",
+                    &(first as u16).to_le_bytes(),
+                )),
+                memo: memo.clone(),
+                return_address,
+                condition,
+            };
+            match action {
+                Action::Pay(it) => {
+                    let (sender, from) = (
+                        keys.account(),
+                        it.reclaim_after.and_then(|_| moments.next()),
+                    );
+                    let condition = from.map(|&from| Reclaim { sender, from }).into();
+                    let own = it.return_address.then(|| *own_address);
+                    notes.push((
+                        first,
+                        note(&it.to, it.amount, &it.memo, own, condition),
+                        it.to,
+                    ));
+                }
+                Action::Hold(it) => {
+                    let holds = it
+                        .schedule
+                        .holds(*starts.next().expect("each hold has one"));
+                    notes.extend(holds.zip(first..).map(|(hold, place)| {
+                        let (own, condition) = (Some(*own_address), Condition::Hold(hold));
+                        (
+                            place,
+                            note(&it.to, it.amount, &it.memo, own, condition),
+                            it.to,
+                        )
+                    }));
+                }
+                _ => {}
+            }
+        }
+        notes
     }
 
-    /// The record's orders, each payment with its note. Its voids are among them.
+    /// The record's orders, each payment or hold with its first note. Its voids are among them.
     pub fn orders(&self, keys: &Keys, record: &Record) -> Vec<Done> {
         let mut notes = self.notes(keys, record).into_iter();
-        let done = |(key, action): &(Key, Action)| Done {
+        let done = |((key, _), (first, action)): (&(Key, Action), (usize, &Action))| Done {
             key: key.clone(),
             action: action.clone(),
-            note: matches!(action, Action::Pay(_))
-                .then(|| notes.next())
-                .flatten(),
+            note: matches!(action, Action::Pay(_) | Action::Hold(_))
+                .then(|| notes.find(|(place, ..)| *place == first))
+                .flatten()
+                .map(|(_, note, _)| note),
         };
-        record.orders.iter().map(done).collect()
+        record
+            .orders
+            .iter()
+            .zip(record.first_outputs())
+            .map(done)
+            .collect()
     }
 
     fn cipher(&self) -> (LessSafeKey, Nonce) {
@@ -242,10 +283,10 @@ impl Envelope {
 }
 
 impl Record {
-    pub fn payments(&self) -> impl Iterator<Item = &Payment> {
-        self.orders.iter().filter_map(|(_, action)| match action {
-            Action::Pay(payment) => Some(payment),
-            _ => None,
+    /// Each order's action, with the place among the outputs at which its own begin.
+    fn first_outputs(&self) -> impl Iterator<Item = (usize, &Action)> {
+        self.orders.iter().scan(0, |next, (_, action)| {
+            Some((mem::replace(next, *next + action.output_count()), action))
         })
     }
 
@@ -257,7 +298,7 @@ impl Record {
 
     fn write(&self, out: &mut Vec<u8>) -> io::Result<()> {
         (VERSION, self.balance).serialize(out)?;
-        let mut moments = self.moments.iter();
+        let (mut moments, mut starts) = (self.moments.iter(), self.starts.iter());
         out.extend(self.consumed.iter().flat_map(|at| at.to_le_bytes()));
         for (key, action) in &self.orders {
             match action {
@@ -267,6 +308,11 @@ impl Record {
                 Action::Govern(Governance::Veto) => (VETO, key).serialize(out)?,
                 Action::Govern(Governance::StartRecovery) => (RECOVERY, key).serialize(out)?,
                 Action::Unexplained(_) => return Err(io::ErrorKind::InvalidInput.into()),
+                Action::Hold(it) => {
+                    let start = starts.next().ok_or(io::ErrorKind::InvalidInput)?;
+                    (HOLD, key, it, start).serialize(out)?;
+                }
+                Action::Capture(it) => (CAPTURE, key, it).serialize(out)?,
                 Action::Pay(payment) => {
                     let Payment { to, amount, .. } = payment;
                     let kind = RETURN_ADDRESS * u8::from(payment.return_address)
@@ -324,6 +370,19 @@ impl Record {
                 }
                 (VETO, _) if checked.is_some() => Action::Govern(Governance::Veto),
                 (RECOVERY, _) if checked.is_some() => Action::Govern(Governance::StartRecovery),
+                (HOLD, _) => {
+                    let (hold, start): (Authorisation, _) = next(input)?;
+                    let count = usize::from(hold.schedule.parts().1);
+                    if count == 0 || outputs.by_ref().take(count).count() < count {
+                        return Err(malformed());
+                    }
+                    record.starts.push(start);
+                    Action::Hold(hold)
+                }
+                (CAPTURE, _) => {
+                    outputs.next().ok_or_else(malformed)?;
+                    Action::Capture(next(input)?)
+                }
                 (..SUPPLY_CHANGE, _) => {
                     let public_tag = outputs.next().ok_or_else(malformed)?.tag;
                     Action::Pay(record.read_payment(input, kind, intent, public_tag)?)
@@ -422,6 +481,7 @@ mod tests {
         };
         let sample = write(Record {
             extension: None,
+            starts: Vec::new(),
             checked: None,
             previous_height: None,
             moments: vec![Moment::Clock(7)],
@@ -461,6 +521,7 @@ mod tests {
         };
         let record = Record {
             extension: None,
+            starts: Vec::new(),
             checked: None,
             previous_height: None,
             moments: vec![Moment::Clock(70_000)],
@@ -468,7 +529,7 @@ mod tests {
             consumed: vec![5],
             orders: vec![(Key::new("k").unwrap(), Action::Pay(payment))],
         };
-        let serial = envelope.notes(&keys, &record)[0].serial;
+        let serial = envelope.notes(&keys, &record)[0].1.serial;
         let label_7 = derive(
             &derive(&seed_bytes, "labels", &[1, 0, 0, 0]),
             "generation",

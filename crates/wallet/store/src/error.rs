@@ -3,13 +3,17 @@ use std::path::PathBuf;
 use rusqlite::{ErrorCode, ffi::SQLITE_IOERR_DATA};
 use tally_kernel::Forbidden;
 
-use crate::{Commit, DocumentError, Failure, Key, OrderError, ProofError, RequestError};
+use crate::{
+    Commit, DocumentError, Failure, HoldRefusal, Key, OrderError, ProofError, RequestError,
+};
 
 /// Only `Failed` says that an order will never commit.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
     Refused(#[from] OrderError),
+    #[error(transparent)]
+    Hold(#[from] HoldRefusal),
     #[error(transparent)]
     Document(#[from] DocumentError),
     #[error("no recovery by this key is pending: it was vetoed or replaced, or its block was lost")]
@@ -136,6 +140,9 @@ impl Error {
                 Forbidden::RecoveryTooSoon => "too_soon",
                 _ => "forbidden",
             },
+            Self::Hold(refusal) => refusal.code(),
+            Self::Failed(_, Failure::HoldEnded) => "hold_ended",
+            Self::Refused(OrderError::ViewOnly) => "read_only",
             Self::Vetoed => "vetoed",
             Self::Document(_) => "invalid",
             Self::Refused(_) | Self::Request(_) | Self::Proof(_) | Self::Setup(_) => "invalid",

@@ -15,13 +15,14 @@ pub use policy::{
     payment_to_propose,
 };
 pub use shell::{
-    Approved, Claimed, DeviceProver, Loss, NoteStatus, OpenWallet, Options, Placed, Refund,
-    Submitted, Terms, approve_recovery, look_up, request_recovery, shows_a_later_restore,
+    Approved, Charge, Charged, Claimed, DeviceProver, HoldRefusal, Loss, NoteStatus, OpenWallet,
+    Options, Placed, Refund, Submitted, Terms, approve_recovery, look_up, request_recovery,
+    shows_a_later_restore,
 };
 pub use store::{
-    Balance, Book, Commit, Entry, Fate, HistoryPage, Incoming, Kind, Movement, MovementKind,
-    Passphrase, Reclaimable, RequestStatus, Requested, Status, Store, StoredOrder, Unpublished,
-    forks,
+    Balance, Book, Commit, Entry, Fate, HistoryPage, HoldEntry, HoldStatus, Incoming, Kind,
+    Movement, MovementKind, Passphrase, Reclaimable, RequestStatus, Requested, Status, Store,
+    StoredOrder, Unpublished, forks,
 };
 pub use tally_client::Connection;
 pub use tally_wallet_machine::*;

@@ -146,7 +146,7 @@ mod tests {
             serial: [4; 16],
             memo: String::new(),
             return_address: None,
-            reclaim: None,
+            condition: tally_kernel::Condition::Final,
         };
         assert_eq!(note.seal(&to).unwrap().sealed.len(), SEALED_NOTE_BYTES);
     }

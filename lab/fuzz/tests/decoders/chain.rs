@@ -49,7 +49,7 @@ impl Chain {
             serial: [5; 16],
             memo: "tea".into(),
             return_address: Some(address),
-            reclaim: Some(Reclaim {
+            condition: tally_kernel::Condition::Reclaimable(Reclaim {
                 sender: issuer,
                 from: Moment::Clock(0),
             }),

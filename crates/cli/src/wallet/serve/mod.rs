@@ -4,6 +4,7 @@ mod access;
 mod answers;
 mod connections;
 mod finding;
+mod holds;
 mod monitoring;
 mod orders;
 mod policies;
@@ -22,7 +23,7 @@ use axum::{
 use serde_json::json;
 use tally_node::files::beside;
 use tally_timing::RETRY_PAUSE;
-use tally_wallet::OpenWallet;
+use tally_wallet::{Error, OpenWallet, OrderError};
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::finding::Server;
@@ -92,7 +93,10 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let url = format!("http://{}", listener.local_addr()?);
     let _announcement = Server::announce(&wallet.path, &url, &token_file)?;
 
-    open.set_watching(true).await?;
+    match open.set_watching(true).await {
+        Err(Error::Refused(OrderError::ViewOnly)) => open.set_listening(true).await?,
+        watching => watching?,
+    }
     let api = Arc::new(Api {
         wallet: open,
         places: Semaphore::new(orders::MAX_UNDER_WAY),
@@ -144,6 +148,11 @@ fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
         .route("/v1/refunds", post(orders::refund))
         .route("/v1/reclaims", post(orders::reclaim))
         .route("/v1/requests", post(orders::request).get(reads::request))
+        .route("/v1/holds", post(holds::hold).get(holds::list))
+        .route("/v1/mandates", post(holds::mandate))
+        .route("/v1/captures", post(holds::capture))
+        .route("/v1/collections", post(holds::collect))
+        .route("/v1/releases", post(holds::release))
         .route("/v1/balance", get(reads::balance))
         .merge(policies::routes())
         .route("/v1/receipt", get(reads::receipt))

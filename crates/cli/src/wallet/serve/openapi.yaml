@@ -118,6 +118,78 @@ paths:
           description: What came back
           content: {application/json: {schema: {$ref: "#/components/schemas/Reclaimed"}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/holds:
+    post:
+      operationId: hold
+      summary: Set money aside, of which the payee can capture any part until the hold expires
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewHold"}}}
+      responses:
+        "200":
+          description: It is committed, and `hold` is its id
+          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+    get:
+      operationId: getHolds
+      summary: The holds and the mandates' periods that this account has given or been given, oldest first
+      parameters:
+        - {name: hold, in: query, description: Only those of this id, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: after, in: query, description: The position of the last page's last entry, schema: {$ref: "#/components/schemas/Whole"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: A page
+          content: {application/json: {schema: {$ref: "#/components/schemas/Holds"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/mandates:
+    post:
+      operationId: mandate
+      summary: Set money aside for some periods, in each of which the payee can charge once
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewMandate"}}}
+      responses:
+        "200":
+          description: It is committed, and `hold` is its id
+          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/captures:
+    post:
+      operationId: capture
+      summary: Take money from a hold, or from a mandate's present period. The rest goes back
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Capture"}}}
+      responses:
+        "200":
+          description: It is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Captured"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/collections:
+    post:
+      operationId: collect
+      summary: Charge many mandates, each at most once under the run's key
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Collection"}}}
+      responses:
+        "200":
+          description: The answers, in the order of the charges
+          content: {application/json: {schema: {type: array, items: {oneOf: [{$ref: "#/components/schemas/Captured"}, {$ref: "#/components/schemas/Refusal"}]}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/releases:
+    post:
+      operationId: release
+      summary: Give back all that is left of a hold, as its payee, or of a mandate, as either party
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Release"}}}
+      responses:
+        "200":
+          description: Its periods, which have all ended
+          content: {application/json: {schema: {$ref: "#/components/schemas/Holds"}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/receipt:
     get:
       operationId: getReceipt
@@ -278,6 +350,83 @@ components:
         lost_notes: {type: integer, format: int64, description: Their recipients claimed these first}
         notes_taken_elsewhere: {type: integer, format: int64, description: Another call or device took these back}
         balance: {$ref: "#/components/schemas/Whole"}
+    NewHold:
+      type: object
+      additionalProperties: false
+      required: [to, amount, key, expires_in_seconds]
+      properties:
+        to: {type: string, description: An address}
+        amount: {$ref: "#/components/schemas/Amount"}
+        key: {$ref: "#/components/schemas/Key"}
+        expires_in_seconds: {type: integer, minimum: 1, maximum: 31622400}
+        memo: {$ref: "#/components/schemas/Memo"}
+        again: {type: boolean, default: false, description: Try the key again if it has failed or was cancelled}
+    NewMandate:
+      type: object
+      additionalProperties: false
+      required: [to, amount, key, every, periods]
+      properties:
+        to: {type: string, description: An address}
+        amount: {$ref: "#/components/schemas/Amount", description: For each period}
+        key: {$ref: "#/components/schemas/Key"}
+        every: {type: string, description: "A period's length, such as 90s, 3days, week, month or 3months"}
+        periods: {type: integer, minimum: 1, maximum: 120}
+        memo: {$ref: "#/components/schemas/Memo"}
+        again: {type: boolean, default: false, description: Try the key again if it has failed or was cancelled}
+    Capture:
+      type: object
+      additionalProperties: false
+      required: [hold, key]
+      properties:
+        hold: {$ref: "#/components/schemas/Id"}
+        amount: {$ref: "#/components/schemas/Amount", description: All that it holds by default}
+        key: {$ref: "#/components/schemas/Key"}
+        again: {type: boolean, default: false, description: Try the key again if it has failed or was cancelled}
+    Collection:
+      type: object
+      additionalProperties: false
+      required: [key, charges]
+      properties:
+        key: {type: string, minLength: 1, maxLength: 31, description: "The run's name, of at most 31 bytes. Several calls may share it"}
+        charges: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Charge"}}
+        again: {type: boolean, default: false, description: Try the charges again that have failed or were cancelled}
+    Charge:
+      type: object
+      additionalProperties: false
+      required: [hold]
+      properties:
+        hold: {$ref: "#/components/schemas/Id"}
+        amount: {$ref: "#/components/schemas/Amount", description: All that it holds by default}
+    Captured:
+      type: object
+      required: [status, repeat, key, hold, amount, transaction, height]
+      properties:
+        status: {type: string, enum: [committed]}
+        repeat: {type: boolean}
+        key: {type: string}
+        hold: {$ref: "#/components/schemas/Id"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        transaction: {$ref: "#/components/schemas/Id"}
+        height: {$ref: "#/components/schemas/Whole"}
+    Release: {type: object, additionalProperties: false, required: [hold], properties: {hold: {$ref: "#/components/schemas/Id"}}}
+    Holds: {type: object, required: [holds], properties: {holds: {type: array, items: {$ref: "#/components/schemas/HoldEntry"}}}}
+    HoldEntry:
+      type: object
+      required: [hold, position, is_mandate, is_sent, status, amount, captured, memo, payer, payee, opens_time_ms, expires_time_ms, note]
+      properties:
+        hold: {$ref: "#/components/schemas/Id"}
+        position: {$ref: "#/components/schemas/Whole"}
+        is_mandate: {type: boolean, description: Its payer can cancel it}
+        is_sent: {type: boolean, description: This account is its payer}
+        status: {type: string, enum: [scheduled, open, captured, released, cancelled, expired]}
+        amount: {$ref: "#/components/schemas/Amount"}
+        captured: {$ref: "#/components/schemas/Whole"}
+        memo: {type: string}
+        payer: {type: string, description: An address}
+        payee: {type: string, description: An account's id}
+        opens_time_ms: {$ref: "#/components/schemas/Whole"}
+        expires_time_ms: {$ref: "#/components/schemas/Whole"}
+        note: {type: string, description: The id of the payment that its capture is}
     Commit:
       type: object
       required: [status, repeat, key, amount, transaction, height, note, reclaim_time_ms, reclaim_height]
@@ -289,6 +438,7 @@ components:
         transaction: {$ref: "#/components/schemas/Id"}
         height: {$ref: "#/components/schemas/Whole"}
         note: {$ref: "#/components/schemas/Id"}
+        hold: {type: string, description: "The id of the hold or the mandate, if it is one"}
         reclaim_time_ms: {type: [integer, "null"], format: int64, description: From when it can be taken back}
         reclaim_height: {type: [integer, "null"], format: int64}
     Refusal:
@@ -300,10 +450,11 @@ components:
           type: string
           description: >
             The cause. A code never changes its meaning. With `failed`: overdraft, gave_up, cancelled, voided
-            (it failed or was cancelled on another device), impossible (such as an unusable address). With the
+            (it failed or was cancelled on another device), hold_ended, impossible (such as an unusable address). With the
             other outcomes: reclaimed, repeat, too_late, try_expired, unknown. With `error`: invalid, key_reused, id_reused,
             uncertain (an earlier order may stand for this one),
             overdraft (the account has never had money, and the key can still be used),
+            over_limit, hold_captured, hold_cancelled, hold_expired, hold_not_open,
             expired, not_refundable, not_reclaimable, not_found, unknown_cursor, unauthorized, read_only,
             unavailable, overloaded, storage, locked_out, stopped (by a control of the operator).
         key: {type: [string, "null"]}
@@ -324,7 +475,7 @@ components:
         height: {$ref: "#/components/schemas/Whole"}
     Balance:
       type: object
-      required: [address, balance, unclaimed, unclaimed_notes, revocable, set_aside, reclaimable, height, lost_payments]
+      required: [address, balance, unclaimed, unclaimed_notes, revocable, set_aside, reclaimable, height, lost_payments, held, mandated]
       properties:
         address: {type: string}
         balance: {$ref: "#/components/schemas/Whole"}
@@ -335,9 +486,11 @@ components:
         reclaimable: {type: integer, format: int64, description: Sent and unclaimed and this wallet's to take back}
         height: {$ref: "#/components/schemas/Whole"}
         lost_payments: {type: integer, format: int64, description: In blocks that the network has lost}
+        held: {type: integer, format: int64, description: In holds that it has given and that have not ended}
+        mandated: {type: integer, format: int64, description: The same for mandates}
     Incoming:
       type: object
-      required: [cursor, amount, memo, return_address, height, time_ms, position, note, request, requested_amount, underpaid, late, duplicate_of, unreadable]
+      required: [cursor, amount, memo, return_address, height, time_ms, position, note, request, requested_amount, underpaid, late, duplicate_of, unreadable, hold]
       properties:
         cursor: {$ref: "#/components/schemas/Whole"}
         amount: {$ref: "#/components/schemas/Amount"}
@@ -353,6 +506,7 @@ components:
         late: {type: [boolean, "null"], description: "Its block is dated past the expiry, so it does not settle the request. Null if the terms are not known"}
         duplicate_of: {type: [string, "null"], description: The payment that had settled that request already}
         unreadable: {type: boolean, description: "Only the device that claimed it can read its memo, its request and its return address"}
+        hold: {type: [string, "null"], description: The id of the hold or the mandate that it was captured from}
     IncomingPage:
       type: object
       required: [payments, cursor]
@@ -370,7 +524,7 @@ components:
       type: object
       required: [kind, status, amount, memo, address, key, height, time_ms, reclaim_height, reclaim_time_ms, revocable, transaction, note, request]
       properties:
-        kind: {type: string, enum: [sent, received, minted, redeemed, rotated]}
+        kind: {type: string, enum: [sent, received, minted, redeemed, rotated, held, captured, released, returned]}
         status: {type: string, enum: [pending, committed, failed, unclaimed, claimed, reclaimed, lost]}
         amount: {$ref: "#/components/schemas/Whole"}
         memo: {type: string}
@@ -395,7 +549,7 @@ components:
       required: [cursor, kind, amount, balance, transaction, height, time_ms, address, key, memo, note, request, revocable]
       properties:
         cursor: {type: string}
-        kind: {type: string, enum: [opening, received, sent, reclaimed, minted, redeemed], description: Only sent and redeemed lower the balance}
+        kind: {type: string, enum: [opening, received, sent, reclaimed, minted, redeemed, held, returned], description: "Only sent, redeemed and held lower the balance"}
         amount: {$ref: "#/components/schemas/Amount"}
         balance: {type: integer, format: int64, description: After this movement}
         transaction: {$ref: "#/components/schemas/Id"}

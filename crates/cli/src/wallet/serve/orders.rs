@@ -21,7 +21,7 @@ use crate::wallet::{
     request::{self, request_json},
 };
 
-const MAX_BATCH: usize = 10_000;
+pub const MAX_BATCH: usize = 10_000;
 pub const MAX_UNDER_WAY: usize = 10 * MAX_BATCH;
 
 #[derive(Deserialize)]

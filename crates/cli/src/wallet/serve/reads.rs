@@ -17,10 +17,10 @@ use super::{
 use crate::wallet::{errors::ErrorReport, watch::next_change};
 
 const MAX_PAGE: usize = 10_000;
-const USUAL_PAGE: usize = 100;
+pub const USUAL_PAGE: usize = 100;
 const LONGEST_WAIT_MS: u64 = 60_000;
 
-fn page_size(given: Option<usize>, usual: usize) -> anyhow::Result<usize> {
+pub fn page_size(given: Option<usize>, usual: usize) -> anyhow::Result<usize> {
     match given.unwrap_or(usual) {
         size @ 1..=MAX_PAGE => Ok(size),
         _ => bail!("the limit is from 1 to {MAX_PAGE}"),

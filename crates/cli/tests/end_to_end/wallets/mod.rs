@@ -8,6 +8,7 @@ mod dates;
 mod devices;
 mod drills;
 mod finality;
+mod holds;
 mod liars;
 mod lists;
 mod losses;
@@ -30,6 +31,7 @@ mod thefts;
 mod tills;
 mod twice;
 mod typed;
+mod views;
 mod waits;
 mod webhooks;
 

@@ -5,7 +5,7 @@ use tally_protocol::{Namespace, Nullifier, Supply};
 use super::{
     Actor, Forbidden, Power, Recovery, Role, Rules, Span, Spending, Subject, Transition, require,
 };
-use crate::{KernelError, SignerKey, execute::matches};
+use crate::{Condition, KernelError, SignerKey, execute::matches};
 
 /// What follows from who acts.
 pub(super) struct Authority {
@@ -86,8 +86,8 @@ impl Transition<'_> {
             Power::Till => self.refund_stamps()?,
             _ => Vec::new(),
         };
-        if role.threshold > 1 && (governs || !self.outputs.is_empty()) {
-            let payments = self.outputs.iter().map(|(note, to)| Spending {
+        if role.threshold > 1 && (governs || self.payments().next().is_some()) {
+            let payments = self.payments().map(|(note, to)| Spending {
                 to: *to,
                 amount: note.amount,
                 memo: &note.memo,
@@ -162,14 +162,14 @@ impl Transition<'_> {
     /// Only its recipient can have spent a final note, so one that is spent was this account's income.
     fn refund_stamps(&self) -> Result<Vec<Nullifier>, KernelError> {
         require(
-            self.ruled.refunds.len() == self.outputs.len(),
+            self.ruled.refunds.len() == self.payments().count(),
             Forbidden::NoRefund,
         )?;
         let mut stamps = Vec::with_capacity(self.outputs.len());
-        for (refund, (note, to)) in self.ruled.refunds.iter().zip(self.outputs) {
+        for (refund, (note, to)) in self.ruled.refunds.iter().zip(self.payments()) {
             let sale = &refund.note;
             require(sale.recipient == self.account, Forbidden::NoRefund)?;
-            require(sale.reclaim.is_none(), Forbidden::NoRefund)?;
+            require(sale.condition == Condition::Final, Forbidden::NoRefund)?;
             require(sale.return_address == Some(*to), Forbidden::NoRefund)?;
             require(note.amount <= sale.amount, Forbidden::NoRefund)?;
             let nullifier = sale.nullifier(self.genesis, refund.position);

@@ -24,6 +24,8 @@ pub struct CheckedRecord {
     pub policy: Option<Arc<Policy>>,
     /// The position of each consumed note.
     pub consumed: Vec<u64>,
+    /// For each hold that made change: its position, and what was taken from it.
+    pub taken: Vec<(u64, u64)>,
 }
 
 impl CheckedRecord {

@@ -13,7 +13,7 @@ use super::{
     Rules, Span, require,
 };
 use crate::{
-    AccountState, Address, InputNote, KernelError, Note, Salt, SignerKey,
+    AccountState, Address, Condition, InputNote, KernelError, Note, Salt, SignerKey,
     draft::seal_all,
     execute::{check_output, new_balance},
 };
@@ -29,7 +29,7 @@ pub(crate) struct Transition<'a> {
     pub inputs: &'a [InputNote],
     /// Each input's position and nullifier.
     pub spent: &'a [(u64, Nullifier)],
-    /// The payments, without the outputs that the kernel adds.
+    /// The payments and the change, without the outputs that the kernel adds.
     pub outputs: &'a [(Note, Address)],
     pub ruled: &'a Ruled,
 }
@@ -80,6 +80,7 @@ impl Transition<'_> {
             sent,
             policy: ruled.policy.clone(),
             consumed: self.spent.iter().map(|(position, _)| *position).collect(),
+            taken: self.taken(),
         };
         let nonce = (self.old.nonce.checked_add(1)).ok_or(KernelError::Mismatch("nonce"))?;
         let (new, rules) = (record.apply(ruled.rules.as_deref(), nonce)).expect("it has a policy");
@@ -117,13 +118,30 @@ impl Transition<'_> {
         }
     }
 
+    /// Change is no payment: the rules of holds fix all of it but its amount, and it was never the account's.
+    pub fn payments(&self) -> impl Iterator<Item = &(Note, Address)> {
+        self.outputs
+            .iter()
+            .filter(|(note, _)| note.change_of().is_none())
+    }
+
+    fn taken(&self) -> Vec<(u64, u64)> {
+        let mut inputs = self.inputs.iter().zip(self.spent);
+        let taken = |(change, _): &(Note, Address)| {
+            let position = change.change_of()?;
+            let (hold, _) = inputs.find(|(_, (at, _))| *at == position)?;
+            Some((position, hold.note.amount.saturating_sub(change.amount)))
+        };
+        self.outputs.iter().filter_map(taken).collect()
+    }
+
     /// Checks the payments, and adds them up with what is redeemed.
     fn sent(&self, own: &Address) -> Result<u64, KernelError> {
         let mut sent = match self.supply {
             Supply::Redeem(amount) => amount,
             _ => 0,
         };
-        for (note, _) in self.outputs {
+        for (note, _) in self.payments() {
             check_output(&self.account, note)?;
             // Or else a clerk could have the refunds of the account's payments sent to itself.
             let is_own = note.return_address.is_none_or(|it| it == *own);
@@ -156,7 +174,7 @@ impl Transition<'_> {
             serial: self.derive(Derived::NoticeSerial),
             memo: String::new(),
             return_address: None,
-            reclaim: None,
+            condition: Condition::Final,
         }
     }
 

@@ -1,6 +1,6 @@
 //! A short chain, in which block 1 holds some notes.
 
-use tally_kernel::{AccountState, Address, Draft, InputNote, Note};
+use tally_kernel::{AccountState, Address, Condition, Draft, InputNote, Note};
 use tally_protocol::{
     AccountId, BlockPath, Genesis, Hash, Header, ListTree, NotePath, SealingKey, SigningKey, Tag,
     testing::key,
@@ -53,7 +53,7 @@ impl Person {
             serial: [5; 16],
             memo: "tea".into(),
             return_address: None,
-            reclaim: None,
+            condition: Condition::Final,
         }
     }
 

@@ -168,7 +168,7 @@ fn a_policy_that_would_lock_or_expose_the_account_is_refused() {
 fn reclaimable(note: Note, by: &crate::common::Person) -> Note {
     let (sender, from) = (by.address.account, Moment::Clock(0));
     Note {
-        reclaim: Some(Reclaim { sender, from }),
+        condition: tally_kernel::Condition::Reclaimable(Reclaim { sender, from }),
         ..note
     }
 }

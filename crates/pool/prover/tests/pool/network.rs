@@ -161,7 +161,7 @@ impl Network {
             serial: [number; 16],
             memo: String::new(),
             return_address: None,
-            reclaim: None,
+            condition: tally_kernel::Condition::Final,
         };
         let header = ledger.close(&[note.commitment()]);
         let path = NotePath {

@@ -10,6 +10,7 @@ use super::{
     CallId, Change, Core, Event,
     calls::{Lane, Question},
     governing::Governing,
+    holds::Party,
     settle::Opened,
     work::{Step, Work, unsound},
 };
@@ -243,6 +244,7 @@ impl Step<'_> {
             self.save(Change::NoteLost(held.position));
             self.tell(Event::NoteLost(held));
         }
+        self.expire_holds(Party::Payee, clock_ms.into());
         self.save_progress();
     }
 

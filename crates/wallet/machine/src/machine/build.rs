@@ -24,7 +24,7 @@ use super::{
     work::Step,
 };
 use crate::{
-    Action, Key, Order, Payment,
+    Action, Authorisation, Failure, Key, Order, Payment,
     keys::Epoch,
     record::{ClaimedNote, Envelope, Extension, Record, VOID_ROOM, listed_bytes, record_nonce},
 };
@@ -105,7 +105,7 @@ impl Step<'_> {
         let others = plan
             .orders
             .iter()
-            .filter(|it| !matches!(it.action, Action::Pay(_)));
+            .filter(|it| it.action.output_count() == 0);
         let mut used: usize = others.map(|it| listed_bytes(&it.key)).sum();
         let keys = self.work.orders.to_void().map(|it| &it.order.key);
         let fits = |key: &&Key| {
@@ -180,7 +180,8 @@ impl Step<'_> {
                 Action::Mint(amount) => draft.supply = Supply::Mint(*amount),
                 Action::Redeem(amount) => draft.supply = Supply::Redeem(*amount),
                 Action::Rotate => draft.new_owner = keys.owner_after(key).expect("it was learned"),
-                Action::Govern(_) | Action::Unexplained(_) => {}
+                Action::Hold(_) => record.starts.push(self.start_of_hold()),
+                Action::Capture(_) | Action::Govern(_) | Action::Unexplained(_) => {}
                 Action::Pay(payment) => {
                     let moment = |blocks| match self.reclaim_ms(blocks) {
                         0 => Moment::Clock(self.chain_now()),
@@ -194,12 +195,11 @@ impl Step<'_> {
         let voids = plan.voids.iter().map(|key| (key.clone(), Action::Rotate));
         record.orders.extend(voids);
         self.share_note(&mut record, self.is_ruled(plan), rng);
-        let addresses = record.payments().map(|payment| payment.to);
-        draft.outputs = envelope
+        let made = envelope
             .notes(keys, &record)
             .into_iter()
-            .zip(addresses)
-            .collect();
+            .map(|(_, note, to)| (note, to));
+        draft.outputs = made.chain(self.changes(plan)).collect();
         tally_kernel::check_issuer(genesis, &self.charter(), &draft.account, draft.supply)?;
         let unsigned = if self.is_ruled(plan) {
             record.consumed.clear();
@@ -246,10 +246,11 @@ impl Step<'_> {
     fn doom_unusable_addresses(&mut self, plan: &Plan) -> bool {
         let mut found = false;
         for order in &plan.orders {
-            if let Action::Pay(payment) = &order.action
-                && let Err(failure) = payment.check_sealable()
+            if let Action::Pay(Payment { to, .. }) | Action::Hold(Authorisation { to, .. }) =
+                &order.action
+                && !to.is_sealable()
             {
-                self.doom(&order.key, failure);
+                self.doom(&order.key, Failure::UnusableAddress);
                 found = true;
             }
         }

@@ -171,7 +171,7 @@ impl Step<'_> {
             received.chain(sent).filter(&is_own_job)
         };
         let is_clean = |entry: &&Entry| {
-            let reclaim = entry.held.note.reclaim;
+            let reclaim = entry.held.note.reclaim();
             reclaim.is_none_or(|it| !contests.rivals.contains(&it.sender))
         };
         let limit = (MAX_NOTES >> contests.halvings).max(1);

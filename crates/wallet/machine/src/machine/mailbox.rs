@@ -14,6 +14,7 @@ use tally_protocol::{AccountId, FIRST_VERSION, Hash};
 use super::{
     CallId, Change, Event, HeldNote,
     calls::{Lane, Question},
+    holds::Party,
     paths::{Paths, block_of, positions},
     work::{Step, unsound},
 };
@@ -53,6 +54,17 @@ pub(super) struct Mailbox {
 }
 
 impl Mailbox {
+    pub fn look_up_soon(&mut self, mut positions: Vec<u64>) {
+        positions.append(&mut self.suspects);
+        positions.sort_unstable();
+        positions.dedup();
+        self.suspects = positions;
+    }
+
+    pub fn suspects(&self, position: u64) -> bool {
+        self.suspects.binary_search(&position).is_ok() || self.asked.contains(&position)
+    }
+
     pub fn is_reading(&self) -> bool {
         self.read < self.read_after
     }
@@ -176,6 +188,7 @@ impl Step<'_> {
             progress.cursor = progress.cursor.max(to);
             self.core.notes.forget_consumed_before(to);
             if !page.more {
+                self.expire_holds(Party::Sender, self.genesis().clock_at(&tip).into());
                 self.reached_end(question.id);
             }
         }
@@ -220,7 +233,7 @@ impl Step<'_> {
         let mut found = false;
         for ((listed, &position), note) in listed.iter().zip(positions).zip(self.unseal(listed)) {
             // A payer can seal anything.
-            if let Some(note) = note.filter(|it| it.amount > 0) {
+            if let Some(note) = note.filter(|it| it.amount > 0 || it.change_of().is_some()) {
                 found = true;
                 self.found(HeldNote {
                     position,
@@ -293,7 +306,10 @@ impl Step<'_> {
         let (held, account) = (Arc::new(held), self.core.keys.account());
         let mailbox = &mut self.work.mailbox;
         let due = mailbox.expected.remove(&held.commitment) || mailbox.claiming || mailbox.watching;
-        if !self.core.notes.is_consumed_ahead(held.position) {
+        if let Some(hold) = held.note.change_of() {
+            self.hold_has_ended(hold);
+        }
+        if held.note.amount > 0 && !self.core.notes.is_consumed_ahead(held.position) {
             self.core
                 .notes
                 .insert(self.headers.genesis(), account, held.clone(), due);
@@ -317,16 +333,13 @@ impl Step<'_> {
     /// Looks up these notes, and all that another party could have consumed.
     pub fn suspect(&mut self, mut positions: Vec<u64>) {
         let held = self.core.notes.iter().map(|entry| &entry.held);
-        let reclaimable = held.filter(|held| held.note.reclaim.is_some());
+        let reclaimable = held.filter(|held| held.note.reclaim().is_some());
         positions.extend(reclaimable.map(|held| held.position));
         self.look_up_soon(positions);
     }
 
-    pub fn look_up_soon(&mut self, mut positions: Vec<u64>) {
-        positions.append(&mut self.work.mailbox.suspects);
-        positions.sort_unstable();
-        positions.dedup();
-        self.work.mailbox.suspects = positions;
+    pub fn look_up_soon(&mut self, positions: Vec<u64>) {
+        self.work.mailbox.look_up_soon(positions);
     }
 
     pub fn is_looking_up_notes(&self) -> bool {
@@ -373,15 +386,18 @@ impl Step<'_> {
                     .notes
                     .update(position, |entry| entry.spent_at = Some(height));
                 self.work.account.read_by(self.now);
-                if let Some(reclaim) = held.note.reclaim {
+                if let Some(reclaim) = held.note.reclaim() {
                     self.work.contests.add_rival(reclaim.sender);
                 }
                 self.check_after_a_gap(question, &tip);
                 if !self.work.checks.are_open() {
                     self.rest_on(&tip);
                 }
+            } else {
+                self.expire_if_sent(held, genesis.clock_at(&tip).into());
             }
         }
+        self.work.mailbox.asked.clear();
         Ok(())
     }
 }

@@ -26,6 +26,7 @@ mod device;
 mod doubts;
 mod expiry;
 mod governing;
+mod holds;
 mod lists;
 mod losses;
 mod mailbox;

@@ -9,13 +9,15 @@ use std::{
 
 use tally_protocol::{AccountId, ChainTime, Genesis, Hash};
 
-use super::HeldNote;
+use super::{HeldNote, holds::Party};
 
 #[derive(Clone)]
 pub(super) struct Entry {
     pub held: Arc<HeldNote>,
-    /// To this account. Any other was sent by it, and can be reclaimed.
+    /// The account can claim it. Any other is a live hold, or was sent and can be reclaimed.
     pub incoming: bool,
+    /// With its expiry. Such a note is never due.
+    pub live_hold: Option<(Party, u64)>,
     /// From when its sender may take it back, on the chain clock. `u64::MAX` if never.
     pub reclaim_ms: u64,
     /// Worth a transaction of its own. Any other only rides along in a payment.
@@ -54,6 +56,8 @@ struct Indexed {
     /// Taken and spent ones count too.
     due_count: usize,
     spent: BTreeSet<u64>,
+    /// The live holds, by expiry and then by position.
+    holds: BTreeSet<(Party, u64, u64)>,
     /// Consumed before the wallet read that far in the mailbox.
     consumed_ahead: BTreeSet<u64>,
     /// Each `reclaim_ms` allows for the leaps up to this reading of the chain clock.
@@ -72,12 +76,19 @@ impl Notes {
         }
         let reclaim = held
             .note
-            .reclaim
+            .reclaim()
             .filter(|it| it.sender != held.note.recipient);
         let notes = self.0.get_or_insert_default();
         let moment = reclaim.map(|it| it.from.as_of(genesis, held.clock_ms.into(), notes.as_of));
+        let party = if held.note.recipient == own {
+            Party::Payee
+        } else {
+            Party::Sender
+        };
+        let live_hold = held.note.hold().map(|it| (party, it.expires_ms));
         let entry = Entry {
-            incoming: held.note.recipient == own,
+            incoming: party == Party::Payee && live_hold.is_none(),
+            live_hold,
             reclaim_ms: moment.map_or(u64::MAX, u64::from),
             due,
             is_from_receipt: false,
@@ -169,6 +180,15 @@ impl Notes {
         worth.try_into().unwrap_or(u64::MAX)
     }
 
+    pub fn expired_holds(&self, party: Party, measured_ms: u64) -> impl Iterator<Item = &Entry> {
+        self.0.iter().flat_map(move |notes| {
+            let expired = notes
+                .holds
+                .range((party, 0, 0)..=(party, measured_ms, u64::MAX));
+            expired.map(|(_, _, position)| &notes.by_position[position])
+        })
+    }
+
     pub fn spent(&self) -> impl Iterator<Item = &Entry> {
         let notes = self.0.iter();
         notes.flat_map(|it| it.spent.iter().map(|position| &it.by_position[position]))
@@ -204,8 +224,12 @@ impl Notes {
 }
 
 impl Indexed {
-    fn put(&mut self, entry: Entry) {
+    fn put(&mut self, mut entry: Entry) {
         let position = entry.held.position;
+        if let Some((party, expires_ms)) = entry.live_hold {
+            entry.due = false;
+            self.holds.insert((party, expires_ms, position));
+        }
         if entry.is_free() && entry.incoming {
             self.by_amount.insert((Reverse(entry.amount()), position));
             self.free_worth += u128::from(entry.amount());
@@ -229,6 +253,9 @@ impl Indexed {
         self.due
             .remove(&(entry.incoming, entry.reclaim_ms, position));
         self.spent.remove(&position);
+        if let Some((party, expires_ms)) = entry.live_hold {
+            self.holds.remove(&(party, expires_ms, position));
+        }
         self.due_count -= usize::from(entry.due);
         Some(entry)
     }

@@ -120,7 +120,11 @@ impl Step<'_> {
     fn plan_orders(&mut self, state: AccountState) -> Option<Plan> {
         self.doom_overdrafts(state);
         let (first, short, deadline_ms) = loop {
+            while self.doom_hopeless_captures() {}
             let first = self.work.orders.waiting().next()?;
+            if first.order.action.capture().is_some() {
+                return self.plan_captures();
+            }
             let (key, deadline_ms) = (first.order.key.clone(), self.deadline_of(first));
             match self.hopeless(first, state) {
                 Some(failure) => self.doom(&key, failure),
@@ -138,9 +142,9 @@ impl Step<'_> {
         });
         let dated = |it: &Pending| match &it.order.action {
             Action::Pay(payment) => payment.reclaim_after.is_some(),
-            action => matches!(action, Action::Mint(_)),
+            action => matches!(action, Action::Mint(_) | Action::Hold(_)),
         };
-        // A wrong reclaim moment cannot be mended, and a mint is judged by the supply.
+        // A wrong reclaim moment or expiry cannot be mended, and a mint is judged by the supply.
         if (self.front_run().any(dated) && self.needs_recent_tip())
             || (matches!(first, Action::Mint(_)) && !self.work.chain.attempts.is_empty())
             || !self.is_time_for(false, size)

@@ -200,7 +200,9 @@ pub enum Change {
     Settled(Arc<Settled>),
     Note(Arc<HeldNote>),
     NoteLost(u64),
-    /// Takes back every `Settled`, `Note` and `NoteLost` so far: the chain has lost blocks.
+    /// Nobody consumed the hold at this position before its expiry.
+    HoldExpired(u64),
+    /// Takes back every `Settled`, `Note`, `NoteLost` and `HoldExpired` so far: the chain has lost blocks.
     StartOver,
     /// All that the chain still holds has been saved again since `StartOver`. The rest was lost.
     Reread,
@@ -213,7 +215,7 @@ pub struct Saved {
     pub progress: Progress,
     /// The unfinished ones, oldest first.
     pub orders: Vec<OpenOrder>,
-    /// Those that are neither consumed nor lost.
+    /// Those that are neither consumed nor lost, without empty change and the holds that have change.
     pub notes: Vec<Arc<HeldNote>>,
     /// Positions from the cursor on that the account has consumed.
     pub consumed_ahead: Vec<u64>,

@@ -3,7 +3,7 @@
 use std::{iter, sync::Arc};
 
 use tally_api::{CommittedTransaction, Refusal};
-use tally_kernel::AccountState;
+use tally_kernel::{AccountState, Condition, Note};
 use tally_protocol::{CheckedReceipt, Intent};
 
 use super::{
@@ -131,7 +131,7 @@ impl Step<'_> {
         let own = serial.is_some();
         let mut orders = self.orders_of(&opened);
         let voided = take_voids(&mut orders, rotated);
-        self.hold_reclaimable(&opened, &orders);
+        self.keep_sent_notes(&opened, &orders);
         let settled = Arc::new(Settled {
             writer: opened.envelope.writer(&self.core.keys, state.nonce),
             intent: opened.intent,
@@ -169,7 +169,10 @@ impl Step<'_> {
     fn end_orders(&mut self, settled: &Arc<Settled>, own: Option<Serial>) {
         let mut commitments = settled.intent.outputs().map(|output| output.commitment);
         for done in &settled.orders {
-            let note = done.note.as_ref().and_then(|_| commitments.next());
+            let own_outputs = commitments.by_ref().take(done.action.output_count());
+            let note = own_outputs
+                .reduce(|first, _| first)
+                .filter(|_| done.note.is_some());
             let known = self.work.orders.get(&done.key);
             if known.is_some_and(|it| !it.is_bare && it.order.action != done.action) {
                 self.doom(&done.key, Failure::KeyReused);
@@ -232,7 +235,7 @@ impl Step<'_> {
                 *unlocated = [&unlocated[..index], &unlocated[index + 1..]]
                     .concat()
                     .into();
-                self.hold_reclaimable(opened, &self.orders_of(opened));
+                self.keep_sent_notes(opened, &self.orders_of(opened));
             }
         }
         if self.core.progress.unlocated.len() == before {
@@ -247,12 +250,17 @@ impl Step<'_> {
         Ok(())
     }
 
-    fn hold_reclaimable(&mut self, opened: &Opened, orders: &[Done]) {
+    /// Those that may come back.
+    fn keep_sent_notes(&mut self, opened: &Opened, orders: &[Done]) {
         let (account, header) = (self.core.keys.account(), opened.receipt.header());
-        let notes = orders.iter().filter_map(|done| done.note.as_ref()).zip(0..);
         // A note to oneself is found in the mailbox.
-        let notes = notes.filter(|(note, _)| note.reclaim.is_some() && note.recipient != account);
-        for (note, index) in notes {
+        let may_return =
+            |note: &Note| note.condition != Condition::Final && note.recipient != account;
+        if !orders.iter().flat_map(|done| &done.note).any(may_return) {
+            return;
+        }
+        let notes = opened.envelope.notes(&self.core.keys, &opened.record);
+        for (index, note, _) in notes.into_iter().filter(|(_, note, _)| may_return(note)) {
             let Some(first_position) = opened.first_position else {
                 // A receipt does not say where its notes are.
                 let transaction = (BlockMark::of(header), opened.intent.nonce());
@@ -261,13 +269,17 @@ impl Step<'_> {
                 return;
             };
             let held = Arc::new(HeldNote {
-                position: first_position + index,
+                position: first_position + index as u64,
                 height: header.height,
                 time_ms: header.time_ms,
                 clock_ms: self.genesis().clock_at(header),
                 commitment: note.commitment(),
-                note: note.clone(),
+                note,
             });
+            // Its change may have come before the wallet knew of the hold.
+            if held.note.hold().is_some() && held.position < self.core.progress.cursor {
+                self.look_up_soon(vec![held.position]);
+            }
             let due = self
                 .work
                 .account

@@ -127,6 +127,8 @@ pub enum Event {
     },
     /// The other party consumed a reclaimable note first.
     NoteLost(Arc<HeldNote>),
+    /// A hold has run out uncaptured. Its sender can now claim or spend it as it would a payment.
+    HoldExpired(Arc<HeldNote>),
     /// A transaction of this account, from this device or another, after the events that it caused.
     Settled(Arc<Settled>),
     /// Guardians have let another key start a recovery. Any transaction of a governing key vetoes it.

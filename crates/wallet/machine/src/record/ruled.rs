@@ -5,11 +5,11 @@
 
 use std::collections::HashSet;
 
-use tally_kernel::{CheckedRecord, Note, RuledRecord, SealingSecret};
-use tally_protocol::{Intent, Supply};
+use tally_kernel::{CheckedRecord, RuledRecord, SealingSecret};
+use tally_protocol::{Hash, Intent, Supply};
 
 use super::{Envelope, Record, extension::MARK};
-use crate::{Action, Generation, Governance, Key, Keys};
+use crate::{Action, Capture, Generation, Governance, Key, Keys};
 
 impl Envelope {
     pub(super) fn open_ruled(
@@ -51,7 +51,12 @@ impl Envelope {
             Action::Govern(Governance::StartRecovery) => checked.role.is_none(),
             _ => true,
         };
-        made.eq(notes.iter().map(Note::commitment))
+        let captures = orders().filter_map(|(_, action)| action.capture());
+        made.eq(notes.iter().map(|(_, note, _)| note.commitment()))
+            && notes.iter().map(|(place, ..)| *place).eq(0..notes.len())
+            && captures
+                .map(|it| (it.position, it.amount))
+                .eq(checked.taken.iter().copied())
             && cost == checked.sent.into()
             && mints == usize::from(matches!(intent.supply(), Supply::Mint(_)))
             && orders().all(|(_, action)| is_borne_out(action))
@@ -66,6 +71,17 @@ fn unexplained(checked: &CheckedRecord, intent: &Intent) -> Record {
         record
             .orders
             .push((Key::made_up("mint", intent), Action::Mint(amount)));
+    }
+    for &(position, amount) in &checked.taken {
+        let capture = Capture {
+            hold: Hash::ZERO,
+            position,
+            amount,
+        };
+        record.orders.push((
+            Key::made_up(&format!("hold-{position}"), intent),
+            Action::Capture(capture),
+        ));
     }
     if checked.sent > 0 {
         record.orders.push((

@@ -4,6 +4,7 @@ mod chain;
 mod chains;
 mod clocks;
 mod devices;
+mod holds;
 mod leaps;
 mod lists;
 mod losses;

@@ -520,7 +520,7 @@ fn a_long_queue_does_not_put_off_the_reclaim_of_what_the_phone_proves_itself() {
     world.tap_reclaimable(&mut payer, "k", world.keys(1).address(), 80);
     world.finish(&mut [&mut payer]);
     let held = payer.notes().next().unwrap();
-    let from = held.note.reclaim.unwrap().from;
+    let from = held.note.reclaim().unwrap().from;
     let window_ms = from.clock_ms(world.chain.genesis()) - held.clock_ms;
     assert!((20_000..=50_000).contains(&window_ms), "{window_ms}");
 }

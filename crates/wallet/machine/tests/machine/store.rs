@@ -16,6 +16,8 @@ pub struct Store {
     changes: u64,
     notes: BTreeMap<u64, Arc<HeldNote>>,
     consumed: BTreeSet<u64>,
+    /// The holds whose change it has.
+    changed: BTreeSet<u64>,
     /// Those that have been consumed too.
     pub history: BTreeMap<u64, Arc<HeldNote>>,
     pub paid: BTreeSet<Key>,
@@ -37,6 +39,7 @@ impl Store {
                 .map(|it| (it.position, it))
                 .collect(),
             consumed: saved.consumed_ahead.into_iter().collect(),
+            changed: BTreeSet::new(),
             history: BTreeMap::new(),
             paid: BTreeSet::new(),
             voided: BTreeSet::new(),
@@ -53,6 +56,7 @@ impl Store {
         self.changes += 1;
         if let Change::Note(held) = &change {
             self.history.insert(held.position, held.clone());
+            self.changed.extend(held.note.change_of());
         }
         match change {
             Change::Keys(keys) => self.keys = keys,
@@ -80,12 +84,15 @@ impl Store {
                     self.consumed.insert(*position);
                 }
             }
-            Change::Note(held) if self.consumed.contains(&held.position) => {}
+            Change::Note(held)
+                if held.note.amount == 0 || self.consumed.contains(&held.position) => {}
+            Change::Note(held) if self.changed.contains(&held.position) => {}
+            Change::HoldExpired(_) => {}
             Change::Note(held) => _ = self.notes.insert(held.position, held),
             Change::NoteLost(position) => _ = self.notes.remove(&position),
             Change::StartOver => {
                 self.lost.append(&mut self.paid);
-                (self.notes, self.consumed) = Default::default();
+                (self.notes, self.consumed, self.changed) = Default::default();
             }
             Change::Reread => self.lost.retain(|key| !self.paid.contains(key)),
         }

@@ -56,7 +56,7 @@ impl Old {
             serial: short("serial", &[0, 0]),
             memo: String::new(),
             return_address: None,
-            reclaim: Some(Reclaim {
+            condition: tally_kernel::Condition::Reclaimable(Reclaim {
                 sender: account,
                 from: Moment::Height(tip.height + 400),
             }),

@@ -185,7 +185,7 @@ fn a_recipient_has_the_whole_reclaim_window_however_long_the_payment_queued() {
         let held = payer.notes().next().unwrap();
         let from_ms = held
             .note
-            .reclaim
+            .reclaim()
             .unwrap()
             .from
             .clock_ms(world.chain.genesis());
@@ -326,7 +326,7 @@ fn a_long_reclaim_window_ends_within_five_seconds_of_what_was_asked() {
     world.tap_reclaimable(&mut payer, "k", world.keys(1).address(), blocks);
     world.finish(&mut [&mut payer]);
     let held = payer.notes().next().unwrap();
-    let from = held.note.reclaim.unwrap().from;
+    let from = held.note.reclaim().unwrap().from;
     let window_ms = from.clock_ms(world.chain.genesis()) - held.clock_ms;
     assert!(
         (0..=5000).contains(&(window_ms - blocks * 250)),

@@ -152,6 +152,7 @@ pub(super) async fn wait_for_all(stopped: Vec<Placed>) -> Result<(), Error> {
 impl Driver {
     /// `None` if nothing is to be stopped, as far as the file knows.
     fn cancel(&mut self, key: Key) -> Result<Option<Placed>, Error> {
+        self.wallet.check_can_sign()?;
         if self.wallet.pending(&key).is_none()
             && let Some(action) = self.store.book().dropped(&key)?
         {
@@ -208,7 +209,7 @@ impl Driver {
             None | Some(Fate::Pending { .. }) => None,
             Some(Fate::Failed(_)) => Some(!terms.retry_failed),
             Some(Fate::Committed(commit)) => Some(match &commit.note {
-                Some(note) if note.reclaim.is_some() => {
+                Some(note) if note.reclaim().is_some() => {
                     let (id, progress) = (note.commitment(), self.wallet.progress());
                     let is_open = self.wallet.notes().any(|it| it.commitment == id);
                     is_open || progress.unlocated.iter().any(|it| it.1 == commit.nonce)
@@ -241,9 +242,16 @@ impl Driver {
     /// A void needs an open account, or a note to open it with.
     pub(super) fn can_void(&self) -> bool {
         let (progress, account) = (self.wallet.progress(), self.wallet.account());
-        let has_note = || self.wallet.notes().any(|it| it.note.recipient == account);
+        let has_note = || {
+            self.wallet
+                .notes()
+                .any(|it| it.note.recipient == account && it.note.hold().is_none())
+        };
         let is_able = (progress.state).is_some_and(|it| !it.is_unopened() || has_note());
-        is_able && !progress.rereading && !self.wallet.is_alone()
+        is_able
+            && !progress.rereading
+            && !self.wallet.is_alone()
+            && self.wallet.check_can_sign().is_ok()
     }
 
     /// Those that the ledger lacks: an earlier release's, a lost block's, or a cancel's.

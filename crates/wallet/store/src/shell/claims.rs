@@ -101,7 +101,7 @@ impl OpenWallet {
                 _ => None,
             };
             let note = note.ok_or(Error::NoSuchPayment(key))?;
-            note.reclaim.ok_or(OrderError::NotReclaimable)?;
+            note.reclaim().ok_or(OrderError::NotReclaimable)?;
             driver.wallet.reclaim(note.commitment())?;
             Ok(Wanted::One(note.commitment()))
         });
@@ -119,6 +119,7 @@ impl OpenWallet {
     ) -> Result<Claimed, Error> {
         let (answer, claimed) = oneshot::channel();
         self.with(move |driver| {
+            driver.wallet.check_can_sign()?;
             let (since, wanted) = (driver.wallet.next_call(), start(driver)?);
             driver.waiters.wait_for_notes(wanted, since, answer);
             Ok(())

@@ -58,6 +58,10 @@ impl OpenWallet {
 
     /// While this is on, notes are claimed as they arrive. [`incoming`](Self::incoming) lists them.
     pub async fn set_watching(&self, on: bool) -> Result<(), Error> {
+        if on {
+            self.with(|driver| Ok(driver.wallet.check_can_sign()?))
+                .await?;
+        }
         self.change(move |driver| {
             driver.expecting.is_watching = on;
             driver.wallet.set_watching(on);

@@ -76,7 +76,7 @@ pub async fn look_up(ledger: &CheckedReader, paid: &ProvedPayment) -> Result<Not
         .note
         .nullifier(ledger.headers().genesis(), held.position);
     let (_, spent_at) = ledger.nullifier(nullifier).await.map_err(unreachable)?;
-    Ok(match (spent_at, held.note.reclaim) {
+    Ok(match (spent_at, held.note.reclaim()) {
         (None, _) => NoteStatus::Unclaimed,
         (Some(height), Some(_))
             if spender(ledger, height, nullifier).await? != held.note.recipient =>

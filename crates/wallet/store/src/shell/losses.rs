@@ -99,12 +99,12 @@ impl Driver {
 
     fn lost_claims(&self) -> Result<Vec<Hash>, Error> {
         let (account, mut ids) = (self.wallet.account(), Vec::new());
-        if self.wallet.progress().rereading {
+        if self.wallet.progress().rereading || self.wallet.check_can_sign().is_err() {
             return Ok(ids);
         }
         for held in self.wallet.notes() {
             if held.note.recipient == account
-                && held.note.reclaim.is_some()
+                && held.note.reclaim().is_some()
                 && self.store.book().has_lost_note(&held.commitment)?
             {
                 ids.push(held.commitment);

@@ -9,6 +9,7 @@ mod cross_check;
 mod driver;
 mod exchange;
 mod expiry;
+mod holds;
 mod listening;
 mod lists;
 mod live;
@@ -27,6 +28,7 @@ mod tries;
 mod unnamed;
 mod unreadable;
 mod unverified;
+mod views;
 mod waiters;
 
 use std::{
@@ -48,6 +50,7 @@ use tokio::sync::{broadcast, oneshot};
 use self::driver::{Driver, Input};
 pub use self::{
     claims::Claimed,
+    holds::{Charge, Charged, HoldRefusal},
     live::{NoteStatus, look_up, shows_a_later_restore},
     losses::Loss,
     options::{DeviceProver, Options},
@@ -103,14 +106,14 @@ impl OpenWallet {
         options: Options,
     ) -> Result<Self, Error> {
         let keys = Keys::new(seed, &network.keyring.network());
-        Self::restore_with(path, network, &keys, seed, options).await
+        Self::restore_with(path, network, &keys, Some(seed), options).await
     }
 
     async fn restore_with(
         path: &Path,
         network: &ClientFile,
         keys: &Keys,
-        seed: &Seed,
+        seed: Option<&Seed>,
         options: Options,
     ) -> Result<Self, Error> {
         // Only a finished file knows which generation of keys the account is at.
@@ -121,11 +124,13 @@ impl OpenWallet {
             ..options.clone()
         };
         let wallet = Self::open(&file.path(), meanwhile).await?;
-        let synced = wallet.sync_with(Some(seed.clone())).await;
+        let synced = wallet.sync_with(seed.cloned()).await;
         wallet.close().await;
         synced?;
         // One time in 16, the first half of a phrase is a phrase too, of an empty account.
-        if seed.is_from_short_phrase() && Book::unlock(&file.path(), Some(&lent))?.is_unused()? {
+        if seed.is_some_and(Seed::is_from_short_phrase)
+            && Book::unlock(&file.path(), Some(&lent))?.is_unused()?
+        {
             let why = "the phrase has fewer than 24 words and its account has never been used: some words are probably missing";
             return Err(Error::Setup(why.to_owned()));
         }

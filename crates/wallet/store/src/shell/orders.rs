@@ -332,6 +332,7 @@ impl Driver {
         mut orders: Vec<(Key, Action)>,
         prepared: Prepared,
     ) -> Result<Vec<Placed>, Error> {
+        self.wallet.check_can_sign()?;
         let terms = prepared.terms;
         for (key, action) in &mut orders {
             self.match_earlier_form(key, action, terms)?;

@@ -35,7 +35,7 @@ impl OpenWallet {
         options: Options,
     ) -> Result<Self, Error> {
         let keys = kit.join(&network.keyring.network(), seed)?;
-        let joined = Self::restore_with(path, network, &keys, seed, options).await;
+        let joined = Self::restore_with(path, network, &keys, Some(seed), options).await;
         joined.map_err(blame_the_kit)
     }
 

@@ -85,7 +85,7 @@ impl OpenWallet {
         let keys = request.keys(&network.keyring.network(), kit, heir)?;
         let wallet = match path.exists() {
             true => Self::open(path, options).await,
-            false => Self::restore_with(path, network, &keys, heir, options).await,
+            false => Self::restore_with(path, network, &keys, Some(heir), options).await,
         };
         let wallet = wallet.map_err(blame_the_kit)?;
         match wallet.claim_account(request).await {

@@ -114,7 +114,8 @@ impl Driver {
         // Until it is claimed, its sender might get the refund and then take the payment back too.
         let unknown =
             || refuse("this account has claimed no payment with that id and a return address");
-        let paid = book.refundable(&refund.note)?.ok_or_else(unknown)?.note;
+        let held = book.refundable(&refund.note)?.ok_or_else(unknown)?;
+        let (received, paid) = (book.amount_taken(&held)?, held.note);
         let to = paid.return_address.ok_or_else(unknown)?;
         let (key, mut parts) = (refund.key(refund.part), self.parts_of(refund)?);
         let made = parts.remove(&key);
@@ -130,7 +131,7 @@ impl Driver {
                 }
             }
         }
-        let left = parts.into_values().fold(paid.amount, u64::saturating_sub);
+        let left = parts.into_values().fold(received, u64::saturating_sub);
         match refund.amount.or(made).unwrap_or(left) {
             _ if refund.part == 0 => Err(refuse("parts are numbered from 1")),
             amount if made.is_none() && (amount > left || left == 0) => {

@@ -40,6 +40,7 @@ impl OpenWallet {
             late: None,
             duplicate_of: None,
             unreadable: true,
+            hold: None,
         })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use tally_protocol::AccountId;
 
-use super::Book;
+use super::{Book, holds::HoldEnd};
 use crate::{Error, HeldNote, Order, Progress};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
@@ -24,6 +24,10 @@ pub struct Balance {
     pub height: u64,
     /// Sent or received in blocks that the network has lost. The history names them.
     pub lost_payments: u64,
+    /// In holds that it has given, and that have not ended.
+    pub held: u64,
+    /// The same for mandates, which it can cancel.
+    pub mandated: u64,
 }
 
 impl Balance {
@@ -43,14 +47,30 @@ impl Balance {
             lost_payments: book.count_lost()?,
             ..Self::default()
         };
-        for note in open_notes.map(|held| &held.note) {
-            if note.recipient == account {
+        for held in open_notes {
+            let (note, mut is_claimable) = (&held.note, held.note.recipient == account);
+            if let Some(hold) = note.hold() {
+                if is_claimable {
+                    continue;
+                }
+                let end = book.hold_end(held.position)?;
+                is_claimable = end == Some(HoldEnd::Expired);
+                if end.is_none() {
+                    let sum = if hold.is_cancellable {
+                        &mut sums.mandated
+                    } else {
+                        &mut sums.held
+                    };
+                    *sum = sum.saturating_add(note.amount);
+                }
+            }
+            if is_claimable {
                 sums.unclaimed = sums.unclaimed.saturating_add(note.amount);
                 sums.unclaimed_notes += 1;
-                if note.reclaim.is_some() {
+                if note.reclaim().is_some() {
                     sums.revocable = sums.revocable.saturating_add(note.amount);
                 }
-            } else {
+            } else if note.reclaim().is_some() {
                 sums.reclaimable = sums.reclaimable.saturating_add(note.amount);
             }
         }

@@ -321,7 +321,10 @@ impl Book {
             [commit.nonce],
         )?;
         let StoredTransaction { intent, receipt } = stored.ok_or(Error::Damaged)?;
-        let note = commit.note.ok_or_else(missing)?;
+        let note = commit
+            .note
+            .filter(|it| it.hold().is_none())
+            .ok_or_else(missing)?;
         if self.was_taken_back(&note)? {
             return Err(Error::TakenBack(key.clone()));
         }
@@ -441,7 +444,7 @@ impl Book {
 
     /// Whether this account reclaimed a note that it had sent.
     pub fn was_taken_back(&self, note: &Note) -> Result<bool, Error> {
-        Ok(note.reclaim.is_some()
+        Ok(note.reclaim().is_some()
             && note.recipient != self.address()?.account
             && self.consumed_note(&note.commitment())?.is_some())
     }

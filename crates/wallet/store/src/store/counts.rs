@@ -13,7 +13,7 @@ use crate::Error;
 
 /// Each table with what `ROW` adds to its sum. Rows that change in place add a digest, and others
 /// are counted. The committed keys are counted in the file's mark.
-const SUMMED: [(&str, &str); 9] = [
+const SUMMED: [(&str, &str); 11] = [
     ("settings", "digest(ROW.name, ROW.body)"),
     (
         "orders",
@@ -29,6 +29,8 @@ const SUMMED: [(&str, &str); 9] = [
     ("uncertain", "1"),
     ("paid_requests", "1"),
     ("open_notes", "1"),
+    ("holds", "1"),
+    ("hold_ends", "digest(ROW.position, ROW.body)"),
 ];
 
 /// The tables that only list the history. They can be long, so only its readers count them.

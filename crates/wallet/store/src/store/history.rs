@@ -4,11 +4,11 @@ mod bookmark;
 
 use rusqlite::Row;
 use serde::Serialize;
-use tally_kernel::{Address, Moment, Note};
+use tally_kernel::{Address, Condition, Moment, Note};
 use tally_protocol::{AccountId, Genesis, Hash, IntentId};
 
 use self::bookmark::Bookmark;
-use super::{Book, Commit, Fate, StoredOrder, rows::column};
+use super::{Book, Commit, Fate, StoredOrder, holds::HoldEnd, rows::column};
 use crate::{Action, Error, HeldNote, Key, PaymentRequest, ProvedPayment};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -21,6 +21,14 @@ pub enum Kind {
     Rotated,
     /// A new policy, a veto, or the start of a recovery.
     Governed,
+    /// A hold or a mandate. [`Book::holds`] says what has become of it.
+    Held,
+    /// What was taken from a hold.
+    Captured,
+    /// A hold, or a mandate's period, was given back whole.
+    Released,
+    /// What was left of a hold that this account gave.
+    Returned,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -52,7 +60,8 @@ pub struct Reclaimable {
 impl Reclaimable {
     /// `block` is the height, the date and the chain clock of the note's block.
     pub fn of(genesis: &Genesis, note: Option<&Note>, block: [u64; 3]) -> Self {
-        let ([height, time_ms, clock_ms], Some(reclaim)) = (block, note.and_then(|it| it.reclaim))
+        let ([height, time_ms, clock_ms], Some(reclaim)) =
+            (block, note.and_then(|it| it.reclaim()))
         else {
             return Self::default();
         };
@@ -156,7 +165,7 @@ impl Book {
         let mut notes = self.connection.prepare_cached(&sql)?;
         let notes = notes.query_and_then([at.position], |row| note_with_status(&account, row))?;
         let mut notes =
-            notes.filter(|it| !matches!(it, Ok((held, _)) if held.note.recipient != account));
+            notes.filter(|it| !matches!(it, Ok((held, _)) if held.note.recipient != account || held.note.hold().is_some() || held.note.amount == 0));
 
         let (mut order, mut note) = (orders.next().transpose()?, notes.next().transpose()?);
         let mut entries = Vec::new();
@@ -211,6 +220,17 @@ impl Book {
             found => found,
         };
         match found.filter(|(held, _)| held.note.recipient == account) {
+            Some((held, _)) if held.note.hold().is_some() => {
+                let Some(HoldEnd::Took(amount @ 1..)) = self.hold_end(held.position)? else {
+                    return Ok(None);
+                };
+                let hold = received(&self.network()?.keyring, held, Status::Claimed);
+                Ok(Some(Entry {
+                    kind: Kind::Captured,
+                    amount,
+                    ..hold
+                }))
+            }
             Some((held, status)) => Ok(Some(received(&self.network()?.keyring, held, status))),
             None => Ok(self.lost()?.into_iter().find(|it| it.note == Some(*id))),
         }
@@ -255,12 +275,22 @@ pub(super) fn split(memo: &str) -> (String, Option<String>) {
     (memo.to_owned(), request.map(str::to_owned))
 }
 
+/// A hold pays no request, whatever its memo says.
+pub(super) fn split_memo_of(note: &Note) -> (String, Option<String>) {
+    let (memo, request) = split(&note.memo);
+    (memo, request.filter(|_| note.hold().is_none()))
+}
+
 pub(super) fn received(genesis: &Genesis, held: HeldNote, status: Status) -> Entry {
-    let (memo, request) = split(&held.note.memo);
+    let (memo, request) = split_memo_of(&held.note);
     let block = [held.height, held.time_ms, held.clock_ms];
     let reclaimable = Reclaimable::of(genesis, Some(&held.note), block);
     Entry {
-        kind: Kind::Received,
+        kind: match held.note.condition {
+            Condition::Hold(_) => Kind::Held,
+            Condition::Change { .. } => Kind::Returned,
+            Condition::Final | Condition::Reclaimable(_) => Kind::Received,
+        },
         status,
         amount: held.note.amount,
         memo,
@@ -270,7 +300,7 @@ pub(super) fn received(genesis: &Genesis, held: HeldNote, status: Status) -> Ent
         height: Some(held.height),
         time_ms: Some(held.time_ms),
         reclaimable,
-        revocable: status == Status::Unclaimed && held.note.reclaim.is_some(),
+        revocable: status == Status::Unclaimed && held.note.reclaim().is_some(),
         transaction: None,
         note: Some(held.commitment),
     }
@@ -284,6 +314,9 @@ pub(super) fn ordered(genesis: &Genesis, order: StoredOrder, since: Option<Statu
         Action::Redeem(amount) => (Kind::Redeemed, amount, String::new(), None),
         Action::Govern(_) => (Kind::Governed, 0, String::new(), None),
         Action::Unexplained(amount) => (Kind::Sent, amount, String::new(), None),
+        Action::Hold(it) => (Kind::Held, it.total(), it.memo, Some(it.to)),
+        Action::Capture(it) if it.amount == 0 => (Kind::Released, 0, String::new(), None),
+        Action::Capture(it) => (Kind::Captured, it.amount, String::new(), None),
         Action::Rotate => (Kind::Rotated, 0, String::new(), None),
     };
     let (memo, request) = split(&memo);

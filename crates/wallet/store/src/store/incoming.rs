@@ -6,8 +6,8 @@ use serde::Serialize;
 use tally_kernel::Address;
 use tally_protocol::Hash;
 
-use super::{Book, history::split, unpack};
-use crate::{Error, HeldNote, PaymentRequest};
+use super::{Book, history::split_memo_of, unpack};
+use crate::{Error, HeldNote, PaymentRequest, hold_id};
 
 /// A payment that the account has claimed, and that nobody can take back.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -35,12 +35,14 @@ pub struct Incoming {
     pub duplicate_of: Option<Hash>,
     /// Only the device that claimed it can read its memo, its request and its return address.
     pub unreadable: bool,
+    /// The id of the hold or the mandate that it was captured from.
+    pub hold: Option<Hash>,
 }
 
 impl Incoming {
     /// As if it met any terms.
     pub(super) fn new(cursor: u64, held: &HeldNote) -> Self {
-        let (memo, request) = split(&held.note.memo);
+        let (memo, request) = split_memo_of(&held.note);
         Self {
             cursor,
             amount: held.note.amount,
@@ -56,6 +58,7 @@ impl Incoming {
             late: Some(false),
             duplicate_of: None,
             unreadable: false,
+            hold: hold_id(&held.note),
         }
     }
 }
@@ -78,7 +81,12 @@ impl Book {
         {
             let body: Option<Vec<u8>> = row.get(2)?;
             match body.map(|body| unpack::<HeldNote>(&body)).transpose()? {
-                Some(held) if held.note.recipient == account => {
+                Some(held) if held.note.recipient == account && held.note.hold().is_some() => {
+                    let amount = self.amount_taken(&held)?;
+                    let whole = Incoming::new(cursors.of(row.get(0)?), &held);
+                    found.extend((amount > 0).then_some(Incoming { amount, ..whole }));
+                }
+                Some(held) if held.note.recipient == account && held.note.change_of().is_none() => {
                     let id = PaymentRequest::split_memo(&held.note.memo).1;
                     if let Some(id) = id.filter(|id| !answers.contains_key(*id)) {
                         answers.insert(id.to_owned(), self.request_payments(id)?);

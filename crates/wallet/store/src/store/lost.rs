@@ -23,7 +23,9 @@ pub(super) const TABLES: &str = "
 pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
     let (db, account) = (&book.connection, book.address()?.account);
     for held in book.bodies::<HeldNote>("SELECT body FROM notes", [])? {
-        if held.note.recipient == account || book.has_consumed(held.position)? {
+        if held.note.amount > 0
+            && (held.note.recipient == account || book.has_consumed(held.position)?)
+        {
             let sql = "INSERT INTO lost_notes SELECT ?, cursor, body
                 FROM notes LEFT JOIN consumed USING (position) WHERE position = ?
                 ON CONFLICT DO UPDATE SET cursor = coalesce(excluded.cursor, cursor)";
@@ -38,7 +40,8 @@ pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
     Ok(db.execute_batch(
         "DELETE FROM transactions; DELETE FROM notes; DELETE FROM open_notes;
         DELETE FROM consumed; DELETE FROM note_ids; DELETE FROM requests;
-        DELETE FROM paid_requests; DELETE FROM statement;",
+        DELETE FROM paid_requests; DELETE FROM statement;
+        DELETE FROM holds; DELETE FROM hold_ends;",
     )?)
 }
 
@@ -51,7 +54,7 @@ pub(super) fn take_back_survivors(book: &Book) -> Result<(), Error> {
         put_note(db, &account, &held)?;
     }
     for held in book.bodies::<HeldNote>("SELECT body FROM notes", [])? {
-        let is_safe = held.note.reclaim.is_none() || book.has_consumed(held.position)?;
+        let is_safe = held.note.reclaim().is_none() || book.has_consumed(held.position)?;
         let sql = "DELETE FROM lost_notes WHERE commitment = ? AND (? OR cursor IS NULL)";
         run(db, sql, params![held.commitment.0, is_safe])?;
     }

@@ -9,6 +9,7 @@ mod cursors;
 mod dropped;
 pub mod forks;
 mod history;
+mod holds;
 mod incoming;
 mod lock;
 mod lost;
@@ -32,18 +33,19 @@ use rusqlite::{Transaction, TransactionBehavior};
 use tally_config::ClientFile;
 use tally_protocol::Genesis;
 
-pub(crate) use self::statement::UnreadableNote;
 pub use self::{
     balance::Balance,
     book::Book,
     cipher::Passphrase,
     create::Unpublished,
     history::{Entry, HistoryPage, Kind, Reclaimable, Status},
+    holds::{HoldEntry, HoldStatus},
     incoming::Incoming,
     requests::{RequestStatus, Requested},
     rows::{Commit, Fate, StoredOrder},
     statement::{Movement, MovementKind},
 };
+pub(crate) use self::{holds::HoldReader, statement::UnreadableNote};
 use self::{
     lock::{LONGEST_WAIT, Lock},
     rows::{Mark, Memory, unpack},
@@ -268,6 +270,9 @@ impl Store {
                     if self.book.has_consumed(held.position)? {
                         lost::consumed_again(&self.book, &[held.position])?;
                     }
+                }
+                Change::HoldExpired(position) => {
+                    holds::put_end(&db, *position, holds::HoldEnd::Expired)?
                 }
                 Change::NoteLost(position) => close_note(&db, *position)?,
             }

@@ -6,13 +6,13 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, params};
 use serde::Serialize;
-use tally_kernel::{Address, Note};
+use tally_kernel::{Address, Condition, Note};
 use tally_protocol::{EMPTY_COMMITMENT, Genesis, Hash, IntentId};
 
 use super::{
     Book, Fate, StoredOrder,
     cursors::first_place,
-    history::split,
+    history::split_memo_of,
     rows::{Transacted, column, pack},
     unpack,
     write::run,
@@ -30,6 +30,10 @@ pub enum MovementKind {
     Reclaimed,
     Minted,
     Redeemed,
+    /// Set aside in a hold or a mandate.
+    Held,
+    /// What was not captured of one has come back.
+    Returned,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -58,18 +62,20 @@ pub struct Movement {
 impl Movement {
     pub fn change(&self) -> i128 {
         match self.kind {
-            MovementKind::Sent | MovementKind::Redeemed => -i128::from(self.amount),
+            MovementKind::Sent | MovementKind::Redeemed | MovementKind::Held => {
+                -i128::from(self.amount)
+            }
             _ => self.amount.into(),
         }
     }
 
     fn of_note(self, note: &Note, id: Hash) -> Self {
-        let (memo, request) = split(&note.memo);
+        let (memo, request) = split_memo_of(note);
         Self {
             memo,
             request,
             note: Some(id),
-            revocable: note.reclaim.is_some(),
+            revocable: note.reclaim().is_some(),
             ..self
         }
     }
@@ -290,14 +296,23 @@ impl Book {
                 unseen.push(position);
                 continue;
             };
-            let HeldNote {
-                note, commitment, ..
-            } = unpack(&body)?;
-            let mut movement = summary.movement(MovementKind::Reclaimed, note.amount);
-            if note.recipient == account {
-                (movement.kind, movement.address) = (MovementKind::Received, note.return_address);
-            }
-            movements.push(movement.of_note(&note, commitment));
+            let held: HeldNote = unpack(&body)?;
+            let (note, amount) = (&held.note, self.amount_taken(&held)?);
+            let (kind, address) = match (note.condition, note.recipient == account) {
+                _ if amount == 0 => continue,
+                (Condition::Change { .. }, _) | (Condition::Hold(_), false) => {
+                    (MovementKind::Returned, None)
+                }
+                (_, false) => (MovementKind::Reclaimed, None),
+                (_, true) => (MovementKind::Received, note.return_address),
+            };
+            let movement = summary
+                .movement(kind, amount)
+                .of_note(note, held.commitment);
+            movements.push(Movement {
+                address,
+                ..movement
+            });
         }
         Ok(movements)
     }
@@ -314,6 +329,12 @@ impl Book {
                     address: Some(payment.to),
                     ..summary
                         .movement(MovementKind::Sent, note.amount)
+                        .of_note(note, note.commitment())
+                },
+                (Action::Hold(hold), Some(note)) => Movement {
+                    address: Some(hold.to),
+                    ..summary
+                        .movement(MovementKind::Held, hold.total())
                         .of_note(note, note.commitment())
                 },
                 (Action::Mint(amount), _) => summary.movement(MovementKind::Minted, amount),

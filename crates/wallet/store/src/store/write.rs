@@ -7,6 +7,7 @@ use tally_protocol::{AccountId, Genesis};
 use super::{
     Commit, Fate,
     cursors::first_place,
+    holds::{self, HoldEnd},
     rows::{StoredTransaction, Transacted, pack},
     statement::put_summary,
     vault::Vault,
@@ -142,6 +143,9 @@ pub(super) fn put_transacted(
     for done in transacted.orders {
         let commit = transacted.commit(genesis, done);
         put_committed(db, &done.key, &done.action, commit)?;
+        if let Some(capture) = done.action.capture() {
+            holds::put_end(db, capture.position, HoldEnd::Took(capture.amount))?;
+        }
     }
     let mut last = db.prepare_cached("SELECT coalesce(max(place), 0) FROM orders")?;
     let last: i64 = last.query_one([], |row| row.get(0))?;
@@ -157,6 +161,10 @@ pub(super) fn put_note(db: &Connection, account: &AccountId, held: &HeldNote) ->
     index_note(db, account, held)?;
     let sql = "REPLACE INTO notes VALUES (?, ?)";
     run(db, sql, params![held.position, pack(held)])?;
+    holds::index(db, held)?;
+    if held.note.amount == 0 || holds::has_change(db, held)? {
+        return Ok(());
+    }
     let sql = "REPLACE INTO open_notes SELECT ?1
         WHERE NOT EXISTS (SELECT 1 FROM consumed WHERE position = ?1)";
     run(db, sql, [held.position])
@@ -179,7 +187,7 @@ pub(super) fn index_note(
         run(db, sql, params![held.commitment.0, held.position])?;
     }
     match PaymentRequest::split_memo(&held.note.memo) {
-        (_, Some(id)) if !is_sent => {
+        (_, Some(id)) if !is_sent && held.note.hold().is_none() => {
             let sql = "REPLACE INTO requests VALUES (?, ?)";
             run(db, sql, params![id, held.position])
         }

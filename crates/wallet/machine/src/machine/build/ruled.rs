@@ -191,6 +191,15 @@ impl Step<'_> {
 
     /// Takes something out of a plan that the kernel has refused, and says whether there was anything.
     pub(super) fn shrink(&self, plan: &mut Plan, old: AccountState) -> bool {
+        if plan.orders.iter().any(|it| it.action.capture().is_some()) {
+            let half = plan.orders.len() / 2;
+            plan.orders.truncate(half);
+            plan.inputs
+                .iter_mut()
+                .for_each(|it| it.positions.truncate(half));
+            plan.voids.clear();
+            return half > 0;
+        }
         let cost = plan
             .orders
             .iter()

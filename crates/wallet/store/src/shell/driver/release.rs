@@ -87,6 +87,7 @@ impl Driver {
             Event::NoteFound(held) => self.expecting.note_found(&held),
             Event::LockedOut => return Err(Error::LockedOut),
             Event::TooSlow { .. }
+            | Event::HoldExpired(_)
             | Event::Outrun
             | Event::RecoveryPending(_)
             | Event::ClaimForbidden(_)

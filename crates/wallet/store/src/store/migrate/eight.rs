@@ -9,11 +9,17 @@ use crate::{
 pub const ADDED_IN_8: &str = "
     CREATE TABLE uncertain (key TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
     CREATE TABLE unverified_notes (position INTEGER PRIMARY KEY) STRICT;
+    CREATE TABLE holds (position INTEGER PRIMARY KEY, id BLOB NOT NULL) STRICT;
+    CREATE INDEX holds_by_id ON holds (id);
+    CREATE TABLE hold_ends (position INTEGER PRIMARY KEY, body BLOB NOT NULL) STRICT;
 ";
 
 /// It runs inside the migration's transaction, and has no keys.
 pub fn migrate_to_8(book: &Book) -> Result<(), Error> {
     book.connection.execute_batch(ADDED_IN_8)?;
+    // Earlier releases passed over holds as unreadable, so the mailbox is listed again.
+    book.connection
+        .execute_batch("DELETE FROM settings WHERE name = 'listed'")?;
     payouts::doubt_missing_rows(book)?;
     unverified::list_notes(book)
 }

@@ -28,7 +28,7 @@ pub fn index_notes(book: &Book) -> Result<(), Error> {
             return Err(Error::Damaged);
         }
         // No other party can have consumed it.
-        lacks_open_notes |= held.note.reclaim.is_none() && !row.get::<_, bool>(2)?;
+        lacks_open_notes |= held.note.reclaim().is_none() && !row.get::<_, bool>(2)?;
         index_note(db, &account, &held)?;
     }
     if lacks_open_notes {

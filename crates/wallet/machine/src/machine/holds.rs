@@ -1,0 +1,177 @@
+//! Captures holds, and follows each to its end.
+//!
+//! A live hold is neither claimed nor spent. Whoever ends one before its expiry makes change, so its
+//! sender learns all from the mailbox. From the expiry on, it is a note that only its sender can take.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tally_kernel::{Address, Note};
+use tally_protocol::{ChainTime, MAX_NOTES};
+
+use super::{
+    Change, Event, HeldNote, Wallet, build::Plan, chain::Goal, notes::Entry, orders::Pending,
+    work::Step,
+};
+use crate::{Capture, Failure, hold_id, holds::Start};
+
+/// The account's part in a hold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Party {
+    Sender,
+    Payee,
+}
+
+impl Wallet {
+    /// Asks whether these mandates' periods have been cancelled, which ends in `NoteLost` for each that
+    /// has. A sync waits for the answers, and does not ask by itself: a biller may hold millions.
+    pub fn look_up_holds(&mut self, positions: Vec<u64>) {
+        self.work
+            .get_or_insert_default()
+            .mailbox
+            .look_up_soon(positions);
+    }
+}
+
+impl Step<'_> {
+    fn measured_ms(&self) -> u64 {
+        ChainTime::from(self.core.progress.seen_clock_ms).measured_ms()
+    }
+
+    /// For a hold that is built now, which takes a recent header.
+    pub fn start_of_hold(&self) -> Start {
+        let tip = self.core.tip.as_ref().expect("a dated order waits for one");
+        let since_ms = self.chain_now() - self.core.progress.seen_clock_ms;
+        Start {
+            clock_ms: self.measured_ms() + since_ms,
+            time_ms: tip.time_ms.saturating_add(since_ms),
+        }
+    }
+
+    /// The run of captures at the front, as far as their holds are free.
+    fn front_captures(&self) -> impl Iterator<Item = (&Pending, &Capture)> {
+        let run = self.work.orders.waiting().take(MAX_NOTES);
+        run.map_while(|it| Some((it, it.order.action.capture()?)))
+    }
+
+    /// Why the capture cannot be carried out, if that is sure.
+    fn hopeless_capture(&self, pending: &Pending, capture: &Capture) -> Option<Failure> {
+        let entry = self.core.notes.get(capture.position);
+        let is_allowed = entry.is_some_and(|entry| {
+            let note = &entry.held.note;
+            let (Some((party, expires_ms)), Some(hold)) = (entry.live_hold, note.hold()) else {
+                return false;
+            };
+            let most = match party {
+                Party::Payee if hold.opens_ms <= self.measured_ms() => Some(note.amount),
+                Party::Payee => Some(0),
+                Party::Sender => hold.is_cancellable.then_some(0),
+            };
+            entry.spent_at.is_none()
+                && hold_id(note) == Some(capture.hold)
+                && self.measured_ms() + 1 < expires_ms
+                && Some(capture.amount) <= most
+        });
+        if pending.latest_ms <= self.core.progress.seen_clock_ms {
+            return Some(Failure::GaveUp);
+        }
+        (!is_allowed).then_some(Failure::HoldEnded)
+    }
+
+    /// Whether there was one.
+    pub fn doom_hopeless_captures(&mut self) -> bool {
+        let hopeless = self.front_captures().filter_map(|(pending, capture)| {
+            Some((
+                self.hopeless_capture(pending, capture)?,
+                pending.order.key.clone(),
+            ))
+        });
+        let hopeless = Vec::from_iter(hopeless);
+        hopeless
+            .iter()
+            .for_each(|(failure, key)| self.doom(key, *failure));
+        !hopeless.is_empty()
+    }
+
+    /// Captures share a transaction with nothing else, since a payer's cancel can spoil it.
+    pub fn plan_captures(&mut self) -> Option<Plan> {
+        let is_free = |at: &u64| self.core.notes.get(*at).is_some_and(|it| it.is_free());
+        let wanted = self.front_captures().map(|(_, it)| it.position);
+        let wanted = BTreeSet::from_iter(wanted.filter(is_free));
+        if self.is_looking_up_notes() || !self.is_time_for(false, wanted.len()) {
+            return None;
+        }
+        let mut inputs = self.with_paths(Vec::from_iter(wanted))?;
+        let mut shown = BTreeSet::from_iter(inputs.positions.drain(..));
+        let mut plan = Plan::new(Goal::Orders, None, u64::MAX);
+        for (pending, capture) in self.front_captures() {
+            if shown.remove(&capture.position) {
+                let (_, expires_ms) = self.core.notes.get(capture.position)?.live_hold?;
+                let last_ms = (self.core.progress.seen_clock_ms)
+                    .saturating_add(expires_ms - 1 - self.measured_ms());
+                plan.deadline_ms = plan.deadline_ms.min(last_ms).min(self.deadline_of(pending));
+                plan.orders.push(pending.order.clone());
+                inputs.positions.push(capture.position);
+            }
+        }
+        self.work.chain.order_is_next = false;
+        plan.inputs = Some(inputs);
+        Some(plan)
+    }
+
+    /// What goes back for each of the plan's captures.
+    pub fn changes(&self, plan: &Plan) -> impl Iterator<Item = (Note, Address)> {
+        plan.orders.iter().filter_map(|order| {
+            let capture = order.action.capture()?;
+            let hold = &self.core.notes.get(capture.position)?.held.note;
+            hold.change(capture.position, hold.amount - capture.amount)
+        })
+    }
+
+    /// The mailbox holds the change of the hold at `position`.
+    pub fn hold_has_ended(&mut self, position: u64) {
+        if self.core.notes.remove(position).is_some() {
+            self.save(Change::NoteLost(position));
+        }
+    }
+
+    /// Up to this clock, the wallet has read all that shows `party` the end of a hold: the mailbox for
+    /// a sender, and the account for a payee.
+    pub fn expire_holds(&mut self, party: Party, clock: ChainTime) {
+        let expired = self.core.notes.expired_holds(party, clock.measured_ms());
+        // A sender that learnt of a hold late may have passed its change, and is asking.
+        let is_sure = |it: &&Entry| {
+            it.spent_at.is_none()
+                && (party == Party::Payee || !self.work.mailbox.suspects(it.held.position))
+        };
+        for held in Vec::from_iter(expired.filter(is_sure).map(|it| it.held.clone())) {
+            self.expire_hold(party, held);
+        }
+    }
+
+    /// A proof under a block with this clock shows that the note is unspent.
+    pub fn expire_if_sent(&mut self, held: Arc<HeldNote>, clock: ChainTime) {
+        let live_hold = self
+            .core
+            .notes
+            .get(held.position)
+            .and_then(|it| it.live_hold);
+        if matches!(live_hold, Some((Party::Sender, expires_ms)) if expires_ms <= clock.measured_ms())
+        {
+            self.expire_hold(Party::Sender, held);
+        }
+    }
+
+    fn expire_hold(&mut self, party: Party, held: Arc<HeldNote>) {
+        self.save(Change::HoldExpired(held.position));
+        match party {
+            Party::Sender => {
+                let is_due = self.work.mailbox.claiming || self.work.mailbox.watching;
+                self.core.notes.update(held.position, |entry| {
+                    (entry.live_hold, entry.incoming, entry.due) = (None, true, is_due);
+                });
+            }
+            Party::Payee => self.hold_has_ended(held.position),
+        }
+        self.tell(Event::HoldExpired(held));
+    }
+}

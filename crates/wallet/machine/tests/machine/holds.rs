@@ -1,0 +1,201 @@
+//! Holds and mandates.
+
+mod random;
+
+use std::{sync::Arc, time::Duration};
+
+use tally_api::Call;
+use tally_kernel::Address;
+use tally_wallet_machine::{
+    Action, Authorisation, Capture, Event, Failure, HeldNote, Schedule, hold_id,
+};
+
+use crate::{
+    chain::OPENING_BALANCE,
+    leaps::leap,
+    world::{Device, Fate, SECOND, World},
+};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn hold(to: Address, amount: u64, schedule: Schedule) -> Action {
+    Action::Hold(Authorisation {
+        to,
+        amount,
+        memo: "Room 12".into(),
+        schedule,
+    })
+}
+
+fn capture(held: &HeldNote, amount: u64) -> Action {
+    Action::Capture(Capture {
+        hold: hold_id(&held.note).unwrap(),
+        position: held.position,
+        amount,
+    })
+}
+
+fn holds_of(device: &Device) -> Vec<Arc<HeldNote>> {
+    device
+        .notes()
+        .filter(|it| it.note.hold().is_some())
+        .cloned()
+        .collect()
+}
+
+impl World {
+    fn carry_out(
+        &mut self,
+        device: &mut Device,
+        name: &str,
+        action: Action,
+    ) -> Result<(), Failure> {
+        self.order(device, name, action);
+        self.finish(&mut [&mut *device]);
+        device.outcome(name).unwrap().map(drop)
+    }
+
+    fn balance_after_claim(&mut self, device: &mut Device) -> u64 {
+        device.sync();
+        device.claim();
+        self.finish(&mut [&mut *device]);
+        device.balance()
+    }
+
+    /// The payee's account is not open yet, and it has tried to claim what it was sent.
+    fn with_hold(schedule: Schedule) -> (Self, Device, Device) {
+        let mut world = Self::new();
+        let (mut payer, mut payee) = (world.device(0), world.device(50));
+        world
+            .carry_out(&mut payer, "hold", hold(payee.address(), 50, schedule))
+            .unwrap();
+        assert_eq!(world.balance_after_claim(&mut payee), 0);
+        (world, payer, payee)
+    }
+}
+
+#[test]
+fn of_50_the_payee_captures_37_and_the_rest_returns_on_every_device() {
+    let (mut world, mut guest, mut hotel) = World::with_hold(Schedule::Firm(MINUTE.into()));
+    guest.reclaim_all();
+    assert_eq!(world.balance_after_claim(&mut guest), OPENING_BALANCE - 50);
+    let held = &holds_of(&hotel)[0];
+    assert_eq!(
+        world.carry_out(&mut guest, "mine", capture(held, 0)),
+        Err(Failure::HoldEnded)
+    );
+    world
+        .carry_out(&mut hotel, "bill", capture(held, 37))
+        .unwrap();
+    assert_eq!(
+        world.carry_out(&mut hotel, "more", capture(held, 1)),
+        Err(Failure::HoldEnded)
+    );
+    assert_eq!(world.balance_after_claim(&mut guest), OPENING_BALANCE - 37);
+    for (number, balance) in [(0, OPENING_BALANCE - 37), (50, 37)] {
+        let restored = world.restore(number);
+        assert_eq!((restored.balance(), restored.notes().count()), (balance, 0));
+    }
+}
+
+#[test]
+fn an_expired_hold_pays_for_its_senders_next_payment() {
+    let (mut world, guest, mut hotel) = World::with_hold(Schedule::Firm(MINUTE.into()));
+    let (mut guest, held) = (guest.restarted(), &holds_of(&hotel)[0]);
+    world.pass(MINUTE);
+    world.pay(&mut guest, "all", hotel.address(), OPENING_BALANCE);
+    assert_eq!(guest.attempts().len(), 1);
+    assert_eq!(
+        world.carry_out(&mut hotel, "late", capture(held, 37)),
+        Err(Failure::HoldEnded)
+    );
+    assert_eq!(hotel.count(|it| matches!(it, Event::HoldExpired(_))), 1);
+}
+
+#[test]
+fn a_capture_that_is_kept_back_past_the_expiry_never_commits() {
+    let (mut world, mut guest, mut hotel) = World::with_hold(Schedule::Firm((2 * SECOND).into()));
+    let action = capture(&holds_of(&hotel)[0], 50);
+    hotel.spoil_attempts(1, || Fate::Swallow);
+    world.order(&mut hotel, "bill", action);
+    world.exchange(&mut hotel);
+    world.pass(2 * SECOND);
+    world.chain.order(hotel.attempts()[0].intent.clone());
+    world.close(1);
+    assert_eq!(world.balance_after_claim(&mut guest), OPENING_BALANCE);
+}
+
+#[test]
+fn a_hold_outlasts_a_leap() {
+    let (mut world, mut guest, mut hotel) = World::with_hold(Schedule::Firm(MINUTE.into()));
+    leap(&mut world, SECOND);
+    assert_eq!(world.balance_after_claim(&mut guest), OPENING_BALANCE - 50);
+    let action = capture(&holds_of(&hotel)[0], 50);
+    world.carry_out(&mut hotel, "bill", action).unwrap();
+}
+
+#[test]
+fn a_mandate_allows_one_charge_a_period_and_a_cancel_gives_back_the_others() {
+    let (mut world, mut member, mut gym) = World::with_hold(Schedule::Mandate(MINUTE.into(), 4));
+    let periods = holds_of(&gym);
+    world
+        .carry_out(&mut gym, "first", capture(&periods[0], 50))
+        .unwrap();
+    assert!(
+        world
+            .carry_out(&mut gym, "early", capture(&periods[1], 50))
+            .is_err()
+    );
+    world.pass(MINUTE);
+    world.balance_after_claim(&mut gym);
+    world
+        .carry_out(&mut gym, "second", capture(&periods[1], 20))
+        .unwrap();
+
+    // The member's device knows of neither charge.
+    for (number, period) in periods.iter().enumerate() {
+        world.order(&mut member, &number.to_string(), capture(period, 0));
+    }
+    world.finish(&mut [&mut member]);
+    assert_eq!(
+        ["0", "1", "2", "3"].map(|it| member.outcome(it).unwrap().is_ok()),
+        [false, false, true, true]
+    );
+    assert_eq!(world.balance_after_claim(&mut member), OPENING_BALANCE - 70);
+}
+
+#[test]
+fn a_biller_charges_1024_mandates_a_transaction_and_a_cancel_spoils_only_its_own() {
+    let mut world = World::new();
+    let (mut members, mut gym) = (world.device(0), world.device(1));
+    for number in 0..1100 {
+        let schedule = Schedule::Mandate((600 * MINUTE).into(), 1);
+        world.order(
+            &mut members,
+            &number.to_string(),
+            hold(gym.address(), 9, schedule),
+        );
+    }
+    world.finish(&mut [&mut members]);
+    world.balance_after_claim(&mut gym);
+    assert!(
+        !gym.calls()
+            .iter()
+            .any(|it| matches!(it, Call::Nullifiers(_)))
+    );
+    let mandates = holds_of(&gym);
+    world
+        .carry_out(&mut members, "cancel", capture(&mandates[7], 0))
+        .unwrap();
+    for (number, mandate) in mandates.iter().enumerate() {
+        world.order(&mut gym, &number.to_string(), capture(mandate, 2));
+    }
+    world.finish(&mut [&mut gym]);
+    assert_eq!(gym.outcome("7"), Some(Err(Failure::HoldEnded)));
+    assert_eq!(gym.balance(), OPENING_BALANCE + 2 * 1099);
+    let charging = world
+        .chain
+        .committed()
+        .filter(|it| it.account() == gym.account() && !it.moves_nothing());
+    assert_eq!(charging.count(), 2);
+}
