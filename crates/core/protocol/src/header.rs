@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::{
     ChainTime, Charter, Close, DecodeError, FIRST_VERSION, Genesis, Hash, Keyring, LIFETIME_BLOCKS,
-    Namespace, NetworkId, Signature, SigningKey, VERSION,
+    Namespace, NetworkId, Signature, SignatureBatch, SigningKey, VERSION,
 };
 
 /// Clocks that are this close count as the same.
@@ -158,6 +158,17 @@ impl Attestation {
         let key = charter.replica_keys.get(usize::from(self.replica));
         key.is_some_and(|key| key.signed(header_hash, &self.signature))
     }
+
+    /// Checks them together, which takes a phone less work than each alone.
+    fn all_attest(all: &[Self], charter: &Charter, header_hash: &Hash) -> bool {
+        let mut batch = SignatureBatch::default();
+        let add = |one: &Self| {
+            let key = charter.replica_keys.get(usize::from(one.replica))?;
+            batch.add(key, header_hash, &one.signature);
+            Some(())
+        };
+        all.iter().try_for_each(add).is_some() && batch.all_valid()
+    }
 }
 
 /// A header with its block proof, as it travels.
@@ -197,9 +208,7 @@ impl SignedHeader {
         } else {
             charter.is_proof(attestations, header.height)
                 && attestations.is_sorted_by(|a, b| a.replica < b.replica)
-                && attestations
-                    .iter()
-                    .all(|attestation| attestation.attests(&charter, &hash))
+                && Attestation::all_attest(attestations, &charter, &hash)
         };
         if !proved {
             return Err(HeaderError::NotAttested(header.height));
