@@ -75,8 +75,9 @@ impl Servers {
     }
 
     pub fn send_from(self: &Arc<Self>, first: usize, body: CallBody, done: Done) -> Sent {
-        let mut order: Vec<_> = (0..self.links.len()).collect();
-        order.rotate_left(first % self.links.len());
+        // In the order of the list, all calls of a lost server would land on its neighbour.
+        let mut order = self.order(rand::random());
+        order.sort_by_key(|&server| server != first % self.links.len());
         Delivery::start(self, order, body, done)
     }
 

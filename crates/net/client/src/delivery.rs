@@ -133,6 +133,9 @@ impl Delivery {
             state,
         });
         servers.budget.lock().handle_new_call(servers.now());
+        if delivery.wait == Wait::SmallPayment {
+            servers.ranking.lock().handle_payment(servers.now());
+        }
         delivery.step(|servers, progress| {
             let next = delivery.go_on(servers, progress, Charge::Free);
             if delivery.wait == Wait::SmallPayment {
@@ -265,7 +268,10 @@ impl Delivery {
     /// Copies this read if the client has left `server`. Returns `false` if it has not.
     pub fn follow_payments(self: &Arc<Self>, server: usize) -> bool {
         self.hedge(server, |servers| {
-            servers.ranking.lock().is_resting(servers.now(), server)
+            servers
+                .ranking
+                .lock()
+                .reads_should_leave(servers.now(), server)
         })
     }
 
@@ -482,16 +488,20 @@ impl Delivery {
     }
 
     fn record(&self, servers: &Servers, progress: &Progress, winner: &Copy, reply: &ReplyBody) {
+        let is_receipt = matches!(reply, ReplyBody::Outcome(it) if matches!(it.outcome, Some(Outcome::Committed(_))));
+        if is_receipt {
+            servers.ranking.lock().handle_receipt(servers.now());
+        }
         let is_lost = |it: &Copy| {
             it.is_silent() || servers.ranking.lock().is_resting(servers.now(), it.server)
         };
         if winner.is_charged
             && !matches!(reply, ReplyBody::Refusal(_))
             && progress.copies.iter().all(is_lost)
+            && !servers.ranking.lock().is_in_outage(servers.now())
         {
             servers.budget.lock().refund();
         }
-        let is_receipt = matches!(reply, ReplyBody::Outcome(it) if matches!(it.outcome, Some(Outcome::Committed(_))));
         let is_sample = is_receipt && self.wait == Wait::SmallPayment;
         let is_slow =
             |it: &Copy| it.is_overdue || (it.was_silent && self.wait == Wait::SmallPayment);

@@ -3,11 +3,13 @@
 //! Each wallet has its own random order of servers, so a lost server's wallets spread over all the
 //! others. A server that fails calls which another then answers, or is clearly slower than the
 //! best, is left for a rest. It then wins its wallets back a few at a time.
+//!
+//! Servers work off an outage's backlog unevenly, so no slowness counts against one until that is done.
 
 use std::time::Duration;
 
 use tally_health::{Health, Margin, Policy, Rest};
-use tally_timing::{HICCUP, PROOF, READING_LIFE, RETRY_PAUSE, SLOWEST_ANSWER};
+use tally_timing::{HICCUP, PROOF, READING_LIFE, RETRY_PAUSE, SLOWEST_ANSWER, STALL};
 
 /// What the servers take over a calm payment: its proof, and the wait for its block.
 const CALM_PAYMENT: Duration = PROOF.saturating_add(Duration::from_millis(125));
@@ -49,10 +51,16 @@ const STEP: Duration = SHORT_RESTS.first_rest;
 /// A server that has refused a call is the last choice for a retry for this long.
 const REFUSAL_LIFE: Duration = tally_timing::RESTART.saturating_mul(6);
 
+/// How long servers take to answer the calls that an outage has held up.
+const BACKLOG_LASTS: Duration = Duration::from_secs(5);
+
 /// Its times are since the Unix epoch, so that a phone can store its rests.
 pub(crate) struct Ranking {
     policy: Policy,
     servers: Vec<Record>,
+    /// When the first payment since the last receipt was sent, and how many have been.
+    unpaid: Option<(Duration, usize)>,
+    backlog_until: Duration,
 }
 
 #[derive(Default)]
@@ -109,7 +117,36 @@ impl Ranking {
         Self {
             policy,
             servers: rests.into_iter().map(record).collect(),
+            unpaid: None,
+            backlog_until: Duration::ZERO,
         }
+    }
+
+    pub fn handle_payment(&mut self, now: Duration) {
+        self.unpaid.get_or_insert((now, 0)).1 += 1;
+    }
+
+    /// From any server, for any call.
+    pub fn handle_receipt(&mut self, now: Duration) {
+        if self.is_stalled(now) {
+            self.backlog_until = now + BACKLOG_LASTS;
+        }
+        self.unpaid = None;
+    }
+
+    /// No server finishes payments, or they have only just begun to again.
+    pub fn is_in_outage(&self, now: Duration) -> bool {
+        self.is_stalled(now) || now < self.backlog_until
+    }
+
+    /// One server's fault would be over by now, since its payments would have been copied.
+    fn is_stalled(&self, now: Duration) -> bool {
+        (self.unpaid).is_some_and(|(since, count)| count >= WINDOW_PAYMENTS && now >= since + STALL)
+    }
+
+    /// Whether to copy the reads that a live `server` holds.
+    pub fn reads_should_leave(&self, now: Duration, server: usize) -> bool {
+        self.is_resting(now, server) && !self.is_in_outage(now)
     }
 
     pub fn rests(&self) -> impl Iterator<Item = Option<Rest<Duration>>> {
@@ -147,7 +184,9 @@ impl Ranking {
         if wait < OVERDUE {
             record.behind_since = None;
         }
-        self.add(now, server, wait);
+        if !self.is_in_outage(now) {
+            self.add(now, server, wait);
+        }
     }
 
     /// `server` could not serve a call, and sent it on.
@@ -161,6 +200,9 @@ impl Ranking {
 
     /// `winner` answered a call that `server` had failed or kept waiting.
     pub fn lost(&mut self, now: Duration, server: usize, winner: usize) {
+        if self.is_in_outage(now) {
+            return;
+        }
         let record = &mut self.servers[server];
         // One hiccup must not move a busy server's whole load.
         if record.usual.is_some() && now < record.paid_at + READING_LIFE {
@@ -184,7 +226,8 @@ impl Ranking {
     ) -> bool {
         let lag = |record: &Record| now.saturating_sub(record.reached);
         let own = lag(&self.servers[server]).min(held);
-        let is_behind = BEHIND.is_exceeded(own, self.servers.iter().map(lag));
+        let is_behind =
+            !self.is_in_outage(now) && BEHIND.is_exceeded(own, self.servers.iter().map(lag));
         let can_spare = self.can_spare_one(now);
         let record = &mut self.servers[server];
         record.behind_since = is_behind.then(|| record.behind_since.unwrap_or(now));

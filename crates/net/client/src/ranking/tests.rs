@@ -159,3 +159,22 @@ fn a_busy_server_keeps_its_wallets_through_one_hiccup() {
     (0..100).for_each(|_| ranking.lost(after, 0, 1));
     assert!(ranking.servers[0].is_trusted(after));
 }
+
+#[test]
+fn a_server_that_is_later_with_an_outages_backlog_keeps_its_wallets_and_reads_for_5_s() {
+    let (mut ranking, resumed) = (ranking(2), START + 450 * HICCUP);
+    (0..450).for_each(|step| ranking.handle_payment(START + step * HICCUP));
+    let is_left = |step: &u32| {
+        let now = resumed + *step * HICCUP;
+        ranking.handle_receipt(now);
+        ranking.paid(now, 1, CALM_PAYMENT);
+        ranking.is_worth_a_copy(now, 0, 2 * OVERDUE, None);
+        ranking.lost(now, 0, 1);
+        assert_eq!(
+            ranking.reads_should_leave(now, 0),
+            ranking.is_resting(now, 0)
+        );
+        ranking.is_resting(now, 0)
+    };
+    assert_eq!((0..100).find(is_left), Some(50));
+}

@@ -190,3 +190,17 @@ async fn a_phone_that_gets_no_session_waits_for_its_outcome_by_datagram() {
     phone.call(outcome.at_least(0)).await.unwrap();
     assert_eq!(gateways.take_traffic().handshakes, 1);
 }
+
+#[tokio::test]
+async fn the_calls_that_were_meant_for_a_lost_gateway_spread_over_all_the_others() {
+    let network = Network::serve((0..4).map(|_| Script::At(1))).await;
+    let (_never_answers, lost) = loopback_listener();
+    let addresses = [&[lost], &network.addresses[..]].concat();
+    let client = Client::to_gateways(&network.authority, &addresses).unwrap();
+    join_all(client.links()[1..].iter().map(|link| link.wait_until_up())).await;
+    for _ in 0..800 {
+        client.send_from(0, Call::TIP.at_least(0).into(), drop);
+    }
+    eventually("all have arrived", || calls_seen(&network) >= 800).await;
+    assert!(network.servers.iter().all(|it| it.calls.lock().len() > 120));
+}
