@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 /// What one proof takes in the pool, in CPU or on a timer.
 pub const PROOF: Duration = Duration::from_millis(200);
-/// The round trip between two servers, which may be in different zones.
+/// The round trip between two zones of one region. A peer that may be farther has a [`Distance`].
 pub const ZONE_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// The round trip between the farthest two regions. No more of a delay is put down to distance.
 pub const REGION_ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -49,18 +49,35 @@ pub fn unix_ms() -> u64 {
 }
 
 /// How far away a peer is, as its shortest round trip. A peer is judged by what it takes beyond that,
-/// so one in another region is not slow.
+/// so one in another region is not slow. A longer route counts as its distance once it has lasted for
+/// one or two windows of samples.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Distance(Option<Duration>);
+pub struct Distance {
+    /// Of the last window, and of the open one.
+    shortest: [Option<Duration>; 2],
+    samples: u16,
+}
 
 impl Distance {
+    /// Five minutes, for a peer that is probed ten times a second.
+    const WINDOW: u16 = 3000;
+
     pub fn observe(&mut self, round_trip: Duration) {
-        self.0 = Some(round_trip.min(self.0.unwrap_or(REGION_ROUND_TRIP)));
+        let [last, open] = &mut self.shortest;
+        *open = Some(round_trip.min(open.unwrap_or(REGION_ROUND_TRIP)));
+        self.samples += 1;
+        if self.samples == Self::WINDOW {
+            (*last, self.samples) = (open.take(), 0);
+        }
     }
 
     /// Zero until one has been observed.
     pub fn round_trip(self) -> Duration {
-        self.0.unwrap_or_default()
+        self.shortest
+            .into_iter()
+            .flatten()
+            .min()
+            .unwrap_or_default()
     }
 
     pub fn excess(self, round_trip: Duration) -> Duration {
@@ -129,6 +146,17 @@ mod tests {
             assert!(round_trip.late_after() > SLOWEST_ROUND_TRIP);
         }
         assert_eq!(round_trip.late_after(), SLOWEST_ROUND_TRIP + HICCUP);
+    }
+
+    #[test]
+    fn a_longer_route_is_first_a_delay_and_then_the_distance() {
+        let (mut distance, ms) = (Distance::default(), Duration::from_millis);
+        distance.observe(ms(30));
+        let excess = [70, 70, 250, 250].map(|round_trip| {
+            (0..Distance::WINDOW).for_each(|_| distance.observe(ms(round_trip)));
+            distance.excess(ms(round_trip))
+        });
+        assert_eq!(excess, [40, 0, 180, 150].map(ms));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use crate::log::Vote;
 use crate::node::Node;
 use crate::{Consensus, ReplicaIndex, ReplicaSet};
 
-/// Time for a pre-vote, a sync and a vote request between zones that are 10 ms apart.
+/// Time for a pre-vote, a sync and a vote request within one region.
 pub const TURN: Duration = ZONE_ROUND_TRIP.saturating_mul(4);
 /// The other followers may have heard the leader a little later, and still hold its lease.
 const LEASE_MARGIN: Duration = ZONE_ROUND_TRIP;
@@ -35,6 +35,8 @@ struct Turns {
     /// Turns taken in this silence, and when the next is due.
     retry: Option<(u32, Instant)>,
     goes_last: bool,
+    /// How much longer the round trip to the farthest voter is than one within a region.
+    beyond_region: Duration,
 }
 
 impl Turns {
@@ -47,6 +49,7 @@ impl Turns {
             elections: 0,
             retry: None,
             goes_last: false,
+            beyond_region: Duration::ZERO,
         }
     }
 
@@ -68,7 +71,7 @@ impl Turns {
         let (taken, due_at) = self.retry.unwrap_or((0, self.first_turn()));
         if now >= due_at {
             let taken = MAX_STRETCH.min(taken + 1);
-            self.retry = Some((taken, now + TURN * MAX_REPLICAS * taken));
+            self.retry = Some((taken, now + self.turn() * MAX_REPLICAS * taken));
         }
         now >= due_at
     }
@@ -77,10 +80,16 @@ impl Turns {
         self.retry.map_or(self.first_turn(), |(_, due_at)| due_at)
     }
 
+    /// A pre-vote takes a round trip and the vote request half of one. The next replica may also
+    /// have last heard the leader that much earlier.
+    fn turn(&self) -> Duration {
+        TURN + 2 * self.beyond_region
+    }
+
     fn first_turn(&self) -> Instant {
         let rank = rank(self.me, self.voters, self.vote);
         let rank = rank + u32::from(self.goes_last) * self.voters.len() as u32;
-        let wait = LEASE + LEASE_MARGIN + TURN * rank;
+        let wait = LEASE + LEASE_MARGIN + self.beyond_region + self.turn() * rank;
         self.quiet_since + wait * self.elections.clamp(1, MAX_STRETCH)
     }
 }
@@ -109,6 +118,7 @@ pub async fn take_turns(node: Arc<Node>) -> anyhow::Result<()> {
             let vote = node.current_vote(&member);
             (member.may_campaign, vote, member.leader_heard_at)
         };
+        turns.beyond_region = node.farthest(turns.voters).saturating_sub(ZONE_ROUND_TRIP);
         if by_raft_in.take_if(|term| *term != vote.term).is_some() {
             node.raft()?.runtime_config().elect(false);
         }

@@ -229,7 +229,10 @@ impl Consensus {
         let polls: FuturesUnordered<_> = self.0.other_voters().iter().map(candidate).collect();
         let mut candidates = polls.filter_map(std::future::ready);
         let mut best = candidates.next().await?;
-        while let Ok(Some(other)) = timeout(SUCCESSOR_GRACE, candidates.next()).await {
+        // A willing replica in another region is worth its round trip.
+        let farthest = self.0.farthest(self.0.other_voters());
+        let grace = |best: &Report| SUCCESSOR_GRACE + farthest * u32::from(best.is_reluctant);
+        while let Ok(Some(other)) = timeout(grace(&best.1), candidates.next()).await {
             best = std::cmp::max_by_key(best, other, merit);
         }
         Some(best)

@@ -1,5 +1,6 @@
 //! What one replica's tasks share.
 
+use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tally_timing::Distance;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout};
 use tokio_util::task::TaskTracker;
@@ -86,6 +88,8 @@ pub struct Node {
     pub soundness: Soundness,
     pub status: watch::Sender<Status>,
     pub halt: Halt,
+    /// Lock nothing while holding it.
+    distances: Mutex<BTreeMap<ReplicaIndex, Distance>>,
     tasks: TaskTracker,
 }
 
@@ -133,6 +137,7 @@ impl Node {
                 ..Status::default()
             }),
             halt,
+            distances: Mutex::default(),
             tasks: TaskTracker::new(),
         });
         node.spawn(feed);
@@ -305,7 +310,21 @@ impl Node {
         request: request::Kind,
         deadline: Duration,
     ) -> anyhow::Result<reply::Kind> {
-        timeout(deadline, self.transport.call(peer, request)).await?
+        let asked_at = Instant::now();
+        let reply = timeout(deadline, self.transport.call(peer, request)).await??;
+        let mut distances = self.distances.lock();
+        distances
+            .entry(peer)
+            .or_default()
+            .observe(asked_at.elapsed());
+        Ok(reply)
+    }
+
+    /// The round trip to the farthest of `peers`, as far as calls to them have shown it.
+    pub fn farthest(&self, peers: ReplicaSet) -> Duration {
+        let distances = self.distances.lock();
+        let known = peers.iter().filter_map(|peer| distances.get(&peer));
+        known.map(|it| it.round_trip()).max().unwrap_or_default()
     }
 
     pub async fn poll(&self, peer: ReplicaIndex) -> anyhow::Result<Report> {

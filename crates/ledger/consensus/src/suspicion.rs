@@ -21,7 +21,7 @@ use crate::log::Vote;
 use crate::node::Node;
 use crate::raft::convert;
 use crate::wire::{Report, Role};
-use crate::{Position, ReplicaIndex};
+use crate::{Position, ReplicaIndex, ReplicaSet};
 
 const CHECK_EVERY: Duration = ZONE_ROUND_TRIP;
 /// A well leader leaves out a heartbeat after an append, may then have a hiccup, and its
@@ -150,8 +150,13 @@ fn should_succeed(
         rank: rank(node.config.index, voters, vote),
     };
     // While some follower is unheard, two may each think themselves the best, so they take turns.
-    let is_its_turn = others.len() + 1 == voters.without(vote.replica).len()
-        || overdue >= TURN * (own.rank + 1) / 2;
+    // A far one gets its round trip, and half of one by which it may have heard the leader later.
+    let followers = node.other_voters().without(vote.replica).iter();
+    let unheard: ReplicaSet = followers
+        .filter(|peer| !answers.get(peer).is_some_and(agrees))
+        .collect();
+    let wait = (TURN * (own.rank + 1) / 2).max(node.farthest(unheard) * 3 / 2);
+    let is_its_turn = unheard.is_empty() || overdue >= wait;
     voters.contains(node.config.index)
         && others.len() + 1 >= voters.majority()
         && is_its_turn

@@ -9,6 +9,7 @@ mod disk;
 mod machine;
 mod network;
 mod random;
+mod regions;
 mod runtime;
 mod service;
 mod world;

@@ -80,7 +80,10 @@ async fn carry(world: &World, message: Message) -> bool {
     } else {
         0
     };
-    sleep_ms(conditions.delay_ms + draw(0..conditions.jitter_ms + 1) + late).await;
+    sleep_ms(
+        conditions.delay_ms(message.from, message.to) + draw(0..conditions.jitter_ms + 1) + late,
+    )
+    .await;
     world
         .rules
         .wait_until(|rules| !matches(&rules.hold, message))

@@ -130,6 +130,7 @@ fn conditions() -> Conditions {
     Conditions {
         delay_ms: pick(&[0, 1, 5]),
         jitter_ms: pick(&[1, 10, 40]),
+        regions_ms: pick(&[[0; 3], [0; 3], [15, 25, 35]]),
         late: pick(&[0.0, 0.005, 0.05]),
         loss: pick(&[0.0, 0.005, 0.05]),
         duplication: pick(&[0.0, 0.05, 0.2]),

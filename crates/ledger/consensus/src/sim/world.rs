@@ -29,6 +29,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct Conditions {
     pub delay_ms: u64,
     pub jitter_ms: u64,
+    /// Replicas go round three regions. These are the further delays from 0 to 1, 0 to 2 and 1 to 2.
+    pub regions_ms: [u64; 3],
     pub late: f64,
     pub loss: f64,
     pub duplication: f64,
@@ -36,6 +38,13 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    pub fn delay_ms(&self, from: ReplicaIndex, to: ReplicaIndex) -> u64 {
+        match [from, to].map(|it| it as usize % 3) {
+            [from, to] if from == to => self.delay_ms,
+            [from, to] => self.delay_ms + self.regions_ms[from + to - 1],
+        }
+    }
+
     pub fn calm() -> Self {
         Self {
             delay_ms: 1,
