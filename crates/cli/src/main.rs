@@ -83,6 +83,9 @@ enum Command {
     /// Measure one gateway under many TLS connections that all arrive at once.
     #[cfg(feature = "lab")]
     BenchConnections(tally_bench::connections::Args),
+    /// Measure how many cold phones' payments one gateway can carry.
+    #[cfg(feature = "lab")]
+    BenchGateway(tally_bench::gateway::Args),
     /// Holds phones' connections for `tally bench`.
     #[cfg(feature = "lab")]
     #[command(hide = true)]
@@ -157,6 +160,10 @@ async fn run(command: Command) -> Result<()> {
         #[cfg(feature = "lab")]
         Command::BenchConnections(args) => {
             tally_bench::connections::run(args, process::shutdown_token()?).await
+        }
+        #[cfg(feature = "lab")]
+        Command::BenchGateway(args) => {
+            tally_bench::gateway::run(args, process::shutdown_token()?).await
         }
         #[cfg(feature = "lab")]
         Command::BenchPhones => tally_bench::phones::run().await,

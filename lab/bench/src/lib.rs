@@ -13,6 +13,7 @@ mod command;
 pub mod connections;
 mod cores;
 pub mod draws;
+pub mod gateway;
 mod generator;
 mod history;
 pub mod ledger;
