@@ -1,6 +1,6 @@
 # Another's mailbox can be filled for free
 
-**Open.** Only a fee would fix it, and that is a new feature.
+**Partly fixed.** [A bond](../reclaim-bond.md) falls on reclaims of over 8 notes. What follows is from before it.
 
 ## Found by
 
@@ -27,4 +27,4 @@ The operator can freeze the payer, whose account each such transaction names.
 
 ## Test
 
-`test_filling_a_mailbox_costs_money` in [test_gateways.py](../../tests/known-issues/test_gateways.py), which is expected to fail.
+`test_the_money_that_fills_a_mailbox_does_not_come_back_at_once` passes. What is left is `test_a_few_junk_notes_cost_money` in [test_gateways.py](../../tests/known-issues/test_gateways.py), which is expected to fail.

@@ -4,7 +4,7 @@ import asyncio
 import os
 import time
 
-from harness.api import Caller, accounts, payment
+from harness.api import Caller, accounts, payment, word
 from harness.network import OPENING_BALANCE, Network
 from harness.verdict import expect, known
 from protocol.pages import proved_page
@@ -30,8 +30,7 @@ async def test_a_receipt_comes_in_5_s_once_the_provers_are_back(net: Network) ->
     expect(waited <= 5, f"the receipt took {waited:.1f} s")
 
 
-@known("gateway-4")
-async def test_filling_a_mailbox_costs_money(net: Network) -> None:
+async def test_the_money_that_fills_a_mailbox_does_not_come_back_at_once(net: Network) -> None:
     net.init(funded=2).start().ready()
     caller, (payer, payee) = Caller(net), accounts(net)
     tip, at_once = await caller.tip(), Reclaim(payer.account, 0)
@@ -40,6 +39,20 @@ async def test_filling_a_mailbox_costs_money(net: Network) -> None:
     listed = await caller.call(get_notes={"tag": payee.address.mailbox()})
     page = proved_page(caller.genesis, listed.notes)
     consumes = {found.position: note for found, note in zip(page.notes, notes, strict=False)}
+    answer = await caller.prove(payment(payer, tip, page=page, pays=[], consumes=consumes))
+    assert word(answer) == "BAD_WITNESS"
+
+
+@known("gateway-4")
+async def test_a_few_junk_notes_cost_money(net: Network) -> None:
+    net.init(funded=2).start().ready()
+    caller, (payer, payee) = Caller(net), accounts(net)
+    tip, at_once = await caller.tip(), Reclaim(payer.account, 0)
+    notes = [Note(payee.account, 1, os.urandom(16), reclaim=at_once) for _ in range(8)]
+    await caller.commit(payment(payer, tip, pays=[(note, payee.address) for note in notes]))
+    listed = await caller.call(get_notes={"tag": payee.address.mailbox()})
+    page = proved_page(caller.genesis, listed.notes)
+    consumes = {found.position: note for found, note in zip(page.notes, notes, strict=True)}
     await caller.commit(payment(payer, tip, page=page, pays=[], consumes=consumes))
     cost = OPENING_BALANCE - payer.state.balance
     expect(cost, f"{len(notes)} notes were put in another's mailbox for nothing")

@@ -22,6 +22,7 @@ mod replace;
 mod replicas;
 mod serve;
 mod status;
+mod tier;
 mod up;
 mod upgrade;
 mod wallet;
@@ -112,6 +113,8 @@ enum Command {
     Replicas(replicas::Args),
     /// Freeze an account, cap the supply, or ask for a permit to open an account.
     Control(control::Args),
+    /// Set caps on balances and on daily spending, and fees.
+    Tier(tier::Args),
     /// Save, check and restore backups of a replica's data.
     Backup(tally_backup::Args),
     /// Rehearse a restore on this machine, under new keys that the real network does not trust.
@@ -170,6 +173,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Status(args) => status::run(args).await,
         Command::Replicas(args) => replicas::run(args).await,
         Command::Control(args) => control::run(args).await,
+        Command::Tier(args) => tier::run(args).await,
         Command::Upgrade(args) => upgrade::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,
         Command::Page(args) => page::run(args).await,

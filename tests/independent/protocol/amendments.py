@@ -10,6 +10,8 @@ from protocol.proofs import CEILING, REQUIRE_PERMITS, read_credential, read_gran
 
 EMPTY_REVISION = uint(0, 8) + ZERO
 
+BOND, TIERS = b"\x01", b"\x02"
+
 
 class Change(IntEnum):
     LEAST_RELEASE = 0
@@ -55,6 +57,21 @@ def skip_node(reader: Reader) -> None:
     reader.take(2)
 
 
+def skip_rulebook(reader: Reader) -> None:
+    reader.take(4)
+    for _ in range(int.from_bytes(reader.take(4), "little")):
+        kind = reader.take(1)
+        if kind == BOND:
+            reader.take(10)
+        elif kind == TIERS:
+            read_text(reader)
+            reader.option(lambda balance_cap: balance_cap.take(8))
+            reader.option(lambda daily_cap: daily_cap.take(8))
+            reader.option(lambda fee: fee.take(82))
+            reader.take(32 * int.from_bytes(reader.take(4), "little"))
+            reader.option(lambda last_nonce: last_nonce.take(8))
+
+
 def skip_control(reader: Reader) -> None:
     kind = reader.take(1)
     if kind == CEILING:
@@ -65,7 +82,7 @@ def skip_control(reader: Reader) -> None:
 
 BODIES: dict[Change, Callable[[Reader], object]] = {
     Change.LEAST_RELEASE: lambda reader: reader.take(2),
-    Change.RULEBOOK: lambda reader: (reader.take(4), read_text(reader)),
+    Change.RULEBOOK: skip_rulebook,
     Change.REQUIRE_REGISTRATION: lambda _: None,
     Change.REGISTER: RegisteredKey.read,
     Change.REVOKE: read_key,

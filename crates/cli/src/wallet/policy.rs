@@ -7,8 +7,9 @@ use serde_json::{Value, json};
 use tally_kernel::SignerKey;
 use tally_node::files;
 use tally_wallet::{
-    Action, Approved, DocumentError, Key, OpenWallet, PaymentRequest, PolicyStatus, Proposed, Seed,
-    Terms, WrittenProposal, new_phrase, payment_to_propose, payout::parse_amount,
+    Action, Approved, DocumentError, Governance, Key, Limits, OpenWallet, PaymentRequest,
+    PolicyStatus, Proposed, Seed, Terms, WrittenProposal, new_phrase, payment_to_propose,
+    payout::parse_amount,
 };
 
 use super::{
@@ -49,6 +50,22 @@ pub enum Command {
     Proposal { file: PathBuf },
     /// Approve a proposal. It is carried out if that is enough, or else printed for the next approver.
     Approve { file: PathBuf },
+    /// Show the caps and the fee that the operator has set for the account.
+    Limits,
+    /// Move the account to another tier.
+    #[command(subcommand)]
+    Tier(TierCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum TierCommand {
+    /// Take up a certificate from the operator, or print a proposal if other keys must approve that.
+    Add {
+        certificate: PathBuf,
+        /// The idempotency key. [default: a random one]
+        #[arg(long)]
+        key: Option<Key>,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -174,6 +191,17 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
             };
             print_approved(wallet, wallet.with(propose).await?)
         }
+        Command::Limits => show_limits(
+            wallet,
+            wallet.with(async |open| Ok(open.limits().await?)).await?,
+        ),
+        Command::Tier(TierCommand::Add { certificate, key }) => {
+            let action = Action::Govern(Governance::AddTier(read_document(&certificate)?));
+            let add = async |open: &OpenWallet| {
+                propose(open, key.unwrap_or_else(Key::random), action).await
+            };
+            print_approved(wallet, wallet.with(add).await?)
+        }
         Command::Proposal { file } => {
             let shown = WrittenProposal::of(&read_document(&file)?)?;
             wallet.print(&shown, serde_json::to_string_pretty(&shown)?)
@@ -222,6 +250,29 @@ fn show(wallet: &WalletArgs, status: PolicyStatus) -> Result<()> {
         );
     }
     Ok(())
+}
+
+fn show_limits(wallet: &WalletArgs, limits: Limits) -> Result<()> {
+    let (day_ends, fee) = (format_time(limits.day_ends_ms), limits.fee_basis_points);
+    let lines = [
+        Some(format!(
+            "Tier: {}",
+            limits.tier.as_deref().unwrap_or("none").escape_debug()
+        )),
+        limits
+            .tier_ends_ms
+            .map(|it| format!("Until: {}", format_time(it))),
+        limits.balance_cap.map(|it| format!("Balance cap: {it}")),
+        limits.daily_cap.map(|it| format!("Daily cap: {it}")),
+        limits
+            .sent_today
+            .map(|it| format!("Sent in the day that ends at {day_ends}: {it}")),
+        (fee > 0).then(|| format!("Fee: {}.{:02}% of what it takes in", fee / 100, fee % 100)),
+    ];
+    wallet.print(
+        &limits,
+        Vec::from_iter(lines.into_iter().flatten()).join("\n"),
+    )
 }
 
 pub async fn govern(open: &OpenWallet, key: Option<Key>, action: Action) -> Result<Value> {

@@ -2,14 +2,14 @@
 
 use tally_protocol::{
     AccountId, BlockPath, Genesis, Header, Intent, IntentFields, Output, PublicKey, Signature,
-    SigningKey, Supply,
+    SigningKey, Supply, Tiers,
 };
 
 use crate::{
     AccountState, Address, InputNote, KernelError, Note, OutputNote, Ruled, Salt, SignerKey,
     Witness,
     execute::{check_output, new_balance, nullifiers},
-    map_on_cores,
+    limits, map_on_cores,
     ruled::{Span, Transition},
 };
 
@@ -36,6 +36,8 @@ pub struct Draft {
     pub supply: Supply,
     /// For an account that is ruled, or becomes so. `new_owner` then does not matter.
     pub ruled: Option<Ruled>,
+    /// Those that the prover will apply, as far as the wallet knows.
+    pub tiers: Option<Tiers>,
 }
 
 /// An intent that waits for its signature, which may come from outside this program.
@@ -81,6 +83,7 @@ impl Draft {
             outputs: Vec::new(),
             supply: Supply::Unchanged,
             ruled: None,
+            tiers: None,
         }
     }
 
@@ -140,6 +143,7 @@ impl Draft {
             ruled.sealing_keys = self.outputs.iter().map(|(_, to)| to.sealing_key).collect();
             let transition = Transition {
                 genesis,
+                tiers: self.tiers.as_ref(),
                 account,
                 old: self.old,
                 new_salt: self.new_salt,
@@ -157,7 +161,12 @@ impl Draft {
             (effects.signer, effects.new, effects.fields)
         } else {
             let new = self.new_state()?;
-            (self.outputs.iter()).try_for_each(|(note, _)| check_output(&account, note))?;
+            let made = || self.outputs.iter().map(|(note, _)| note);
+            made().try_for_each(|note| check_output(&account, note))?;
+            if let Some(tiers) = &self.tiers {
+                let income = limits::income(&account, inputs, spent, made());
+                limits::check_plain(tiers, &new, &income, made())?;
+            }
             let fields = IntentFields {
                 account,
                 nonce: new.nonce,

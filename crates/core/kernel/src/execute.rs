@@ -4,12 +4,13 @@ use bytes::Bytes;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{
     AccountId, BlockPath, Charter, DecodeError, Genesis, Hash, Header, Intent, Nullifier,
-    ProofError, Reference, Rulebook, RulebookId, SignatureBatch, Supply, Transaction, VERSION,
+    ProofError, Reference, Rulebook, RulebookId, SignatureBatch, Supply, Tiers, Transaction,
+    VERSION,
 };
 
 use crate::{
     Address, AddressError, Forbidden, HoldError, InputNote, MAX_MEMO_BYTES, Moment, Note,
-    OutputNote, PolicyError, Ruled, SealError, Witness,
+    OutputNote, PolicyError, Ruled, SealError, Witness, limits,
     ruled::{Span, Transition},
 };
 
@@ -168,9 +169,11 @@ fn run(
     let spent = nullifiers(genesis, &account, clock_ms, blocks, inputs)?;
     check_issuer(genesis, charter, &account, intent.supply())?;
     let span = Span::new(clock_ms.into(), intent.deadline().into());
+    let tiers = tiers_of(genesis, charter, rulebook, &account);
+    limits::check_bond(genesis, rulebook, &account, witness, clock_ms.into())?;
     match ruled {
-        None => check_plain(intent, witness, &spent)?,
-        Some(ruled) => check_ruled(genesis, intent, witness, ruled, &spent, span)?,
+        None => check_plain(tiers, intent, witness, &spent)?,
+        Some(ruled) => check_ruled(genesis, tiers, intent, witness, ruled, &spent, span)?,
     }
     crate::hold::check(genesis, intent, witness, &spent, clock_ms.into())?;
     let transaction = Transaction {
@@ -196,6 +199,7 @@ fn check_owner(
 }
 
 fn check_plain(
+    tiers: Option<&Tiers>,
     intent: &Intent,
     witness: &Witness,
     spent: &[(u64, Nullifier)],
@@ -223,11 +227,16 @@ fn check_plain(
     if balance != witness.new.balance {
         return Err(KernelError::NotConserved);
     }
+    if let Some(tiers) = tiers {
+        let income = limits::income(&intent.account(), &witness.inputs, spent, made());
+        limits::check_plain(tiers, &witness.new, &income, made())?;
+    }
     Ok(())
 }
 
 fn check_ruled(
     genesis: &Genesis,
+    tiers: Option<&Tiers>,
     intent: &Intent,
     witness: &Witness,
     ruled: &Ruled,
@@ -249,6 +258,7 @@ fn check_ruled(
     };
     let transition = Transition {
         genesis,
+        tiers,
         account: intent.account(),
         old: witness.old,
         new_salt: witness.new.salt,
@@ -303,6 +313,18 @@ pub(crate) fn check_output(account: &AccountId, note: &Note) -> Result<(), Kerne
     } else {
         Ok(())
     }
+}
+
+/// The tiers that bind `account`. None binds the issuer.
+pub fn tiers_of<'a>(
+    genesis: &Genesis,
+    charter: &Charter,
+    rulebook: &'a Rulebook,
+    account: &AccountId,
+) -> Option<&'a Tiers> {
+    rulebook
+        .tiers()
+        .filter(|_| *account != genesis.issuer_under(charter))
 }
 
 /// Only the issuer that `charter` names may mint or redeem.

@@ -7,6 +7,7 @@ mod cores;
 mod draft;
 mod execute;
 mod hold;
+mod limits;
 mod note;
 mod ruled;
 mod signer_key;
@@ -16,7 +17,7 @@ pub use account::AccountState;
 pub use address::{Address, AddressError};
 pub use cores::map_on_cores;
 pub use draft::{Draft, SignedIntent, UnsignedIntent};
-pub use execute::{Executed, Execution, KernelError, check_issuer, execute, execute_all};
+pub use execute::{Executed, Execution, KernelError, check_issuer, execute, execute_all, tiers_of};
 pub use hold::{Hold, HoldError};
 pub use note::{Condition, MAX_MEMO_BYTES, Moment, Note, Reclaim};
 pub use ruled::{

@@ -50,6 +50,7 @@ pub enum Namespace {
     Refund,
     RecordSeed,
     Derived,
+    Tier,
 }
 
 impl Namespace {
@@ -88,6 +89,7 @@ impl Namespace {
             Self::Approval => b"tally1 approval\n",
             Self::Refund => b"tally1 refund\n",
             Self::RecordSeed => b"tally1 record seed\n",
+            Self::Tier => b"tally1 tier\n",
             Self::Derived => b"tally1 derived\n",
         }
     }

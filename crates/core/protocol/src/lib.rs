@@ -27,6 +27,7 @@ mod rulebook;
 pub mod sparse;
 mod state_proof;
 pub mod testing;
+mod tier;
 mod transaction;
 #[cfg(target_arch = "x86_64")]
 mod wide_hash;
@@ -62,11 +63,12 @@ pub use list_tree::ListTree;
 pub use outcome::{CheckedReceipt, NeverReason, Outcome, Receipt, ReceiptError, Rejection};
 pub use recent_chain::RecentChain;
 pub use register::{AmendmentError, Register, Requirements};
-pub use rulebook::{Rule, Rulebook, RulebookId};
+pub use rulebook::{Bond, Rule, Rulebook, RulebookId};
 pub use state_proof::{
     AccountLeaf, AccountProof, BlockPath, NotePath, NullifierProof, ProofError, era_leaf,
     spent_leaf,
 };
+pub use tier::{Fee, Tier, TierCertificate, TierGrant, Tiers};
 pub use transaction::{Reference, Transaction};
 pub use wire::{DecodeError, decode, encode};
 

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Namespace, ids::byte_string};
+use crate::{ChainTime, Namespace, Tiers, ids::byte_string};
 
 byte_string!(
     /// The start of a rulebook's hash. A serial would not do, since a restored chain may use one again.
@@ -24,22 +24,57 @@ pub struct Rulebook {
 /// A new rule is a new variant at the end, with its settings as fields. Earlier rulebooks then keep
 /// their bytes and their ids, and a program cannot read one with a rule that it could not apply.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-// Borsh refuses a list of values that take no memory.
-#[repr(u8)]
 pub enum Rule {
     /// A leap of the chain clock brings no reclaim moment nearer. The clock never leaps without this.
     LeapsEndNoWindow,
+    Bond(Bond),
+    Tiers(Box<Tiers>),
+}
+
+/// Makes it cost something to fill a mailbox with notes and take them back. See `journal/reclaim-bond.md`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bond {
+    /// A note has served its bond once its amount times its age reaches this.
+    pub unit_ms: u64,
+    /// A transaction takes back at most so many that have not.
+    pub prompt_notes: u16,
+}
+
+impl Bond {
+    /// One minor unit for a day, which is 35 s for a note of 2,500.
+    const FIRST: Self = Self {
+        unit_ms: 24 * 3_600_000,
+        prompt_notes: 8,
+    };
+
+    pub fn is_served(&self, amount: u64, made: ChainTime, now: ChainTime) -> bool {
+        u128::from(amount) * now.measured_since(made).as_millis() >= self.unit_ms.into()
+    }
 }
 
 impl Rulebook {
     pub const FIRST: Self = Self {
         serial: 1,
-        rules: Cow::Borrowed(&[Rule::LeapsEndNoWindow]),
+        rules: Cow::Borrowed(&[Rule::LeapsEndNoWindow, Rule::Bond(Bond::FIRST)]),
     };
 
     pub fn id(&self) -> RulebookId {
         let hash = Namespace::Rulebook.hash(self);
         RulebookId(*hash.0.first_chunk().expect("a hash is longer"))
+    }
+
+    pub fn bond(&self) -> Option<Bond> {
+        self.rules.iter().find_map(|rule| match rule {
+            Rule::Bond(bond) => Some(*bond),
+            _ => None,
+        })
+    }
+
+    pub fn tiers(&self) -> Option<&Tiers> {
+        self.rules.iter().find_map(|rule| match rule {
+            Rule::Tiers(tiers) => Some(&**tiers),
+            _ => None,
+        })
     }
 
     pub fn may_follow(&self, in_force: Option<&Self>) -> bool {

@@ -16,6 +16,7 @@ pub enum Kind {
     Captured,
     Released,
     Returned,
+    Fee,
 }
 
 #[uniffi::remote(Enum)]
@@ -94,6 +95,7 @@ pub enum MovementKind {
     Redeemed,
     Held,
     Returned,
+    Fee,
 }
 
 record! {

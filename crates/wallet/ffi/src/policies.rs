@@ -2,8 +2,9 @@
 
 use tally_kernel::{Power, SignerKey};
 use tally_wallet::{
-    self as wallet, Action, Governance, Key, Kind, OpenWallet, PaymentRequest, PendingRecovery,
-    PolicyStatus, RecoveryRequest, RoleUsage, WrittenPolicy as Policy, WrittenRole as Role,
+    self as wallet, Action, Governance, Key, Kind, Limits, OpenWallet, PaymentRequest,
+    PendingRecovery, PolicyStatus, RecoveryRequest, RoleUsage, WrittenPolicy as Policy,
+    WrittenRole as Role,
 };
 
 use crate::{
@@ -76,6 +77,19 @@ pub struct PolicyStatus {
     pub recovery: Option<PendingRecovery>,
 }
 
+/// Dates are in ms since 1970.
+#[uniffi::remote(Record)]
+pub struct Limits {
+    /// Absent if no tier binds the account.
+    pub tier: Option<String>,
+    pub tier_ends_ms: Option<u64>,
+    pub balance_cap: Option<u64>,
+    pub daily_cap: Option<u64>,
+    pub sent_today: Option<u64>,
+    pub day_ends_ms: u64,
+    pub fee_basis_points: u16,
+}
+
 /// All that an approver agrees to.
 #[derive(uniffi::Record)]
 pub struct Proposal {
@@ -86,6 +100,7 @@ pub struct Proposal {
     to: Option<String>,
     memo: String,
     policy: Option<Policy>,
+    tier: Option<String>,
 }
 
 /// Exactly one of these is set.
@@ -128,6 +143,7 @@ fn parse_proposal(proposal: &str) -> Result<Proposal> {
         to: shown.to.map(|it| it.to_string()),
         memo: shown.memo,
         policy: shown.policy,
+        tier: shown.tier,
     })
 }
 
@@ -261,6 +277,17 @@ impl Wallet {
         let (open, key): (_, Key) = (self.open()?, parse(key)?);
         let action = wait(open.policy_order(policy, hand_over))?;
         Ok(wait(open.propose(key, action))?.into())
+    }
+
+    /// Catches up, and gives the caps and the fee that the operator has set for the account.
+    fn limits(&self) -> Result<Limits> {
+        wait(self.open()?.limits())
+    }
+
+    /// Puts the account in the tier of the operator's certificate, or gives a proposal to do so.
+    fn add_tier(&self, key: &str, certificate: &str) -> Result<Approved> {
+        let action = Action::Govern(Governance::AddTier(parse(certificate)?));
+        Ok(wait(self.open()?.propose(parse(key)?, action))?.into())
     }
 
     /// Adds this device's approval, and carries the order out if that makes enough.

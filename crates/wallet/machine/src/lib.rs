@@ -11,7 +11,7 @@ mod request;
 mod subject;
 
 pub use governance::{
-    Approvals, DocumentError, Governance, Kit, PolicyTerms, Proposed, RecoveryRequest,
+    Approvals, Certificate, DocumentError, Governance, Kit, PolicyTerms, Proposed, RecoveryRequest,
 };
 pub use holds::{Authorisation, Capture, MAX_PERIODS, Period, Schedule, hold_id};
 pub use keys::{Generation, Keys, PhraseError, Seed, ViewKey, ViewKeyError, new_phrase};

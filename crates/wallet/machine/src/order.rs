@@ -148,6 +148,8 @@ pub enum Action {
     Govern(crate::Governance),
     /// Nobody orders this. A key of the account's policy sent so much, and its record does not say where.
     Unexplained(u64),
+    /// Nor this: what the account's tier charged for the payments that a transaction took in.
+    Fee(u64),
 }
 
 impl Action {
@@ -166,7 +168,7 @@ impl Action {
                 Err(OrderError::NotIssuer)
             }
             Self::Govern(crate::Governance::SetPolicy(terms)) => Ok(terms.check()?),
-            Self::Unexplained(_) => Err(Forbidden::NoPower.into()),
+            Self::Unexplained(_) | Self::Fee(_) => Err(Forbidden::NoPower.into()),
             _ => Ok(()),
         }
     }
@@ -199,7 +201,8 @@ impl Action {
         match self {
             Self::Pay(Payment { amount, .. })
             | Self::Redeem(amount)
-            | Self::Unexplained(amount) => *amount,
+            | Self::Unexplained(amount)
+            | Self::Fee(amount) => *amount,
             Self::Hold(it) => it.total(),
             Self::Mint(_) | Self::Rotate | Self::Capture(_) | Self::Govern(_) => 0,
         }

@@ -14,7 +14,8 @@ use zeroize::Zeroizing;
 
 pub(crate) use self::extension::{ClaimedNote, Extension};
 use crate::{
-    Action, Authorisation, Done, Generation, Governance, Key, Keys, Payment, PolicyTerms,
+    Action, Authorisation, Certificate, Done, Generation, Governance, Key, Keys, Payment,
+    PolicyTerms,
     holds::Start,
     keys::{Epoch, Secret, derive, leading},
     order::{read_short_text, write_short_text},
@@ -34,6 +35,7 @@ const CAPTURE: u8 = 17;
 const NEW_POLICY: u8 = 32;
 const VETO: u8 = 33;
 const RECOVERY: u8 = 34;
+const NEW_TIER: u8 = 35;
 
 pub(crate) type RecordNonce = [u8; 12];
 
@@ -307,7 +309,10 @@ impl Record {
                 Action::Govern(Governance::SetPolicy(_)) => (NEW_POLICY, key).serialize(out)?,
                 Action::Govern(Governance::Veto) => (VETO, key).serialize(out)?,
                 Action::Govern(Governance::StartRecovery) => (RECOVERY, key).serialize(out)?,
-                Action::Unexplained(_) => return Err(io::ErrorKind::InvalidInput.into()),
+                Action::Govern(Governance::AddTier(_)) => (NEW_TIER, key).serialize(out)?,
+                Action::Unexplained(_) | Action::Fee(_) => {
+                    return Err(io::ErrorKind::InvalidInput.into());
+                }
                 Action::Hold(it) => {
                     let start = starts.next().ok_or(io::ErrorKind::InvalidInput)?;
                     (HOLD, key, it, start).serialize(out)?;
@@ -367,6 +372,13 @@ impl Record {
                         .and_then(|it| it.policy.as_ref())
                         .ok_or_else(malformed)?;
                     Action::Govern(Governance::SetPolicy(PolicyTerms::of(policy).into()))
+                }
+                (NEW_TIER, _) => {
+                    let certificate =
+                        checked.and_then(|it| it.policy.as_ref()?.certificate.clone());
+                    Action::Govern(Governance::AddTier(Certificate(
+                        certificate.ok_or_else(malformed)?,
+                    )))
                 }
                 (VETO, _) if checked.is_some() => Action::Govern(Governance::Veto),
                 (RECOVERY, _) if checked.is_some() => Action::Govern(Governance::StartRecovery),

@@ -136,7 +136,10 @@ impl Error {
             Self::Refused(OrderError::TooManyOrders) => "overloaded",
             Self::Refused(OrderError::Forbidden(why)) => match why {
                 Forbidden::NeedsApproval => "needs_approval",
-                Forbidden::RoleAmount | Forbidden::RoleTransactions => "over_limit",
+                Forbidden::BalanceCap
+                | Forbidden::DailyCap
+                | Forbidden::RoleAmount
+                | Forbidden::RoleTransactions => "over_limit",
                 Forbidden::RecoveryTooSoon => "too_soon",
                 _ => "forbidden",
             },

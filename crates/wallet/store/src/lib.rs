@@ -15,9 +15,9 @@ pub use policy::{
     payment_to_propose,
 };
 pub use shell::{
-    Approved, Charge, Charged, Claimed, DeviceProver, HoldRefusal, Loss, NoteStatus, OpenWallet,
-    Options, Placed, Refund, Submitted, Terms, approve_recovery, look_up, request_recovery,
-    shows_a_later_restore,
+    Approved, Charge, Charged, Claimed, DeviceProver, HoldRefusal, Limits, Loss, NoteStatus,
+    OpenWallet, Options, Placed, Refund, Submitted, Terms, approve_recovery, look_up,
+    request_recovery, shows_a_later_restore,
 };
 pub use store::{
     Balance, Book, Commit, Entry, Fate, HistoryPage, HoldEntry, HoldStatus, Incoming, Kind,

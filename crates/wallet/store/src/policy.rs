@@ -136,16 +136,23 @@ pub struct WrittenProposal {
     pub to: Option<Address>,
     pub memo: String,
     pub policy: Option<WrittenPolicy>,
+    /// The name of a tier that it would put the account in.
+    pub tier: Option<String>,
 }
 
 impl WrittenProposal {
     pub fn of(proposed: &Proposed) -> Result<Self, Error> {
+        let mut tier = None;
         let (kind, amount, policy) = match &proposed.action {
             Action::Pay(payment) => (Kind::Sent, payment.amount, None),
             Action::Mint(amount) => (Kind::Minted, *amount, None),
             Action::Redeem(amount) => (Kind::Redeemed, *amount, None),
             Action::Govern(Governance::SetPolicy(terms)) => {
                 (Kind::Governed, 0, Some(WrittenPolicy::of(terms)))
+            }
+            Action::Govern(Governance::AddTier(certificate)) => {
+                tier = Some(certificate.0.grant.tier.name.clone());
+                (Kind::Governed, 0, None)
             }
             _ => return Err(DocumentError::NotProposable.into()),
         };
@@ -158,6 +165,7 @@ impl WrittenProposal {
             to: payment.map(|it| it.to),
             memo: payment.map(|it| it.memo.clone()).unwrap_or_default(),
             policy,
+            tier,
         })
     }
 }

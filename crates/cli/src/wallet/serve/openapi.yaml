@@ -190,6 +190,111 @@ paths:
           description: Its periods, which have all ended
           content: {application/json: {schema: {$ref: "#/components/schemas/Holds"}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/policy:
+    get:
+      operationId: getPolicy
+      summary: Catch up, and say who controls the account
+      responses:
+        "200":
+          description: The policy, its use today, and any pending recovery
+          content: {application/json: {schema: {$ref: "#/components/schemas/PolicyStatus"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+    post:
+      operationId: setPolicy
+      summary: Set the account's policy
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewPolicy"}}}
+      responses:
+        "200":
+          description: It is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Governed"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/kits:
+    post:
+      operationId: makeKit
+      summary: Make the kit that members join with, and that a recovery needs
+      responses:
+        "200":
+          description: The kit
+          content: {application/json: {schema: {$ref: "#/components/schemas/Kit"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/proposals:
+    post:
+      operationId: propose
+      summary: Pay or set a policy, or start a round of approvals for that
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProposedOrder"}}}
+      responses:
+        "200":
+          description: It is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Governed"}}}
+        "202":
+          description: It needs more approvals, and is not made
+          content: {application/json: {schema: {$ref: "#/components/schemas/NeedsApproval"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+    get:
+      operationId: showProposal
+      summary: What a proposal would do
+      parameters:
+        - {name: proposal, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: All that an approver agrees to
+          content: {application/json: {schema: {$ref: "#/components/schemas/ShownProposal"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/approvals:
+    post:
+      operationId: approve
+      summary: Approve a proposal, and carry it out if that is enough
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Proposal"}}}
+      responses:
+        "200":
+          description: It is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Governed"}}}
+        "202":
+          description: It needs more approvals, and is not made
+          content: {application/json: {schema: {$ref: "#/components/schemas/NeedsApproval"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/vetoes:
+    post:
+      operationId: veto
+      summary: Stop any pending recovery
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Veto"}}}
+      responses:
+        "200":
+          description: It is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Governed"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/limits:
+    get:
+      operationId: getLimits
+      summary: The caps and the fee that the operator has set for the account
+      responses:
+        "200":
+          description: The limits
+          content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/tier:
+    post:
+      operationId: addTier
+      summary: Take up a tier's certificate
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewTier"}}}
+      responses:
+        "200":
+          description: It is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Governed"}}}
+        "202":
+          description: It needs more approvals, and is not made
+          content: {application/json: {schema: {$ref: "#/components/schemas/NeedsApproval"}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/receipt:
     get:
       operationId: getReceipt
@@ -456,9 +561,117 @@ components:
             overdraft (the account has never had money, and the key can still be used),
             over_limit, hold_captured, hold_cancelled, hold_expired, hold_not_open,
             expired, not_refundable, not_reclaimable, not_found, unknown_cursor, unauthorized, read_only,
+            forbidden, over_limit, needs_approval (by the account's policy or tier, and the key can still be used),
             unavailable, overloaded, storage, locked_out, stopped (by a control of the operator).
         key: {type: [string, "null"]}
         error: {type: string, description: For people. Its wording may change}
+    Role:
+      type: object
+      additionalProperties: false
+      required: [name, power, keys]
+      properties:
+        name: {type: string}
+        power: {type: string, enum: [till, pay, govern, recover]}
+        keys: {type: array, minItems: 1, maxItems: 16, items: {type: string}, description: "Each is ed25519:HEX, p256:HEX, or self"}
+        threshold: {type: integer, minimum: 1, maximum: 16}
+        daily_amount: {$ref: "#/components/schemas/Whole"}
+        daily_transactions: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
+    Policy:
+      type: object
+      additionalProperties: false
+      required: [roles]
+      properties:
+        roles: {type: array, minItems: 1, maxItems: 16, items: {$ref: "#/components/schemas/Role"}}
+        recovery_delay_seconds: {$ref: "#/components/schemas/Whole", description: A week by default}
+    NewPolicy:
+      type: object
+      additionalProperties: false
+      required: [key, policy]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        policy: {$ref: "#/components/schemas/Policy"}
+        hand_over: {type: boolean, default: false, description: Allow a policy in which no governing key stays}
+    PolicyStatus:
+      type: object
+      required: [ruled, policy, own_key, today, day_ends_ms, recovery]
+      properties:
+        ruled: {type: boolean, description: "If not, the policy is what a plain account amounts to"}
+        policy: {$ref: "#/components/schemas/Policy"}
+        own_key: {type: [string, "null"]}
+        today: {type: array, items: {$ref: "#/components/schemas/RoleUsage"}}
+        day_ends_ms: {$ref: "#/components/schemas/Whole"}
+        recovery: {oneOf: [{$ref: "#/components/schemas/PendingRecovery"}, {type: "null"}]}
+    RoleUsage:
+      type: object
+      required: [role, sent, transactions]
+      properties: {role: {type: string}, sent: {$ref: "#/components/schemas/Whole"}, transactions: {$ref: "#/components/schemas/Whole"}}
+    PendingRecovery:
+      type: object
+      required: [heir, ready_time_ms, is_ready]
+      properties: {heir: {type: string}, ready_time_ms: {$ref: "#/components/schemas/Whole"}, is_ready: {type: boolean}}
+    Kit: {type: object, required: [kit], properties: {kit: {type: string}}}
+    Veto: {type: object, additionalProperties: false, required: [key], properties: {key: {$ref: "#/components/schemas/Key"}}}
+    ProposedOrder:
+      type: object
+      additionalProperties: false
+      required: [key]
+      description: Give either `to` or `policy`
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        to: {type: string, description: "An address, or a tally: URI that does not expire"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        memo: {$ref: "#/components/schemas/Memo"}
+        policy: {$ref: "#/components/schemas/Policy"}
+        hand_over: {type: boolean, default: false}
+    Proposal: {type: object, additionalProperties: false, required: [proposal], properties: {proposal: {type: string}}}
+    NeedsApproval:
+      type: object
+      required: [status, key, proposal]
+      properties:
+        status: {type: string, enum: [needs_approval]}
+        key: {type: string}
+        proposal: {type: string, description: For the next approver}
+    ShownProposal:
+      type: object
+      required: [account, key, kind, amount, to, memo, policy, tier]
+      properties:
+        account: {$ref: "#/components/schemas/Id"}
+        key: {type: string}
+        kind: {type: string, enum: [sent, minted, redeemed, governed]}
+        amount: {$ref: "#/components/schemas/Whole"}
+        to: {type: [string, "null"]}
+        memo: {type: string}
+        policy: {oneOf: [{$ref: "#/components/schemas/Policy"}, {type: "null"}]}
+        tier: {type: [string, "null"]}
+    Governed:
+      type: object
+      required: [status, repeat, key, amount, transaction, height]
+      properties:
+        status: {type: string, enum: [committed]}
+        repeat: {type: boolean, description: An earlier call or another device carried it out}
+        key: {type: string}
+        amount: {$ref: "#/components/schemas/Whole"}
+        transaction: {$ref: "#/components/schemas/Id"}
+        height: {$ref: "#/components/schemas/Whole"}
+        note: {type: [string, "null"], description: A payment's id}
+        reclaim_time_ms: {type: "null"}
+        reclaim_height: {type: "null"}
+    NewTier:
+      type: object
+      additionalProperties: false
+      required: [key, certificate]
+      properties: {key: {$ref: "#/components/schemas/Key"}, certificate: {type: string}}
+    Limits:
+      type: object
+      required: [tier, tier_ends_ms, balance_cap, daily_cap, sent_today, day_ends_ms, fee_basis_points]
+      properties:
+        tier: {type: [string, "null"]}
+        tier_ends_ms: {type: [integer, "null"], format: int64}
+        balance_cap: {type: [integer, "null"], format: int64}
+        daily_cap: {type: [integer, "null"], format: int64}
+        sent_today: {type: [integer, "null"], format: int64}
+        day_ends_ms: {$ref: "#/components/schemas/Whole"}
+        fee_basis_points: {$ref: "#/components/schemas/Whole"}
     Receipt:
       type: object
       required: [version, statement, receipt, note]
@@ -524,7 +737,7 @@ components:
       type: object
       required: [kind, status, amount, memo, address, key, height, time_ms, reclaim_height, reclaim_time_ms, revocable, transaction, note, request]
       properties:
-        kind: {type: string, enum: [sent, received, minted, redeemed, rotated, held, captured, released, returned]}
+        kind: {type: string, enum: [sent, received, minted, redeemed, rotated, governed, fee, held, captured, released, returned]}
         status: {type: string, enum: [pending, committed, failed, unclaimed, claimed, reclaimed, lost]}
         amount: {$ref: "#/components/schemas/Whole"}
         memo: {type: string}
@@ -549,7 +762,7 @@ components:
       required: [cursor, kind, amount, balance, transaction, height, time_ms, address, key, memo, note, request, revocable]
       properties:
         cursor: {type: string}
-        kind: {type: string, enum: [opening, received, sent, reclaimed, minted, redeemed, held, returned], description: "Only sent, redeemed and held lower the balance"}
+        kind: {type: string, enum: [opening, received, sent, reclaimed, minted, redeemed, held, returned, fee], description: "Only sent, redeemed, held and fee lower the balance"}
         amount: {$ref: "#/components/schemas/Amount"}
         balance: {type: integer, format: int64, description: After this movement}
         transaction: {$ref: "#/components/schemas/Id"}

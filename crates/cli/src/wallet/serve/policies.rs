@@ -5,7 +5,7 @@ use axum::{Json, Router, extract::State, http::StatusCode, routing::post};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tally_wallet::{
-    Action, Governance, Key, PaymentRequest, PolicyStatus, WrittenPolicy, WrittenProposal,
+    Action, Governance, Key, Limits, PaymentRequest, PolicyStatus, WrittenPolicy, WrittenProposal,
     payment_to_propose,
 };
 
@@ -22,6 +22,8 @@ pub fn routes() -> Router<std::sync::Arc<Api>> {
         .route("/v1/kits", post(kit))
         .route("/v1/proposals", post(propose).get(describe))
         .route("/v1/approvals", post(approve))
+        .route("/v1/limits", axum::routing::get(limits))
+        .route("/v1/tier", post(add_tier))
         .route("/v1/vetoes", post(veto))
 }
 
@@ -111,5 +113,24 @@ async fn describe(
 async fn approve(State(api): Shared, Body(Given { proposal }): Body<Given>) -> ApprovalResult {
     Ok(with_status(
         policy::approve(&api.wallet, proposal.parse()?).await?,
+    ))
+}
+
+async fn limits(State(api): Shared) -> JsonResult<Limits> {
+    Ok(Json(api.wallet.limits().await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AddTier {
+    key: String,
+    certificate: String,
+}
+
+async fn add_tier(State(api): Shared, Body(given): Body<AddTier>) -> ApprovalResult {
+    let (key, certificate) = (Key::new(&given.key)?, given.certificate.parse()?);
+    let action = Action::Govern(Governance::AddTier(certificate));
+    Ok(with_status(
+        policy::propose(&api.wallet, key, action).await?,
     ))
 }

@@ -28,6 +28,7 @@ mod rulebooks;
 mod serving;
 mod slow_links;
 mod thefts;
+mod tiers;
 mod tills;
 mod twice;
 mod typed;

@@ -37,7 +37,7 @@ async fn payments_go_on_while_the_rulebook_changes_and_an_outdated_proof_is_refu
     };
     let change = async {
         for _ in 0..2 {
-            network.operator().amend_rulebook(|_| {}).await.unwrap();
+            network.operator().amend_tiers(|_, _| {}).await.unwrap();
             let wanted = paid.get() + 8;
             eventually("payments go on", async || {
                 (paid.get() >= wanted).then_some(())

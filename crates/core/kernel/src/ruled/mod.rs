@@ -7,6 +7,7 @@ mod approval;
 mod authority;
 mod policy;
 mod record;
+mod tiers;
 mod transition;
 
 use std::sync::Arc;
@@ -192,6 +193,18 @@ pub enum Forbidden {
     WrongDay,
     #[error("a ruled account gives no return address but its own")]
     AnothersReturnAddress,
+    #[error("it would take the balance past the cap of the account's tier")]
+    BalanceCap,
+    #[error("it would pass the daily cap of the account's tier")]
+    DailyCap,
+    #[error("the account must take a policy to go on, which needs a wallet of 0.5.0 or later")]
+    PlainAccount,
+    #[error(
+        "the tier's certificate is another account's, is not in force, or is older than the present one"
+    )]
+    BadCertificate,
+    #[error("so many small and recent notes cannot be taken back in one transaction")]
+    BulkReclaim,
 }
 
 pub(crate) fn require(holds: bool, or_else: Forbidden) -> Result<(), Forbidden> {

@@ -1,7 +1,9 @@
 //! Which keys may do what with an account.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::{AccountId, Hash, Namespace, NetworkId, SealingKey, Tag};
+use tally_protocol::{AccountId, Hash, Namespace, NetworkId, SealingKey, Tag, TierCertificate};
 
 use crate::{Address, SignerKey};
 
@@ -18,6 +20,7 @@ pub struct Policy {
     /// How long the governing keys have to veto a recovery.
     pub recovery_delay_ms: u64,
     pub roles: Vec<Role>,
+    pub certificate: Option<Arc<TierCertificate>>,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Debug)]
@@ -103,6 +106,7 @@ impl Policy {
             sealing_key: address.sealing_key,
             tag: address.tag,
             recovery_delay_ms: 0,
+            certificate: None,
             roles: vec![Role::of("owner", Power::Govern, key)],
         }
     }

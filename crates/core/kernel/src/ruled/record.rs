@@ -21,6 +21,8 @@ pub struct CheckedRecord {
     pub role: Option<u8>,
     /// What the transaction paid and redeemed.
     pub sent: u64,
+    /// What it moved from the balance to `counters.owed`.
+    pub fee: u64,
     pub policy: Option<Arc<Policy>>,
     /// The position of each consumed note.
     pub consumed: Vec<u64>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tally_protocol::{
     AccountId, Genesis, Hash, Header, IntentFields, MAX_NOTES, Namespace, Nullifier, Output,
-    Supply, Tag, max_record_bytes,
+    Supply, Tag, Tiers, max_record_bytes,
 };
 
 use super::{
@@ -16,10 +16,12 @@ use crate::{
     AccountState, Address, Condition, InputNote, KernelError, Note, Salt, SignerKey,
     draft::seal_all,
     execute::{check_output, new_balance},
+    limits,
 };
 
 pub(crate) struct Transition<'a> {
     pub genesis: &'a Genesis,
+    pub tiers: Option<&'a Tiers>,
     pub account: AccountId,
     pub old: AccountState,
     pub new_salt: Salt,
@@ -47,6 +49,7 @@ enum Derived {
     PaddingCommitment(u16),
     PaddingMailbox(u16),
     NoticeSerial,
+    SweepSerial,
 }
 
 impl Transition<'_> {
@@ -60,16 +63,38 @@ impl Transition<'_> {
         let authority = self.authority(span, sent)?;
         let before = self.counters_of_the_day(span)?;
 
-        let mut implied = Vec::new();
+        let made = || self.outputs.iter().map(|(note, _)| note);
+        let (tier, income) = (
+            self.tier(policy)?,
+            limits::income(&account, self.inputs, self.spent, made()),
+        );
+        let charge = self.charge(
+            tier,
+            &income,
+            before.owed,
+            self.derive(Derived::SweepSerial),
+        );
+        let balance = new_balance(self.old.balance, self.supply, self.inputs, made())?;
+        let balance = balance
+            .checked_sub(charge.fee)
+            .ok_or(KernelError::Overdraft)?;
+        let sent_today = before.sent.saturating_add(sent);
+        if let Some(tier) = tier {
+            let is_within = sent == 0 || tier.daily_cap.is_none_or(|cap| sent_today <= cap);
+            require(is_within, Forbidden::DailyCap)?;
+            limits::check_balance_cap(tier, &income, balance)?;
+        }
+
+        let mut implied = Vec::from_iter(charge.sweep);
         if let Actor::Claimant { .. } = ruled.actor {
             implied.push((self.notice(), own));
         }
-        let made = self.outputs.iter().chain(&implied).map(|(note, _)| note);
         let record = CheckedRecord {
             salt: self.new_salt,
-            balance: new_balance(self.old.balance, self.supply, self.inputs, made)?,
+            balance,
             counters: Counters {
-                sent: before.sent.saturating_add(sent),
+                sent: sent_today,
+                owed: charge.owed,
                 recovery: authority.recovery,
                 ..before
             },
@@ -78,6 +103,7 @@ impl Transition<'_> {
                 _ => None,
             },
             sent,
+            fee: charge.fee,
             policy: ruled.policy.clone(),
             consumed: self.spent.iter().map(|(position, _)| *position).collect(),
             taken: self.taken(),

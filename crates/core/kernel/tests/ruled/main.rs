@@ -6,3 +6,5 @@ mod common;
 mod recovery;
 mod roles;
 mod shop;
+mod tiers;
+mod vectors;

@@ -52,6 +52,10 @@ impl Shop {
             |_| TestNetwork::default().genesis.funding().clone(),
         )
         .genesis;
+        Self::plain_on(genesis)
+    }
+
+    pub fn plain_on(genesis: Genesis) -> Self {
         Self {
             rulebook: Rulebook::FIRST,
             own: Person::new(&genesis, 1),
@@ -97,6 +101,7 @@ impl Shop {
         let deadline = self.now_ms + LIFE_MS;
         Draft {
             old: self.state,
+            tiers: self.rulebook.tiers().cloned(),
             deadline,
             ruled: Some(Ruled::new(
                 self.rules.clone(),

@@ -8,7 +8,8 @@ mod text;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_kernel::{Address, Policy, PolicyError, Power, Role, SignerKey};
+use tally_kernel::{Policy, PolicyError, Power, Role, SignerKey};
+use tally_protocol::TierCertificate;
 
 pub use self::{
     kit::Kit,
@@ -25,7 +26,32 @@ pub enum Governance {
     Veto,
     /// Makes this device's key the heir. It needs the guardians' approval.
     StartRecovery,
+    /// Puts the account in a tier of its own. A plain account becomes ruled by it.
+    AddTier(Certificate),
 }
+
+impl Governance {
+    /// The policy that it sets in the place of `present`, if any.
+    pub(crate) fn policy_after(&self, present: &Policy) -> Option<Policy> {
+        match self {
+            Self::SetPolicy(terms) => Some(terms.in_place_of(present)),
+            Self::AddTier(Certificate(certificate)) => Some(Policy {
+                certificate: Some(certificate.clone()),
+                ..present.clone()
+            }),
+            Self::Veto | Self::StartRecovery => None,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate(pub Arc<TierCertificate>);
+
+const CERTIFICATE: text::Form = text::Form {
+    name: "tier's certificate",
+    prefix: "tallytier1",
+};
+text::as_text!(Certificate, CERTIFICATE);
 
 /// What an owner chooses of a [`Policy`]. The wallet supplies the rest.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,12 +72,11 @@ impl PolicyTerms {
         Policy::check_roles(&self.roles, self.recovery_delay_ms)
     }
 
-    pub fn at(&self, address: &Address) -> Policy {
+    pub fn in_place_of(&self, present: &Policy) -> Policy {
         Policy {
-            sealing_key: address.sealing_key,
-            tag: address.tag,
             recovery_delay_ms: self.recovery_delay_ms,
             roles: self.roles.clone(),
+            ..present.clone()
         }
     }
 
@@ -104,6 +129,8 @@ pub enum DocumentError {
     BadSignature,
     #[error("the policy has changed since this was proposed: propose it again")]
     Outdated,
-    #[error("only a payment, a mint, a redemption or a policy of a ruled account can be proposed")]
+    #[error(
+        "only a payment, a mint, a redemption, a policy or a tier of a ruled account can be proposed"
+    )]
     NotProposable,
 }

@@ -5,7 +5,7 @@ use tally_kernel::{Approval, Policy, Proposal, Role, SignerKey, Spending, Subjec
 use tally_protocol::{AccountId, Hash, NetworkId, Nullifier, Signature, Supply};
 
 use super::{
-    DocumentError, Governance,
+    DocumentError,
     text::{Form, as_text},
 };
 use crate::{
@@ -125,8 +125,13 @@ impl Proposed {
             }),
             Action::Mint(amount) => supply = Supply::Mint(*amount),
             Action::Redeem(amount) => supply = Supply::Redeem(*amount),
-            Action::Govern(Governance::SetPolicy(terms)) => {
-                new_policy = Some(terms.at(&policy.address(network, self.account)).hash());
+            Action::Govern(governance) => {
+                new_policy = Some(
+                    governance
+                        .policy_after(policy)
+                        .ok_or(DocumentError::NotProposable)?
+                        .hash(),
+                );
             }
             _ => return Err(DocumentError::NotProposable),
         }

@@ -11,6 +11,7 @@ use super::{
     calls::{Lane, Question},
     governing::Governing,
     holds::Party,
+    rulebook::RulebookReader,
     settle::Opened,
     work::{Step, Work, unsound},
 };
@@ -28,6 +29,7 @@ pub(super) struct AccountReader {
     read_height: Option<u64>,
     pub reclaim_when_located: BTreeSet<Hash>,
     pub governing: Governing,
+    pub rulebook: RulebookReader,
     walk: Option<Walk>,
     /// The lowest nonce at which a walk has failed since the wallet last caught up.
     stuck_at: Option<u64>,
@@ -36,7 +38,7 @@ pub(super) struct AccountReader {
 impl AccountReader {
     /// While it is, nothing is built.
     pub fn is_behind(&self) -> bool {
-        self.checked < self.needed || self.walk.is_some()
+        self.checked < self.needed || self.walk.is_some() || self.rulebook.is_behind()
     }
 
     /// Whether it only goes again over what a failed walk had read.

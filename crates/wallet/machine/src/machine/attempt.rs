@@ -254,8 +254,8 @@ impl Step<'_> {
 
     pub fn attempt_refused(&mut self, serial: Serial, question: Question, refusal: &Refusal) {
         let from_device = matches!(question.call, Call::Submit { .. });
-        if refusal.cause() == Cause::BadProof {
-            self.doubt_rulebook();
+        if matches!(refusal.cause(), Cause::BadProof | Cause::BadWitness) {
+            self.work.account.rulebook.doubt(self.core);
         }
         match refusal.cause() {
             Cause::PoolFull => self.pool_full(serial, question, refusal),

@@ -1,5 +1,6 @@
 //! Turns a plan into a signed intent at the end of the chain.
 
+mod fitting;
 mod ruled;
 mod signing;
 
@@ -51,6 +52,8 @@ pub(super) struct Plan {
     pub deadline_ms: u64,
     voids: Vec<Key>,
     is_hurried: bool,
+    /// The rulebook lets the account stay plain no longer.
+    takes_policy: bool,
 }
 
 impl Plan {
@@ -62,6 +65,7 @@ impl Plan {
             deadline_ms,
             voids: Vec::new(),
             is_hurried: false,
+            takes_policy: false,
         }
     }
 }
@@ -81,14 +85,7 @@ impl Step<'_> {
             plan.voids = self.keys_to_void(&plan);
         }
         self.hurry(&mut plan);
-        let mut signed = self.sign(old, &plan, rng);
-        while !matches!(signed, Ok(_) | Err(KernelError::Seal(_)))
-            && self.is_ruled(&plan)
-            && self.shrink(&mut plan, old)
-        {
-            signed = self.sign(old, &plan, rng);
-        }
-        match signed {
+        match self.fit(&mut plan, old, |plan| self.sign(old, plan, rng)) {
             Ok(signed) => self.start(plan, Arc::new(signed)),
             Err(KernelError::Seal(_)) if self.doom_unusable_addresses(&plan) => {}
             Err(KernelError::Forbidden(why)) => self.forbid(plan.goal, old.nonce, why),
@@ -181,7 +178,10 @@ impl Step<'_> {
                 Action::Redeem(amount) => draft.supply = Supply::Redeem(*amount),
                 Action::Rotate => draft.new_owner = keys.owner_after(key).expect("it was learned"),
                 Action::Hold(_) => record.starts.push(self.start_of_hold()),
-                Action::Capture(_) | Action::Govern(_) | Action::Unexplained(_) => {}
+                Action::Capture(_)
+                | Action::Govern(_)
+                | Action::Unexplained(_)
+                | Action::Fee(_) => {}
                 Action::Pay(payment) => {
                     let moment = |blocks| match self.reclaim_ms(blocks) {
                         0 => Moment::Clock(self.chain_now()),
@@ -200,7 +200,9 @@ impl Step<'_> {
             .into_iter()
             .map(|(_, note, to)| (note, to));
         draft.outputs = made.chain(self.changes(plan)).collect();
-        tally_kernel::check_issuer(genesis, &self.charter(), &draft.account, draft.supply)?;
+        let (charter, rulebook) = (self.charter(), self.core.progress.rulebook());
+        tally_kernel::check_issuer(genesis, &charter, &draft.account, draft.supply)?;
+        draft.tiers = tally_kernel::tiers_of(genesis, &charter, rulebook, &draft.account).cloned();
         let unsigned = if self.is_ruled(plan) {
             record.consumed.clear();
             self.prepare_ruled(draft, plan, envelope.seal(&record))?

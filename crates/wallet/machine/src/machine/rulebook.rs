@@ -7,7 +7,7 @@ use tally_api::{Answer, Call, Refusal};
 use tally_protocol::Rulebook;
 
 use super::{
-    Progress,
+    CallId, Core, Progress, Wallet,
     calls::Lane,
     work::{Step, unsound},
 };
@@ -19,19 +19,53 @@ impl Progress {
     }
 }
 
-impl Step<'_> {
-    pub fn doubt_rulebook(&mut self) {
-        self.ask_once(Lane::Rulebook, Call::Genesis);
+#[derive(Clone, Default)]
+pub(super) struct RulebookReader {
+    /// The last call that brought the rulebook.
+    pub checked: CallId,
+    needed: CallId,
+}
+
+impl RulebookReader {
+    /// Nothing is built until a call that is made after now has brought it.
+    pub fn doubt(&mut self, core: &Core) {
+        self.needed = core.next_call;
     }
 
-    pub fn rulebook_answer(&mut self, answer: Answer) -> Result<(), Refusal> {
+    pub fn is_behind(&self) -> bool {
+        self.checked < self.needed
+    }
+}
+
+impl Wallet {
+    /// The next `sync` also waits for the rulebook in force.
+    pub fn doubt_rulebook(&mut self) {
+        self.work
+            .get_or_insert_default()
+            .account
+            .rulebook
+            .doubt(&self.core);
+    }
+}
+
+impl Step<'_> {
+    pub fn read_rulebook(&mut self) {
+        if self.work.account.rulebook.is_behind() {
+            self.ask_once(Lane::Rulebook, Call::Genesis);
+        }
+    }
+
+    pub fn rulebook_answer(&mut self, call: CallId, answer: Answer) -> Result<(), Refusal> {
         let Answer::Genesis(told) = answer else {
             return Err(unsound("it answers another call"));
         };
+        self.work.account.rulebook.checked = call;
         let told = told.rulebook();
         if *told != *self.core.progress.rulebook() {
             self.core.progress.rulebook = Some(told);
             self.save_progress();
+            // That explains the refusal, so there is nothing to wait for.
+            self.work.chain.not_before = self.now;
         }
         Ok(())
     }

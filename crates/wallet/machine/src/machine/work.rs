@@ -108,6 +108,7 @@ impl<'a> Step<'a> {
         self.plan(rng);
         self.tend_device();
         self.check_blocks();
+        self.read_rulebook();
         self.read_account();
         self.read_mailbox();
         self.finish_sync();
@@ -188,7 +189,7 @@ impl<'a> Step<'a> {
             Lane::Nullifiers => self.nullifiers_answer(question, answer.try_into()?),
             Lane::Paths => self.paths_answer(question, answer.try_into()?),
             Lane::Tip => self.check_tip(question, answer.try_into()?).map(drop),
-            Lane::Rulebook => self.rulebook_answer(answer),
+            Lane::Rulebook => self.rulebook_answer(question.id, answer),
             Lane::Probe => self.probe_answer(answer.try_into()?),
             Lane::Check(height) => self.check_answer(height, answer.try_into()?),
             Lane::Attempt(serial) => self.outcome(serial, question, answer.try_into()?),

@@ -27,6 +27,11 @@ impl Envelope {
         let told = told.filter(|it| envelope.is_truthful(keys, it, &checked, intent));
         let mut record = told.unwrap_or_else(|| unexplained(&checked, intent));
         (record.balance, record.consumed) = (checked.balance, checked.consumed.clone());
+        if checked.fee > 0 {
+            record
+                .orders
+                .push((Key::made_up("fee", intent), Action::Fee(checked.fee)));
+        }
         record.checked = Some(checked.into());
         Some((envelope, record))
     }

@@ -44,6 +44,9 @@ pub struct Chain {
     pub interval: Duration,
     /// The most notes or transactions in one answer.
     pub page_size: usize,
+    pub rulebook: tally_protocol::Rulebook,
+    /// Built by a wallet that had not heard of a later rulebook, and refused under it.
+    pub refused: Vec<Intent>,
 }
 
 pub fn seed(number: u8) -> Seed {
@@ -88,6 +91,8 @@ impl Chain {
             held: Vec::new(),
             lost_races: Default::default(),
             page_size: usize::MAX,
+            rulebook: tally_protocol::Rulebook::FIRST,
+            refused: Vec::new(),
         }
     }
 

@@ -6,12 +6,13 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tally_kernel::{Actor, DAY_MS, Draft, Note, Ruled, SignedIntent, execute};
-use tally_protocol::{Namespace, Rulebook, SigningKey};
+use tally_protocol::{Namespace, SigningKey, Tier};
 use tally_wallet_machine::{Action, Event, Evidence, Failure, Governance, Payment};
 
 use crate::{
     chain::OPENING_BALANCE,
     policies::{CLERK, CLERKS_LIMIT, PARTNER, TILL, member},
+    tiers::COLLECTOR,
     world::{Device, Fate, World, key},
 };
 
@@ -65,7 +66,7 @@ fn steal(
     execute(
         genesis,
         &genesis.first_charter(),
-        &Rulebook::FIRST,
+        &world.chain.rulebook,
         &signed.intent,
         &signed.witness,
         tip,
@@ -159,6 +160,13 @@ fn run(seed: u64, tally: &mut Tally) {
                     .saturating_sub(rng.random_range(1..12));
                 world.lose_blocks(height.max(first_height), (true, 15));
             }
+            23 if rng.random() => {
+                let base = Tier {
+                    daily_cap: Some(rng.random_range(1000..5000)),
+                    ..world.charging(rng.random_range(1..2000))
+                };
+                world.set_tiers(base, None);
+            }
             _ => {}
         }
         world.run(rng.random_range(0..3), &mut devices.each_mut());
@@ -208,11 +216,11 @@ fn run(seed: u64, tally: &mut Tally) {
     world.catch_up(&mut thief);
     let worth = |it: &Device| it.balance() + it.notes().map(|held| held.note.amount).sum::<u64>();
     assert_eq!(
-        [&restored, &customer, &thief]
+        [&restored, &customer, &thief, &world.restore(COLLECTOR)]
             .map(worth)
             .iter()
             .sum::<u64>(),
-        3 * OPENING_BALANCE
+        4 * OPENING_BALANCE - restored.rules().unwrap().counters.owed
     );
 
     // What each role has done, by the witnesses of what committed.

@@ -54,7 +54,7 @@ pub fn set(terms: PolicyTerms) -> Action {
     Action::Govern(Governance::SetPolicy(terms.into()))
 }
 
-fn forbidden(why: Forbidden) -> Result<(), Failure> {
+pub fn forbidden(why: Forbidden) -> Result<(), Failure> {
     Err(Failure::Forbidden(why))
 }
 
@@ -71,7 +71,7 @@ impl World {
         device.outcome(name).unwrap().map(drop)
     }
 
-    fn try_pay(&mut self, device: &mut Device, name: &str, amount: u64) -> Result<(), Failure> {
+    pub fn try_pay(&mut self, device: &mut Device, name: &str, amount: u64) -> Result<(), Failure> {
         self.try_order(
             device,
             name,

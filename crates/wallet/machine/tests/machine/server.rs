@@ -43,12 +43,15 @@ impl Chain {
                     let executed = execute(
                         self.genesis(),
                         &self.keyring().keys(),
-                        &self.keyring().rulebook(),
+                        &self.rulebook,
                         &intent,
                         &witness,
                         self.tip(),
                         &path,
                     );
+                    if executed.is_err() && self.rulebook.serial > 1 {
+                        return self.refused.push(intent);
+                    }
                     executed.expect("the kernel accepts it");
                     self.held.push(intent);
                 }
@@ -89,6 +92,11 @@ impl Chain {
             {
                 refuse(Cause::BadWitness)
             }
+            Call::Prove { intent, .. }
+                if !self.refused.is_empty() && self.refused.contains(&self.decode(intent)) =>
+            {
+                refuse(Cause::BadWitness)
+            }
             Call::BlockPath { block } if *block > height => refuse(Cause::Behind),
             call => self.answer_after(call, waited).map(Ok),
         }
@@ -106,6 +114,11 @@ impl Chain {
         let (view, tip) = (self.ledger.view(), self.signed_tip());
         let is_over = |wait_ms: &u32| waited.as_millis() >= (*wait_ms).into();
         let answer = match call {
+            Call::Genesis => {
+                let keyring = self.keyring();
+                keyring.follow_rulebook(self.rulebook.clone());
+                Answer::Genesis(keyring)
+            }
             Call::Header { block } => {
                 Answer::Header(block.map_or(tip, |it| self.blocks[it as usize].signed.clone()))
             }

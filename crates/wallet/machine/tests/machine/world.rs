@@ -304,7 +304,10 @@ impl World {
     /// Every replica is restored to `height`, and the chain goes on for some blocks.
     pub fn lose_blocks(&mut self, height: u64, (announced, blocks): (bool, usize)) {
         let clock_ms = self.chain.tip().clock_ms;
+        // A resume orders the lost amendments again.
+        let rulebook = self.chain.rulebook.clone();
         self.chain.lose_blocks_after(height);
+        self.chain.rulebook = rulebook;
         let lost = Duration::from_millis(clock_ms - self.chain.tip().clock_ms);
         let directive = announced.then_some(Directive::Restored { time_ms: clock_ms });
         self.chain.close(lost + 10 * SECOND, directive);

@@ -24,6 +24,7 @@ mod recovery;
 mod refunds;
 mod requests;
 mod saving;
+mod tiers;
 mod tries;
 mod unnamed;
 mod unreadable;
@@ -58,6 +59,7 @@ pub use self::{
     policies::Approved,
     recovery::{approve_recovery, request_recovery},
     refunds::Refund,
+    tiers::Limits,
 };
 pub(crate) use self::{
     clock::{Clock, SystemClocks},

@@ -86,6 +86,9 @@ impl OpenWallet {
     pub async fn propose(&self, key: Key, action: Action) -> Result<Approved, Error> {
         call::as_one(async {
             self.sync_with(None).await?;
+            if !self.is_ruled().await? {
+                return Ok(Approved::Committed(self.order(key, action).await?.into()));
+            }
             let proposed = self.with(move |driver| {
                 let keyring = driver.handles.headers.keyring();
                 action.check(keyring, &driver.wallet.account())?;

@@ -21,6 +21,8 @@ pub enum Kind {
     Rotated,
     /// A new policy, a veto, or the start of a recovery.
     Governed,
+    /// What the account's tier charged for the payments that one transaction claimed.
+    Fee,
     /// A hold or a mandate. [`Book::holds`] says what has become of it.
     Held,
     /// What was taken from a hold.
@@ -313,6 +315,7 @@ pub(super) fn ordered(genesis: &Genesis, order: StoredOrder, since: Option<Statu
         Action::Mint(amount) => (Kind::Minted, amount, String::new(), None),
         Action::Redeem(amount) => (Kind::Redeemed, amount, String::new(), None),
         Action::Govern(_) => (Kind::Governed, 0, String::new(), None),
+        Action::Fee(amount) => (Kind::Fee, amount, String::new(), None),
         Action::Unexplained(amount) => (Kind::Sent, amount, String::new(), None),
         Action::Hold(it) => (Kind::Held, it.total(), it.memo, Some(it.to)),
         Action::Capture(it) if it.amount == 0 => (Kind::Released, 0, String::new(), None),

@@ -30,6 +30,7 @@ pub enum MovementKind {
     Reclaimed,
     Minted,
     Redeemed,
+    Fee,
     /// Set aside in a hold or a mandate.
     Held,
     /// What was not captured of one has come back.
@@ -62,9 +63,10 @@ pub struct Movement {
 impl Movement {
     pub fn change(&self) -> i128 {
         match self.kind {
-            MovementKind::Sent | MovementKind::Redeemed | MovementKind::Held => {
-                -i128::from(self.amount)
-            }
+            MovementKind::Sent
+            | MovementKind::Fee
+            | MovementKind::Redeemed
+            | MovementKind::Held => -i128::from(self.amount),
             _ => self.amount.into(),
         }
     }
@@ -339,6 +341,7 @@ impl Book {
                 },
                 (Action::Mint(amount), _) => summary.movement(MovementKind::Minted, amount),
                 (Action::Redeem(amount), _) => summary.movement(MovementKind::Redeemed, amount),
+                (Action::Fee(amount), _) => summary.movement(MovementKind::Fee, amount),
                 (Action::Unexplained(amount), _) => summary.movement(MovementKind::Sent, amount),
                 _ => return None,
             };

@@ -1,24 +1,20 @@
 //! Builds a ruled account's transactions.
 //!
-//! The wallet repeats none of the policy's rules. It offers the kernel each role that it has a key of,
-//! and makes a plan smaller for as long as all are refused.
+//! The wallet repeats none of the policy's rules. It offers the kernel each role that it has a key of.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use tally_kernel::{
-    AccountState, Actor, Draft, Forbidden, KernelError, Power, Recovery, Ruled, Rules, SignerKey,
+    Actor, Draft, Forbidden, KernelError, Policy, Power, Recovery, Ruled, Rules, SignerKey,
     UnsignedIntent,
 };
 use tally_protocol::ChainTime;
 
 use super::{FIRST_ATTEMPT, Plan};
 use crate::{
-    Action, Event, Evidence, Failure, Governance, Order, PolicyTerms,
-    machine::{chain::Goal, clock::to_ms, governing::Claims, work::Step},
+    Action, Evidence, Governance, Order, PolicyTerms,
+    machine::{chain::Goal, clock::to_ms, work::Step},
 };
-
-/// A claim that was forbidden is tried again this often, since the day or the rulebook may change.
-const CLAIM_PAUSE: Duration = Duration::from_secs(60);
 
 impl Plan {
     fn only_order(&self) -> Option<&Order> {
@@ -54,7 +50,7 @@ impl Step<'_> {
     }
 
     pub(super) fn is_ruled(&self, plan: &Plan) -> bool {
-        self.rules_to_build_on().is_some() || plan.governance().is_some()
+        self.rules_to_build_on().is_some() || plan.governance().is_some() || plan.takes_policy
     }
 
     fn evidence_for(&self, plan: &Plan) -> Option<&Evidence> {
@@ -166,12 +162,14 @@ impl Step<'_> {
         }
 
         let keys = &self.core.keys;
-        let policy = match (plan.governance(), rules) {
-            (Some(Governance::SetPolicy(terms)), _) => {
-                Some(terms.at(&keys.address_of(self.core.progress.generation)))
-            }
-            (_, Some(rules)) if plan.goal == Goal::Rotation => {
-                let (rotation, terms) = (&plan.orders[0].key, PolicyTerms::of(&rules.policy));
+        let present = rules.map_or_else(
+            || Policy::of_one_key(&keys.address_of(self.core.progress.generation), key).into(),
+            |it| it.policy.clone(),
+        );
+        let policy = match plan.governance() {
+            Some(governance) => governance.policy_after(&present),
+            None if plan.goal == Goal::Rotation => {
+                let (rotation, terms) = (&plan.orders[0].key, PolicyTerms::of(&present));
                 let terms = match actor {
                     Actor::Heir => terms.inherited_by(key),
                     _ => terms.replacing(
@@ -179,94 +177,19 @@ impl Step<'_> {
                         keys.owner_after(rotation).expect("it was learned").into(),
                     ),
                 };
-                Some(terms.at(&keys.address_after(rotation).expect("it was drawn")))
+                Some(Policy {
+                    sealing_key: keys
+                        .address_after(rotation)
+                        .expect("it was drawn")
+                        .sealing_key,
+                    ..terms.in_place_of(&present)
+                })
             }
-            _ => None,
+            None => rules.is_none().then(|| Policy::clone(&present)),
         };
         Ruled {
             policy: policy.map(Arc::new),
             ..ruled
-        }
-    }
-
-    /// Takes something out of a plan that the kernel has refused, and says whether there was anything.
-    pub(super) fn shrink(&self, plan: &mut Plan, old: AccountState) -> bool {
-        if plan.orders.iter().any(|it| it.action.capture().is_some()) {
-            let half = plan.orders.len() / 2;
-            plan.orders.truncate(half);
-            plan.inputs
-                .iter_mut()
-                .for_each(|it| it.positions.truncate(half));
-            plan.voids.clear();
-            return half > 0;
-        }
-        let cost = plan
-            .orders
-            .iter()
-            .map(|it| it.action.cost())
-            .fold(0, u64::saturating_add);
-        let needs_notes = cost > old.balance || old.is_unopened();
-        if !plan.orders.is_empty() && !needs_notes && plan.inputs.take().is_some() {
-            return true;
-        }
-        let list_of = |at: usize| {
-            self.work
-                .orders
-                .get(&plan.orders[at].key)
-                .and_then(|it| it.list)
-        };
-        let may_end = |at: &usize| list_of(*at).is_none() || list_of(*at) != list_of(at - 1);
-        let half = plan.orders.len() / 2;
-        if let Some(end) = (1..=half)
-            .rev()
-            .chain(half + 1..plan.orders.len())
-            .find(may_end)
-        {
-            plan.orders.truncate(end);
-            // They must not overtake an order that is left behind.
-            plan.voids.clear();
-            return true;
-        }
-        let Some(inputs) = &mut plan.inputs else {
-            return false;
-        };
-        if !plan.orders.is_empty() {
-            (plan.goal, plan.orders, plan.voids) = (Goal::Funds, Vec::new(), Vec::new());
-            return true;
-        }
-        let positions = &mut inputs.positions;
-        positions.sort_by_key(|at| {
-            self.core
-                .notes
-                .get(*at)
-                .map(|it| (!it.incoming, it.amount()))
-        });
-        positions.truncate(positions.len() / 2);
-        positions.sort_unstable();
-        !positions.is_empty()
-    }
-
-    /// No part of a plan with this goal is allowed. That counts only once the wallet has looked whether
-    /// the policy or the day has changed.
-    pub(super) fn forbid(&mut self, goal: Goal, nonce: u64, why: Forbidden) {
-        let first = self.work.orders.waiting().next();
-        let first = first.filter(|_| !goal.is_claim() && goal != Goal::Race);
-        let since = match (first, self.work.account.governing.claims) {
-            (Some(pending), _) => pending.since,
-            (None, Claims::Doubted(since)) => since,
-            (None, _) => {
-                self.work.account.governing.claims = Claims::Doubted(self.core.next_call);
-                self.core.next_call
-            }
-        };
-        if self.work.account.checked < since {
-            self.work.mark_stale(self.core);
-        } else if let Some(key) = first.map(|it| it.order.key.clone()) {
-            self.work.refuse(self.core, &key, Failure::Forbidden(why));
-        } else {
-            let until = self.now + CLAIM_PAUSE;
-            self.work.account.governing.claims = Claims::Forbidden { nonce, until, why };
-            self.tell(Event::ClaimForbidden(why));
         }
     }
 }

@@ -1,0 +1,94 @@
+//! The operator's caps and fees.
+
+use serde_json::{Value, json};
+use tokio::process::Command;
+
+use super::{Town, serving::Server};
+use crate::harness::{Ran, TALLY, text};
+
+async fn tier(folder: &std::path::Path, args: &[&str]) -> Ran {
+    let mut command = Command::new(TALLY);
+    Ran(command
+        .arg("tier")
+        .args(args)
+        .args(["--dir", text(folder)])
+        .output()
+        .await
+        .unwrap())
+}
+
+#[tokio::test]
+async fn caps_bind_everyone_and_a_merchant_with_higher_ones_pays_a_fee() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.funded(&issuer, "ann", 900).await;
+    let (shop, collector) = (town.person("shop").await, town.person("collector").await);
+    let (operator, officer) = (town.network.dir(), &town.path("officer"));
+    let base = [
+        "base",
+        "--balance-cap",
+        "1000",
+        "--daily-cap",
+        "300",
+        "--plain-transactions",
+        "0",
+    ];
+    assert!(!tier(operator, &base[..5]).await.0.status.success());
+    town.killing_the_leader(tier(operator, &base))
+        .await
+        .success();
+
+    ann.pay(&shop, 200, &[]).await;
+    let rent = ["pay", &shop.address, "101", "--key", "rent"];
+    assert_eq!(ann.refusal_code(&rent).await, "over_limit");
+    let limits = ann.json(&["limits"]).await;
+    assert_eq!([&limits["daily_cap"], &limits["sent_today"]], [300, 200]);
+    issuer.pay(&shop, 5000, &[]).await;
+    assert_eq!(shop.refusal_code(&["claim"]).await, "over_limit");
+    assert_eq!(shop.money().await, [200, 5000, 0]);
+
+    town.network
+        .operator()
+        .issue_officer(officer)
+        .await
+        .unwrap();
+    let issue = [
+        "issue",
+        &shop.address,
+        "merchant",
+        "--fee-basis-points",
+        "150",
+        "--collector",
+        &collector.address,
+        "--sweep-at",
+        "50",
+    ];
+    assert!(!tier(officer, &issue).await.0.status.success());
+    tier(operator, &["officers"]).await.success();
+    let certificate = town.write("certificate", tier(officer, &issue).await.stdout());
+    assert_eq!(
+        ann.refusal_code(&["tier", "add", &certificate]).await,
+        "forbidden"
+    );
+    shop.json(&["tier", "add", &certificate, "--key", "tier"])
+        .await;
+    town.killing_the_leader(shop.json(&["claim"])).await;
+    assert_eq!(collector.money().await, [0, 75, 0]);
+
+    let server = Server::start(&town.restore("tablet", &shop).await).await;
+    let again =
+        json!({"key": "tier", "certificate": std::fs::read_to_string(certificate).unwrap()});
+    assert_eq!(server.ok("POST /v1/tier", again).await["repeat"], true);
+    assert_eq!(
+        server.ok("GET /v1/limits", Value::Null).await["tier"],
+        "merchant"
+    );
+    let statement = server.ok("GET /v1/statement", Value::Null).await;
+    let last = statement["movements"].as_array().unwrap().last().unwrap();
+    assert_eq!(
+        [&last["kind"], &last["amount"], &last["balance"]],
+        [&json!("fee"), &json!(75), &json!(5125)]
+    );
+
+    tier(operator, &["base"]).await.success();
+    ann.json(&rent).await;
+}

@@ -1,0 +1,40 @@
+# Ruled accounts
+
+## The problem
+
+An account had one key. In a trial as a merchant, a till that could refund drained 999,000 of 1,000,000, and a lost phrase lost the money. The ledger must still execute nothing, and plain accounts must keep their bytes.
+
+## Decisions
+
+**The rules' hash stands in the owner's place.** The design gave a ruled state a tagged tail. That would have changed `AccountState`, which is `Copy`, stored in wallet files and used in 25 source files. With the hash of policy and counters as `owner`, no format changes.
+"Never plain again" then needs no rule, since nobody can sign under a hash.
+
+**One function builds the intent, for wallet and prover.** The plain kernel checks field by field, and its `Draft` builds the same fields apart. For ruled accounts the prover builds the whole intent again and compares. No field can be forgotten, and fees later took no change of the prover's side.
+The wallet repeats no rule either. It offers the kernel each role that it has a key of, and halves a refused plan. A first sketch computed each role's allowance in the planner, which would have been a second copy of every limit.
+
+**The record has a checked part and an annex.** Checking the whole record would have moved idempotency keys, voids and extensions into the kernel. Checking none would let a stolen till lock the owner out with one garbled record.
+So the kernel writes what rebuilds the state, and the wallet's old record follows unchanged. A reader takes that annex only if it agrees with the outputs.
+The checked part has the total sent, and not each recipient. A full payout's annex can take 303 of the 320 bytes that an output buys, and a recipient needs 40. So a lying key can hide where money went, but not how much.
+
+A key that prover and owner share would have saved an X25519 on each side. It would also have let each prover read the account's later records, so the record is sealed with HPKE.
+
+**Padding is no note.** The design bought room for a long policy with notes of 0 to oneself. Those would sit in the mailbox for ever. A blank output takes 42 bytes, and is in nobody's mailbox.
+
+**A refusal is not final.** An overdraft voids its key. If a forbidden order did, a clerk's try would kill the key that the board is about to approve, and a till at its daily count could not even void.
+
+**Guardians sign, and never transact.** In the design a guardian makes the transaction, which needs the account's state and so shows it the balance. Here the guardian signs an approval of the heir's key, and the heir makes the transaction.
+That reuses approvals and their stamps, and gives "two of three guardians" for nothing. The approval names a key and not a policy, since the heir cannot read the old policy before a guardian has answered.
+
+The design allowed one pending recovery at a time. An heir who lost the new phone during the delay would then have blocked recovery for ever, so one that is ready can be replaced.
+
+**One kit for members, guardians and heirs.** It is the view key under a secret that is sealed to each Ed25519 key of the policy, taken as an X25519 point. A second key for each member would have had to be stored in the policy or beside it.
+Its weakness is that a rotation outdates it, and only a warning says so. Sealing each new view key to a lasting recovery key, in the rotation's record, would end that. It needs a reader that finds that record before it can open any other, and was not built.
+
+**A threshold binds only what sends or governs.** The model wanted it for every transaction. Then an account that two people govern could not claim a payment, or void a key, without both.
+
+**A tier cannot be put aside.** In the design a witness may show any valid tier. A merchant could then claim under the base tier, with no fee, and pay under its own, with no cap. The certificate is in the policy, and only a later one replaces it. Its signature is then checked once, too.
+
+## Wrong guesses
+
+- Two more pointers in a wallet's progress seemed free. They took an idle wallet from 400 to 416 bytes, which a test bounds. A boxed slice and a `NonZeroU32` won them back.
+- The first recovery with a delay of 1 s would have waited 121 s, since the delay counts from the transaction's deadline. Such a transaction gets a near deadline.
