@@ -34,6 +34,7 @@ mod survey;
 mod tls_authority;
 mod turn;
 mod upgrade;
+mod zones;
 
 pub use controls::accounts_in;
 pub use funding::Funded;

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tally_node::{Peer, Role};
 use tally_timing::STALL;
 
-use crate::{NodeReport, Operator, Reading, charters::Retirements};
+use crate::{Layout, NodeReport, Operator, Reading, charters::Retirements};
 
 /// A checkpoint comes every minute, or every eight while blocks are stretched.
 const OLD_BACKUP: Duration = Duration::from_secs(30 * 60);
@@ -17,6 +17,7 @@ pub struct Survey {
     /// Of the nodes that answered.
     pub readings: BTreeMap<Peer, Reading>,
     retirements: Retirements,
+    layout: Layout,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -57,6 +58,7 @@ impl Operator {
             reports,
             readings: readings.into_iter().flatten().collect(),
             retirements: self.retirements(),
+            layout: self.layout().clone(),
         }
     }
 }
@@ -71,11 +73,15 @@ impl Survey {
     }
 
     /// And how many there are in all. An added replica votes only once it has caught up.
-    fn ready_voters(&self) -> (usize, usize) {
+    fn ready_voters(&self) -> (Vec<Peer>, usize) {
         let leader = self.ready(Role::Replica).find(|it| it.status.leader);
         let voters = leader.and_then(|it| it.status.details["voters"].as_array());
         let votes = |it: &&NodeReport| voters.is_none_or(|all| all.contains(&it.node.index.into()));
-        let ready = self.ready(Role::Replica).filter(votes).count();
+        let ready = self
+            .ready(Role::Replica)
+            .filter(votes)
+            .map(|it| it.node)
+            .collect();
         (
             ready,
             voters.map_or(self.of(Role::Replica).count(), Vec::len),
@@ -85,6 +91,7 @@ impl Survey {
     /// The first cause on a payment's way back from the ledger, since each also brings on the later ones.
     fn outage(&self) -> Option<Reason> {
         let (ready, replicas) = self.ready_voters();
+        let ready = ready.len();
         let leads = self.ready(Role::Replica).any(|it| it.status.leader);
         if ready <= replicas / 2 || !leads {
             // A replica that has lost its majority is not ready either, though nothing is wrong with it.
@@ -145,7 +152,11 @@ impl Survey {
 
     fn risks(&self) -> Vec<Reason> {
         let (ready, voters) = self.ready_voters();
-        let no_spare = ready == voters / 2 + 1;
+        let is_up = |node: Peer| match node.role {
+            Role::Replica => ready.contains(&node),
+            role => self.ready(role).any(|it| it.node == node),
+        };
+        let no_spare = ready.len() == voters / 2 + 1;
         let no_spare = no_spare.then(|| Reason::new("there is no spare replica", ""));
         let quoted = |it| self.metric(it, r#"pool_expected_wait_ms{class="payment"}"#) / 1000.0;
         // Gateways send nothing to one that has no provers, whose quote grows for ever.
@@ -170,6 +181,7 @@ impl Survey {
         });
         no_spare
             .into_iter()
+            .chain(self.layout.zone_risks(voters, is_up))
             .chain(self.unsettled_gateway())
             .chain(queue)
             .chain(slow)
@@ -264,6 +276,7 @@ mod tests {
                 .map(|node| NodeReport::new(node, Ok(status(node))))
                 .into(),
             readings: nodes.map(|node| (node, Reading::parse(&metrics))).into(),
+            layout: Layout::default(),
             retirements: Retirements {
                 charter: TestNetwork::default().keyring().keys(),
                 authority_serial: 0,
