@@ -2,6 +2,7 @@
 //! of those.
 
 use std::{
+    collections::BTreeSet,
     fmt::Debug,
     fs,
     path::{Path, PathBuf},
@@ -119,29 +120,27 @@ fn load<T: Merge>(path: &Path, run: &RunName) -> Result<(Label, T)> {
     Ok((label, record))
 }
 
-/// Needs each part of the run exactly once.
+/// Needs each part of the run exactly once. It holds one at a time, since they can be gigabytes.
 fn merge<T: Merge>(paths: &[PathBuf], run: &RunName) -> Result<T> {
-    let load = |path: &PathBuf| {
-        load::<T>(path, run).with_context(|| format!("cannot merge {}", path.display()))
-    };
-    let mut parts: Vec<_> = paths.iter().map(load).collect::<Result<_>>()?;
-    parts.sort_by_key(|(label, _)| label.part.index);
-    let of = parts.len() as u32;
-    for (index, (label, _)) in (0..).zip(&parts) {
+    let (mut whole, mut seen) = (None::<(Label, T)>, BTreeSet::new());
+    for path in paths {
+        let (label, record) =
+            load::<T>(path, run).with_context(|| format!("cannot merge {}", path.display()))?;
         ensure!(
-            label.part == Part { index, of },
+            label.part.of as usize == paths.len() && seen.insert(label.part.index),
             "give each of the run's {} records exactly once",
             label.part.of
         );
-        ensure!(
-            label.start_at == parts[0].0.start_at,
-            "the parts started at different times"
-        );
+        match &mut whole {
+            None => whole = Some((label, record)),
+            Some((first, whole)) => {
+                ensure!(
+                    label.start_at == first.start_at,
+                    "the parts started at different times"
+                );
+                whole.merge(record);
+            }
+        }
     }
-    let records = parts.into_iter().map(|(_, record)| record);
-    let whole = records.reduce(|mut whole, record| {
-        whole.merge(record);
-        whole
-    });
-    whole.context("no record was given")
+    Ok(whole.context("no record was given")?.1)
 }

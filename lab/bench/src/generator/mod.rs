@@ -50,6 +50,9 @@ pub struct Options {
     /// A phone that is told "accepted" goes offline until that payment's deadline.
     #[arg(long)]
     offline_when_accepted: bool,
+    /// A cold phone makes each extra read with a new client of its own, and not on a shared connection.
+    #[arg(long)]
+    cold_reads: bool,
     /// The cluster will meet faults that the workload does not list.
     #[arg(skip)]
     pub(crate) meets_other_faults: bool,

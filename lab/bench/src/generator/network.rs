@@ -303,8 +303,13 @@ impl Shard<'_> {
             .max(self.read_heights[place].into());
         let asker = Asker::new(CallPurpose::Read(phone), seen_height);
         let request = Call::Account(world.readers[phone as usize]).at_least(seen_height);
-        let route = route(self.rng.random());
-        self.travel(Traits::of(&world.workload, phone), route, asker, request);
+        let (route, traits) = (route(self.rng.random()), Traits::of(&world.workload, phone));
+        match (route, traits.presence) {
+            (Route::Via(_), Presence::Cold) if world.options.cold_reads => {
+                self.read_with_new_client(phone, traits, asker, request)
+            }
+            _ => self.travel(traits, route, asker, request),
+        }
     }
 
     pub fn go_offline(&mut self, device: &mut Device, until: Ms) {

@@ -17,7 +17,7 @@ use super::{
     shard::{Shard, Task},
 };
 use crate::{
-    draws::Presence,
+    draws::{Presence, Traits},
     phones::{APP_CLOSES_AFTER_MS, Connection, News, PhoneCommand, Phones},
     record::GeneratorPart,
     workload::{Ms, WalletId},
@@ -47,6 +47,9 @@ impl OwnConnections {
         // Each tap may open its payer's app and its payee's.
         let apps = 2.0 * workload.rate.peak() * f64::from(APP_CLOSES_AFTER_MS / 1000)
             + workload.burst_taps();
+        // A read holds its socket only briefly, but takes as much of a process's one thread as a tap.
+        let apps =
+            apps * (1.0 + f64::from(world.options.cold_reads) * workload.reads_per_payment.0 / 2.0);
         let sockets =
             apps * workload.cold_share.0 + SOCKETS_A_LISTENER * f64::from(workload.listening.0);
         let shards = f64::from(world.placement.phone_shards * world.part.of);
@@ -68,14 +71,23 @@ impl OwnConnections {
 
 impl Device {
     fn own_connection(&self) -> Connection {
-        Connection {
-            device: self.id.number(),
-            life: self.connection,
-            rtt_ms: self.traits.rtt_ms,
-            drift_ms: self.traits.drift_ms,
-            expects_money: self.traits.expects_money,
-        }
+        connection(self.id, self.connection, self.traits)
     }
+}
+
+fn connection(device: DeviceId, life: u32, traits: Traits) -> Connection {
+    Connection {
+        device: device.number(),
+        life,
+        rtt_ms: traits.rtt_ms,
+        drift_ms: traits.drift_ms,
+        expects_money: traits.expects_money,
+    }
+}
+
+/// It lives for one read. Those lives count down, and the wallet's own count up.
+fn readers_connection(phone: WalletId, read: Ticket, traits: Traits) -> Connection {
+    connection(DeviceId::Own(phone), !(read as u32), traits)
 }
 
 impl Shard<'_> {
@@ -125,6 +137,27 @@ impl Shard<'_> {
             self.schedule(self.now + APP_CLOSES_AFTER_MS, Task::CloseApp(device.id));
         }
         device.used_at = Some(self.now);
+        self.call_on(device.owner, device.own_connection(), asker, request);
+    }
+
+    pub fn read_with_new_client(
+        &mut self,
+        phone: WalletId,
+        traits: Traits,
+        mut asker: Asker,
+        request: Request,
+    ) {
+        self.last_ticket += 1;
+        (asker.ticket, asker.alone) = (self.last_ticket, true);
+        self.call_on(
+            phone,
+            readers_connection(phone, asker.ticket, traits),
+            asker,
+            request,
+        );
+    }
+
+    fn call_on(&mut self, owner: WalletId, on: Connection, asker: Asker, request: Request) {
         self.evidence.second(self.now).count_asked(&request.call);
         let own = &mut self.own;
         own.askers.insert(asker.ticket, asker);
@@ -132,9 +165,9 @@ impl Shard<'_> {
             id: asker.ticket,
             body: Some(request.into()),
         };
-        let (on, call) = (device.own_connection(), call.encode_to_vec().into());
+        let call = call.encode_to_vec().into();
         own.phones.send(
-            self.world.placement.of(device.owner).1,
+            self.world.placement.of(owner).1,
             PhoneCommand::Call { on, call },
         );
     }
@@ -159,6 +192,10 @@ impl Shard<'_> {
             News::Reply(reply) => {
                 let reply = pb::Reply::decode(reply).expect("this program wrote it");
                 if let Some((asker, body)) = self.own.askers.remove(&reply.id).zip(reply.body) {
+                    if let CallPurpose::Read(phone) = asker.purpose {
+                        let traits = Traits::of(&self.world.workload, phone);
+                        self.close(phone, readers_connection(phone, asker.ticket, traits));
+                    }
                     self.deliver(asker, body);
                 }
             }

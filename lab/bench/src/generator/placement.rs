@@ -22,6 +22,7 @@ const CLAIMS_A_SHARD: f64 = 2.0 * PAYMENTS_A_SHARD;
 const HELD_PAYMENTS_A_SHARD: f64 = 2000.0;
 /// A cold phone checks each header itself, and its calls cross a pipe.
 const COLD_COST: f64 = 0.75;
+const COLD_READ_COST: f64 = 0.25;
 const READS_A_PAYMENT_COSTS: f64 = 30.0;
 /// A phone that the pool turns away builds its transaction several times.
 const OVERLOAD_COST: f64 = 2.0;
@@ -48,7 +49,8 @@ impl Placement {
     fn on_cores(workload: &Workload, part: Part, options: Options, cores: u32) -> Self {
         let load =
             workload.rate.peak() * (1.0 + workload.reads_per_payment.0 / READS_A_PAYMENT_COSTS);
-        let load = load * (1.0 + COLD_COST * workload.cold_share.0);
+        let cold_reads = f64::from(options.cold_reads) * workload.reads_per_payment.0;
+        let load = load * (1.0 + (COLD_COST + COLD_READ_COST * cold_reads) * workload.cold_share.0);
         let slots = f64::from(workload.provers.start) * f64::from(workload.slots_per_prover.0);
         let overloaded = workload.rate.peak() * PROOF_TIME.as_secs_f64() > slots;
         let load = load * if overloaded { OVERLOAD_COST } else { 1.0 };
