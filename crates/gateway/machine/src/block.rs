@@ -151,6 +151,7 @@ pub struct Receipts<C> {
     pub height: u64,
     signed: Bytes,
     transactions: Arc<ListTree>,
+    distance: Duration,
     /// Each with its transaction's index.
     pub(crate) callers: Vec<(u32, C)>,
     /// By the same index, for the few transactions that have any.
@@ -170,8 +171,9 @@ pub struct Waits {
 }
 
 impl<C> Receipts<C> {
-    pub(crate) fn of(block: &Block) -> Self {
+    pub(crate) fn of(block: &Block, distance: Duration) -> Self {
         Self {
+            distance,
             height: block.header.height,
             signed: block.signed.clone(),
             transactions: block.transactions.clone(),
@@ -195,6 +197,7 @@ impl<C> Receipts<C> {
                 outcome: Some(Outcome::Committed(receipt.into())),
                 tip: Bytes::new(),
                 lost_races: self.lost_races.get(&index).cloned().unwrap_or_default(),
+                distance_ms: crate::offers::millis(self.distance),
             };
             (caller, ReplyBody::Outcome(response))
         })

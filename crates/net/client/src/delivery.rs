@@ -488,9 +488,17 @@ impl Delivery {
     }
 
     fn record(&self, servers: &Servers, progress: &Progress, winner: &Copy, reply: &ReplyBody) {
-        let is_receipt = matches!(reply, ReplyBody::Outcome(it) if matches!(it.outcome, Some(Outcome::Committed(_))));
-        if is_receipt {
-            servers.ranking.lock().handle_receipt(servers.now());
+        let receipt = match reply {
+            ReplyBody::Outcome(it) if matches!(it.outcome, Some(Outcome::Committed(_))) => Some(it),
+            _ => None,
+        };
+        if let Some(receipt) = receipt {
+            let mut ranking = servers.ranking.lock();
+            ranking.handle_receipt(servers.now());
+            ranking.handle_distance(
+                winner.server,
+                Duration::from_millis(receipt.distance_ms.into()),
+            );
         }
         let is_lost = |it: &Copy| {
             it.is_silent() || servers.ranking.lock().is_resting(servers.now(), it.server)
@@ -502,7 +510,7 @@ impl Delivery {
         {
             servers.budget.lock().refund();
         }
-        let is_sample = is_receipt && self.wait == Wait::SmallPayment;
+        let is_sample = receipt.is_some() && self.wait == Wait::SmallPayment;
         let is_slow =
             |it: &Copy| it.is_overdue || (it.was_silent && self.wait == Wait::SmallPayment);
         let is_overtaken = |it: &&Copy| it.since < winner.since && (it.is_silent() || is_slow(it));

@@ -9,7 +9,9 @@
 use std::time::Duration;
 
 use tally_health::{Health, Margin, Policy, Rest};
-use tally_timing::{HICCUP, PROOF, READING_LIFE, RETRY_PAUSE, SLOWEST_ANSWER, STALL};
+use tally_timing::{
+    HICCUP, PROOF, READING_LIFE, REGION_ROUND_TRIP, RETRY_PAUSE, SLOWEST_ANSWER, STALL,
+};
 
 /// What the servers take over a calm payment: its proof, and the wait for its block.
 const CALM_PAYMENT: Duration = PROOF.saturating_add(Duration::from_millis(125));
@@ -68,9 +70,11 @@ struct Record {
     health: Health<Duration>,
     window_start: Option<Duration>,
     waits: Vec<Duration>,
-    /// When the last window ended, and its median.
+    /// When the last window ended, and its median beyond the distance.
     usual: Option<(Duration, Duration)>,
     paid_at: Duration,
+    /// What its distance from the log adds to a payment, by its own word.
+    distance: Duration,
     /// When the newest payment that it has finished was sent.
     reached: Duration,
     /// Since when it has held payments well older than those that another has finished.
@@ -132,6 +136,11 @@ impl Ranking {
             self.backlog_until = now + BACKLOG_LASTS;
         }
         self.unpaid = None;
+    }
+
+    /// No server is excused more than the way to the leader and on to a majority can take.
+    pub fn handle_distance(&mut self, server: usize, distance: Duration) {
+        self.servers[server].distance = distance.min(2 * REGION_ROUND_TRIP);
     }
 
     /// No server finishes payments, or they have only just begun to again.
@@ -253,7 +262,7 @@ impl Ranking {
         }
         let start = *record.window_start.get_or_insert(now);
         if record.waits.len() < MOST_PAYMENTS {
-            record.waits.push(wait);
+            record.waits.push(wait.saturating_sub(record.distance));
         }
         let returning = !record.is_trusted(now);
         if record.waits.len() < WINDOW_PAYMENTS >> u8::from(returning) || now < start + WINDOW {
@@ -269,7 +278,8 @@ impl Ranking {
         let others = others.filter(|&(ended, _)| ended >= start).map(|it| it.1);
         // Even its quickest quarter must be slow. As a general delay ends, quick and slow payments
         // finish together, and a median falls on either side by chance.
-        let is_worse = SLOWER.is_exceeded(quick, others);
+        let distance = self.servers[server].distance;
+        let is_worse = SLOWER.is_exceeded(quick + distance, others.map(|it| it + distance));
         let can_spare = self.can_spare_one(now);
         let record = &mut self.servers[server];
         let is_slow = (record.health.evidence).observe(&self.policy, is_worse, WINDOW);

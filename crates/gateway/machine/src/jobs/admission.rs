@@ -61,6 +61,7 @@ pub(crate) struct Admission {
     proved_share: f64,
     /// How much longer a round trip to the provers takes than one to a replica.
     pub pool_delay: Duration,
+    pub distance_to_log: Duration,
     /// How long the newest stored batch took to be stored, beyond the replicas' distances.
     log_delay: Duration,
     /// The part of those two that has been shown to be no queue.
@@ -96,6 +97,7 @@ impl Admission {
             pool_delay: Duration::ZERO,
             log_delay: Duration::ZERO,
             distance: Duration::ZERO,
+            distance_to_log: Duration::ZERO,
             unstored: VecDeque::new(),
             unstored_jobs: 0,
         }
@@ -137,6 +139,7 @@ impl Admission {
 
     /// All but the newest `batches` have been stored, over a way of that `distance`.
     pub fn stored_all_but(&mut self, now: Instant, batches: usize, distance: Duration) {
+        self.distance_to_log = distance;
         for (made, jobs) in self.unstored.drain(..self.unstored.len() - batches) {
             self.unstored_jobs -= jobs;
             self.open.stored += jobs;

@@ -185,7 +185,8 @@ impl<C: Caller> Jobs<C> {
 
     /// `chain` has the block. Returns how many of its transactions came from other gateways.
     pub fn settle(&mut self, chain: &Chain, out: &mut Outbox<C>, block: &Block) -> usize {
-        let (mut receipts, mut foreign) = (Receipts::of(block), block.changes.len());
+        let distance = self.admission.distance_to_log;
+        let (mut receipts, mut foreign) = (Receipts::of(block, distance), block.changes.len());
         let concerning = self.table.concerned_by(&block.changes);
         for (place, &index) in concerning.iter().enumerate() {
             if place.is_multiple_of(FETCHED) {
@@ -242,7 +243,7 @@ impl<C: Caller> Jobs<C> {
                     .rivals(&(row.account, row.nonce().wrapping_add(1))),
             );
             if receipts.waits.len() >= RECEIPT_GROUP {
-                let full = std::mem::replace(&mut receipts, Receipts::of(block));
+                let full = std::mem::replace(&mut receipts, Receipts::of(block, distance));
                 receipts.finished.reserve(RECEIPT_GROUP);
                 out.outputs.push_back(Output::Receipts(full));
             }

@@ -13,6 +13,15 @@ fn ranking(servers: usize) -> Ranking {
 /// Pays at `RATE` for `seconds` through three servers. `extra_ms` is given the second, the server
 /// and its share of the last 200 payments. Returns each server's share of each second.
 fn shares(seconds: u64, extra_ms: impl Fn(u64, usize, f64) -> u64) -> Vec<[f64; 3]> {
+    shares_at([0; 3], seconds, extra_ms)
+}
+
+/// The same, with servers that tell these distances from the log.
+fn shares_at(
+    told_ms: [u64; 3],
+    seconds: u64,
+    extra_ms: impl Fn(u64, usize, f64) -> u64,
+) -> Vec<[f64; 3]> {
     let (start, mut ranking) = (START, ranking(3));
     let (mut under_way, mut chosen) = (BTreeMap::new(), Vec::new());
     for payment in 0..seconds * RATE {
@@ -22,6 +31,7 @@ fn shares(seconds: u64, extra_ms: impl Fn(u64, usize, f64) -> u64) -> Vec<[f64; 
             .filter(|it| *it.key() <= (now, u64::MAX))
         {
             let (server, wait) = entry.remove();
+            ranking.handle_distance(server, Duration::from_millis(told_ms[server]));
             ranking.paid(now, server, wait);
         }
         let server = ranking.order(now, mix(payment), None)[0];
@@ -177,4 +187,12 @@ fn a_server_that_is_later_with_an_outages_backlog_keeps_its_wallets_and_reads_fo
         ranking.is_resting(now, 0)
     };
     assert_eq!((0..100).find(is_left), Some(50));
+}
+
+#[test]
+fn a_far_server_keeps_its_share_if_it_tells_its_distance_but_can_hide_no_fault_behind_it() {
+    let first = |ms| move |_, server, _| if server == 0 { ms } else { 0 };
+    assert!(mean_of_first(&shares(30, first(120))) < 0.05);
+    assert!(shares_at([120, 0, 0], 30, first(120)).iter().all(is_even));
+    assert!(mean_of_first(&shares_at([400, 0, 0], 30, first(400))) < 0.05);
 }
