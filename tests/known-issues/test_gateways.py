@@ -34,7 +34,7 @@ async def test_the_money_that_fills_a_mailbox_does_not_come_back_at_once(net: Ne
     net.init(funded=2).start().ready()
     caller, (payer, payee) = Caller(net), accounts(net)
     tip, at_once = await caller.tip(), Reclaim(payer.account, 0)
-    notes = [Note(payee.account, 1, os.urandom(16), reclaim=at_once) for _ in range(1024)]
+    notes = [Note(payee.account, 1, os.urandom(16), condition=at_once) for _ in range(1024)]
     await caller.commit(payment(payer, tip, pays=[(note, payee.address) for note in notes]))
     listed = await caller.call(get_notes={"tag": payee.address.mailbox()})
     page = proved_page(caller.genesis, listed.notes)
@@ -48,7 +48,7 @@ async def test_a_few_junk_notes_cost_money(net: Network) -> None:
     net.init(funded=2).start().ready()
     caller, (payer, payee) = Caller(net), accounts(net)
     tip, at_once = await caller.tip(), Reclaim(payer.account, 0)
-    notes = [Note(payee.account, 1, os.urandom(16), reclaim=at_once) for _ in range(8)]
+    notes = [Note(payee.account, 1, os.urandom(16), condition=at_once) for _ in range(8)]
     await caller.commit(payment(payer, tip, pays=[(note, payee.address) for note in notes]))
     listed = await caller.call(get_notes={"tag": payee.address.mailbox()})
     page = proved_page(caller.genesis, listed.notes)

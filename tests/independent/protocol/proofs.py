@@ -13,8 +13,10 @@ BATCH, DIRECTIVE = b"\1", b"\2"
 REVOKE, UPGRADE, RESTORED, CHARTER, CONTROL, PERMIT = (uint(kind, 1) for kind in range(6))
 AMEND, OFFICERS_PERMIT = b"\6", b"\7"
 FREEZE, UNFREEZE, CEILING, REQUIRE_PERMITS = (uint(kind, 1) for kind in range(4))
-# Serial 1, and one rule: leaps end no reclaim window.
-FIRST_RULEBOOK = uint(1, 4) + uint(2, 4) + uint(0, 1) + uint(1, 1) + uint(86_400_000, 8) + uint(8, 2)
+# Serial 1, and two rules: leaps end no reclaim window, and the bond.
+FIRST_RULEBOOK = (
+    uint(1, 4) + uint(2, 4) + uint(0, 1) + uint(1, 1) + uint(86_400_000, 8) + uint(8, 2)
+)
 
 
 def credential_digest(genesis: Genesis, grant: bytes, key: bytes) -> bytes:
