@@ -91,3 +91,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="TallyPoolOverloaded"}', value: 1 }
           - { labels: '{alertname="TallyBackupOld"}', value: 1 }
+
+  - name: a mirror that does not serve is reported only while a replica does
+    interval: 15s
+    input_series:
+      - { series: 'tally_ready{role="mirror",instance="m"}', values: 0x100 }
+      - { series: 'tally_ready{role="replica",instance="a"}', values: 1x50 0x50 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname="TallyMirrorNotServing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{}', value: 1 }
+      - expr: ALERTS{alertname="TallyMirrorNotServing"}
+        eval_time: 24m
+        exp_samples: []

@@ -1,5 +1,5 @@
 # Prometheus rules for a Tally network. docs/operations.md says what to do about each alert.
-# Every target needs a `role` label (replica, gateway, dispatcher, prover or scaler).
+# Every target needs a `role` label (replica, mirror, gateway, dispatcher, prover or scaler).
 groups:
   - name: tally-ledger
     interval: 15s
@@ -33,6 +33,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is far behind the other replicas"
+      - alert: TallyMirrorNotServing
+        expr: tally_ready{role="mirror"} == 0 and on () max(tally_ready{role="replica"}) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not serve, so others carry its reads"
       - alert: TallyBlocksMissing
         expr: tally_blocks_missing > 0 and delta(tally_blocks_missing[10m]) >= 0
         for: 10m

@@ -56,6 +56,8 @@ pub enum Kind {
     Gateway(NewNode),
     /// A folder for `tally dispatcher`. It announces itself through the running dispatchers.
     Dispatcher(NewNode),
+    /// A folder for `tally mirror`. The gateways of its zone find it by themselves.
+    Mirror(NewNode),
     /// A key file with which one account's device proves for itself.
     Device {
         /// The account's id or address.
@@ -163,6 +165,7 @@ async fn issue(folder: &OperatorFolder, kind: Kind) -> Result<()> {
         ),
         Kind::Gateway(node) => (Role::Gateway, node, None),
         Kind::Dispatcher(node) => (Role::Dispatcher, node, None),
+        Kind::Mirror(node) => (Role::Mirror, node, None),
         Kind::Device { account, out } => {
             let account = parse_account(&operator.genesis().network(), &account)?;
             let name = operator.issue_device(account, &out).await?;
@@ -214,7 +217,7 @@ async fn list(operator: &Operator) -> Result<()> {
         };
         let scope = match line.grant {
             Grant::Device(account) => format!(" for account {account}"),
-            Grant::Prover | Grant::Gateway | Grant::Officer => String::new(),
+            Grant::Prover | Grant::Gateway | Grant::Officer | Grant::Mirror => String::new(),
         };
         println!(
             "{:<12} {state:<8} {}{scope}",

@@ -27,6 +27,9 @@ pub struct Args {
     /// The host of each prover. A prover's folder also works on any other host.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', required = true)]
     provers: Vec<String>,
+    /// The host of each mirror. Mirrors take reads off the replicas, for the gateways of their zone.
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+    mirrors: Vec<String>,
     /// The host of the scaler, if the pool is to have one.
     #[arg(long, value_name = "HOST")]
     scaler: Option<String>,
@@ -108,6 +111,7 @@ impl NetworkArgs {
 pub fn run(args: Args) -> Result<()> {
     let lists = [
         (Role::Replica, args.replicas.as_slice()),
+        (Role::Mirror, &args.mirrors),
         (Role::Dispatcher, &args.dispatchers),
         (Role::Gateway, &args.gateways),
         (Role::Prover, &args.provers),

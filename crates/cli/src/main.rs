@@ -61,6 +61,8 @@ enum Command {
     Notices(notices::Args),
     /// Run a gateway, the server that wallets speak to.
     Gateway(serve::Args),
+    /// Run a mirror, which copies the ledger and answers the reads of its zone's gateways.
+    Mirror(serve::Args),
     /// Run a dispatcher, which shares proving jobs among the provers.
     Dispatcher(serve::Args),
     /// Run a prover.
@@ -129,7 +131,7 @@ impl Command {
             Self::Dispatcher(_) | Self::Scaler(_) => 1,
             Self::Prover { prover, .. } if !prover.host => 1,
             Self::Wallet(_) | Self::Notices(_) => 2,
-            Self::Gateway(_) | Self::Replica(_) => 4,
+            Self::Gateway(_) | Self::Replica(_) | Self::Mirror(_) => 4,
             _ => usize::MAX,
         }
     }
@@ -145,6 +147,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Wallet(args) => wallet::run(args).await,
         Command::Receipt(command) => wallet::receipt::run(command).await,
         Command::Notices(args) => notices::run(args).await,
+        Command::Mirror(args) => serve::run(Role::Mirror, args, tally_replica::mirror::run).await,
         Command::Gateway(args) => serve::run(Role::Gateway, args, tally_gateway::run).await,
         Command::Dispatcher(args) => serve::run(Role::Dispatcher, args, tally_dispatch::run).await,
         Command::Prover { node, prover } => {

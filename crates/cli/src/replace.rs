@@ -77,7 +77,9 @@ pub async fn run(
                 Role::Dispatcher | Role::Scaler | Role::Monitor => {
                     operator.replace_certificate(node).await?
                 }
-                Role::Gateway => bail!("issue another gateway, and then revoke {node}"),
+                Role::Gateway | Role::Mirror => {
+                    bail!("issue another {}, and then revoke {node}", node.role)
+                }
                 _ => bail!("the operator's TLS key is replaced with tls-authority"),
             }
             match node.role {

@@ -75,7 +75,7 @@ pub async fn run(
             }
         });
     }
-    if role == Role::Replica {
+    if matches!(role, Role::Replica | Role::Mirror) {
         tokio::spawn(monitor::watch_disk(folder.data_dir()));
     }
     tracing::info!(node = %peer, version = env!("CARGO_PKG_VERSION"), "starting");
@@ -109,7 +109,7 @@ fn longest_turn(role: Role) -> Option<Duration> {
     match role {
         Role::Gateway => Some(PROOF / 80),
         Role::Dispatcher => Some(PROOF / 100),
-        Role::Replica => Some(PROOF / 50),
+        Role::Replica | Role::Mirror => Some(PROOF / 50),
         _ => None,
     }
 }

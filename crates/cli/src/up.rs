@@ -50,6 +50,9 @@ pub struct Args {
     /// 3 or 5.
     #[arg(long, default_value_t = Shape::default().replicas)]
     replicas: u32,
+    /// How many mirrors answer reads in place of the replicas.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=16))]
+    mirrors: u32,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -158,6 +161,7 @@ fn open_or_create(args: &Args) -> Result<LocalCluster> {
     } else {
         let shape = Shape {
             replicas: args.replicas,
+            mirrors: args.mirrors,
             provers: 1,
             scaler: true,
             ..Shape::default()

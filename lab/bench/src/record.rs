@@ -210,7 +210,8 @@ pub struct ServerSecond {
 }
 
 impl ServerSecond {
-    pub const SERVER_ROLES: [Role; 3] = [Role::Replica, Role::Gateway, Role::Dispatcher];
+    pub const SERVER_ROLES: [Role; 4] =
+        [Role::Replica, Role::Mirror, Role::Gateway, Role::Dispatcher];
 
     /// `None` for servers on other machines.
     pub fn cpu_ms_of(&self, roles: &[Role]) -> Option<u64> {

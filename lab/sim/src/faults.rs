@@ -10,7 +10,7 @@ use crate::gateway::Gateway;
 use crate::log::Member;
 use crate::network::{Act, FaultRates, Node};
 use crate::pool::{self, Prover};
-use crate::replica::Replica;
+use crate::replica::{Mirror, Replica};
 use crate::setting::{DISPATCHERS, GATEWAYS, millis, pick};
 use crate::world::World;
 
@@ -85,7 +85,8 @@ impl World {
             dispatcher,
             Node::Prover(0),
         ];
-        let node = pick(rng, &servers);
+        let mirrors = (0..self.mirrors.len()).map(Node::Mirror);
+        let node = pick(rng, &Vec::from_iter(servers.into_iter().chain(mirrors)));
         match rng.random_range(0..9) {
             0 | 1 => self.slow_disk(leader, lasts),
             2 => self.slow_disk(follower, lasts),
@@ -216,6 +217,7 @@ impl World {
         let (net, setting) = (&mut self.net, &self.setting);
         match node {
             Node::Replica(index) => self.reopen_replica(index)?,
+            Node::Mirror(index) => self.mirrors[index] = Mirror::new(net.now, index, setting)?,
             Node::Gateway(index) => {
                 self.gateways[index] = Gateway::new(index, self.epoch, net, setting)
             }

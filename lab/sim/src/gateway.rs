@@ -85,6 +85,14 @@ impl World {
             (self.gateways[index].machine).meet(self.epoch + self.net.now, peer as u32, false);
         }
         (0..DISPATCHERS).for_each(|to| self.dial_as_gateway(index, to));
+        self.introduce_mirrors(index);
+    }
+
+    pub fn introduce_mirrors(&mut self, index: usize) {
+        let mirrors = Vec::from_iter((machine::FIRST_MIRROR..).take(self.mirrors.len()));
+        if !mirrors.is_empty() {
+            (self.gateways[index].machine).set_mirrors(self.epoch + self.net.now, &mirrors);
+        }
     }
 
     /// Gives the machine an input.
@@ -207,7 +215,9 @@ impl World {
                 self.gateways[index].feed =
                     self.follow((node, replica), request, take, ended(stream));
             }
-            Output::LoadAccounts { stream, replica } => {
+            Output::LoadAccounts {
+                stream, replica, ..
+            } => {
                 let take = move |world: &mut World, page: pb::AccountsPage| {
                     let rows = AccountRow::unpack(&page.rows)?;
                     world.tell_gateway(index, |it, now| {

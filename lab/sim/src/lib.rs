@@ -29,4 +29,4 @@ mod world;
 pub use accepted::leave_at_accepted;
 pub use backlog::backlog_in_trouble;
 pub use overload::{Goodput, overload};
-pub use world::{Summary, run, slow_gateway};
+pub use world::{Summary, run, run_with_mirrors, slow_gateway};

@@ -21,6 +21,9 @@ struct Args {
     /// Run the troubles of an accepted backlog in place of the storm.
     #[arg(long)]
     backlog: bool,
+    /// How many mirrors the gateways have in the storm.
+    #[arg(long, default_value_t = 0, conflicts_with = "backlog")]
+    mirrors: usize,
     /// Print every event.
     #[arg(long, conflicts_with = "count")]
     trace: bool,
@@ -30,9 +33,9 @@ fn main() -> ExitCode {
     let args = Args::parse();
     let seeds = Mutex::new(args.seed..args.seed.saturating_add(args.count));
     let next_seed = || seeds.lock().expect("nothing panics under it").next();
-    let play = match args.backlog {
-        true => tally_sim::backlog_in_trouble,
-        false => tally_sim::run,
+    let play = |seed, trace| match args.backlog {
+        true => tally_sim::backlog_in_trouble(seed, trace),
+        false => tally_sim::run_with_mirrors(seed, args.mirrors, trace),
     };
     let run = |seed| {
         let outcome = std::panic::catch_unwind(|| play(seed, args.trace));

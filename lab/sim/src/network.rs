@@ -24,6 +24,7 @@ pub enum Node {
     Dispatcher(usize),
     Prover(usize),
     Replica(usize),
+    Mirror(usize),
 }
 
 #[derive(Clone, Copy, Debug, Default)]

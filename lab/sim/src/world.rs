@@ -16,7 +16,7 @@ use crate::log::{Log, Member};
 use crate::network::{Act, FaultRates, Network, Node};
 use crate::oracle::Oracle;
 use crate::pool::{self, Prover};
-use crate::replica::Replica;
+use crate::replica::{Mirror, Replica};
 use crate::rogue::Rogue;
 use crate::setting::{ACCOUNTS, DISPATCHERS, FUNDED, GATEWAYS, ISSUER, Setting, Time, pick};
 use crate::users::ACCOUNT_OF_DEVICE;
@@ -60,6 +60,7 @@ pub struct World {
     pub oracle: Oracle,
     pub log: Log,
     pub replicas: Vec<Replica>,
+    pub mirrors: Vec<Mirror>,
     pub disks: Vec<Disk>,
     pub gateways: Vec<Gateway>,
     pub dispatchers: Vec<Dispatcher>,
@@ -71,9 +72,15 @@ pub struct World {
 
 /// Runs one seed. The error names the promise that was broken, and when.
 pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
+    run_with_mirrors(seed, 0, print_trace)
+}
+
+/// The same, with gateways that prefer these mirrors to the replicas.
+pub fn run_with_mirrors(seed: u64, mirrors: usize, print_trace: bool) -> Result<Summary> {
     let mut net = Network::new(seed, print_trace);
     let setting = Setting::draw(&mut net.rng, 0, &[])?;
     let mut world = World::new(net, setting)?;
+    world.add_mirrors(mirrors)?;
     let outcome = (world.run_until(WARM_UP))
         .and_then(|()| world.pay_while_one_limps(World::limp))
         .and_then(|()| world.storm())
@@ -138,6 +145,7 @@ impl World {
             rogue: Rogue::new(&setting),
             log: Log::default(),
             repairs: Vec::new(),
+            mirrors: Vec::new(),
             epoch,
             disks,
             setting,
@@ -146,6 +154,17 @@ impl World {
         (world.log.members).resize_with(world.replicas.len(), Member::default);
         (world.nodes().into_iter()).try_for_each(|node| world.start(node))?;
         Ok(world)
+    }
+
+    fn add_mirrors(&mut self, count: usize) -> Result<()> {
+        for index in 0..count {
+            self.net.machine(Node::Mirror(index));
+            self.mirrors
+                .push(Mirror::new(self.net.now, index, &self.setting)?);
+            self.start(Node::Mirror(index))?;
+        }
+        (0..GATEWAYS).for_each(|index| self.introduce_mirrors(index));
+        Ok(())
     }
 
     /// Taps must get their receipts in time, and watchers their notes.
@@ -348,6 +367,7 @@ impl World {
             Node::Dispatcher(index) => self.start_dispatcher(index),
             Node::Prover(index) => self.start_prover(index),
             Node::Replica(index) => self.start_replica(index),
+            Node::Mirror(index) => self.start_mirror(index),
         }
         self.poll(node)
     }
@@ -360,6 +380,7 @@ impl World {
             Node::Dispatcher(index) => self.poll_dispatcher(index),
             Node::Prover(index) => self.poll_prover(index),
             Node::Replica(index) => self.poll_replica(index)?,
+            Node::Mirror(index) => self.poll_mirror(index),
         }
         Ok(())
     }

@@ -83,3 +83,13 @@ fn taps_get_their_receipts_in_time_when_all_of_a_gateways_links_turn_slow() {
         tally_sim::slow_gateway(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
+
+#[test]
+fn the_promises_hold_through_a_storm_with_reads_and_feeds_from_mirrors() {
+    let run = |seed| {
+        let outcome = tally_sim::run_with_mirrors(seed, 2, false);
+        outcome.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
+    };
+    let totals = Summary::total_counts(&Vec::from_iter((0..4).map(run)));
+    assert!(totals["reads that mirrors answered"] > 100);
+}

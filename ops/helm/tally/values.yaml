@@ -1,12 +1,18 @@
 # An image built from ops/Dockerfile.
 image: ""
 
-# The counts of replicas, gateways and dispatchers must be those given to `tally init`.
+# The counts of replicas, mirrors, gateways and dispatchers must be those given to `tally init`.
 replica:
   count: 5
   resources:
     requests: { cpu: 4, memory: 16Gi }
   disk: 1Ti
+  storageClass: ""
+mirror:
+  count: 0
+  resources:
+    requests: { cpu: 4, memory: 16Gi }
+  disk: 256Gi
   storageClass: ""
 gateway:
   count: 2

@@ -15,7 +15,7 @@ use tonic_prost::ProstCodec;
 
 use crate::harness::{Network, eventually};
 
-const SERVICES: [(Role, &str, &[Role]); 6] = [
+const SERVICES: [(Role, &str, &[Role]); 9] = [
     (
         Role::Replica,
         "tally.replication.v1.Replication",
@@ -30,6 +30,7 @@ const SERVICES: [(Role, &str, &[Role]); 6] = [
             Role::Operator,
             Role::Replica,
             Role::Officer,
+            Role::Mirror,
         ],
     ),
     (
@@ -37,7 +38,22 @@ const SERVICES: [(Role, &str, &[Role]); 6] = [
         "tally.v1.Authority",
         &[Role::Operator, Role::Officer, Role::Monitor],
     ),
-    (Role::Replica, "tally.peer.v1.Blocks", &[Role::Replica]),
+    (
+        Role::Replica,
+        "tally.peer.v1.Blocks",
+        &[Role::Replica, Role::Mirror],
+    ),
+    (Role::Replica, "tally.peer.v1.Mirroring", &[Role::Mirror]),
+    (
+        Role::Mirror,
+        "tally.v1.Replica",
+        &[Role::Gateway, Role::Operator],
+    ),
+    (
+        Role::Mirror,
+        "tally.v1.Tally",
+        &[Role::Gateway, Role::Operator],
+    ),
     (
         Role::Replica,
         "tally.v1.Tally",
@@ -64,7 +80,7 @@ async fn admitted(channel: Channel, service: &str) -> bool {
 
 #[tokio::test]
 async fn every_internal_port_refuses_wrong_roles_and_callers_without_a_certificate() {
-    let network = Network::start().await;
+    let network = Network::start_with(|shape, _| shape.mirrors = 1).await;
     let operator = network.operator();
     let identities = Role::ALL.map(|role| operator.identity(Peer::new(role, 0)).unwrap());
     for (server_role, service, allowed) in SERVICES {

@@ -27,6 +27,8 @@ pub enum Grant {
     Gateway,
     /// Give permits and freeze accounts.
     Officer,
+    /// Copy the ledger. The key signs nothing, and revoking it ends its certificate.
+    Mirror,
 }
 
 #[derive(

@@ -47,6 +47,7 @@ pub struct Requirements {
     pub former_rulebooks: Vec<(RulebookId, u64)>,
     /// `None` while any certified key counts.
     pub registered: Option<HashSet<PublicKey>>,
+    pub mirrors: Vec<RegisteredNode>,
 }
 
 impl Requirements {
@@ -57,6 +58,7 @@ impl Requirements {
             rulebook: register.rulebook().cloned(),
             former_rulebooks: register.former_rulebooks.clone(),
             registered: (register.requires_registration).then(|| register.registered.clone()),
+            mirrors: register.mirrors().cloned().collect(),
         }
     }
 
@@ -267,6 +269,11 @@ impl Register {
 
     pub fn nodes(&self) -> &BTreeMap<String, RegisteredNode> {
         &self.nodes
+    }
+
+    pub fn mirrors(&self) -> impl Iterator<Item = &RegisteredNode> {
+        let is_valid = |it: &&RegisteredKey| it.grant == Grant::Mirror && !self.is_revoked(&it.key);
+        (self.keys.iter().filter(is_valid)).filter_map(|it| self.nodes.get(&it.name))
     }
 
     pub fn is_dismissed(&self, name: &str) -> bool {

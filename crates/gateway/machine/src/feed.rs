@@ -1,4 +1,5 @@
-//! Keeps the stream of blocks, and the one of accounts, open to a replica that is well and near.
+//! Keeps the stream of blocks, and the one of accounts, open to a mirror of this zone, or else to a
+//! replica that is well and near.
 //!
 //! One replica is followed at a time, since a feed with notes is megabytes a second. Probes show
 //! within two blocks that it has fallen behind, and the next one resumes where it stopped.
@@ -9,7 +10,7 @@ use tally_api::pb::FollowRequest;
 use tally_timing::RETRY_PAUSE;
 
 use crate::{
-    Caller, Output, StreamId,
+    Caller, FIRST_MIRROR, Output, StreamId,
     chain::Chain,
     limits::{LONGEST_BLOCK, LONGEST_PROBATION, SILENCE, TICK},
     outbox::Outbox,
@@ -112,17 +113,23 @@ impl Feed {
             self.settled_until = now + LONGEST_PROBATION;
         }
         // The leader's link carries every body twice already.
-        let mut choices = replicas.nearest().to_vec();
+        let mut choices = replicas.preferred().to_vec();
         if choices.len() > 1 {
             choices.retain(|it| Some(*it) != self.leader);
         }
         let best = choices[self.index % choices.len()];
         let may_stay =
-            |it: &usize| *it == best || (now < self.settled_until && usable.contains(it));
+            |it: &usize| *it == best || (now < self.settled_until && replicas.is_usable(*it));
         let kept = self.source().filter(may_stay);
         if (kept.is_none() || notes != self.has_notes) && now >= self.follow_at {
-            let first = usable.iter().position(|it| *it == best).unwrap_or(0);
-            let replica = kept.unwrap_or(usable[(first + self.failures) % usable.len()]);
+            let servers = Vec::from_iter(
+                (best >= FIRST_MIRROR)
+                    .then_some(best)
+                    .into_iter()
+                    .chain(usable.iter().copied()),
+            );
+            let first = servers.iter().position(|it| *it == best).unwrap_or(0);
+            let replica = kept.unwrap_or(servers[(first + self.failures) % servers.len()]);
             let stream = out.new_stream();
             let request = FollowRequest {
                 release: tally_protocol::RELEASE.into(),
@@ -139,13 +146,16 @@ impl Feed {
             (self.blocks, self.has_notes) = (Some(Open { stream, replica }), notes);
             self.last_level = now;
         }
-        // A snapshot is large, so it is begun again only if its replica has stopped serving.
-        self.accounts.take_if(|it| !replicas.serves(it.replica));
-        let is_needed = chain.is_some_and(|chain| !chain.accounts.is_whole());
-        if is_needed && self.accounts.is_none() && now >= self.load_at {
-            let stream = out.new_stream();
-            let nearest = replicas.nearest();
-            let replica = nearest[stream as usize % nearest.len()];
+        // A snapshot goes on where it stopped, so it moves to a mirror as soon as there is one.
+        let has_mirror = !replicas.mirrors().usable().is_empty();
+        (self.accounts)
+            .take_if(|it| !replicas.serves(it.replica) || has_mirror && it.replica < FIRST_MIRROR);
+        if chain.is_some_and(|chain| chain.accounts.unloaded_from().is_some())
+            && self.accounts.is_none()
+            && now >= self.load_at
+        {
+            let (stream, preferred) = (out.new_stream(), replicas.preferred());
+            let replica = preferred[stream as usize % preferred.len()];
             (out.outputs).push_back(Output::LoadAccounts { stream, replica });
             self.accounts = Some(Open { stream, replica });
         }

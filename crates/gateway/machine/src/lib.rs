@@ -33,5 +33,5 @@ pub use gateway::Gateway;
 pub use jobs::{Verdicts, Verification};
 pub use lanes::{Lane, LaneFigures};
 pub use reads::{Read, ReadId, ReadKind};
-pub use replicas::Probed;
+pub use replicas::{FIRST_MIRROR, Probed};
 pub use types::{Caller, Client, Config, Decoded, Figures, Output, StreamId};

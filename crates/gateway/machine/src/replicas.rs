@@ -1,11 +1,15 @@
 //! Which replicas are quick and current, judged against each other by asking each for its height.
 
+mod mirrors;
+
 use std::time::{Duration, Instant};
 
 use tally_api::{Answer, ReplyBody};
 use tally_health::Health;
 use tally_timing::{Distance, HICCUP, ZONE_ROUND_TRIP};
 
+pub use self::mirrors::FIRST_MIRROR;
+use self::mirrors::Mirrors;
 use crate::limits::{LONGEST_SAMPLE, LOSS_MEMORY, PROBE_PERIOD, REPLICA_MARGIN, REPLICA_POLICY};
 
 /// A payment's call, its proof, its batch and its block.
@@ -57,6 +61,42 @@ struct Replica {
 }
 
 impl Replica {
+    fn new(now: Instant) -> Self {
+        Self {
+            due: now,
+            sent: now,
+            expected: None,
+            last: Probed::Unreachable,
+            asked: now,
+            delay: Duration::ZERO,
+            distance: Distance::default(),
+            lag: 0,
+            health: Health::default(),
+            last_sample: LONGEST_SAMPLE,
+            last_spike: None,
+        }
+    }
+
+    /// It should have had block `expected`. Returns how much longer this probe took than the last.
+    fn end_probe(&mut self, now: Instant, probed: Probed, expected: u64) -> Duration {
+        let sample = now.duration_since(self.sent).min(LONGEST_SAMPLE);
+        self.delay = match (self.last, probed) {
+            (_, Probed::Unreachable) => LONGEST_SAMPLE,
+            (Probed::Unreachable, _) => sample,
+            _ => (self.delay * 3 + sample) / 4,
+        };
+        let rise = sample.saturating_sub(std::mem::replace(&mut self.last_sample, sample));
+        self.lag = match probed {
+            Probed::Tip { height, .. } if height < expected => {
+                self.lag.saturating_add(expected - height)
+            }
+            _ => 0,
+        };
+        (self.last, self.asked) = (probed, self.sent);
+        self.due = now.max(self.due + PROBE_PERIOD);
+        rise
+    }
+
     fn height(&self) -> Option<u64> {
         match self.last {
             Probed::Tip { height, .. } => Some(height),
@@ -88,6 +128,7 @@ impl Replica {
 #[derive(Default)]
 pub(crate) struct Replicas {
     all: Vec<Replica>,
+    mirrors: Mirrors,
     /// Those to use, best first. Empty only if none serves.
     usable: Vec<usize>,
     in_zone: Vec<usize>,
@@ -112,20 +153,8 @@ impl Replicas {
 
     /// Makes room for added replicas. One that is removed stays, as unreachable.
     pub fn grow(&mut self, now: Instant, count: usize) {
-        let replica = |_| Replica {
-            due: now,
-            sent: now,
-            expected: None,
-            last: Probed::Unreachable,
-            asked: now,
-            delay: Duration::ZERO,
-            distance: Distance::default(),
-            lag: 0,
-            health: Health::default(),
-            last_sample: LONGEST_SAMPLE,
-            last_spike: None,
-        };
-        self.all.extend((self.all.len()..count).map(replica));
+        self.all
+            .extend((self.all.len()..count).map(|_| Replica::new(now)));
     }
 
     pub fn count(&self) -> usize {
@@ -138,6 +167,27 @@ impl Replicas {
 
     pub fn nearest(&self) -> &[usize] {
         &self.nearest
+    }
+
+    pub fn mirrors(&self) -> &Mirrors {
+        &self.mirrors
+    }
+
+    pub fn set_mirrors(&mut self, now: Instant, mirrors: &[usize]) {
+        self.mirrors.set(now, mirrors);
+        self.judge(now);
+    }
+
+    /// For the feed and the snapshot: the usable mirrors, or else the nearest replicas.
+    pub fn preferred(&self) -> &[usize] {
+        match self.mirrors.usable() {
+            [] => &self.nearest,
+            mirrors => mirrors,
+        }
+    }
+
+    pub fn is_usable(&self, server: usize) -> bool {
+        self.usable.contains(&server) || self.mirrors.usable().contains(&server)
     }
 
     /// It may be behind, or have no leader, but no probe to it is overdue.
@@ -153,8 +203,9 @@ impl Replicas {
         new <= HICCUP || old > REPLICA_MARGIN.limit(new)
     }
 
-    pub fn serves(&self, replica: usize) -> bool {
-        self.all[replica].height().is_some()
+    pub fn serves(&self, server: usize) -> bool {
+        let known = self.all.get(server).or(self.mirrors.all.get(&server));
+        known.is_some_and(|it| it.height().is_some())
     }
 
     pub fn is_reachable(&self, replica: usize) -> bool {
@@ -226,15 +277,25 @@ impl Replicas {
     }
 
     pub fn next_probe(&self) -> Option<Instant> {
-        let idle = self.all.iter().filter(|it| it.expected.is_none());
+        let idle = self
+            .all
+            .iter()
+            .chain(self.mirrors.all.values())
+            .filter(|it| it.expected.is_none());
         idle.map(|it| it.due).min()
     }
 
-    /// A replica that is to be asked now.
+    /// A replica or mirror that is to be asked now.
     pub fn start_probe(&mut self, now: Instant, tip: u64) -> Option<usize> {
         let is_due = |it: &Replica| it.expected.is_none() && it.due <= now;
+        let highest = tip.max(self.highest().unwrap_or(0));
+        if let Some((server, mirror)) = self.mirrors.all.iter_mut().find(|it| is_due(it.1)) {
+            // A mirror begins on a block only once a replica has finished it.
+            (mirror.expected, mirror.sent) = (Some(highest.saturating_sub(1)), now);
+            return Some(*server);
+        }
         let index = self.all.iter().position(is_due)?;
-        self.all[index].expected = Some(tip.max(self.highest().unwrap_or(0)));
+        self.all[index].expected = Some(highest);
         self.all[index].sent = now;
         let (late, weight) = (
             (now - self.all[index].due).min(HICCUP),
@@ -245,33 +306,27 @@ impl Replicas {
     }
 
     pub fn end_probe(&mut self, now: Instant, index: usize, probed: Probed) {
+        if index >= FIRST_MIRROR {
+            if let Some(mirror) = self.mirrors.all.get_mut(&index)
+                && let Some(expected) = mirror.expected.take()
+            {
+                mirror.end_probe(now, probed, expected);
+            }
+            return self.judge(now);
+        }
         let weight = self.count() as u32 * LOSS_MEMORY.div_duration_f32(PROBE_PERIOD) as u32;
         let replica = &mut self.all[index];
         let Some(expected) = replica.expected.take() else {
             return;
         };
-        let sample = now.duration_since(replica.sent).min(LONGEST_SAMPLE);
-        replica.delay = match (replica.last, probed) {
-            (_, Probed::Unreachable) => LONGEST_SAMPLE,
-            (Probed::Unreachable, _) => sample,
-            _ => (replica.delay * 3 + sample) / 4,
-        };
+        let rise = replica.end_probe(now, probed, expected);
         if probed != Probed::Unreachable && !self.in_zone.contains(&index) {
-            replica.distance.observe(sample);
+            replica.distance.observe(replica.last_sample);
         }
-        let rise = sample.saturating_sub(std::mem::replace(&mut replica.last_sample, sample));
         let is_spike = rise >= HICCUP && probed != Probed::Unreachable;
         replica.last_spike = replica.last_spike.max(is_spike.then_some(now));
         let spike = rise.min(2 * HICCUP) * u32::from(is_spike);
         self.spikes = (self.spikes * (weight - 1) + spike) / weight;
-        replica.lag = match probed {
-            Probed::Tip { height, .. } if height < expected => {
-                replica.lag.saturating_add(expected - height)
-            }
-            _ => 0,
-        };
-        (replica.last, replica.asked) = (probed, replica.sent);
-        replica.due = now.max(replica.due + PROBE_PERIOD);
         self.judge(now);
     }
 
@@ -299,6 +354,8 @@ impl Replicas {
             self.nearest.retain(|it| self.in_zone.contains(it));
         }
         self.usable.sort_by_key(|index| self.all[*index].delay);
+        let least = self.usable.first().map(|it| self.all[*it].delay_at(now));
+        self.mirrors.judge(now, least);
         let distance = |index: &usize| self.all[*index].distance.round_trip();
         let closest = self.nearest.iter().map(distance).min().unwrap_or_default();
         (self.nearest).retain(|it| distance(it) <= closest + ZONE_ROUND_TRIP);

@@ -145,7 +145,10 @@ impl Streams {
         let (mut client, inbox) = (self.accounts.client(replica), self.inbox.clone());
         let room = Arc::new(Semaphore::new(QUEUED_MESSAGES));
         self.accounts.start(&self.inbox, stream, async move {
-            let mut pages = client.accounts(pb::AccountsRequest {}).await?.into_inner();
+            let mut pages = client
+                .accounts(pb::AccountsRequest::default())
+                .await?
+                .into_inner();
             while let Some(page) = pages.message().await? {
                 _ = inbox.send(Input::Accounts(
                     stream,

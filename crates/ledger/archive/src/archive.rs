@@ -196,6 +196,14 @@ impl Archive {
         synced.recv().map_err(|_| self.failure())
     }
 
+    /// Makes a lasting gap of the blocks below `height`, which is above 0, so that their segments can
+    /// be deleted. The mailbox index and the tree of header hashes keep what they have of them.
+    pub fn forget_before(&self, height: u64) -> io::Result<()> {
+        self.sync()?;
+        self.shared.store.forget_before(height);
+        self.sync()
+    }
+
     /// The stretches of heights below `end` that are missing or damaged, oldest first.
     pub fn gaps(&self, end: u64) -> Vec<Range<u64>> {
         self.shared.store.gaps(end)

@@ -136,6 +136,14 @@ impl Store {
         Ok(())
     }
 
+    pub fn forget_before(&self, height: u64) {
+        let mut inventory = self.inventory.write();
+        inventory.on_disk.remove(0..height);
+        while (inventory.recent.front()).is_some_and(|it| it.header().height < height) {
+            inventory.drop_recent(0);
+        }
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         self.catalog.save_held(&self.on_disk())
     }

@@ -4,7 +4,10 @@
 use std::{
     mem,
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -23,10 +26,9 @@ use tokio::{
 use tonic::{Streaming, transport::Channel};
 
 use crate::{
-    driver::Driver,
     links::Links,
-    machine::Replica,
     salvage::SetAside,
+    serving::Serving,
     wire::{
         BlockEnd, BlockPart, Entry, FetchRequest, block_part::Part, blocks_client::BlocksClient,
     },
@@ -59,8 +61,10 @@ struct NotStored;
 pub struct Backfill {
     pub verifier: Arc<Verifier>,
     pub archive: Arc<Archive>,
-    pub driver: Arc<Driver>,
-    pub set_aside: SetAside,
+    pub serving: Arc<Serving>,
+    pub set_aside: Option<SetAside>,
+    /// A mirror has deleted the blocks before this one.
+    pub oldest_wanted: Arc<AtomicU64>,
 }
 
 pub fn count(gaps: &[Range<u64>]) -> u64 {
@@ -75,7 +79,11 @@ impl Backfill {
         let (mut failures, mut damage_counted) = (0, 0);
         let mut unfinished = Unfinished::default();
         loop {
-            let gaps = self.archive.gaps(self.driver.height() + 1);
+            let mut gaps = self.archive.gaps(self.serving.height() + 1);
+            let oldest = self.oldest_wanted.load(Relaxed);
+            gaps.iter_mut()
+                .for_each(|gap| gap.start = gap.start.max(oldest));
+            gaps.retain(|gap| !gap.is_empty());
             missing.set(count(&gaps) as i64);
             let found = self.archive.damage_count();
             damage.inc_by(found - mem::replace(&mut damage_counted, found));
@@ -87,7 +95,7 @@ impl Backfill {
                 continue;
             };
             // The leader's link is the busiest.
-            let leader = self.driver.ask(Replica::leader);
+            let leader = self.serving.feed.leader();
             peers.sort_by_key(|index| Some(*index) == leader);
             let peer = peers[failures % peers.len()];
             match self
@@ -131,7 +139,8 @@ impl Backfill {
     async fn salvage(self: &Arc<Self>, gap: &Range<u64>) -> Result<bool> {
         let mut top = gap.start.max(gap.end.saturating_sub(TAKEN_BACK_BLOCKS))..gap.end;
         let (this, asked) = (self.clone(), top.clone());
-        let read = move || tally_files::with_remote_reads(|| this.set_aside.blocks(asked));
+        let read =
+            move || tally_files::with_remote_reads(|| this.set_aside.as_ref()?.blocks(asked).ok());
         let found = spawn_blocking(read).await?.unwrap_or_default();
         match self.store(&mut top, found).await {
             Err(error) if error.is::<NotStored>() => Err(error),
@@ -221,12 +230,12 @@ impl Backfill {
         gap: Range<u64>,
         fetched: Vec<Fetched>,
     ) -> Result<Vec<(CheckedHeader, Block, Vec<u64>)>> {
-        let tip = self.driver.tip.borrow().header.clone();
+        let tip = self.serving.tip.borrow().header.clone();
         let mut expected = hash_below(gap.end, &tip, &self.archive)?;
         let mut blocks = Vec::with_capacity(fetched.len());
         for (height, (entries, end)) in gap.rev().zip(fetched) {
             let signed: SignedHeader = decode("header", &end.header)?;
-            let header = signed.clone().check(&self.driver.keyring)?;
+            let header = signed.clone().check(&self.serving.keyring)?;
             ensure!(
                 header.height == height && header.hash() == expected,
                 "what came for block {height} is not in this chain"
@@ -379,18 +388,18 @@ mod tests {
             .unwrap();
         let gap = 1..header.height + 1;
         let ledger = Ledger::from_genesis(genesis.clone(), Vec::new()).unwrap();
-        let (driver, _work) = Driver::new(
-            0,
-            Tip::new(&network.keyring(), header, ledger.view().clone(), None),
-        );
+        let serving = Serving::new(Tip::new(
+            &network.keyring(),
+            header,
+            ledger.view().clone(),
+            None,
+        ));
         let backfill = Arc::new(Backfill {
             verifier: Arc::new(Verifier::new(genesis.clone())),
             archive: Arc::new(archive.unwrap()),
-            driver,
-            set_aside: SetAside {
-                folder: dir.join("replaced"),
-                store: None,
-            },
+            serving,
+            set_aside: None,
+            oldest_wanted: Arc::default(),
         });
 
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tally_api::{Refusal, pb::Grant};
 use tally_archive::Archive;
@@ -19,23 +19,21 @@ use tally_node::{
     NodeStatus,
     metrics::{self, Histogram},
 };
-use tally_protocol::Keyring;
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{
     apply::Step,
     backfill,
-    feed::Feed,
-    machine::{Output, Permit, Replica, Sender, Tip},
+    machine::{Output, Replica, Sender, Tip},
     publish::Event,
     rules::StreamId,
+    serving::Serving,
 };
 
+#[derive(derive_more::Deref)]
 pub struct Driver {
-    /// What reads are answered from.
-    pub tip: watch::Sender<Arc<Tip>>,
-    pub keyring: Keyring,
-    pub feed: Feed,
+    #[deref(forward)]
+    pub serving: Arc<Serving>,
     pub stash: Stash,
     pub store: OnceLock<Arc<tally_history::Store>>,
     /// The machine bounds what is in each of these.
@@ -47,9 +45,6 @@ pub struct Driver {
     /// A block has been signed, applied or published.
     progressed: Notify,
     state: Mutex<State>,
-    permit: RwLock<Permit>,
-    /// The time since the boot.
-    started: Duration,
     close_to_feed: Histogram,
 }
 
@@ -85,9 +80,7 @@ impl Driver {
                 streams: BTreeMap::new(),
                 streams_opened: 0,
             }),
-            keyring: tip.keyring.clone(),
-            tip: watch::Sender::new(tip),
-            feed: Feed::default(),
+            serving: Serving::new(tip),
             stash: Stash::default(),
             store: OnceLock::new(),
             steps: steps.0,
@@ -95,8 +88,6 @@ impl Driver {
             chores: chores.0,
             sooner: Notify::new(),
             progressed: Notify::new(),
-            permit: RwLock::default(),
-            started: time_since_boot(),
             close_to_feed: metrics::histogram("close_to_feed_seconds", help),
         };
         let work = Work {
@@ -163,7 +154,7 @@ impl Driver {
                 self.close_to_feed.observe(took.as_secs_f64());
                 _ = self.events.send(Event::Attested(attested));
             }
-            Output::Permit(permit) => *self.permit.write() = permit,
+            Output::Permit(permit) => self.set_permit(permit),
             Output::EndFeeds => self.feed.end_streams(),
             chore => _ = self.chores.send(chore),
         }
@@ -186,25 +177,9 @@ impl Driver {
         self.state.lock().streams.remove(&stream);
     }
 
-    /// The machine's clock.
-    pub fn now(&self) -> Duration {
-        time_since_boot() - self.started
-    }
-
     pub fn due_at(&self) -> Instant {
         let wait = self.ask(Replica::poll_timeout).saturating_sub(self.now());
         Instant::now() + wait
-    }
-
-    pub fn height(&self) -> u64 {
-        self.tip.borrow().header.height
-    }
-
-    /// The tip, if clients may be answered from it.
-    pub fn serving_tip(&self) -> Result<Arc<Tip>, Refusal> {
-        let permit = *self.permit.read();
-        let tip = self.tip.borrow().clone();
-        permit.check(self.now()).map(|()| tip)
     }
 
     /// `alarm` is shown with those of the archive and the store.

@@ -1,6 +1,6 @@
 //! The summaries of attested blocks that gateways and dispatchers follow.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
@@ -37,6 +37,15 @@ struct Recent {
 }
 
 impl Recent {
+    fn push(&mut self, height: u64, summary: BlockSummary) {
+        while self.summaries.len() >= KEPT_BLOCKS || self.bytes > KEPT_BYTES {
+            self.bytes -= self.summaries.pop_front().map_or(0, |it| it.encoded_len());
+        }
+        self.bytes += summary.encoded_len();
+        self.summaries.push_back(summary);
+        self.newest = height;
+    }
+
     fn oldest(&self) -> u64 {
         self.newest + 1 - self.summaries.len() as u64
     }
@@ -98,16 +107,28 @@ impl Feed {
             if recent.summaries.is_empty() || !summary.requirements.is_empty() {
                 recent.requirements = requirements(view);
             }
-            while recent.summaries.len() >= KEPT_BLOCKS || recent.bytes > KEPT_BYTES {
-                recent.bytes -= recent
-                    .summaries
-                    .pop_front()
-                    .map_or(0, |it| it.encoded_len());
-            }
-            recent.bytes += summary.encoded_len();
-            recent.summaries.push_back(summary);
-            recent.newest = view.height();
+            recent.push(view.height(), summary);
         });
+    }
+
+    /// Passes on a replica's summary of block `height`. The first must be the first of its stream.
+    pub fn relay(&self, height: u64, summary: BlockSummary) {
+        self.0.send_modify(|recent| {
+            if !summary.revoked.is_empty() {
+                let lists = [&recent.revoked, &summary.revoked].into_iter();
+                let keys = BTreeSet::from_iter(lists.flat_map(|it| it.as_chunks().0));
+                recent.revoked = pack(keys.into_iter().copied().map(PublicKey));
+            }
+            if !summary.requirements.is_empty() {
+                recent.requirements = Bytes::copy_from_slice(&summary.requirements);
+            }
+            recent.push(height, summary);
+        });
+    }
+
+    /// As of the newest block.
+    pub fn leader(&self) -> Option<u32> {
+        self.0.borrow().summaries.back()?.leader
     }
 
     /// Sends subscribers to another replica.

@@ -36,11 +36,7 @@ impl Machine for Intake {
     }
 
     fn check(staging: &Path) -> Result<()> {
-        match tally_ledger::Checkpoint::staged(staging).and_then(|it| it.verify()) {
-            // The fault is this program's, which `install` then stops, saying so.
-            Err(StorageError::UnknownVersion { .. }) => Ok(()),
-            checked => Ok(checked?),
-        }
+        check_checkpoint(staging)
     }
 
     async fn install(&mut self, _: Position, staging: &Path) -> Result<Checkpoint> {
@@ -48,5 +44,13 @@ impl Machine for Intake {
         let (done, installed) = oneshot::channel();
         _ = (self.driver.steps).send(Step::Install(staging.to_owned(), done));
         installed.await.context("the ledger has stopped")?
+    }
+}
+
+pub fn check_checkpoint(staging: &Path) -> Result<()> {
+    match tally_ledger::Checkpoint::staged(staging).and_then(|it| it.verify()) {
+        // The fault is this program's, which `install` then stops, saying so.
+        Err(StorageError::UnknownVersion { .. }) => Ok(()),
+        checked => Ok(checked?),
     }
 }

@@ -26,6 +26,7 @@ mod intake;
 mod links;
 mod logged;
 pub mod machine;
+pub mod mirror;
 mod offers;
 mod peers;
 mod publish;
@@ -36,6 +37,7 @@ pub mod rules;
 mod run;
 mod salvage;
 mod service;
+mod serving;
 mod settings;
 mod storage;
 

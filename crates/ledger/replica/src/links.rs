@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tally_consensus::ReplicaSet;
-use tally_node::{Chain, NodeFolder, Peer};
+use tally_node::{Chain, NodeFolder, Peer, Role};
 use tally_timing::RETRY_PAUSE;
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
@@ -52,7 +52,10 @@ impl Links {
 
     pub fn peers(&self) -> ReplicaSet {
         let folder = &self.0.folder;
-        members(folder).without(folder.config.index)
+        match folder.config.role {
+            Role::Replica => members(folder).without(folder.config.index),
+            _ => members(folder),
+        }
     }
 
     /// For connections that are first needed when a leader has gone, and have no time for a handshake.

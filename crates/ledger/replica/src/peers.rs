@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
 use tally_archive::{Archive, StoredBlock};
 use tally_files::with_remote_reads;
+use tally_node::{Peer, Role};
 use tally_protocol::{Hash, encode};
 use tally_timing::unix_ms;
 use tokio::{
@@ -44,6 +45,8 @@ pub struct Service {
     archive: Arc<Archive>,
     driver: Arc<Driver>,
     fetches: Arc<Semaphore>,
+    /// Apart, so that no mirror holds up the rebuilding of a replica.
+    mirrors_fetches: Arc<Semaphore>,
 }
 
 pub fn server(archive: Arc<Archive>, driver: Arc<Driver>) -> BlocksServer<Service> {
@@ -51,6 +54,7 @@ pub fn server(archive: Arc<Archive>, driver: Arc<Driver>) -> BlocksServer<Servic
         archive,
         driver,
         fetches: Arc::new(Semaphore::new(MAX_FETCHES)),
+        mirrors_fetches: Arc::new(Semaphore::new(MAX_FETCHES)),
     })
 }
 
@@ -158,7 +162,11 @@ impl Blocks for Service {
         request: Request<FetchRequest>,
     ) -> Result<Response<Self::FetchStream>, Status> {
         let busy = |_| Status::resource_exhausted("too many fetches are under way");
-        let permit = self.fetches.clone().try_acquire_owned().map_err(busy)?;
+        let fetches = match Peer::of(&request)?.role {
+            Role::Replica => &self.fetches,
+            _ => &self.mirrors_fetches,
+        };
+        let permit = fetches.clone().try_acquire_owned().map_err(busy)?;
         let (parts, unsent) = mpsc::channel(UNSENT_PARTS);
         let archive = self.archive.clone();
         spawn_blocking(move || {

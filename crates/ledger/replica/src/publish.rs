@@ -99,6 +99,6 @@ impl Publisher {
     }
 }
 
-fn refuse(tls: &Tls, keys: impl Iterator<Item = PublicKey>) {
+pub fn refuse(tls: &Tls, keys: impl Iterator<Item = PublicKey>) {
     keys.for_each(|key| tls.refuse_key(key));
 }

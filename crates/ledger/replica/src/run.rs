@@ -29,6 +29,7 @@ use crate::{
     foreign, history,
     intake::Intake,
     links::{self, Links},
+    mirror::source::{self, VotersOnly},
     offers::Offers,
     peers,
     publish::{Event, Publisher},
@@ -36,7 +37,7 @@ use crate::{
     register::Registrar,
     restore::{self, Joined, Restore, StartOver},
     salvage::SetAside,
-    service::{self, Service},
+    service::{self, Service, Voter},
     storage::{self, LogFault, Storage},
 };
 
@@ -96,20 +97,24 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
 
 /// Everything that runs for as long as the replica does. If one ends, all are stopped.
 #[derive(Default)]
-struct Stages {
-    running: JoinSet<Result<()>>,
-    stop: CancellationToken,
+pub(crate) struct Stages {
+    pub running: JoinSet<Result<()>>,
+    pub stop: CancellationToken,
     /// Kept between tries at a start, since the server of the last may not have let go of the port.
     listener: Option<std::net::TcpListener>,
 }
 
 impl Stages {
-    fn task(&mut self, work: impl Future<Output = Result<()>> + Send + 'static) {
+    pub fn task(&mut self, work: impl Future<Output = Result<()>> + Send + 'static) {
         let work = self.stop.clone().run_until_cancelled_owned(work);
         self.running.spawn(async { work.await.unwrap_or(Ok(())) });
     }
 
-    fn thread(&mut self, name: &'static str, work: impl FnOnce() -> Result<()> + Send + 'static) {
+    pub fn thread(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce() -> Result<()> + Send + 'static,
+    ) {
         self.running.spawn(async move {
             let (done, result) = oneshot::channel();
             let thread = std::thread::Builder::new().name(name.to_owned());
@@ -183,7 +188,7 @@ async fn start(
             .run(driver.clone(), consensus.clone(), terms),
     );
     let (damage, mut damaged) = mpsc::channel(1);
-    let reads = Reads::start(driver.clone(), archive.clone(), damage)?;
+    let reads = Reads::start(driver.serving.clone(), archive.clone(), damage)?;
     let chores = Chores::new(
         driver.clone(),
         consensus.clone(),
@@ -253,11 +258,12 @@ async fn start(
     let backfill = Backfill {
         verifier: verifier.clone(),
         archive: archive.clone(),
-        driver: driver.clone(),
-        set_aside: SetAside {
+        serving: driver.serving.clone(),
+        oldest_wanted: Arc::default(),
+        set_aside: Some(SetAside {
             folder: folder.data_dir().join(restore::REPLACED),
             store: storage.store,
-        },
+        }),
     };
     stages.task(Arc::new(backfill).run(new_links()));
     let search = foreign::Search {
@@ -290,17 +296,29 @@ async fn start(
         stages.task(registrar.clone().open(first));
     }
     let service = Service {
-        offers,
-        registrar: registrar.clone(),
-        driver: driver.clone(),
+        serving: driver.serving.clone(),
+        voter: Some(Voter {
+            offers,
+            registrar: registrar.clone(),
+        }),
     };
     let server = InternalServer::on_chain(&folder.tls, restore.chain())
-        .service(consensus.service(), &[Role::Replica])
+        .service(
+            VotersOnly(consensus.service()),
+            &[Role::Replica, Role::Mirror],
+        )
+        .service(
+            source::server(archive.clone(), driver.clone()),
+            &[Role::Mirror],
+        )
         .service(
             authority::server(driver.clone(), registrar, archive.clone()),
             authority::CALLERS,
         )
-        .service(peers::server(archive, driver), &[Role::Replica])
+        .service(
+            peers::server(archive, driver),
+            &[Role::Replica, Role::Mirror],
+        )
         .service(service.into_server(), service::CALLERS)
         .service(restore.service(), restore::CALLERS)
         .service(roster.service(), tally_node::roster::CALLERS)

@@ -21,15 +21,15 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
     authority,
-    driver::Driver,
     offers::{Grants, Offers},
     register::Registrar,
+    serving::Serving,
 };
 
 /// A dispatcher reads the paths of old anchors.
 pub const READERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Dispatcher];
 /// Who may order directives and list the accounts.
-const CLIENTS: &[Role] = &[Role::Gateway, Role::Operator];
+pub const CLIENTS: &[Role] = &[Role::Gateway, Role::Operator];
 /// Followers relay the gateways' entries.
 const SENDERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Replica];
 /// Dispatchers follow the feed too, for references and revoked keys.
@@ -39,18 +39,28 @@ pub const CALLERS: &[Role] = &[
     Role::Replica,
     Role::Dispatcher,
     Role::Officer,
+    Role::Mirror,
 ];
 
 /// A megabyte.
 const ACCOUNTS_PER_PAGE: usize = (1 << 20) / size_of::<AccountRow>();
 
 pub struct Service {
+    pub serving: Arc<Serving>,
+    /// `None` in a mirror.
+    pub voter: Option<Voter>,
+}
+
+pub struct Voter {
     pub offers: Offers,
     pub registrar: Arc<Registrar>,
-    pub driver: Arc<Driver>,
 }
 
 impl Service {
+    fn voter(&self) -> Result<&Voter, Status> {
+        (self.voter.as_ref()).ok_or_else(|| Status::unimplemented("a mirror orders nothing"))
+    }
+
     pub fn into_server(self) -> ReplicaServer<Self> {
         ReplicaServer::new(self).max_decoding_message_size(MAX_MESSAGE_BYTES)
     }
@@ -67,15 +77,18 @@ impl Replica for Service {
         &self,
         request: Request<OrderRequest>,
     ) -> Result<Response<OrderResponse>, Status> {
-        let network = self.driver.tip.borrow().header.network;
+        let network = self.serving.tip.borrow().header.network;
         match Entry::decode(&network, request.get_ref().entry.clone()) {
             Ok(Entry::Directive(signed)) if signed.directive.needs_own_block() => {
                 Peer::require(&request, authority::ORDERERS)?;
-                self.registrar.order(signed).await?;
+                self.voter()?.registrar.order(signed).await?;
             }
             _ => {
                 Peer::require(&request, CLIENTS)?;
-                self.offers.order(request.into_inner().entry).await?;
+                self.voter()?
+                    .offers
+                    .order(request.into_inner().entry)
+                    .await?;
             }
         }
         Ok(OrderResponse {}.into())
@@ -86,7 +99,11 @@ impl Replica for Service {
         request: Request<Streaming<Offered>>,
     ) -> Result<Response<Grants>, Status> {
         let sender = Peer::require(&request, SENDERS)?;
-        let grants = self.offers.serve(request.into_inner(), sender).await?;
+        let grants = self
+            .voter()?
+            .offers
+            .serve(request.into_inner(), sender)
+            .await?;
         Ok(grants.into())
     }
 
@@ -95,7 +112,7 @@ impl Replica for Service {
         request: Request<Streaming<Copied>>,
     ) -> Result<Response<Self::CopyStream>, Status> {
         Peer::require(&request, CLIENTS)?;
-        let stash = self.driver.stash.clone();
+        let stash = self.voter()?.offers.driver.stash.clone();
         let keep = move |copied: Copied| {
             stash.put(&copied.entry);
             CopyTaken {}
@@ -107,16 +124,19 @@ impl Replica for Service {
         &self,
         request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
-        let least = self.driver.tip.borrow().view.register().least_release();
-        let is_server = matches!(Peer::of(&request)?.role, Role::Gateway | Role::Dispatcher);
+        let least = self.serving.tip.borrow().view.register().least_release();
+        let is_server = matches!(
+            Peer::of(&request)?.role,
+            Role::Gateway | Role::Dispatcher | Role::Mirror
+        );
         if is_server && request.get_ref().release < least.into() {
             return Err(Status::failed_precondition(
                 ApplyError::Outdated(least).to_string(),
             ));
         }
-        let keyring = self.driver.keyring.clone();
-        self.driver.serving_tip()?;
-        _ = timeout(ELECTION, self.driver.feed.wait_for_a_block()).await;
+        let keyring = self.serving.keyring.clone();
+        self.serving.serving_tip()?;
+        _ = timeout(ELECTION, self.serving.feed.wait_for_a_block()).await;
         let mut sent = 0;
         let add_charter = move |mut summary: BlockSummary| {
             let serial = keyring.charter_serial();
@@ -125,7 +145,7 @@ impl Replica for Service {
             }
             summary
         };
-        let summaries = self.driver.feed.subscribe(request.into_inner())?;
+        let summaries = self.serving.feed.subscribe(request.into_inner())?;
         Ok(summaries.map_ok(add_charter).boxed().into())
     }
 
@@ -134,16 +154,26 @@ impl Replica for Service {
         request: Request<AccountsRequest>,
     ) -> Result<Response<Self::AccountsStream>, Status> {
         Peer::require(&request, CLIENTS)?;
-        let view = self.driver.serving_tip()?.view.clone();
-        // A page is made only when the last has been taken.
+        let mut from = AccountId([0; 32]);
+        let start = &request.get_ref().from;
+        let too_long = || Status::invalid_argument("an account's id has 32 bytes");
+        from.0
+            .get_mut(..start.len())
+            .ok_or_else(too_long)?
+            .copy_from_slice(start);
+        self.serving.serving_tip()?;
+        let serving = self.serving.clone();
+        // No old state is kept alive for a slow caller.
         let next = move |from: Option<AccountId>| {
-            let view = view.clone();
+            let serving = serving.clone();
             async move {
-                let page = spawn_blocking(move || Some(accounts_page(&view, from?))).await;
+                let Some(from) = from else { return Ok(None) };
+                let tip = serving.serving_tip()?;
+                let page = spawn_blocking(move || Some(accounts_page(&tip.view, from))).await;
                 page.map_err(|error| Status::internal(error.to_string()))
             }
         };
-        Ok((stream::try_unfold(Some(AccountId([0; 32])), next).boxed()).into())
+        Ok(stream::try_unfold(Some(from), next).boxed().into())
     }
 }
 

@@ -1,4 +1,4 @@
-//! The `[settings]` table of a replica's `node.toml`.
+//! The `[settings]` table of a replica's or a mirror's `node.toml`.
 
 use serde::Deserialize;
 use smart_default::SmartDefault;
@@ -25,6 +25,9 @@ pub struct Settings {
     /// While blocks bring this much, gateways send their batches straight to the followers too.
     #[default(crate::rules::Copying::FROM_BYTES_PER_SECOND)]
     pub copy_bytes_per_second: u64,
+    /// A mirror deletes its oldest blocks once they take this much of its disk.
+    #[default(64 << 30)]
+    pub mirror_block_bytes: u64,
     /// A setting of release 0.4.0, which must not keep an upgraded replica from starting.
     pub trusted_outage_seconds: serde::de::IgnoredAny,
     /// Where old blocks and backups go.

@@ -185,7 +185,7 @@ impl Storage {
     }
 }
 
-fn open_ledger(folder: &NodeFolder, settings: &Settings) -> Result<(Checkpoints, Restored)> {
+pub fn open_ledger(folder: &NodeFolder, settings: &Settings) -> Result<(Checkpoints, Restored)> {
     let keyring = folder.keyring();
     let mut checkpoints = Checkpoints::open(folder.data_dir().join(LEDGER))?
         .with_resident_eras(settings.resident_eras);

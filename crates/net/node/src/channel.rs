@@ -1,7 +1,7 @@
 //! Outgoing links. They reconnect by themselves, and check the server's role rather than its
 //! address, so a proxy or a moved host needs no new certificate.
 
-use std::{io, pin::Pin, sync::Arc};
+use std::{io, net::SocketAddr, pin::Pin, sync::Arc};
 
 use anyhow::Result;
 use futures::future::err;
@@ -16,6 +16,14 @@ use tally_protocol::Keyring;
 use tonic::transport::Channel;
 
 use crate::{Peer, Role, Tls};
+
+/// `host:port`, with an IPv6 address in brackets.
+pub fn join_address(host: &str, port: u16) -> String {
+    match host.parse() {
+        Ok(ip) => SocketAddr::new(ip, port).to_string(),
+        Err(_) => format!("{host}:{port}"),
+    }
+}
 
 impl Tls {
     /// A mutual-TLS link to `server` at `address` (`host:port`). Each call makes its own TCP
@@ -40,7 +48,12 @@ impl Tls {
 
     /// A session for the reads of the `Tally` service.
     pub fn replica_link(&self, index: u32, address: &str) -> Result<Link> {
-        let dialer = self.dialer(Peer::replica(index), address, SESSION_PROTOCOL)?;
+        self.session(Peer::replica(index), address)
+    }
+
+    /// The same with a replica or a mirror.
+    pub fn session(&self, server: Peer, address: &str) -> Result<Link> {
+        let dialer = self.dialer(server, address, SESSION_PROTOCOL)?;
         Ok(Link::new(dialer, Patience::SERVER))
     }
 

@@ -51,7 +51,7 @@ impl NodeFolder {
     /// A replica's object store, unless its settings name another.
     pub const DEFAULT_STORE: &str = "object-store";
 
-    /// Opens the folder to run its node. Replicas and scalers keep data, so theirs is locked to
+    /// Opens the folder to run its node. Replicas, mirrors and scalers keep data, so theirs is locked to
     /// this process until the last clone is dropped. Any number of provers may share one folder.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let folder = Self::open_to_restore(path)?;
@@ -66,7 +66,10 @@ impl NodeFolder {
     /// The same, but its data may be what a restore left unfinished.
     pub fn open_to_restore(path: impl AsRef<Path>) -> Result<Self> {
         let mut folder = Self::inspect(path)?;
-        if matches!(folder.config.role, Role::Replica | Role::Scaler) {
+        if matches!(
+            folder.config.role,
+            Role::Replica | Role::Mirror | Role::Scaler
+        ) {
             let (path, data) = (&folder.path, folder.data_dir());
             let own = lock(path, File::create(path.join(LOCK)))?;
             files::create_private_dir(&data)?;

@@ -28,6 +28,7 @@ mod tls;
 
 pub use certificates::{CertificateAuthority, Terms};
 pub use chain::Chain;
+pub use channel::join_address;
 pub use config::{NodeConfig, ProveMode, ProverConfig};
 pub use first_start::FirstStart;
 pub use folder::NodeFolder;

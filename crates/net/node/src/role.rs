@@ -20,10 +20,12 @@ pub enum Role {
     Monitor,
     /// Gives permits and freezes accounts.
     Officer,
+    /// Keeps a copy of the ledger with no vote, and serves the gateways of its zone.
+    Mirror,
 }
 
 impl Role {
-    pub const ALL: [Role; 8] = [
+    pub const ALL: [Role; 9] = [
         Role::Replica,
         Role::Gateway,
         Role::Dispatcher,
@@ -32,6 +34,7 @@ impl Role {
         Role::Operator,
         Role::Monitor,
         Role::Officer,
+        Role::Mirror,
     ];
 
     pub fn name(self) -> &'static str {
@@ -44,6 +47,7 @@ impl Role {
             Role::Operator => "operator",
             Role::Monitor => "monitor",
             Role::Officer => "officer",
+            Role::Mirror => "mirror",
         }
     }
 
@@ -91,6 +95,10 @@ impl Peer {
 
     pub const fn dispatcher(index: u32) -> Self {
         Self::new(Role::Dispatcher, index)
+    }
+
+    pub const fn mirror(index: u32) -> Self {
+        Self::new(Role::Mirror, index)
     }
 
     pub const fn prover(index: u32) -> Self {

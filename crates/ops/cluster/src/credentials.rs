@@ -138,7 +138,7 @@ impl Operator {
         move_durably(&draft, &out)
     }
 
-    /// Adds a gateway, a dispatcher or a prover on `host` to the network, and writes its folder to
+    /// Adds a gateway, a mirror, a dispatcher or a prover on `host` to the network, and writes its folder to
     /// `out`, or else beside the operator's. Until [`Self::finish_issue`], a repeat adds no other.
     pub async fn issue_node(
         &mut self,
@@ -149,9 +149,16 @@ impl Operator {
         out: Option<&Path>,
     ) -> Result<NodeFolder> {
         ensure!(
-            matches!(role, Role::Gateway | Role::Prover | Role::Dispatcher),
+            matches!(
+                role,
+                Role::Gateway | Role::Prover | Role::Dispatcher | Role::Mirror
+            ),
             "a {role} is not added this way"
         );
+        if role == Role::Mirror && !self.seems_unstarted()? {
+            // Gateways learn of it from the register alone.
+            self.open_register().await?;
+        }
         if role == Role::Prover {
             self.check_has_pool_key()?;
         }

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
-use tally_node::{Peer, Role};
+use tally_node::{Peer, Role, join_address};
 use tally_protocol::{Change, Charter, Member, RegisteredNode};
 
 use crate::imports::noted_dispatchers;
@@ -29,6 +29,7 @@ pub struct Shape {
     pub dispatchers: u32,
     #[default(2)]
     pub provers: u32,
+    pub mirrors: u32,
     pub scaler: bool,
 }
 
@@ -36,6 +37,7 @@ impl Shape {
     pub fn peers(&self) -> impl Iterator<Item = Peer> + use<> {
         let counts = [
             (Role::Replica, self.replicas),
+            (Role::Mirror, self.mirrors),
             (Role::Dispatcher, self.dispatchers),
             (Role::Gateway, self.gateways),
             (Role::Prover, self.provers),
@@ -66,7 +68,10 @@ impl Place {
     pub fn new(node: Peer, host: &str, mut next_port: impl FnMut() -> Result<u16>) -> Result<Self> {
         let (host, zone) = split_zone(host)?;
         check_host(host)?;
-        let serves = matches!(node.role, Role::Replica | Role::Gateway | Role::Dispatcher);
+        let serves = matches!(
+            node.role,
+            Role::Replica | Role::Mirror | Role::Gateway | Role::Dispatcher
+        );
         let port = serves.then(&mut next_port).transpose()?;
         Ok(Self {
             node,
@@ -88,11 +93,11 @@ impl Place {
 
     /// The gRPC `host:port`.
     pub fn address(&self) -> Option<String> {
-        self.port.map(|port| self.join(port))
+        self.port.map(|port| join_address(&self.host, port))
     }
 
     pub fn metrics_address(&self) -> String {
-        self.join(self.metrics_port)
+        join_address(&self.host, self.metrics_port)
     }
 
     pub fn is_loopback(&self) -> bool {
@@ -110,13 +115,6 @@ impl Place {
             _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(ip, port)
-    }
-
-    fn join(&self, port: u16) -> String {
-        match self.host.parse::<IpAddr>() {
-            Ok(ip) => SocketAddr::new(ip, port).to_string(),
-            Err(_) => format!("{}:{port}", self.host),
-        }
     }
 }
 

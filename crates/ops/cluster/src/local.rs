@@ -247,6 +247,7 @@ impl LocalCluster {
             Role::Gateway,
             Role::Prover,
             Role::Dispatcher,
+            Role::Mirror,
             Role::Replica,
         ] {
             let running = self.pids().into_iter().map(|(node, _)| node);

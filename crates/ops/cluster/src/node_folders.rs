@@ -13,6 +13,7 @@ pub(crate) fn grant_of(role: Role) -> Option<Grant> {
     match role {
         Role::Gateway => Some(Grant::Gateway),
         Role::Prover => Some(Grant::Prover),
+        Role::Mirror => Some(Grant::Mirror),
         _ => None,
     }
 }
@@ -60,9 +61,15 @@ impl Operator {
             metrics: Some(place.listen_on(place.metrics_port)),
             replicas: dial(
                 Role::Replica,
-                matches!(role, Role::Replica | Role::Gateway | Role::Dispatcher),
+                matches!(
+                    role,
+                    Role::Replica | Role::Mirror | Role::Gateway | Role::Dispatcher
+                ),
             )?,
-            dispatchers: dial(Role::Dispatcher, role != Role::Replica)?,
+            dispatchers: dial(
+                Role::Dispatcher,
+                !matches!(role, Role::Replica | Role::Mirror),
+            )?,
             gateways: dial(Role::Gateway, role == Role::Gateway)?,
             zone: place.zone.clone(),
             zones,
@@ -104,6 +111,7 @@ impl Operator {
                     files::create_private_dir(&path.join(NodeFolder::DEFAULT_STORE))?;
                 }
             }
+            Role::Mirror => self.share_funded_accounts(path)?,
             Role::Dispatcher => share(SecretName::Ticket)?,
             Role::Prover => {
                 for (number, secret) in self.folder().pool_secrets()?.iter().enumerate() {

@@ -68,6 +68,7 @@ impl Servers {
             gateways: settings.gateways * zones.count(),
             dispatchers: Shape::default().dispatchers.max(zones.count()),
             provers: zones.count(),
+            mirrors: workload.mirrors.into(),
             scaler: provers.min < provers.max || loses_provers,
         };
         let links = Arc::new(Switchboard::new(zones));

@@ -27,6 +27,7 @@ pub enum Target {
     Follower,
     FrontDoor,
     Coordinator,
+    Mirror,
     Provers,
     /// Every server and prover in the leader's zone.
     Zone,
@@ -58,6 +59,7 @@ impl Target {
         match self {
             Self::Leader | Self::Follower => Some(Role::Replica),
             Self::FrontDoor => Some(Role::Gateway),
+            Self::Mirror => Some(Role::Mirror),
             Self::Coordinator => Some(Role::Dispatcher),
             Self::Provers | Self::Zone | Self::Everything | Self::Named => None,
         }

@@ -77,6 +77,8 @@ pub struct Workload {
     pub join_delay_s: Interval,
     #[default(Count(3))]
     pub replicas: Count,
+    /// In all, dealt out over the zones.
+    pub mirrors: u8,
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
     pub cold_share: Share,

@@ -1,5 +1,6 @@
 //! A replica: the real machine, ledger, archive and checkpoints, on simulated links, log and time.
 
+mod mirror;
 mod offers;
 mod peers;
 mod serving;
@@ -23,6 +24,7 @@ use tally_replica::rules::{ClockNote, Uptime};
 use tally_replica::{Feed, Tip, recall_headers, summarize};
 use tally_timing::HICCUP;
 
+pub use self::mirror::Mirror;
 use self::offers::Sink;
 pub use self::serving::{Heard, SILENCE};
 use crate::network::{LinkId, Node};

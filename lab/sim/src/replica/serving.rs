@@ -1,4 +1,4 @@
-//! What a replica gives gateways and dispatchers: reads, the feed of blocks, and the accounts.
+//! What a replica or mirror gives gateways and dispatchers: reads, the feed of blocks, and the accounts.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -6,10 +6,12 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{FutureExt, StreamExt, stream::BoxStream};
 use tally_api::{BlockSummary, Call, Cause, Refusal, Request, Response, pb};
+use tally_gateway_machine::FIRST_MIRROR;
 use tally_protocol::AccountId;
 use tally_replica::{Answers, Failure, accounts_page};
 use tally_timing::HICCUP;
 
+use super::{Mirror, Replica};
 use crate::network::{Act, LinkId, Node};
 use crate::world::World;
 
@@ -24,7 +26,25 @@ type Handler<T> = Rc<dyn Fn(&mut World, T) -> Result<()>>;
 
 pub struct Subscriber {
     summaries: BoxStream<'static, Result<pb::BlockSummary, tonic::Status>>,
-    handle: Handler<BlockSummary>,
+    handle: Handler<pb::BlockSummary>,
+}
+
+/// `index` is as a gateway numbers them.
+fn node_of(index: usize) -> Node {
+    index
+        .checked_sub(FIRST_MIRROR)
+        .map_or(Node::Replica(index), Node::Mirror)
+}
+
+fn server<'a>(
+    replicas: &'a mut [Replica],
+    mirrors: &'a mut [Mirror],
+    index: usize,
+) -> &'a mut Replica {
+    match node_of(index) {
+        Node::Mirror(index) => &mut mirrors[index].copy,
+        _ => &mut replicas[index],
+    }
 }
 
 impl World {
@@ -37,7 +57,7 @@ impl World {
     ) {
         let done: Handler<Heard> = Rc::new(done);
         let lost = done.clone();
-        let link = (self.net).open(from, Node::Replica(index), CALL_SILENCE, move |world| {
+        let link = (self.net).open(from, node_of(index), CALL_SILENCE, move |world| {
             lost(world, None)
         });
         let what = if request.call == Call::TIP {
@@ -59,7 +79,10 @@ impl World {
         done: Handler<Heard>,
         tries: u32,
     ) -> Result<()> {
-        let (it, node) = (&mut self.replicas[index], Node::Replica(index));
+        let (it, node) = (
+            server(&mut self.replicas, &mut self.mirrors, index),
+            node_of(index),
+        );
         if let Call::Notes { limit, .. } = &mut request.call {
             *limit = self.setting.page_size.min(*limit);
         }
@@ -82,6 +105,9 @@ impl World {
             Some(Err(Failure::Refused(refusal))) => Err(refusal),
             Some(Err(failure)) => anyhow::bail!("a read failed: {failure:?}"),
         };
+        if index >= FIRST_MIRROR && reply.is_ok() && request.call != Call::TIP {
+            self.net.note(node, "reads that mirrors answered");
+        }
         self.net
             .reply(link, node, "", move |world| done(world, Some(reply)));
         Ok(())
@@ -89,15 +115,30 @@ impl World {
 
     pub fn follow(
         &mut self,
-        (from, index): (Node, usize),
+        ends: (Node, usize),
         request: pb::FollowRequest,
         handle: impl Fn(&mut World, BlockSummary) -> Result<()> + 'static,
         if_lost: impl Act,
     ) -> LinkId {
-        let node = Node::Replica(index);
+        self.subscribe(
+            ends,
+            request,
+            move |world, it| handle(world, it.try_into()?),
+            if_lost,
+        )
+    }
+
+    pub(super) fn subscribe(
+        &mut self,
+        (from, index): (Node, usize),
+        request: pb::FollowRequest,
+        handle: impl Fn(&mut World, pb::BlockSummary) -> Result<()> + 'static,
+        if_lost: impl Act,
+    ) -> LinkId {
+        let node = node_of(index);
         let link = self.net.open(from, node, SILENCE, if_lost);
         self.net.send(link, from, "follows", move |world| {
-            let it = &mut world.replicas[index];
+            let it = server(&mut world.replicas, &mut world.mirrors, index);
             match it.feed.subscribe(request) {
                 Ok(summaries) if it.serves(world.net.now) => {
                     let handle = Rc::new(handle);
@@ -112,20 +153,20 @@ impl World {
     }
 
     pub(super) fn feed_subscribers(&mut self, index: usize) {
-        let (net, node) = (&mut self.net, Node::Replica(index));
-        self.replicas[index].subscribers.retain(|link, it| {
-            while let Some(next) = it.summaries.next().now_or_never() {
-                let (Some(Ok(summary)), Some(_)) = (next, net.peer(*link, node)) else {
-                    net.hang_up(*link, node);
-                    return false;
-                };
-                let handle = it.handle.clone();
-                net.send(*link, node, "a block", move |world| {
-                    handle(world, summary.try_into()?)
-                });
-            }
-            true
-        });
+        let (net, node) = (&mut self.net, node_of(index));
+        server(&mut self.replicas, &mut self.mirrors, index)
+            .subscribers
+            .retain(|link, it| {
+                while let Some(next) = it.summaries.next().now_or_never() {
+                    let (Some(Ok(summary)), Some(_)) = (next, net.peer(*link, node)) else {
+                        net.hang_up(*link, node);
+                        return false;
+                    };
+                    let handle = it.handle.clone();
+                    net.send(*link, node, "a block", move |world| handle(world, summary));
+                }
+                true
+            });
     }
 
     pub fn list_accounts(
@@ -135,11 +176,11 @@ impl World {
         done: impl FnOnce(&mut World, pb::AccountsPage) -> Result<()> + 'static,
         if_lost: impl Act,
     ) {
-        let node = Node::Replica(index);
+        let node = node_of(index);
         let link = self.net.open(from, node, SILENCE, if_lost);
         self.net
             .send(link, from, "wants the accounts", move |world| {
-                let it = &mut world.replicas[index];
+                let it = server(&mut world.replicas, &mut world.mirrors, index);
                 let (page, _) = accounts_page(&it.tip.view, AccountId([0; 32]));
                 match it.serves(world.net.now) {
                     true => world

@@ -1,6 +1,6 @@
 {{- /* A set for each node, so that a pod is given no other node's keys. */}}
 {{- $balancer := mergeOverwrite (include "tally.balancer" . | fromYaml) .Values.gateway.balancer }}
-{{- range $role := list "replica" "gateway" "dispatcher" }}
+{{- range $role := list "replica" "mirror" "gateway" "dispatcher" }}
 {{- range $index := until (int (index $.Values $role).count) }}
 {{- $node := printf "%s-%d" $role $index }}
 ---
@@ -56,16 +56,16 @@ spec:
     matchLabels: { app: tally, node: {{ $node }} }
   template:
     {{- include "tally.pod" (dict "values" $.Values "role" $role "node" $node) | nindent 4 }}
-  {{- if eq $role "replica" }}
+  {{- if eq $role "replica" "mirror" }}
   volumeClaimTemplates:
     - metadata: { name: volume }
       spec:
         accessModes: [ReadWriteOnce]
-        {{- with $.Values.replica.storageClass }}
+        {{- with (index $.Values $role).storageClass }}
         storageClassName: {{ . | quote }}
         {{- end }}
         resources:
-          requests: { storage: {{ $.Values.replica.disk }} }
+          requests: { storage: {{ (index $.Values $role).disk }} }
   {{- end }}
 {{- end }}
 ---

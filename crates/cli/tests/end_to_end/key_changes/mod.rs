@@ -4,7 +4,7 @@ mod blind;
 mod copies;
 mod moves;
 mod reach;
-mod register;
+pub mod register;
 mod repeats;
 mod serials;
 mod upgrades;

@@ -229,7 +229,10 @@ async fn a_follower_of_the_feed_can_come_back_for_what_it_missed_and_copy_the_ac
     };
     assert!(first(ahead).await.header.header.height >= other.1.height());
 
-    let pages = service.accounts(pb::AccountsRequest {}).await.unwrap();
+    let pages = service
+        .accounts(pb::AccountsRequest::default())
+        .await
+        .unwrap();
     let pages: Vec<_> = pages.into_inner().try_collect().await.unwrap();
     let mut expected = [row(&intents[2]), row(&other.0)];
     expected.sort_by_key(|row| row.account);

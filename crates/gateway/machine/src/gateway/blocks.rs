@@ -4,15 +4,35 @@ use std::time::Instant;
 
 use tally_api::{AccountRow, Call, Cause, Refusal};
 use tally_pool_link::Command;
+use tally_protocol::RegisteredNode;
 
 use super::{Gateway, ITSELF};
-use crate::{Block, Caller, Probed, StreamId, chain::Chain, offers::Offers, outbox::Purpose};
+use crate::{
+    Block, Caller, FIRST_MIRROR, Probed, StreamId, chain::Chain, offers::Offers, outbox::Purpose,
+};
 
 impl<C: Caller> Gateway<C> {
+    /// Those of every zone, as of the newest block.
+    pub fn registered_mirrors(&self) -> &[RegisteredNode] {
+        self.chain
+            .as_ref()
+            .map_or(&[], |it| &it.requirements.mirrors)
+    }
+
+    /// The mirrors to use from now on, numbered from [`FIRST_MIRROR`]. No later output names another.
+    pub fn set_mirrors(&mut self, now: Instant, mirrors: &[usize]) {
+        self.out.now = now;
+        self.replicas.set_mirrors(now, mirrors);
+        self.steer();
+    }
+
     pub fn handle_probe(&mut self, now: Instant, replica: usize, mut probed: Probed) {
         self.out.now = now;
         if let Probed::Tip { restored_ms, .. } = probed
-            && !self.is_of_this_history(restored_ms)
+            && match replica {
+                ..FIRST_MIRROR => !self.is_of_this_history(restored_ms),
+                _ => restored_ms != self.restored_ms,
+            }
         {
             probed = Probed::Refused;
         }
@@ -113,7 +133,7 @@ impl<C: Caller> Gateway<C> {
         rows: &[AccountRow],
     ) {
         if let Some(chain) = self.chain.as_mut().filter(|_| self.feed.is_loading(stream))
-            && !chain.accounts.merge(height, rows)
+            && !chain.accounts.load(height, rows)
         {
             self.feed.stream_ended(now, stream);
         }

@@ -19,7 +19,7 @@ use tally_turns::{LastTurn, Turns};
 pub(crate) use self::pace::Audience;
 use self::pace::{Line, Pace};
 use crate::{
-    Client,
+    Client, FIRST_MIRROR,
     limits::{
         CLIENT_READ_WINDOW, NOTES_GUESS, PAGE_GUESS, QUEUED_READ_BYTES, READ_WINDOW,
         READS_TOGETHER, REVIEW_PERIOD, SMALL_READ,
@@ -55,7 +55,7 @@ struct Entry<P> {
     since: Instant,
     /// What it takes of the windows, once it has left its client's backlog.
     cost: Option<usize>,
-    /// A bit for each replica that could not answer.
+    /// A bit for each replica that could not answer, and one for all mirrors.
     tried: u64,
     with: Option<usize>,
 }
@@ -184,7 +184,9 @@ impl<P> Reads<P> {
                     (queue.turn, queue.turn_ends) =
                         (queue.turn.wrapping_add(1), Some(now + READS_TOGETHER));
                 }
-                let Some(replica) = choose(replicas, entry.tried, queue.turn) else {
+                let Some(replica) = choose_mirror(replicas, entry, queue.turn)
+                    .or_else(|| choose(replicas, entry.tried, queue.turn))
+                else {
                     self.waiting.push(id);
                     continue;
                 };
@@ -211,11 +213,13 @@ impl<P> Reads<P> {
         let entry = self.entries.get_mut(id)?;
         let key = (entry.client, entry.line);
         let queue = &mut self.queues[key.1 as usize];
-        entry.tried |= 1 << entry.with.take()?;
+        let server = entry.with.take()?;
+        entry.tried |= 1 << server.min(FIRST_MIRROR);
         queue.in_flight -= entry.cost.unwrap_or(0);
         if let ReplyBody::Refusal(refusal) = reply
-            && refusal.cause().is_local_to_server()
-            && (may_pass(refusal) || choose(replicas, entry.tried, 0).is_some())
+            // No proof backs a refusal, so a mirror's is never passed on.
+            && (server >= FIRST_MIRROR || refusal.cause().is_local_to_server()
+            && (may_pass(refusal) || choose(replicas, entry.tried, 0).is_some()))
         {
             queue.turns.push(&mut LastTurn::default(), 0, id);
             return None;
@@ -304,6 +308,12 @@ pub(crate) fn too_many_reads() -> Refusal {
 /// Other refusals say something about the request, which waiting would not mend.
 fn may_pass(refusal: &Refusal) -> bool {
     refusal.cause() == Cause::Unavailable && !refusal.is_unknown_call()
+}
+
+/// A read is given to one mirror at most, since the others would most likely lack the same block.
+fn choose_mirror<P>(replicas: &Replicas, entry: &Entry<P>, turn: usize) -> Option<usize> {
+    let mirrors = replicas.mirrors().for_call(&entry.request.call);
+    (entry.tried == 0 && !mirrors.is_empty()).then(|| mirrors[turn % mirrors.len()])
 }
 
 /// A near replica in turn, or after those any that serves, since it may hold what they lack.

@@ -20,7 +20,7 @@ fn page(phone: &Phone) -> NotesPage {
     phone.answer().try_into().unwrap()
 }
 
-fn pay(world: &mut World, tags: &[Tag]) {
+pub fn pay(world: &mut World, tags: &[Tag]) {
     let payer = world.first(world.ledger.height() as u32 * 100 + world.ledger.open.len() as u32);
     let output = |(tag, index): (&Tag, u8)| Output {
         commitment: Hash([index; 32]),

@@ -8,6 +8,7 @@ mod health;
 mod lanes;
 mod listening;
 mod lost_races;
+mod mirrors;
 mod network;
 mod outages;
 mod overload;

@@ -19,8 +19,8 @@ use tonic::transport::Channel;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::naming::Namer;
-pub use self::receive::clear_staging;
-use self::receive::{Check, Staging};
+use self::receive::Check;
+pub use self::receive::{FETCH_CHECKPOINT_PATH, Staging, clear_staging};
 pub use self::send::Soundness;
 use crate::config::BATCH_BYTES;
 use crate::node::Node;

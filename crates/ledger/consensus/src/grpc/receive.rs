@@ -23,6 +23,8 @@ use crate::transport::Staged;
 use crate::wire::{CheckpointRequest, Empty, FileDigest, HeldFile, checkpoint_part::Kind};
 use crate::{Position, files};
 
+/// The one call of the service that changes nothing in the log.
+pub const FETCH_CHECKPOINT_PATH: &str = "/tally.replication.v1.Replication/FetchCheckpoint";
 const FOLDER: &str = "staging";
 /// Long enough for the sender to hash a file of many gigabytes that it need not send.
 const PART_TIMEOUT: Duration = Duration::from_secs(120);
@@ -61,7 +63,16 @@ impl Staging {
         self.fetched_bytes[1].load(Relaxed)
     }
 
-    pub async fn fetch(self, mut client: Client, own: Vec<PathBuf>) -> anyhow::Result<Staged> {
+    /// For a node that has no log.
+    pub async fn fetch_from(self, replica: tonic::transport::Channel) -> anyhow::Result<Staged> {
+        self.fetch(Client::new(replica), Vec::new()).await
+    }
+
+    pub(super) async fn fetch(
+        self,
+        mut client: Client,
+        own: Vec<PathBuf>,
+    ) -> anyhow::Result<Staged> {
         // The lock travels with the blocking work, which outlives this future if that is dropped.
         let folder = self.folder.lock_owned().await;
         let (held, folder) = spawn_blocking(move || (prepare(&folder, &own), folder)).await?;

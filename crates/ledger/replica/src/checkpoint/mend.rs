@@ -76,7 +76,7 @@ impl Mender {
             );
             let installed = checkpoints.install(staging)?;
             self.store
-                .put_to_use(&mut checkpoints, installed, &self.consensus)
+                .put_to_use(&mut checkpoints, installed, Some(&self.consensus))
         };
         let taken = self
             .runtime()

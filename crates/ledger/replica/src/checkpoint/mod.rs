@@ -133,7 +133,7 @@ impl CheckpointStore {
                 }
                 self.checkpoints.lock().forget_runs();
             }
-            if let Err(error) = self.write(order, consensus) {
+            if let Err(error) = self.write(order, Some(consensus)) {
                 match error.downcast_ref::<StorageError>() {
                     Some(error) if error.is_damage() => mender.handle_damage(error),
                     _ => return Err(error.context("cannot write a checkpoint")),
@@ -148,7 +148,22 @@ impl CheckpointStore {
         Ok(())
     }
 
-    fn write(&self, (tip, position): Order, consensus: &Consensus) -> Result<()> {
+    /// For a mirror, which mends damage by starting again with nothing.
+    pub fn write_without_log(
+        &self,
+        Orders { orders, last_write }: Orders,
+        archive: &Archive,
+    ) -> Result<()> {
+        for order in orders {
+            let start = Instant::now();
+            archive.sync()?;
+            self.write(order, None)?;
+            last_write.send_replace(start.elapsed());
+        }
+        Ok(())
+    }
+
+    fn write(&self, (tip, position): Order, consensus: Option<&Consensus>) -> Result<()> {
         let bookmark = Bookmark {
             position,
             block_proof: tip.header.signed().attestations.clone(),
@@ -167,11 +182,11 @@ impl CheckpointStore {
         &self,
         checkpoints: &mut Checkpoints,
         checkpoint: Checkpoint,
-        consensus: &Consensus,
+        consensus: Option<&Consensus>,
     ) -> Result<()> {
         let Bookmark { position, .. } = decode("checkpoint's bookmark", checkpoint.position())?;
         let files = checkpoint.files();
-        consensus.checkpointed(tally_consensus::Checkpoint { position, files });
+        consensus.inspect(|it| it.checkpointed(tally_consensus::Checkpoint { position, files }));
         *self.fresh.lock() = Some(checkpoint);
         Ok(checkpoints.prune()?)
     }

@@ -17,6 +17,20 @@ pub struct Permit {
 }
 
 impl Permit {
+    /// A mirror's, which nothing but its lease limits.
+    pub(crate) fn until(fresh_until: Duration, height: u64, proved: u64) -> Self {
+        Self {
+            fresh_until,
+            height,
+            proved,
+            ..Self::default()
+        }
+    }
+
+    pub fn time_left(&self, now: Duration) -> Result<Duration, Refusal> {
+        self.check(now).map(|()| self.fresh_until - now)
+    }
+
     /// Covers any tip that is read after this permit was.
     pub fn check(&self, now: Duration) -> Result<(), Refusal> {
         let unavailable = |why| Err(Refusal::new(Cause::Unavailable, why));

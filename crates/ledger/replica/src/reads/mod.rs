@@ -34,7 +34,7 @@ use self::{
     budget::Budget,
     fair_queue::FairQueue,
 };
-use crate::{driver::Driver, machine::Tip};
+use crate::{machine::Tip, serving::Serving};
 
 /// A read that asks for a block further ahead than this is sent elsewhere at once.
 const MAX_LAG_BLOCKS: u64 = 10;
@@ -58,7 +58,7 @@ type Queue = FairQueue<(ConnectionId, u64), Incoming>;
 
 pub struct Reads {
     keyring: Keyring,
-    driver: Arc<Driver>,
+    serving: Arc<Serving>,
     archive: Arc<Archive>,
     quick: Arc<Queue>,
     slow: Arc<Queue>,
@@ -94,15 +94,15 @@ impl Drop for Reads {
 impl Reads {
     /// Damage that a read finds in the ledger's files is sent to `damage`.
     pub fn start(
-        driver: Arc<Driver>,
+        serving: Arc<Serving>,
         archive: Arc<Archive>,
         damage: mpsc::Sender<StorageError>,
     ) -> Result<Arc<Self>> {
         let queue = || Arc::new(Queue::new(MAX_QUEUED_ON_A_SUBJECT, MAX_QUEUED));
-        let keyring = driver.keyring.clone();
+        let keyring = serving.keyring.clone();
         let reads = Arc::new(Self {
             keyring,
-            driver,
+            serving,
             archive,
             quick: queue(),
             slow: queue(),
@@ -140,7 +140,7 @@ impl Reads {
     /// Returns the calls that need a later block.
     fn answer_or_queue(&self, calls: Vec<Incoming>) -> Vec<Incoming> {
         let (mut early, mut queued) = (Vec::new(), Vec::new());
-        let tip = self.driver.serving_tip();
+        let tip = self.serving.serving_tip();
         let mut calls = calls.into_iter();
         for number in 0.. {
             if let Ok(tip) = &tip
@@ -170,7 +170,7 @@ impl Reads {
 
     /// Replicas are normally within a few ms of each other. After a hiccup, another is the better bet.
     fn answer_at_height(self: &Arc<Self>, calls: Vec<Incoming>) {
-        let (height, this) = (self.driver.height(), self.clone());
+        let (height, this) = (self.serving.height(), self.clone());
         let is_near = |call: &Incoming| needed_height(&call.request) <= height + MAX_LAG_BLOCKS;
         let (mut near, far): (Vec<_>, _) = calls.into_iter().partition(is_near);
         self.refuse_as_behind(far);
@@ -179,7 +179,7 @@ impl Reads {
             return self.refuse_as_behind(near);
         };
         tokio::spawn(async move {
-            let mut tips = this.driver.tip.subscribe();
+            let mut tips = this.serving.tip.subscribe();
             let catch_up = async {
                 while let Some(needed) = near.iter().map(|it| needed_height(&it.request)).min() {
                     _ = tips.wait_for(|tip| tip.header.height >= needed).await;
@@ -217,7 +217,7 @@ impl Reads {
             return;
         }
         // It takes the tip anew, so that the queue keeps no old state alive.
-        let tip = match self.driver.serving_tip() {
+        let tip = match self.serving.serving_tip() {
             Ok(tip) => tip,
             Err(refusal) => return self.refuse(call.responder, refusal),
         };
@@ -264,7 +264,7 @@ impl Reads {
         for Incoming { request, responder } in calls {
             self.refuse(
                 responder,
-                behind(self.driver.height(), needed_height(&request)),
+                behind(self.serving.height(), needed_height(&request)),
             );
         }
     }

@@ -3,6 +3,7 @@
 mod closing;
 mod credits;
 mod leading;
+mod mirroring;
 mod outages;
 mod proving;
 mod quorum;

@@ -115,7 +115,8 @@ pub struct World {
     pub gateway: Gateway<Phone>,
     pub ledger: Ledger,
     pub pool: Pool,
-    pub replicas: [Replica; 3],
+    /// The first three, and two mirrors that a test may tell the gateway of.
+    pub replicas: [Replica; tally_gateway_machine::FIRST_MIRROR + 2],
     pub leader: usize,
     pub makes_blocks: bool,
     pub feed_is_frozen: bool,

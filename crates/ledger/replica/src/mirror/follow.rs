@@ -1,0 +1,195 @@
+//! A mirror's two streams from a replica: whole blocks for its ledger, and the feed for its gateways.
+
+use std::{mem, sync::Arc, time::Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use tally_api::{adopt_charter, pb::replica_client::ReplicaClient};
+use tally_proof::Verifier;
+use tally_protocol::{CheckedHeader, Entry, Header, decode, entries_hash};
+use tally_timing::{HICCUP, RESTART};
+use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
+use tonic::transport::Channel;
+
+use super::{Driver, LeftBehind, Mirror, Relay, replay::Step};
+use crate::{
+    backfill::fetch_header,
+    links::Links,
+    wire::{BlocksRequest, mirroring_client::MirroringClient},
+};
+
+/// The feed's summary of about a million transactions.
+const MAX_MESSAGE_BYTES: usize = 512 << 20;
+
+pub struct Follower {
+    pub(super) driver: Arc<Driver>,
+    pub verifier: Arc<Verifier>,
+    pub steps: mpsc::Sender<Step>,
+    /// Of the last block that the ledger was given.
+    pub newest: Header,
+    /// Further behind than this many blocks, it takes a checkpoint.
+    pub most_replayed: u64,
+    /// It has taken a checkpoint, and has not served since. A large one is out of date when it has come,
+    /// and so would the next be.
+    pub has_jumped: bool,
+}
+
+impl Driver {
+    /// Waits until the machine chooses a source other than `last`.
+    async fn next_source(&self, last: Option<u32>) -> Result<u32, LeftBehind> {
+        loop {
+            match self.tell(Mirror::poll_source)? {
+                Some(source) if Some(source) != last => return Ok(source),
+                _ => sleep(HICCUP / 4).await,
+            }
+        }
+    }
+
+    /// Runs a stream from `source` until it fails or the machine prefers another replica.
+    async fn stream_from(
+        &self,
+        source: u32,
+        stream: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let ended = tokio::select! {
+            next = self.next_source(Some(source)) => return Ok(next.map(drop)?),
+            ended = stream => ended,
+        };
+        match ended {
+            Err(error) if error.is::<LeftBehind>() => return Err(error),
+            Err(error) => tracing::debug!(source, "a stream from a replica ended: {error:#}"),
+            Ok(()) => {}
+        }
+        self.tell(|it, now| it.handle_failure(now, source));
+        sleep(HICCUP / 10).await;
+        Ok(())
+    }
+}
+
+impl Follower {
+    pub async fn run(mut self, links: Links) -> Result<()> {
+        let driver = self.driver.clone();
+        loop {
+            let source = driver.next_source(None).await?;
+            // No better source interrupts this, since another replica's files would all be new.
+            if self.wants_checkpoint() {
+                match self.take_checkpoint(&links.to(source)?).await {
+                    Err(error) if error.is::<LeftBehind>() => return Err(error),
+                    Err(error) => {
+                        tracing::warn!("replaying blocks for want of a checkpoint: {error:#}")
+                    }
+                    Ok(()) => self.has_jumped = true,
+                }
+            }
+            driver
+                .stream_from(source, self.take_blocks(links.to(source)?))
+                .await?;
+        }
+    }
+
+    fn wants_checkpoint(&mut self) -> bool {
+        let highest = self.driver.tell(|it, _| it.highest());
+        self.has_jumped &= self.driver.serving.serving_tip().is_err();
+        !self.has_jumped && highest.saturating_sub(self.newest.height) > self.most_replayed
+    }
+
+    async fn take_blocks(&mut self, source: Channel) -> Result<()> {
+        let began = Instant::now();
+        let mut client = MirroringClient::new(source).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let from_height = self.newest.height + 1;
+        let mut parts = client
+            .blocks(BlocksRequest { from_height })
+            .await?
+            .into_inner();
+        let mut entries = Vec::new();
+        while let Some(part) = parts.message().await? {
+            let verifier = self.verifier.clone();
+            entries.extend(spawn_blocking(move || verify(&verifier, part.entries)).await??);
+            if !part.header.is_empty() {
+                let header = self.driver.headers.check(decode("header", &part.header)?)?;
+                self.take_block(header, mem::take(&mut entries)).await?;
+                if began.elapsed() > RESTART && self.wants_checkpoint() {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Applying a block cannot be undone, so all that a replica could have got wrong is checked first.
+    async fn take_block(&mut self, header: CheckedHeader, entries: Vec<Entry>) -> Result<()> {
+        let newest = &self.newest;
+        ensure!(
+            header.height == newest.height + 1 && header.restored_ms >= newest.restored_ms,
+            "it sent a block that was not asked for"
+        );
+        if header.parent != newest.hash() {
+            bail!(LeftBehind);
+        }
+        ensure!(
+            entries_hash(&header.network, &entries) == header.entries_hash,
+            "it sent other entries than its header names"
+        );
+        self.hand_on(Header::clone(&header), Step::Apply(header, entries))
+            .await
+    }
+
+    async fn take_checkpoint(&mut self, source: &Channel) -> Result<()> {
+        let staged = self
+            .driver
+            .staging
+            .clone()
+            .fetch_from(source.clone())
+            .await?;
+        let header = tally_ledger::Checkpoint::staged(&staged.folder)?
+            .header()
+            .clone();
+        let newest = &self.newest;
+        ensure!(
+            header.height > newest.height && header.restored_ms >= newest.restored_ms,
+            "the replica's is older than this mirror's tip"
+        );
+        // No parent's hash will tie the blocks that are here to those after the gap.
+        if newest.height > 0 && fetch_header(source.clone(), newest.height).await? != *newest {
+            bail!(LeftBehind);
+        }
+        self.hand_on(header, Step::Install(staged)).await
+    }
+
+    async fn hand_on(&mut self, header: Header, step: Step) -> Result<()> {
+        self.steps
+            .send(step)
+            .await
+            .ok()
+            .context("the ledger has stopped")?;
+        self.newest = header;
+        Ok(())
+    }
+}
+
+fn verify(verifier: &Verifier, entries: Vec<Bytes>) -> Result<Vec<Entry>> {
+    let check = |entry| Ok(verifier.verify_entry_bytes(entry)?.into_inner());
+    entries.into_iter().map(check).collect()
+}
+
+pub(super) async fn relay_feed(driver: Arc<Driver>, links: Links) -> Result<()> {
+    let mut relay = Relay::default();
+    loop {
+        let source = driver.next_source(None).await?;
+        let relayed = relay_from(&driver, links.to(source)?, &mut relay);
+        driver.stream_from(source, relayed).await?;
+    }
+}
+
+async fn relay_from(driver: &Driver, source: Channel, relay: &mut Relay) -> Result<()> {
+    let mut client = ReplicaClient::new(source).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let (feed, mut summaries) = (
+        &driver.serving.feed,
+        client.follow(relay.request()).await?.into_inner(),
+    );
+    while let Some(mut summary) = summaries.message().await? {
+        adopt_charter(&driver.serving.keyring, &mem::take(&mut summary.charter))?;
+        relay.pass_on(feed, driver.check(&summary.header)?, summary);
+    }
+    Ok(())
+}

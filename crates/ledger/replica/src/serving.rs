@@ -1,0 +1,61 @@
+//! What a replica or a mirror answers its clients from, and whether it may.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::RwLock;
+use tally_api::Refusal;
+use tally_protocol::Keyring;
+use tokio::sync::watch;
+
+use crate::{
+    driver::time_since_boot,
+    feed::Feed,
+    machine::{Permit, Tip},
+};
+
+pub struct Serving {
+    /// What reads are answered from.
+    pub tip: watch::Sender<Arc<Tip>>,
+    pub keyring: Keyring,
+    pub feed: Feed,
+    permit: RwLock<Permit>,
+    /// The time since the boot.
+    started: Duration,
+}
+
+impl Serving {
+    pub fn new(tip: Arc<Tip>) -> Arc<Self> {
+        Arc::new(Self {
+            keyring: tip.keyring.clone(),
+            tip: watch::Sender::new(tip),
+            feed: Feed::default(),
+            permit: RwLock::default(),
+            started: time_since_boot(),
+        })
+    }
+
+    /// The machine's clock.
+    pub fn now(&self) -> Duration {
+        time_since_boot() - self.started
+    }
+
+    pub fn height(&self) -> u64 {
+        self.tip.borrow().header.height
+    }
+
+    pub fn set_permit(&self, permit: Permit) {
+        *self.permit.write() = permit;
+    }
+
+    /// The tip, if clients may be answered from it.
+    pub fn serving_tip(&self) -> Result<Arc<Tip>, Refusal> {
+        Ok(self.lease()?.0)
+    }
+
+    /// The same, and for how much longer they may be.
+    pub fn lease(&self) -> Result<(Arc<Tip>, Duration), Refusal> {
+        let permit = *self.permit.read();
+        let (tip, now) = (self.tip.borrow().clone(), self.now());
+        Ok((tip, permit.time_left(now)?))
+    }
+}
