@@ -229,6 +229,53 @@ def time_commands(watch: Stopwatch, notes: int) -> None:
     watch.run("receipt", "verify", "receipt", name=named("receipt verify"))
 
 
+def time_holds(watch: Stopwatch, count: int) -> None:
+    """Each mandate takes a transaction of its own to make, so many payers make them side by side."""
+
+    def named(what: str) -> str:
+        return f"{what}, {count}"
+
+    biller, office = named("biller"), named("office")
+    to = watch.wallet(biller, "new")["address"]
+    payers = [named(f"member {n}") for n in range(1 + count // 5000)]
+    for payer in payers:
+        watch.wallet("issuer", "pay", watch.wallet(payer, "new")["address"], "1000000")
+
+    def subscribe(n: int) -> list[str]:
+        terms = {"to": to, "amount": 30, "every": "month", "periods": 2}
+        orders = (terms | {"key": str(key)} for key in range(n, count, len(payers)))
+        with closing(Server(watch, payers[n])) as server, ThreadPoolExecutor(64) as threads:
+            return [it["hold"] for it in threads.map(partial(server.post, "mandates"), orders)]
+
+    with ThreadPoolExecutor(len(payers)) as threads:
+        ids = [it for made in threads.map(subscribe, range(len(payers))) for it in made]
+    watch.wallet(biller, "balance", name=named("first sync of mandates"))
+    assert len(watch.wallet(biller, "holds", name=named("holds"))) == 2 * count
+    shutil.copy(biller, office)
+    Path("charges.csv").write_text("mandate,amount\n" + "".join(f"{it},25\n" for it in ids))
+    collect = ("mandate", "collect", "charges.csv", "--key", "may")
+    assert watch.wallet(biller, *collect, name=named("collect"))["charged"] == count
+    assert watch.wallet(office, *collect, name=named("collect on another device"))["charged"] == 0
+
+    def hold() -> None:
+        held.append(watch.wallet(payers[0], "hold", to, "50", "--expires-in", "1h")["hold"])
+
+    def capture() -> None:
+        body = {"key": held[-1], "hold": held.pop(), "amount": 37}
+        assert server.post("captures", body)["amount"] == 37
+
+    held: list[str] = []
+    for _ in range(3):
+        watch.median(named("hold"), hold)
+    watch.median(named("capture"), lambda: watch.wallet(biller, "capture", held.pop(), "37"))
+    watch.median(named("release"), lambda: watch.wallet(biller, "release", held.pop()))
+    watch.median(named("cancel"), lambda: watch.wallet(payers[-1], "mandate", "cancel", ids.pop()))
+    with closing(Server(watch, biller)) as server:
+        watch.median(named("POST a capture"), capture)
+        for path in ("holds", "balance"):
+            watch.median(named(f"GET a biller's {path}"), partial(server.get, path))
+
+
 def time_python(watch: Stopwatch, notes: int) -> None:
     from tally_wallet import Payment, Wallet, new_phrase
 
@@ -248,12 +295,23 @@ def time_python(watch: Stopwatch, notes: int) -> None:
     shop.release()
 
 
+def time_payments(watch: Stopwatch, sizes: list[int], transactions: int) -> None:
+    if importlib.util.find_spec("tally_wallet"):
+        time_python(watch, max(sizes))
+    for notes in sizes:
+        time_commands(watch, notes)
+    time_workers(watch)
+    time_failures(watch)
+    time_a_phone(watch, transactions)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("tally", type=os.path.abspath)
     parser.add_argument("--notes", type=int, nargs="+", default=[10, 100_000])
     parser.add_argument("--transactions", type=int, default=1000)
     parser.add_argument("--real-proofs", action="store_true")
+    parser.add_argument("--holds", action="store_true", help="time only holds and mandates")
     args = parser.parse_args()
     watch = Stopwatch(args.tally)
     with tempfile.TemporaryDirectory() as scratch:
@@ -266,13 +324,11 @@ def main() -> None:
                 assert network.stdout and "Tally is up" in network.stdout.readline()
                 watch.wallet("issuer", "new", "--issuer-key", "net/operator/secrets/issuer.key")
                 watch.wallet("issuer", "mint", "1000000000")
-                if importlib.util.find_spec("tally_wallet"):
-                    time_python(watch, max(args.notes))
-                for notes in args.notes:
-                    time_commands(watch, notes)
-                time_workers(watch)
-                time_failures(watch)
-                time_a_phone(watch, args.transactions)
+                if args.holds:
+                    for count in args.notes:
+                        time_holds(watch, count)
+                else:
+                    time_payments(watch, args.notes, args.transactions)
             finally:
                 network.terminate()
                 network.wait()

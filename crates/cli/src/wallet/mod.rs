@@ -14,6 +14,7 @@ mod recover;
 mod request;
 mod serve;
 mod setup;
+mod signer;
 mod watch;
 
 use std::{io::Write, path::PathBuf};

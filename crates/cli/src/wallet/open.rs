@@ -4,7 +4,7 @@ use std::{
     fmt::Display,
     io::IsTerminal,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -20,7 +20,7 @@ use tokio::{
 };
 use zeroize::Zeroizing;
 
-use super::{history::write_table, serve::Server};
+use super::{history::write_table, serve::Server, signer::SignerProgram};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Wallet options")]
@@ -53,6 +53,9 @@ pub struct WalletArgs {
     /// another device for 6 s, it says so and the pool proves.
     #[arg(long, global = true, requires = "device_key")]
     on_device: bool,
+    /// A program that signs with a key of the account's policy, such as one in an HSM.
+    #[arg(long, global = true, env = "TALLY_SIGNER", value_name = "PROGRAM")]
+    signer: Option<PathBuf>,
     /// An order that has not committed this many seconds after it was first given never does.
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = Options::default().give_up_after.as_secs())]
     give_up: u64,
@@ -166,9 +169,11 @@ impl WalletArgs {
     pub fn options(&self, passphrase: Option<Passphrase>) -> Result<Options> {
         let key = self.device_key.as_deref().map(CertifiedKey::read);
         let always = self.on_device;
+        let signer = self.signer.as_deref().map(SignerProgram::new).transpose()?;
         Ok(Options {
             passphrase,
             device: key.transpose()?.map(|key| DeviceProver { key, always }),
+            signer: signer.map(|it| Arc::new(it) as _),
             give_up_after: Duration::from_secs(self.give_up),
             patience: Duration::from_secs(self.timeout),
             ..Options::default()

@@ -8,6 +8,7 @@ mod holds;
 mod policies;
 mod process;
 mod record;
+mod signer;
 mod types;
 mod wallet;
 

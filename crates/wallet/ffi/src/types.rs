@@ -1,6 +1,6 @@
 //! The library's values as plain records. Amounts are in minor units, and ids are in hex.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tally_protocol::Genesis;
 use tally_wallet::{self as wallet, Balance, Connection, DeviceProver, NoteStatus};
@@ -8,6 +8,7 @@ use tally_wallet::{self as wallet, Balance, Connection, DeviceProver, NoteStatus
 use crate::{
     error::{WalletError, invalid},
     record::{record, text},
+    signer::{Signer, adapt},
 };
 
 #[derive(uniffi::Record)]
@@ -31,6 +32,9 @@ pub struct Options {
     /// Unfinished payments are resumed only after the first call, so that a `cancel` can come before them.
     #[uniffi(default = false)]
     waits_for_first_call: bool,
+    /// Signs in each role of the account's policy that names its key.
+    #[uniffi(default = None)]
+    signer: Option<Arc<dyn Signer>>,
 }
 
 pub fn options(given: Option<Options>) -> Result<wallet::Options, WalletError> {
@@ -53,6 +57,7 @@ pub fn options(given: Option<Options>) -> Result<wallet::Options, WalletError> {
         patience: given
             .timeout_seconds
             .map_or(defaults.patience, Duration::from_secs),
+        signer: given.signer.map(adapt).transpose()?,
         alone: given.alone,
         waits_for_first_call: given.waits_for_first_call,
     })

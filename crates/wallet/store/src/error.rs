@@ -141,6 +141,7 @@ impl Error {
                 | Forbidden::RoleAmount
                 | Forbidden::RoleTransactions => "over_limit",
                 Forbidden::RecoveryTooSoon => "too_soon",
+                Forbidden::Declined => "declined",
                 _ => "forbidden",
             },
             Self::Hold(refusal) => refusal.code(),

@@ -16,13 +16,13 @@ pub use policy::{
 };
 pub use shell::{
     Approved, Charge, Charged, Claimed, DeviceProver, HoldRefusal, Limits, Loss, NoteStatus,
-    OpenWallet, Options, Placed, Refund, Submitted, Terms, approve_recovery, look_up,
+    OpenWallet, Options, Placed, Refund, Signer, Submitted, Terms, approve_recovery, look_up,
     request_recovery, shows_a_later_restore,
 };
 pub use store::{
     Balance, Book, Commit, Entry, Fate, HistoryPage, HoldEntry, HoldStatus, Incoming, Kind,
-    Movement, MovementKind, Passphrase, Reclaimable, RequestStatus, Requested, Status, Store,
-    StoredOrder, Unpublished, forks,
+    Movement, MovementKind, Passphrase, Reclaimable, RequestStatus, Requested, ShownOrder, Status,
+    Store, StoredOrder, Unpublished, forks,
 };
 pub use tally_client::Connection;
 pub use tally_wallet_machine::*;

@@ -19,13 +19,6 @@ fn each(entries: &Value, field: &str) -> Value {
         .collect()
 }
 
-impl Town {
-    pub(super) async fn kill_the_leader(&self) {
-        self.network
-            .kill(self.network.wait_for_leader().await.unwrap());
-    }
-}
-
 impl Person {
     /// What it can spend, and what is in holds and in mandates.
     async fn standing(&self) -> [u64; 3] {
@@ -84,7 +77,7 @@ async fn a_hotel_captures_37_of_50_while_the_leader_is_killed_and_both_books_add
     );
 
     let capture = ["capture", id, "37"];
-    let (captured, ()) = tokio::join!(hotel.json(&capture), town.kill_the_leader());
+    let captured = town.killing_the_leader(hotel.json(&capture)).await;
     let other_desk = town.restore("other desk", &hotel).await;
     assert_eq!(other_desk.json(&capture).await, repeat_of(&captured));
     assert_eq!(
@@ -217,7 +210,7 @@ async fn a_run_charges_each_mandate_once_while_the_leader_is_killed_and_names_th
             each(&summary["uncharged"], "code")
         ])
     };
-    let (first, ()) = tokio::join!(collect(&gym), town.kill_the_leader());
+    let first = town.killing_the_leader(collect(&gym)).await;
     assert_eq!(first, json!([4, 50, 0, ["hold_cancelled"]]));
     assert_eq!(
         collect(&town.restore("office", &gym).await).await,

@@ -205,6 +205,9 @@ pub enum Forbidden {
     BadCertificate,
     #[error("so many small and recent notes cannot be taken back in one transaction")]
     BulkReclaim,
+    /// Only a wallet gives this.
+    #[error("the signer declined, or gave no signature by its key")]
+    Declined,
 }
 
 pub(crate) fn require(holds: bool, or_else: Forbidden) -> Result<(), Forbidden> {

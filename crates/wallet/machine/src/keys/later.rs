@@ -11,7 +11,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{CryptoRng, RngExt};
-use tally_kernel::{SealingSecret, map_on_cores};
+use tally_kernel::{SealingSecret, SignerKey, map_on_cores};
 use tally_protocol::{ChainTime, PublicKey, SigningKey};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
@@ -78,6 +78,9 @@ pub(super) struct Later {
     closed_roots: Vec<Secret>,
     /// The seed, while it is lent. It is never stored.
     lent: Option<Secret>,
+    /// The key of a signer outside the wallet. Nor is this stored.
+    #[zeroize(skip)]
+    outside: Option<SignerKey>,
 }
 
 static NONE: Later = Later {
@@ -89,6 +92,7 @@ static NONE: Later = Later {
     lost: Vec::new(),
     closed_roots: Vec::new(),
     lent: None,
+    outside: None,
 };
 
 /// The owner key of a rotation that this device has prepared or followed.
@@ -186,6 +190,14 @@ impl Keys {
         let own = both.find(|it| numbered(&it.secret, 0) == self.first);
         own.map(|it| self.later_mut().lent = Some(it.secret))
             .is_some()
+    }
+
+    pub(crate) fn set_outside_key(&mut self, key: SignerKey) {
+        self.later_mut().outside = Some(key);
+    }
+
+    pub(crate) fn outside_key(&self) -> Option<SignerKey> {
+        self.later().outside
     }
 
     pub(crate) fn are_lent(&self) -> bool {

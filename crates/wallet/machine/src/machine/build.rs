@@ -2,7 +2,7 @@
 
 mod fitting;
 mod ruled;
-mod signing;
+pub(super) mod signing;
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +12,7 @@ use rand::{
     distr::{Alphanumeric, SampleString},
 };
 use tally_api::{Cause, Refusal};
-use tally_kernel::{AccountState, Draft, InputNote, KernelError, Moment, SignedIntent, SignerKey};
+use tally_kernel::{AccountState, Draft, InputNote, KernelError, Moment, SignedIntent};
 use tally_protocol::Supply;
 use tally_timing::{RESTART, RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_ROUND_TRIP};
 
@@ -210,13 +210,7 @@ impl Step<'_> {
             record.balance = draft.new_state()?.balance;
             draft.prepare(genesis, envelope.seal(&record))?
         };
-        let signer = match unsigned.signer {
-            SignerKey::Ed25519(key) => keys.signer(generation, &key),
-            SignerKey::P256(_) => None,
-        };
-        let signature =
-            (signer.ok_or(KernelError::NotSignedByOwner)?).sign(&unsigned.intent.id().into());
-        Ok(unsigned.signed(signature))
+        self.sign_if_held(unsigned)
     }
 
     /// Tells the account's other devices of a note that came from a receipt. A record's room grows
@@ -285,7 +279,6 @@ impl Step<'_> {
             transaction: signed.clone(),
             keys: keys.clone(),
         });
-        let on_device = self.prefers_device();
         self.work.chain.attempts.push_back(Attempt {
             serial,
             signed,
@@ -302,16 +295,10 @@ impl Step<'_> {
             promise_at: None,
             turned_away: false,
             asks_left: super::doubts::ASKS,
-            device: if on_device {
-                Device::Wanted(self.now)
-            } else {
-                Device::Nothing
-            },
+            device: Device::Nothing,
             too_slow: false,
             receipt: None,
         });
-        if !on_device {
-            self.leave_to_pool(serial);
-        }
+        self.dispatch(serial);
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tally_kernel::SignedIntent;
-use tally_protocol::{CheckedReceipt, Hash, IntentId, MAX_NOTES, Reference};
+use tally_protocol::{CheckedReceipt, Hash, IntentId, MAX_NOTES, Reference, Signature};
 
 use super::{
     Core, Exposure,
@@ -45,10 +45,14 @@ impl Goal {
     }
 }
 
-/// What the device's own prover has to do with an attempt.
+/// What the device's signer or its own prover has to do with an attempt.
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum Device {
     Nothing,
+    /// It waits for an outside signer.
+    Signing,
+    Signed(Signature),
+    Declined,
     /// It is to prove, if the window is wide enough at this time.
     Wanted(Time),
     /// The proof is sure to be of use until `until`.
@@ -108,7 +112,12 @@ impl Attempt {
     }
 
     pub fn is_full(&self) -> bool {
-        self.keys.len().max(self.positions().len()) == MAX_NOTES
+        self.signed
+            .witness
+            .outputs
+            .len()
+            .max(self.positions().len())
+            == MAX_NOTES
     }
 
     /// It waits for the pool, and for nothing else.

@@ -143,6 +143,9 @@ impl Step<'_> {
                     };
                     self.ask(Lane::Attempt(serial), call);
                 }
+                Device::Signing => {}
+                Device::Signed(signature) => self.take_signature(serial, signature),
+                Device::Declined => self.decline(serial),
                 Device::Failed => self.miss_proof(serial),
             }
         }

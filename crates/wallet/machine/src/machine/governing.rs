@@ -44,7 +44,11 @@ pub(super) struct Governing {
 impl Core {
     pub fn own_keys(&self) -> Vec<SignerKey> {
         let held = self.keys.own_keys(self.progress.generation);
-        held.into_iter().map(SignerKey::from).collect()
+        self.keys
+            .outside_key()
+            .into_iter()
+            .chain(held.into_iter().map(SignerKey::from))
+            .collect()
     }
 }
 

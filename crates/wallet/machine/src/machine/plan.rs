@@ -99,15 +99,21 @@ impl Step<'_> {
         self.chain_ms(give_up_at).min(pending.latest_ms)
     }
 
-    /// The run of payments at the front, or one order of another kind. A list that has no room
+    /// The run of payments and holds at the front, or one order of another kind. A list that has no room
     /// waits for the next transaction.
     fn front_run(&self) -> impl Iterator<Item = &Pending> {
-        let is_payment = |it: &&Pending| matches!(it.order.action, Action::Pay(_));
+        let is_payment =
+            |it: &&Pending| matches!(it.order.action, Action::Pay(_) | Action::Hold(_));
         let first = self.work.orders.waiting().next();
         let most = first.filter(is_payment).map_or(1, |_| MAX_NOTES);
         let seen_ms = self.core.progress.seen_clock_ms;
         let (orders, mut last_list) = (&self.work.orders, None);
-        let run = orders.waiting().take(most).enumerate();
+        let run = orders.waiting().take(most).scan(0, |outputs, it| {
+            Some((
+                mem::replace(outputs, *outputs + it.order.action.output_count()),
+                it,
+            ))
+        });
         let run = run.take_while(move |(before, it)| {
             let begins = mem::replace(&mut last_list, it.list) != it.list;
             let list = it.list.and_then(|it| orders.lists.get(it));
@@ -138,7 +144,10 @@ impl Step<'_> {
             }
         };
         let (size, total) = self.front_run().fold((0, 0u64), |(size, total), it| {
-            (size + 1, total.saturating_add(it.order.action.cost()))
+            (
+                size + it.order.action.output_count(),
+                total.saturating_add(it.order.action.cost()),
+            )
         });
         let dated = |it: &Pending| match &it.order.action {
             Action::Pay(payment) => payment.reclaim_after.is_some(),

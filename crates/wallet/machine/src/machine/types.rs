@@ -8,6 +8,7 @@ use tally_kernel::{Executed, Forbidden, KernelError, Note, Recovery, SignedInten
 use tally_protocol::{CheckedHeader, CheckedReceipt, Hash, Intent, IntentId, Keyring, Rulebook};
 
 use super::Change;
+pub use super::build::signing::SigningRequest;
 use crate::{Action, Failure, Key, Writer};
 
 /// Names one question of one wallet. The same question may be sent more than once.
@@ -76,6 +77,8 @@ pub enum Event {
         transaction: Arc<SignedIntent>,
         keys: Vec<Key>,
     },
+    /// An attempt waits for the outside signer. Answer with `handle_signature`.
+    NeedsSignature(Arc<SigningRequest>),
     /// A gateway has queued an attempt, and goes on with it if this device leaves. That is not
     /// durable: while the wallet stays, it sends the attempt again if the gateway loses it.
     Accepted {

@@ -1,6 +1,7 @@
 //! Holds and mandates.
 
 mod random;
+mod ruled;
 
 use std::{sync::Arc, time::Duration};
 
@@ -44,17 +45,6 @@ fn holds_of(device: &Device) -> Vec<Arc<HeldNote>> {
 }
 
 impl World {
-    fn carry_out(
-        &mut self,
-        device: &mut Device,
-        name: &str,
-        action: Action,
-    ) -> Result<(), Failure> {
-        self.order(device, name, action);
-        self.finish(&mut [&mut *device]);
-        device.outcome(name).unwrap().map(drop)
-    }
-
     fn balance_after_claim(&mut self, device: &mut Device) -> u64 {
         device.sync();
         device.claim();
@@ -67,7 +57,7 @@ impl World {
         let mut world = Self::new();
         let (mut payer, mut payee) = (world.device(0), world.device(50));
         world
-            .carry_out(&mut payer, "hold", hold(payee.address(), 50, schedule))
+            .try_order(&mut payer, "hold", hold(payee.address(), 50, schedule))
             .unwrap();
         assert_eq!(world.balance_after_claim(&mut payee), 0);
         (world, payer, payee)
@@ -81,14 +71,14 @@ fn of_50_the_payee_captures_37_and_the_rest_returns_on_every_device() {
     assert_eq!(world.balance_after_claim(&mut guest), OPENING_BALANCE - 50);
     let held = &holds_of(&hotel)[0];
     assert_eq!(
-        world.carry_out(&mut guest, "mine", capture(held, 0)),
+        world.try_order(&mut guest, "mine", capture(held, 0)),
         Err(Failure::HoldEnded)
     );
     world
-        .carry_out(&mut hotel, "bill", capture(held, 37))
+        .try_order(&mut hotel, "bill", capture(held, 37))
         .unwrap();
     assert_eq!(
-        world.carry_out(&mut hotel, "more", capture(held, 1)),
+        world.try_order(&mut hotel, "more", capture(held, 1)),
         Err(Failure::HoldEnded)
     );
     assert_eq!(world.balance_after_claim(&mut guest), OPENING_BALANCE - 37);
@@ -106,7 +96,7 @@ fn an_expired_hold_pays_for_its_senders_next_payment() {
     world.pay(&mut guest, "all", hotel.address(), OPENING_BALANCE);
     assert_eq!(guest.attempts().len(), 1);
     assert_eq!(
-        world.carry_out(&mut hotel, "late", capture(held, 37)),
+        world.try_order(&mut hotel, "late", capture(held, 37)),
         Err(Failure::HoldEnded)
     );
     assert_eq!(hotel.count(|it| matches!(it, Event::HoldExpired(_))), 1);
@@ -131,7 +121,7 @@ fn a_hold_outlasts_a_leap() {
     leap(&mut world, SECOND);
     assert_eq!(world.balance_after_claim(&mut guest), OPENING_BALANCE - 50);
     let action = capture(&holds_of(&hotel)[0], 50);
-    world.carry_out(&mut hotel, "bill", action).unwrap();
+    world.try_order(&mut hotel, "bill", action).unwrap();
 }
 
 #[test]
@@ -139,17 +129,17 @@ fn a_mandate_allows_one_charge_a_period_and_a_cancel_gives_back_the_others() {
     let (mut world, mut member, mut gym) = World::with_hold(Schedule::Mandate(MINUTE.into(), 4));
     let periods = holds_of(&gym);
     world
-        .carry_out(&mut gym, "first", capture(&periods[0], 50))
+        .try_order(&mut gym, "first", capture(&periods[0], 50))
         .unwrap();
     assert!(
         world
-            .carry_out(&mut gym, "early", capture(&periods[1], 50))
+            .try_order(&mut gym, "early", capture(&periods[1], 50))
             .is_err()
     );
     world.pass(MINUTE);
     world.balance_after_claim(&mut gym);
     world
-        .carry_out(&mut gym, "second", capture(&periods[1], 20))
+        .try_order(&mut gym, "second", capture(&periods[1], 20))
         .unwrap();
 
     // The member's device knows of neither charge.
@@ -177,6 +167,7 @@ fn a_biller_charges_1024_mandates_a_transaction_and_a_cancel_spoils_only_its_own
         );
     }
     world.finish(&mut [&mut members]);
+    assert_eq!(members.attempts().len(), 2);
     world.balance_after_claim(&mut gym);
     assert!(
         !gym.calls()
@@ -185,7 +176,7 @@ fn a_biller_charges_1024_mandates_a_transaction_and_a_cancel_spoils_only_its_own
     );
     let mandates = holds_of(&gym);
     world
-        .carry_out(&mut members, "cancel", capture(&mandates[7], 0))
+        .try_order(&mut members, "cancel", capture(&mandates[7], 0))
         .unwrap();
     for (number, mandate) in mandates.iter().enumerate() {
         world.order(&mut gym, &number.to_string(), capture(mandate, 2));

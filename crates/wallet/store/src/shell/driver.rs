@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use super::{
-    Cores, Options, SystemClocks,
+    Cores, Options, Signer, SystemClocks,
     answers::OwedVoids,
     exchange::{Exchange, Outputs},
     listening::Expecting,
@@ -74,6 +74,7 @@ pub(super) struct Driver {
     pub patience: Duration,
     waits_for_first_call: bool,
     prover: Option<Arc<Prover>>,
+    pub signer: Option<Arc<dyn Signer>>,
     pub outputs: Outputs,
     inputs: Receiver<Input>,
     /// Taken from `inputs`, and not yet handled.
@@ -98,6 +99,9 @@ impl Driver {
         if options.alone {
             wallet.set_alone();
         }
+        if let Some(signer) = &options.signer {
+            wallet.set_signer(signer.key());
+        }
         let device = options.device.as_ref();
         let device = device.map(|it| it.prepare(handles.headers.genesis(), wallet.account()));
         let (prover, proving) = device.transpose()?.unzip();
@@ -112,6 +116,7 @@ impl Driver {
             give_up_after: options.give_up_after,
             patience: options.patience,
             waits_for_first_call: options.waits_for_first_call,
+            signer: options.signer,
             prover: prover.map(Arc::new),
             backdated: None,
             withdrawn_by_loss: Vec::new(),

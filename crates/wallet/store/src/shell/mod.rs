@@ -24,6 +24,7 @@ mod recovery;
 mod refunds;
 mod requests;
 mod saving;
+mod signer;
 mod tiers;
 mod tries;
 mod unnamed;
@@ -59,6 +60,7 @@ pub use self::{
     policies::Approved,
     recovery::{approve_recovery, request_recovery},
     refunds::Refund,
+    signer::Signer,
     tiers::Limits,
 };
 pub(crate) use self::{

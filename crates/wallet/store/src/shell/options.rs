@@ -1,18 +1,20 @@
 //! How a wallet is opened.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use smart_default::SmartDefault;
 use tally_config::CertifiedKey;
 use tally_proof::{PROOF_TIME, Prover, calibrate};
 use tally_protocol::{AccountId, Genesis, Grant};
 
-use crate::{Error, Passphrase, Proving};
+use crate::{Error, Passphrase, Proving, Signer};
 
 #[derive(Clone, SmartDefault)]
 pub struct Options {
     pub passphrase: Option<Passphrase>,
     pub device: Option<DeviceProver>,
+    /// Signs in each role of the account's policy that names its key.
+    pub signer: Option<Arc<dyn Signer>>,
     /// No new attempt at an order starts this long after it was first given.
     #[default(Duration::from_secs(120))]
     pub give_up_after: Duration,

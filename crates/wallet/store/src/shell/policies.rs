@@ -122,7 +122,8 @@ impl OpenWallet {
         let network = self.genesis().network();
         let signed =
             self.with(move |it| Ok((it.wallet.approve(&network, &mut proposed)?, proposed)));
-        let (stamp, proposed) = signed.await?;
+        let (stamp, mut proposed) = signed.await?;
+        self.approve_by_signer(stamp.digest, &mut proposed).await?;
         let evidence = Evidence::Approvals(proposed.approvals.clone());
         match self.order_with(evidence, stamp, (key, action)).await {
             Err(Error::Refused(OrderError::Forbidden(

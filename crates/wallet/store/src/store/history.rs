@@ -310,18 +310,13 @@ pub(super) fn received(genesis: &Genesis, held: HeldNote, status: Status) -> Ent
 
 /// `since` says what has become of it since it committed.
 pub(super) fn ordered(genesis: &Genesis, order: StoredOrder, since: Option<Status>) -> Entry {
-    let (kind, amount, memo, address) = match order.action {
-        Action::Pay(payment) => (Kind::Sent, payment.amount, payment.memo, Some(payment.to)),
-        Action::Mint(amount) => (Kind::Minted, amount, String::new(), None),
-        Action::Redeem(amount) => (Kind::Redeemed, amount, String::new(), None),
-        Action::Govern(_) => (Kind::Governed, 0, String::new(), None),
-        Action::Fee(amount) => (Kind::Fee, amount, String::new(), None),
-        Action::Unexplained(amount) => (Kind::Sent, amount, String::new(), None),
-        Action::Hold(it) => (Kind::Held, it.total(), it.memo, Some(it.to)),
-        Action::Capture(it) if it.amount == 0 => (Kind::Released, 0, String::new(), None),
-        Action::Capture(it) => (Kind::Captured, it.amount, String::new(), None),
-        Action::Rotate => (Kind::Rotated, 0, String::new(), None),
-    };
+    let ShownOrder {
+        kind,
+        amount,
+        memo,
+        to: address,
+        ..
+    } = ShownOrder::new((order.key.clone(), order.action));
     let (memo, request) = split(&memo);
     let (status, commit) = match &order.fate {
         Fate::Pending { .. } => (Status::Pending, None),
@@ -347,5 +342,39 @@ pub(super) fn ordered(genesis: &Genesis, order: StoredOrder, since: Option<Statu
             .unwrap_or_default(),
         transaction: commit.map(|commit| commit.transaction),
         note: commitment,
+    }
+}
+
+/// An order, as a signer is shown it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct ShownOrder {
+    pub key: String,
+    pub kind: Kind,
+    pub amount: u64,
+    pub memo: String,
+    pub to: Option<Address>,
+}
+
+impl ShownOrder {
+    pub fn new((key, action): (Key, Action)) -> Self {
+        let (kind, amount, memo, to) = match action {
+            Action::Pay(payment) => (Kind::Sent, payment.amount, payment.memo, Some(payment.to)),
+            Action::Mint(amount) => (Kind::Minted, amount, String::new(), None),
+            Action::Redeem(amount) => (Kind::Redeemed, amount, String::new(), None),
+            Action::Govern(_) => (Kind::Governed, 0, String::new(), None),
+            Action::Fee(amount) => (Kind::Fee, amount, String::new(), None),
+            Action::Unexplained(amount) => (Kind::Sent, amount, String::new(), None),
+            Action::Hold(it) => (Kind::Held, it.total(), it.memo, Some(it.to)),
+            Action::Capture(it) if it.amount == 0 => (Kind::Released, 0, String::new(), None),
+            Action::Capture(it) => (Kind::Captured, it.amount, String::new(), None),
+            Action::Rotate => (Kind::Rotated, 0, String::new(), None),
+        };
+        Self {
+            key: key.to_string(),
+            kind,
+            amount,
+            memo,
+            to,
+        }
     }
 }

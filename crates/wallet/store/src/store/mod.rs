@@ -38,7 +38,7 @@ pub use self::{
     book::Book,
     cipher::Passphrase,
     create::Unpublished,
-    history::{Entry, HistoryPage, Kind, Reclaimable, Status},
+    history::{Entry, HistoryPage, Kind, Reclaimable, ShownOrder, Status},
     holds::{HoldEntry, HoldStatus},
     incoming::Incoming,
     requests::{RequestStatus, Requested},

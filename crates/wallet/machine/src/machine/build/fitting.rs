@@ -149,9 +149,13 @@ impl Step<'_> {
         } else if let Some(key) = first.map(|it| it.order.key.clone()) {
             self.work.refuse(self.core, &key, Failure::Forbidden(why));
         } else {
-            let until = self.now + CLAIM_PAUSE;
-            self.work.account.governing.claims = Claims::Forbidden { nonce, until, why };
-            self.tell(Event::ClaimForbidden(why));
+            self.forbid_claims(nonce, why);
         }
+    }
+
+    pub(super) fn forbid_claims(&mut self, nonce: u64, why: Forbidden) {
+        let until = self.now + CLAIM_PAUSE;
+        self.work.account.governing.claims = Claims::Forbidden { nonce, until, why };
+        self.tell(Event::ClaimForbidden(why));
     }
 }

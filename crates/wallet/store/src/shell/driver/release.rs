@@ -74,6 +74,7 @@ impl Driver {
                 self.waiters.quoted(now, expected)
             }
             Event::Submitted { .. } => self.waiters.stall.queued(now, Duration::ZERO),
+            Event::NeedsSignature(request) => self.ask_signer(request),
             Event::BlocksLost { .. } => self.waiters.blocks_lost(),
             // A caller who still waits gives its order again.
             Event::WithdrawnByLoss { keys } => {
