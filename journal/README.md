@@ -59,6 +59,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Payouts from spreadsheets](wallet-payouts.md)
 - [Reading a payroll without guessing](payroll-reading.md)
 - [A till's answers rest on facts](true-tills.md)
+- [An account's devices take turns](taking-turns.md)
+- [A shop's pair of servers](shop-pairs.md)
+- [Closed periods, payers, withdrawals and controls](shop-books.md)
 - [What old wallet files do not say](uncertain-rows.md)
 - [Why large payouts and claims were far from their floor](wallet-pipeline.md)
 - [Records, restores and rotation](wallet-records.md)

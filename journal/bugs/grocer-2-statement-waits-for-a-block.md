@@ -15,3 +15,7 @@ It came with the fix of [basket-2](basket-2-statement-books-a-hidden-payment-twi
 **Tests.** `the_statement_needs_no_block_if_two_gateways_can_list_the_mailbox` in [liars.rs](../../crates/cli/tests/end_to_end/wallets/liars.rs) was seen to fail without the fix. `the_statement_needs_no_block_from_a_wallets_only_gateway` is expected to fail.
 
 **Cost.** One more listing from each gateway, for such a page only. A page that fails may first wait out the time-out for a silent gateway.
+
+**The rest, in 0.5.0.** No design does without the download. A note's path covers its commitment and not its sealed form, so only the transaction that made it shows that a lone gateway has not garbled it. That transaction can be a payroll as large as the block.
+Putting the sealed form under the path would change the header, which wallets of 0.4.0 check. But the statement need not fail: a second in which 2 kB of the block came does not count against the time-out.
+That has a test in virtual time. The case whose gateway never sends the block still fails, as it should, and is among the limits.

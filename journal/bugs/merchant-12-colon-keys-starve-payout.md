@@ -36,3 +36,8 @@ a payout's first row can be unpaid and leave no trace, and the rows after it wou
 ## Cost
 
 A payout keeps its recipients in memory.
+
+## The rest, in 0.5.0
+
+"No fix is possible" held only while a record could say nothing new. It [now can](../wallet-record-extensions.md). A transaction with such keys and no row carries a one-byte extension, which takes 7 bytes, and other devices note those keys.
+The case on a second device passes. A transaction that mixes such keys with real rows says nothing, so its keys count as rows. For what 0.4.0 wrote, the argument above stands, and that is among the limits.

@@ -10,7 +10,7 @@ from bech32m.codecs import CHARSET, convertbits
 from harness.api import Caller, accounts, payment
 from harness.network import Network
 from harness.relay import copy, relay
-from harness.verdict import expect, known
+from harness.verdict import expect
 from harness.wallets import Device, client_file, issuer
 from protocol.crypto import SealingKey
 from protocol.encoding import decode
@@ -86,7 +86,6 @@ async def test_a_payment_gets_its_turn_beside_a_device_that_claims(net: Network)
     expect(paid.returncode == 0 and waited < 5, f"after {waited:.0f} s: {paid.stdout}")
 
 
-@known("merchant-12")
 async def test_a_tills_key_is_not_taken_for_a_payrolls_row(net: Network) -> None:
     net.init().start().ready()
     bank, supplier = issuer(net), Device(net, "supplier").new().address

@@ -101,6 +101,7 @@ fn of_wallet(error: &Error) -> (OrderStatus, &'static str, Option<&str>) {
         Error::Refused(OrderError::KeyReused(key)) | Error::Uncertain(key, _) => {
             (OrderStatus::Error, key)
         }
+        Error::RequestPaid(_) => return (OrderStatus::Committed, error.code(), None),
         _ => return (OrderStatus::Error, error.code(), None),
     };
     (outcome, error.code(), Some(key.as_str()))

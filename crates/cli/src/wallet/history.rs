@@ -9,7 +9,8 @@ use std::{
 
 use anyhow::Result;
 use serde::Serialize;
-use tally_wallet::{Balance, Book, Entry, Movement, MovementKind, OpenWallet};
+use tally_client::CheckedReader;
+use tally_wallet::{Balance, Book, Entry, Movement, MovementKind, OpenWallet, SupplyAt, supply_at};
 
 use super::{claim::count, format_time, open::WalletArgs, print, print_json, serve::Server};
 
@@ -39,7 +40,7 @@ pub struct Args {
 }
 
 /// The first and the last millisecond of a day, a second or a millisecond.
-fn parse_period(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
+pub fn parse_period(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
     const DAY_MS: u64 = 24 * 3600 * 1000;
     let (time, length_ms) = match text.trim() {
         day if !day.contains(':') => (format!("{day}T00:00:00"), DAY_MS),
@@ -54,6 +55,29 @@ fn parse_period(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
     let start = start.ok_or("write it as 2027-05-01 or 2027-05-01T08:00:00, in UTC")?;
     let start_ms = start.as_millis() as u64;
     Ok(start_ms..=start_ms + length_ms - 1)
+}
+
+#[derive(clap::Args)]
+pub struct SupplyArgs {
+    /// At the end of this day, such as 2027-05-31, or at a time. Both are in UTC. [default: now]
+    #[arg(long, value_name = "DATE", value_parser = parse_period)]
+    at: Option<RangeInclusive<u64>>,
+}
+
+pub async fn supply(wallet: &WalletArgs, args: SupplyArgs) -> Result<()> {
+    let ledger = CheckedReader::to_network(&wallet.book()?.network()?)?;
+    let found = supply_at(&ledger, args.at.map(|it| *it.end())).await?;
+    let SupplyAt {
+        supply,
+        height,
+        block,
+        time_ms,
+    } = found;
+    let time = format_time(time_ms);
+    wallet.print(
+        &found,
+        format_args!("Supply: {supply}\nBlock {height} of {time}: {block}"),
+    )
 }
 
 pub async fn balance(wallet: &WalletArgs, offline: bool) -> Result<()> {
@@ -77,6 +101,12 @@ pub fn print_balance(wallet: &WalletArgs, balance: Balance) -> Result<()> {
     }
     if balance.set_aside > 0 {
         text += &format!("\nSet aside for unfinished payments: {}", balance.set_aside);
+    }
+    if balance.spendable != balance.balance {
+        text += &format!("\nSpendable: {}", balance.spendable);
+    }
+    if let Some(stop) = balance.stopped_by {
+        text += &format!("\nThe account can neither pay nor claim: {stop}");
     }
     if balance.reclaimable > 0 {
         text += &format!("\nSent and still reclaimable: {}", balance.reclaimable);
@@ -105,7 +135,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let period = first..=args.to.map_or(u64::MAX, |it| *it.end());
     if args.csv {
         let online = (!args.offline).then_some(wallet);
-        return print_statement(online, &book, period).await;
+        return write_statement(io::stdout(), online, &book, period).await;
     }
     if let Some(limit) = args.limit {
         let page = book.history_page(args.cursor.as_deref(), limit.get())?;
@@ -184,13 +214,14 @@ async fn statement_page(
     Ok(book.statement(after, period.clone(), STATEMENT_PAGE)?)
 }
 
-async fn print_statement(
+pub async fn write_statement(
+    out: impl Write,
     online: Option<&WalletArgs>,
     book: &Book,
     period: RangeInclusive<u64>,
 ) -> Result<()> {
     let mut page = statement_page(online, book, None, &period).await?;
-    let mut out = csv::Writer::from_writer(io::stdout());
+    let mut out = csv::Writer::from_writer(out);
     let columns = "time,height,kind,status,amount,address,key,memo,transaction,note,request,revocable,change,balance";
     out.write_record(columns.split(','))?;
     while let Some(last) = page.last() {

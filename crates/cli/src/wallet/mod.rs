@@ -4,9 +4,11 @@ mod claim;
 mod errors;
 mod history;
 mod holds;
+mod list;
 mod open;
 mod pay;
 mod payout;
+mod periods;
 mod phrase;
 mod policy;
 pub mod receipt;
@@ -53,6 +55,8 @@ enum Command {
     },
     /// Pay an address or a payment request, and wait for the receipt.
     Pay(pay::PayArgs),
+    /// Make all the payments of a CSV file in one transaction, or none of them.
+    PayList(list::Args),
     /// Stop an unfinished order on every device, and say whether that was in time.
     Cancel {
         /// The order's idempotency key.
@@ -75,18 +79,28 @@ enum Command {
     },
     /// List what was sent and received.
     History(history::Args),
+    /// Write a period's statement, and move its received payments out of the wallet's file.
+    ClosePeriod(periods::Args),
     /// Add money to the issuer's account. The amount is public.
     Mint(SupplyArgs),
     /// Take money out of circulation from the issuer's account. The amount is public.
     Redeem(SupplyArgs),
+    /// Show the money in circulation, with the block that attests it.
+    Supply(history::SupplyArgs),
     /// Claim notes as they arrive, and print each payment as a line of JSON.
     Watch(watch::Args),
+    /// Print each final payment as a line of JSON, whether or not it is claimed.
+    Arrivals(watch::ArrivalsArgs),
     /// Let many programs on this machine pay, refund and read payments, over HTTP.
     Serve(serve::Args),
     /// Pay every row of a CSV file. It is safe to run again.
     Payout(payout::Args),
     /// Make a payment request, as a URI and a QR code.
     Request(request::Args),
+    /// Show whether a request is open, paid, expired or withdrawn.
+    RequestStatus { id: String },
+    /// End an open request. A payment of its link is late from then on.
+    WithdrawRequest { id: String },
     /// Print the receipt of one payment, for `tally receipt verify`.
     Receipt {
         /// The payment's idempotency key.
@@ -168,11 +182,17 @@ async fn execute(wallet: &WalletArgs, command: Command) -> Result<()> {
         Command::Claim { receipt } => claim::claim(wallet, receipt).await,
         Command::Reclaim { key } => claim::reclaim(wallet, key).await,
         Command::History(args) => history::run(wallet, args).await,
+        Command::ClosePeriod(args) => periods::run(wallet, args).await,
         Command::Mint(args) => args.order(wallet, Action::Mint).await,
         Command::Redeem(args) => args.order(wallet, Action::Redeem).await,
         Command::Watch(args) => watch::run(wallet, args).await,
+        Command::Arrivals(args) => watch::arrivals(wallet, args).await,
         Command::Payout(args) => payout::run(wallet, args).await,
-        Command::Request(args) => request::run(wallet, args),
+        Command::PayList(args) => list::run(wallet, args).await,
+        Command::Supply(args) => history::supply(wallet, args).await,
+        Command::Request(args) => request::run(wallet, args).await,
+        Command::RequestStatus { id } => request::status(wallet, &id).await,
+        Command::WithdrawRequest { id } => request::withdraw(wallet, &id).await,
         Command::Receipt { key, offline } => receipt::show(wallet, &key, offline).await,
         Command::Rotate(source) => setup::rotate(wallet, source).await,
         Command::Policies(command) => policy::run(wallet, command).await,

@@ -2,17 +2,18 @@
 
 use std::{path::PathBuf, time::UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use qrcode::{
     QrCode,
     render::{svg, unicode::Dense1x2},
 };
 use serde_json::{Value, json};
+use tally_client::CheckedReader;
 use tally_kernel::Address;
 use tally_node::files;
-use tally_wallet::{Key, PaymentRequest, payout::parse_amount};
+use tally_wallet::{Key, OpenWallet, PaymentRequest, check_not_stopped, payout::parse_amount};
 
-use super::open::WalletArgs;
+use super::{errors::ErrorReport, open::WalletArgs, serve::Server};
 
 #[derive(clap::Args, serde::Deserialize, Default)]
 #[serde(default, deny_unknown_fields)]
@@ -64,8 +65,10 @@ impl Args {
     }
 }
 
-pub fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
+pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let book = wallet.book()?;
+    let ledger = CheckedReader::to_network(&book.network()?)?;
+    check_not_stopped(&ledger, book.address()?.account).await?;
     let request = book.remember_request(&args.request(book.address()?)?)?;
     let uri = request.to_string();
     let code = QrCode::new(&uri).context("the request is too long for a QR code")?;
@@ -81,6 +84,64 @@ pub fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         format!("{}\n{uri}", drawing.build())
     };
     wallet.print(&request_json(&request), text)
+}
+
+pub async fn status(wallet: &WalletArgs, id: &str) -> Result<()> {
+    let json = match Server::of(&wallet.path) {
+        Some(server) => {
+            let id = String::from_iter(form_urlencoded::byte_serialize(id.as_bytes()));
+            wallet
+                .ask(&server, &format!("requests?id={id}"), None)
+                .await?
+        }
+        None => {
+            wallet
+                .with(async |open| status_json(open, id).await)
+                .await?
+        }
+    };
+    wallet.print(&json, json["status"].as_str().unwrap_or_default())
+}
+
+pub async fn withdraw(wallet: &WalletArgs, id: &str) -> Result<()> {
+    match Server::of(&wallet.path) {
+        Some(server) => drop(
+            wallet
+                .ask(&server, "requests/withdrawals", Some(json!({"id": id})))
+                .await?,
+        ),
+        None => {
+            wallet
+                .with(async |open| Ok(open.withdraw_request(id).await?))
+                .await?
+        }
+    }
+    wallet.print(
+        &withdrawn_json(id),
+        "Withdrawn: a payment of its link is late from now on.",
+    )
+}
+
+pub fn withdrawn_json(id: &str) -> Value {
+    json!({"status": "withdrawn", "id": id})
+}
+
+pub async fn status_json(open: &OpenWallet, id: &str) -> Result<Value> {
+    let Some((found, status)) = open.look_up_request(id).await? else {
+        bail!(ErrorReport::new(
+            "not_found",
+            "this wallet knows no request with that id"
+        ));
+    };
+    Ok(json!({
+        "id": id,
+        "status": status,
+        "uri": found.request.map(|it| it.to_string()),
+        "amount": found.terms.and_then(|it| it.amount),
+        "expires": found.terms.and_then(|it| it.expires),
+        "settled_by": found.settled_by,
+        "payments": found.payments,
+    }))
 }
 
 pub fn request_json(request: &PaymentRequest) -> Value {

@@ -2,7 +2,7 @@
 
 mod printer;
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, num::NonZeroUsize, time::Duration};
 
 use anyhow::Result;
 use tally_wallet::{Error, Event, OpenWallet};
@@ -33,10 +33,20 @@ pub struct Args {
     /// Claim and print what is there, then exit.
     #[arg(long)]
     once: bool,
+    /// Name each payment's paying account. That takes further reads of the ledger.
+    #[arg(long)]
+    payers: bool,
 }
 
-pub async fn run(wallet: &WalletArgs, Args { mut cursor, once }: Args) -> Result<()> {
-    let printer = Printer::start();
+pub async fn run(
+    wallet: &WalletArgs,
+    Args {
+        mut cursor,
+        once,
+        payers,
+    }: Args,
+) -> Result<()> {
+    let printer = Printer::start(payers);
     if once {
         let done = print_once(wallet, &printer, &mut cursor).await;
         return printer.finish().await.and(done);
@@ -45,6 +55,25 @@ pub async fn run(wallet: &WalletArgs, Args { mut cursor, once }: Args) -> Result
     let done = follow(wallet, &printer, &mut cursor, &shutdown).await;
     let printed = shutdown.run_until_cancelled(printer.finish()).await;
     printed.unwrap_or(Ok(())).and(done)
+}
+
+#[derive(clap::Args)]
+pub struct ArrivalsArgs {
+    /// Go on after the line that had this cursor. [default: from the first]
+    #[arg(long)]
+    cursor: Option<String>,
+    /// Print at most so many.
+    #[arg(long, default_value = "10000")]
+    limit: NonZeroUsize,
+}
+
+pub async fn arrivals(
+    wallet: &WalletArgs,
+    ArrivalsArgs { cursor, limit }: ArrivalsArgs,
+) -> Result<()> {
+    wallet.sync().await?;
+    let page = wallet.book()?.arrivals(cursor.as_deref(), limit.get())?;
+    page.iter().try_for_each(super::print_json)
 }
 
 /// It steps aside only for a slow reader, which may be the one that wants the wallet.
@@ -190,7 +219,10 @@ pub async fn next_change(events: &mut Receiver<Event>) {
 async fn print_new(open: &OpenWallet, printer: &Printer, cursor: &mut u64) -> Result<()> {
     loop {
         let room = printer.room().await?;
-        let page = open.incoming(*cursor, PAGE).await?;
+        let mut page = open.incoming(*cursor, PAGE).await?;
+        if printer.names_payers {
+            open.name_payers(&mut page).await?;
+        }
         let is_last = page.len() < PAGE;
         if let Some(last) = page.last() {
             *cursor = last.cursor;

@@ -49,6 +49,11 @@ impl From<Error> for WalletError {
             | Error::Vetoed
             | Error::IdReused(_)
             | Error::PaidLate(_)
+            | Error::RequestWithdrawn(_)
+            | Error::RequestPaid(_)
+            | Error::NoSuchRequest(_)
+            | Error::RequestClosed(_)
+            | Error::PeriodClosed { .. }
             | Error::CannotClaim(_)
             | Error::NoSuchPayment(_)
             | Error::Proof(_)

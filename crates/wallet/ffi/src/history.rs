@@ -1,6 +1,6 @@
 //! The history and the statement as plain records.
 
-use tally_wallet::{Kind, MovementKind, Status};
+use tally_wallet::{Kind, MovementKind, RequestStatus, Status};
 
 use crate::record::{each, optional_text, record, text};
 
@@ -71,9 +71,59 @@ record! {
         duplicate_of: Option<String> = optional_text,
         /// Only the device that claimed it can read its memo, its request and its return address.
         unreadable: bool,
+        /// The account whose transaction made it, if `incoming` was asked for `payers`.
+        #[uniffi(default = None)]
+        payer: Option<String> = optional_text,
         /// The id of the hold or the mandate that it was captured from.
         hold: Option<String> = optional_text,
     }
+}
+
+record! {
+    /// A payment that its payer cannot take back, claimed or not. Its fields are those of an `Incoming`.
+    struct Arrival {
+        /// Gives the arrivals after this one.
+        cursor: String,
+        note: String = text,
+        amount: u64,
+        memo: String,
+        return_address: Option<String> = optional_text,
+        height: u64,
+        time_ms: u64,
+        request: Option<String>,
+        requested_amount: Option<u64>,
+        underpaid: Option<bool>,
+        late: Option<bool>,
+    }
+}
+
+#[uniffi::remote(Enum)]
+pub enum RequestStatus {
+    Open,
+    Paid,
+    Expired,
+    Withdrawn,
+    Closed,
+    Conflict,
+    MadeElsewhere,
+}
+
+record! {
+    struct Closing {
+        /// How many payments this call has moved out.
+        payments: u64,
+        /// `incoming` goes on from this one.
+        cursor: u64,
+    }
+}
+
+/// A one-time request, and what has been paid under its id.
+#[derive(uniffi::Record)]
+pub struct Requested {
+    pub status: RequestStatus,
+    /// The first claimed payment that met its terms.
+    pub settled_by: Option<String>,
+    pub payments: Vec<Incoming>,
 }
 
 record! {

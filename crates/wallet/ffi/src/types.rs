@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tally_protocol::Genesis;
-use tally_wallet::{self as wallet, Balance, Connection, DeviceProver, NoteStatus};
+use tally_wallet::{self as wallet, Balance, Connection, DeviceProver, NoteStatus, Stop};
 
 use crate::{
     error::{WalletError, invalid},
@@ -116,7 +116,31 @@ record! {
         time_ms: u64,
         /// An earlier call or another device made the payment, so this call moved nothing.
         repeat: bool,
+        /// The payment's id, as its recipient sees it. Absent for a mint, a redeem or a rotation.
+        #[uniffi(default = None)]
+        note: Option<String> = payment_id,
     }
+}
+
+fn payment_id(note: Option<tally_kernel::Note>) -> Option<String> {
+    note.map(|it| it.commitment().to_string())
+}
+
+record! {
+    /// The money in circulation at one block, which the replicas have attested.
+    struct SupplyAt {
+        supply: u64,
+        height: u64,
+        time_ms: u64,
+        block: String = text,
+    }
+}
+
+/// A control of the operator's under which the account can neither pay nor claim.
+#[uniffi::remote(Enum)]
+pub enum Stop {
+    Frozen,
+    NoPermit,
 }
 
 /// Exactly one of these is set.
@@ -156,6 +180,12 @@ pub struct Balance {
     pub height: u64,
     /// Sent or received in blocks that the network has lost. The history names them.
     pub lost_payments: u64,
+    /// What new payments can count on: the balance and the final notes, less what is set aside.
+    #[uniffi(default = 0)]
+    pub spendable: u64,
+    /// As of the last read of the account. While it is set, nothing is spendable.
+    #[uniffi(default = None)]
+    pub stopped_by: Option<Stop>,
     /// In holds that it has given, and that have not ended.
     pub held: u64,
     /// The same for mandates, which it can cancel.

@@ -13,10 +13,10 @@ use tokio::sync::broadcast::error::RecvError;
 use crate::{
     client_file,
     error::{WalletError, invalid},
-    history::{Entry, HistoryPage, Incoming, Movement},
+    history::{Arrival, Closing, Entry, HistoryPage, Incoming, Movement, Requested},
     process::{Unforked, guard_forks, reseed, runtime},
-    record::each,
-    types::{self, Claimed, Commit, Options, Payment, Standing, Submitted},
+    record::{each, optional_text},
+    types::{self, Claimed, Commit, Options, Payment, Standing, Submitted, SupplyAt},
 };
 
 type Result<T> = std::result::Result<T, WalletError>;
@@ -45,6 +45,16 @@ pub struct Wallet(Unforked<OpenWallet>);
 impl Wallet {
     pub(crate) fn new(open: OpenWallet) -> Self {
         Self(Unforked::new(open))
+    }
+
+    fn change_supply(&self, key: &str, action: Action, again: bool) -> Result<Commit> {
+        let terms = if again {
+            Terms::RETRY
+        } else {
+            Terms::default()
+        };
+        let key = Key::new(key).map_err(invalid)?;
+        Ok(wait(self.0.get()?.order_on(terms, key, action))?.into())
     }
 
     pub(crate) fn open(&self) -> Result<&OpenWallet> {
@@ -195,6 +205,39 @@ impl Wallet {
         Ok(wait(self.0.get()?.remember_request(request))?.to_string())
     }
 
+    /// Catches up, and gives what has been paid under `id`. It gives nothing for an id that it does not know.
+    fn request_status(&self, id: &str) -> Result<Option<Requested>> {
+        let found = wait(self.0.get()?.look_up_request(id))?;
+        Ok(found.map(|(found, status)| Requested {
+            status,
+            settled_by: optional_text(found.settled_by),
+            payments: each(found.payments),
+        }))
+    }
+
+    /// Ends an open request, so that any later payment of its link is `late`. It raises if that is paid.
+    fn withdraw_request(&self, id: &str) -> Result<()> {
+        wait(self.0.get()?.withdraw_request(id))
+    }
+
+    /// Adds money to the issuer's account, once under `key`. With `again`, a key that has failed is tried again.
+    #[uniffi::method(default(again = false))]
+    fn mint(&self, key: &str, amount: u64, again: bool) -> Result<Commit> {
+        self.change_supply(key, Action::Mint(amount), again)
+    }
+
+    /// Takes money out of circulation from the issuer's account, as `mint` adds it.
+    #[uniffi::method(default(again = false))]
+    fn redeem(&self, key: &str, amount: u64, again: bool) -> Result<Commit> {
+        self.change_supply(key, Action::Redeem(amount), again)
+    }
+
+    /// At the last block that is dated `at_ms` or earlier, or at the newest.
+    #[uniffi::method(default(at_ms = None))]
+    fn supply(&self, at_ms: Option<u64>) -> Result<SupplyAt> {
+        Ok(wait(self.0.get()?.supply_at(at_ms))?.into())
+    }
+
     /// Catches up with the account's other devices and its mailbox.
     fn sync(&self) -> Result<Balance> {
         wait(self.0.get()?.sync())
@@ -330,6 +373,12 @@ impl Wallet {
         Ok(wait(self.0.get()?.reclaim(key))?.into())
     }
 
+    /// For a phone app. Listeners are told of each note, and a final one is `spendable` at once and rides
+    /// along in the next payment. Only notes that could be taken back, are many or are old get a claim.
+    fn set_claiming_late(&self, on: bool) -> Result<()> {
+        wait(self.0.get()?.set_claiming_late(on))
+    }
+
     /// While this is on, notes are claimed as they arrive, and `incoming` lists them.
     fn set_watching(&self, on: bool) -> Result<()> {
         wait(self.0.get()?.set_watching(on))
@@ -357,9 +406,21 @@ impl Wallet {
     }
 
     /// Claimed payments after `cursor`. Start at 0, then pass the last one's cursor.
-    #[uniffi::method(default(cursor = 0, limit = 1000))]
-    fn incoming(&self, cursor: u64, limit: u32) -> Result<Vec<Incoming>> {
-        wait(self.0.get()?.incoming(cursor, limit as usize)).map(each)
+    /// With `payers` it also asks the ledger which account made each.
+    #[uniffi::method(default(cursor = 0, limit = 1000, payers = false))]
+    fn incoming(&self, cursor: u64, limit: u32, payers: bool) -> Result<Vec<Incoming>> {
+        let open = self.0.get()?;
+        let mut page = wait(open.incoming(cursor, limit as usize))?;
+        if payers {
+            wait(open.name_payers(&mut page))?;
+        }
+        Ok(each(page))
+    }
+
+    /// Final payments as soon as they have committed, from the first or after one's `cursor`.
+    #[uniffi::method(default(cursor = None, limit = 1000))]
+    fn arrivals(&self, cursor: Option<String>, limit: u32) -> Result<Vec<Arrival>> {
+        wait(self.0.get()?.arrivals(cursor.as_deref(), limit as usize)).map(each)
     }
 
     /// Newest first, from the top or from a page's `next`.
@@ -378,6 +439,11 @@ impl Wallet {
                 .statement(cursor, 0..=u64::MAX, limit as usize),
         )
         .map(each)
+    }
+
+    /// Moves the payments that were claimed up to the date `to_ms` out of the file. Save their `statement` first.
+    fn close_period(&self, to_ms: u64) -> Result<Closing> {
+        Ok(wait(self.0.get()?.close_period(to_ms, None))?.into())
     }
 
     /// All of it, oldest first.

@@ -26,6 +26,18 @@ pub enum Error {
         "request {0:?} has a late payment, which a later expiry would let settle it: give a new id"
     )]
     PaidLate(String),
+    #[error("request {0:?} was withdrawn: give a new id")]
+    RequestWithdrawn(String),
+    #[error("it is too late to withdraw request {0:?}, which has been paid")]
+    RequestPaid(String),
+    #[error("this wallet file has made no request with the id {0:?}")]
+    NoSuchRequest(String),
+    #[error("request {0:?} was paid in a closed period: give a new id")]
+    RequestClosed(String),
+    #[error(
+        "that begins in a closed period, which has left this wallet file. Its payments go on from the cursor {cursor}"
+    )]
+    PeriodClosed { cursor: u64 },
     #[error("the order under key {0:?} will never commit: {1}")]
     Failed(Key, Failure),
     #[error(
@@ -157,7 +169,11 @@ impl Error {
             Self::Failed(_, Failure::Cancelled) => "cancelled",
             Self::Failed(_, Failure::Voided) => "voided",
             Self::Failed(..) => "impossible",
-            Self::IdReused(_) | Self::PaidLate(_) => "id_reused",
+            Self::IdReused(_) | Self::PaidLate(_) | Self::RequestWithdrawn(_) => "id_reused",
+            Self::RequestClosed(_) => "id_reused",
+            Self::PeriodClosed { .. } => "period_closed",
+            Self::RequestPaid(_) => "too_late",
+            Self::NoSuchRequest(_) => "not_found",
             Self::Unknown(..) => "unknown",
             Self::Uncertain(..) => "uncertain",
             Self::TryExpired(_) => "try_expired",

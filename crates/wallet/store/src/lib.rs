@@ -16,13 +16,13 @@ pub use policy::{
 };
 pub use shell::{
     Approved, Charge, Charged, Claimed, DeviceProver, HoldRefusal, Limits, Loss, NoteStatus,
-    OpenWallet, Options, Placed, Refund, Signer, Submitted, Terms, approve_recovery, look_up,
-    request_recovery, shows_a_later_restore,
+    OpenWallet, Options, Placed, Refund, Signer, Submitted, SupplyAt, Terms, approve_recovery,
+    check_not_stopped, look_up, request_recovery, shows_a_later_restore, supply_at,
 };
 pub use store::{
-    Balance, Book, Commit, Entry, Fate, HistoryPage, HoldEntry, HoldStatus, Incoming, Kind,
-    Movement, MovementKind, Passphrase, Reclaimable, RequestStatus, Requested, ShownOrder, Status,
-    Store, StoredOrder, Unpublished, forks,
+    Arrival, Balance, Book, Closing, Commit, Entry, Fate, HistoryPage, HoldEntry, HoldStatus,
+    Incoming, Kind, Movement, MovementKind, Passphrase, Reclaimable, RequestChanges, RequestCursor,
+    RequestStatus, Requested, ShownOrder, Status, Stop, Store, StoredOrder, Unpublished, forks,
 };
 pub use tally_client::Connection;
 pub use tally_wallet_machine::*;

@@ -13,7 +13,7 @@ use serde_json::Value;
 use tally_node::files::beside;
 use tally_wallet::Error;
 
-use super::access::read_secret;
+use super::{access::read_secret, pair::ANSWER_HERE};
 use crate::wallet::errors::ErrorReport;
 
 const SUFFIX: &str = "-server";
@@ -54,7 +54,8 @@ impl Server {
         let url = format!("{}/v1/{name}", self.url);
         let call = match body {
             Some(body) => client.post(url).body(body.to_string()),
-            None => client.get(url),
+            // The caller reads this server's wallet file next.
+            None => client.get(url).header(ANSWER_HERE, 1),
         };
         let call = call.bearer_auth(&*read_secret(&self.token_file)?);
         let lost = |why| Error::Unreachable(format!("the wallet's server gave no answer: {why}"));

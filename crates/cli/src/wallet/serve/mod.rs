@@ -7,6 +7,7 @@ mod finding;
 mod holds;
 mod monitoring;
 mod orders;
+mod pair;
 mod policies;
 mod reads;
 mod webhooks;
@@ -28,8 +29,9 @@ use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::finding::Server;
 use self::{
-    access::Tokens,
+    access::{Tokens, read_secret},
     connections::{Bounded, Place},
+    pair::Pair,
     webhooks::Webhook,
 };
 use super::{
@@ -40,6 +42,8 @@ use super::{
 use crate::process::shutdown_token;
 
 const OPENAPI: &str = include_str!("openapi.yaml");
+/// Added to the name of the wallet's file.
+pub const WEBHOOK_CURSOR: &str = "-webhook-cursor";
 /// Room for a batch of the greatest length.
 const MAX_BODY_BYTES: usize = 8 << 20;
 
@@ -62,12 +66,21 @@ pub struct Args {
     /// file with -webhook-secret added]
     #[arg(long, value_name = "FILE", requires = "webhook")]
     webhook_secret_file: Option<PathBuf>,
+    /// Name each payment's paying account in the webhooks. That takes further reads of the ledger.
+    #[arg(long, requires = "webhook")]
+    payers: bool,
+    /// The other server of a pair, which has its own wallet file of this account and the same token.
+    /// It is https or on this machine.
+    #[arg(long, value_name = "URL")]
+    partner: Option<reqwest::Url>,
 }
 
 struct Api {
     wallet: OpenWallet,
     /// Further payments wait for one.
     places: Semaphore,
+    pair: Option<Pair>,
+    wallet_file: PathBuf,
 }
 
 type Shared = State<Arc<Api>>;
@@ -87,21 +100,28 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let secret_file = file(args.webhook_secret_file, "-webhook-secret");
     let webhook = args
         .webhook
-        .map(|url| Webhook::new(url, &secret_file, file(None, "-webhook-cursor")));
+        .map(|url| Webhook::new(url, &secret_file, file(None, WEBHOOK_CURSOR), args.payers));
     let webhook = webhook.transpose()?;
     let listener = tally_node::bind(args.listen)?;
     let url = format!("http://{}", listener.local_addr()?);
     let _announcement = Server::announce(&wallet.path, &url, &token_file)?;
 
+    let (token, account) = (read_secret(&token_file)?, open.address().await?.account);
+    let pair = (args.partner.map(|url| Pair::new(&url, token, account))).transpose()?;
+    tokio::spawn(monitoring::count_transactions(open.events()));
+    open.set_following(pair.is_some()).await?;
     match open.set_watching(true).await {
         Err(Error::Refused(OrderError::ViewOnly)) => open.set_listening(true).await?,
         watching => watching?,
     }
     let api = Arc::new(Api {
         wallet: open,
+        wallet_file: wallet.path.clone(),
         places: Semaphore::new(orders::MAX_UNDER_WAY),
+        pair,
     });
     tokio::spawn(report_losses(api.clone()));
+    tokio::spawn(monitoring::watch_account(api.clone()));
     let json = json!({
         "url": url,
         "token_file": token_file,
@@ -124,7 +144,8 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         () = shutdown.cancelled() => Ok(()),
         served = axum::serve(Bounded::new(listener), routes) => served.map_err(Into::into),
         stopped = stopped => stopped,
-        Some(stopped) = async { Some(webhook?.deliver(&api.wallet).await) } => stopped,
+        Some(stopped) = async { Some(webhook?.run(&api).await) } => stopped,
+        Some(stopped) = async { Some(api.pair.as_ref()?.run(&api.wallet).await) } => stopped,
     };
     api.wallet.close().await;
     served
@@ -144,6 +165,9 @@ fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
     Router::new()
         .route("/v1/payments", post(orders::pay).get(reads::payment))
         .route("/v1/batches", post(orders::pay_each))
+        .route("/v1/lists", post(orders::pay_all))
+        .route("/v1/mints", post(orders::mint))
+        .route("/v1/redemptions", post(orders::redeem))
         .route("/v1/cancellations", post(orders::cancel))
         .route("/v1/refunds", post(orders::refund))
         .route("/v1/reclaims", post(orders::reclaim))
@@ -153,12 +177,19 @@ fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
         .route("/v1/captures", post(holds::capture))
         .route("/v1/collections", post(holds::collect))
         .route("/v1/releases", post(holds::release))
+        .route("/v1/requests/withdrawals", post(orders::withdraw_request))
+        .route("/v1/supply", get(reads::supply))
+        .route("/v1/arrivals", get(reads::arrivals))
         .route("/v1/balance", get(reads::balance))
         .merge(policies::routes())
         .route("/v1/receipt", get(reads::receipt))
         .route("/v1/incoming", get(reads::incoming))
         .route("/v1/history", get(reads::history))
         .route("/v1/statement", get(reads::statement))
+        .route_layer(middleware::from_fn_with_state(api.clone(), pair::to_leader))
+        .route("/v1/closings", post(orders::close_period))
+        .route("/pair/heartbeats", post(pair::hear_heartbeat))
+        .route("/pair/requests", post(pair::hear_requests))
         .route("/metrics", get(monitoring::metrics))
         .route_layer(middleware::from_fn_with_state(
             Arc::new(tokens),

@@ -1,5 +1,7 @@
 //! The health check and the metrics.
 
+use std::{sync::Arc, time::Duration};
+
 use axum::{
     Json,
     extract::{MatchedPath, Request, State},
@@ -8,13 +10,17 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde_json::json;
-use tally_node::metrics::{counter_with, histogram, render, show};
-use tally_timing::SLOWEST_ROUND_TRIP;
-use tally_wallet::{Commit, Error};
-use tokio::time::{Instant, timeout};
+use tally_node::metrics::{counter, counter_with, histogram, render, show};
+use tally_wallet::{Commit, Error, Event};
+use tokio::{
+    sync::broadcast::{Receiver, error::RecvError},
+    time::{Instant, sleep},
+};
 
-use super::{Shared, answers::JsonResult};
+use super::{Api, Shared, answers::JsonResult, pair::Role};
 use crate::wallet::errors::ErrorReport;
+
+const READ_ACCOUNT_EVERY: Duration = Duration::from_millis(750);
 
 /// The file can be used, the ledger has just answered, and it does not refuse the account.
 /// It needs no token, so it shows no money.
@@ -23,13 +29,44 @@ pub async fn health(State(api): Shared) -> JsonResult {
         .address()
         .await
         .map_err(|why| ErrorReport::new(why.code(), "the wallet has stopped"))?;
+    let height = api.wallet.read_control().await;
+    let height =
+        height.map_err(|_| ErrorReport::new("unavailable", "the network does not answer"))?;
     api.wallet.check_can_claim().await?;
-    match timeout(SLOWEST_ROUND_TRIP, api.wallet.ledger().tip()).await {
-        Ok(Ok(tip)) => Ok(Json(json!({"status": "ok", "height": tip.height}))),
-        _ => Err(ErrorReport::new(
-            "unavailable",
-            "the network does not answer",
-        )),
+    let mut answer = json!({"status": "ok", "height": height});
+    if let Some(pair) = &api.pair {
+        answer["role"] = json!(pair.role());
+    }
+    Ok(Json(answer))
+}
+
+/// Learns of a freeze while nobody calls, and keeps a request from waiting for that read.
+pub async fn watch_account(api: Arc<Api>) {
+    let mut has_caught_up = false;
+    loop {
+        let is_reached = api.wallet.read_control().await.is_ok();
+        if let Some(pair) = &api.pair {
+            has_caught_up = has_caught_up || api.wallet.sync().await.is_ok();
+            pair.set_reaches_ledger(is_reached && has_caught_up);
+        }
+        sleep(READ_ACCOUNT_EVERY).await;
+    }
+}
+
+/// Those that are sent and do not commit are wasted proofs.
+pub async fn count_transactions(mut events: Receiver<Event>) {
+    let sent = counter(
+        "wallet_transactions_sent",
+        "Transactions that this server has built",
+    );
+    let committed = counter("wallet_transactions_committed", "Those that have committed");
+    loop {
+        match events.recv().await {
+            Ok(Event::Submitted { .. }) => _ = sent.inc(),
+            Ok(Event::Settled(it)) if it.own => _ = committed.inc(),
+            Err(RecvError::Closed) => return,
+            _ => {}
+        }
     }
 }
 
@@ -46,6 +83,15 @@ pub async fn metrics(State(api): Shared) -> Response {
         "Whether a control of the operator's refuses the account",
         is_refused,
     );
+    if let Some(pair) = &api.pair {
+        show(
+            "wallet_leads",
+            "Whether this server of a pair leads",
+            pair.leads(),
+        );
+        let is_paired = matches!(pair.role(), Role::Leader | Role::Follower);
+        show("wallet_paired", "Whether its partner answers", is_paired);
+    }
     if let Ok(it) = balance {
         show("wallet_balance", "In the account", it.balance);
         show(

@@ -43,6 +43,18 @@ paths:
           description: The request
           content: {application/json: {schema: {$ref: "#/components/schemas/RequestState"}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/requests/withdrawals:
+    post:
+      operationId: withdrawRequest
+      summary: End an open request, so that any later payment of its link is late. If it is paid, the answer is 409
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RequestWithdrawal"}}}
+      responses:
+        "200":
+          description: No payment will settle it
+          content: {application/json: {schema: {$ref: "#/components/schemas/RequestWithdrawn"}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/payments:
     post:
       operationId: pay
@@ -62,6 +74,7 @@ paths:
       parameters:
         - {name: key, in: query, schema: {$ref: "#/components/schemas/Key"}}
         - {name: note, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: payer, in: query, description: Ask the ledger which account made a received payment, schema: {type: boolean, default: false}}
       responses:
         "200":
           description: The payment
@@ -80,6 +93,54 @@ paths:
           content:
             application/json:
               schema: {type: array, items: {oneOf: [{$ref: "#/components/schemas/Commit"}, {$ref: "#/components/schemas/Refusal"}]}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/lists:
+    post:
+      operationId: payAll
+      summary: Make up to 1,024 payments in one transaction, or none of them
+      description: A list takes neither `again` nor a request that expires. Only a key that was paid apart from it leads to the code `partial`.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, maxItems: 1024, items: {$ref: "#/components/schemas/Payment"}}}}
+      responses:
+        "200":
+          description: All are committed
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Commit"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/mints:
+    post:
+      operationId: mint
+      summary: Add money to the issuer's account. The amount is public
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SupplyChange"}}}
+      responses:
+        "200":
+          description: It is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/SupplyChanged"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/redemptions:
+    post:
+      operationId: redeem
+      summary: Take money out of circulation from the issuer's account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SupplyChange"}}}
+      responses:
+        "200":
+          description: It is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/SupplyChanged"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/supply:
+    get:
+      operationId: getSupply
+      summary: The money in circulation at the last block up to a date, or at the newest
+      parameters:
+        - {name: at_ms, in: query, description: "A date that has passed, in ms since 1970", schema: {$ref: "#/components/schemas/Whole"}}
+      responses:
+        "200":
+          description: The supply and its block
+          content: {application/json: {schema: {$ref: "#/components/schemas/Supply"}}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/cancellations:
     post:
@@ -314,10 +375,24 @@ paths:
         - {name: cursor, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
         - {name: wait_ms, in: query, description: How long to wait if there is none yet, schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
+        - {name: payers, in: query, description: Ask the ledger which account made each, schema: {type: boolean, default: false}}
       responses:
         "200":
           description: The payments from the oldest on
           content: {application/json: {schema: {$ref: "#/components/schemas/IncomingPage"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/arrivals:
+    get:
+      operationId: getArrivals
+      summary: The final payments after a cursor, as soon as they have committed and before they are claimed
+      parameters:
+        - {name: cursor, in: query, description: The last page's `cursor`, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
+        - {name: wait_ms, in: query, description: How long to wait for one, schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
+      responses:
+        "200":
+          description: The payments from the oldest on
+          content: {application/json: {schema: {$ref: "#/components/schemas/ArrivalsPage"}}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/history:
     get:
@@ -344,6 +419,19 @@ paths:
         "200":
           description: One page
           content: {application/json: {schema: {$ref: "#/components/schemas/StatementPage"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/closings:
+    post:
+      operationId: closePeriod
+      summary: Move the payments that were claimed up to a date out of this server's wallet file
+      description: Save their statement first. In a pair, call each server.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PeriodEnd"}}}
+      responses:
+        "200":
+          description: The period is closed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Closing"}}}
         default: {$ref: "#/components/responses/Refusal"}
   /health:
     get:
@@ -381,7 +469,7 @@ components:
       description: >
         400 is bad input, 401 a wrong token, 403 the read-only token, and 404 something that does not exist.
         409 means that the payment will never commit, was taken back, is for a one-time request that another key
-        has paid, or was cancelled too late. After 500 or 503 it may yet commit.
+        has paid, or was cancelled or withdrawn too late. After 500 or 503 it may yet commit.
       content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
   schemas:
     Whole: {type: integer, format: int64, minimum: 0, maximum: 18446744073709551615}
@@ -410,7 +498,7 @@ components:
       required: [id, status, uri, amount, expires, settled_by, payments]
       properties:
         id: {type: string}
-        status: {type: string, enum: [open, paid, expired, conflict, made_elsewhere], description: "It stays open while its payment waits to be claimed, and expires by the date of a block. With conflict, another device gave the id another amount, and that link was paid. With made_elsewhere, another device made it and no payment carries its terms"}
+        status: {type: string, enum: [open, paid, expired, withdrawn, closed, conflict, made_elsewhere], description: "It stays open while its payment waits to be claimed, and expires by the date of a block. With closed, it was paid in a closed period. With conflict, another device gave the id another amount, and that link was paid. With made_elsewhere, another device made it and no payment carries its terms"}
         uri: {type: [string, "null"]}
         amount: {type: [integer, "null"], format: int64}
         expires: {type: [integer, "null"], format: int64, description: Seconds since 1970}
@@ -560,7 +648,7 @@ components:
             uncertain (an earlier order may stand for this one),
             overdraft (the account has never had money, and the key can still be used),
             over_limit, hold_captured, hold_cancelled, hold_expired, hold_not_open,
-            expired, not_refundable, not_reclaimable, not_found, unknown_cursor, unauthorized, read_only,
+            partial, expired, not_refundable, not_reclaimable, not_found, unknown_cursor, period_closed, unauthorized, read_only,
             forbidden, over_limit, needs_approval (by the account's policy or tier, and the key can still be used),
             unavailable, overloaded, storage, locked_out, stopped (by a control of the operator).
         key: {type: [string, "null"]}
@@ -685,6 +773,7 @@ components:
       required: [status, height]
       properties:
         status: {type: string, enum: [ok]}
+        role: {type: string, enum: [leader, follower, alone, undecided], description: Only in a pair}
         height: {$ref: "#/components/schemas/Whole"}
     Balance:
       type: object
@@ -699,6 +788,8 @@ components:
         reclaimable: {type: integer, format: int64, description: Sent and unclaimed and this wallet's to take back}
         height: {$ref: "#/components/schemas/Whole"}
         lost_payments: {type: integer, format: int64, description: In blocks that the network has lost}
+        spendable: {type: integer, format: int64, description: "The balance and the final notes, less what is set aside"}
+        stopped_by: {type: [string, "null"], description: "The operator's control, `frozen` or `no_permit`, under which nothing is spendable"}
         held: {type: integer, format: int64, description: In holds that it has given and that have not ended}
         mandated: {type: integer, format: int64, description: The same for mandates}
     Incoming:
@@ -711,12 +802,13 @@ components:
         return_address: {type: [string, "null"]}
         height: {$ref: "#/components/schemas/Whole"}
         time_ms: {$ref: "#/components/schemas/Whole"}
+        payer: {type: string, description: "The account whose transaction made it, if payers were asked for"}
         position: {$ref: "#/components/schemas/Whole"}
         note: {$ref: "#/components/schemas/Id"}
         request: {type: [string, "null"], description: The id of the one-time request that it names}
         requested_amount: {type: [integer, "null"], format: int64, description: What that request asked for if the payment carries its terms or this wallet file made it}
         underpaid: {type: [boolean, "null"], description: "It is less than that, so it does not settle the request. Null if the terms are not known"}
-        late: {type: [boolean, "null"], description: "Its block is dated past the expiry, so it does not settle the request. Null if the terms are not known"}
+        late: {type: [boolean, "null"], description: "Its block is dated past the expiry or the withdrawal, so it does not settle the request. Null if the terms are not known"}
         duplicate_of: {type: [string, "null"], description: The payment that had settled that request already}
         unreadable: {type: boolean, description: "Only the device that claimed it can read its memo, its request and its return address"}
         hold: {type: [string, "null"], description: The id of the hold or the mandate that it was captured from}
@@ -726,6 +818,68 @@ components:
       properties:
         payments: {type: array, items: {$ref: "#/components/schemas/Incoming"}}
         cursor: {type: integer, format: int64, description: To pass next}
+    Arrival:
+      type: object
+      description: Its other fields are those of an Incoming, which it also becomes once it is claimed
+      required: [cursor, note, amount, memo, return_address, height, time_ms, request, requested_amount, underpaid, late]
+      properties:
+        cursor: {type: string}
+        note: {$ref: "#/components/schemas/Id"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        memo: {type: string}
+        return_address: {type: [string, "null"]}
+        height: {$ref: "#/components/schemas/Whole"}
+        time_ms: {$ref: "#/components/schemas/Whole"}
+        request: {type: [string, "null"]}
+        requested_amount: {type: [integer, "null"], format: int64}
+        underpaid: {type: [boolean, "null"]}
+        late: {type: [boolean, "null"]}
+    ArrivalsPage:
+      type: object
+      required: [payments, cursor]
+      properties:
+        payments: {type: array, items: {$ref: "#/components/schemas/Arrival"}}
+        cursor: {type: [string, "null"], description: To pass next}
+    RequestWithdrawal: {type: object, additionalProperties: false, required: [id], properties: {id: {type: string}}}
+    RequestWithdrawn:
+      type: object
+      required: [status, id]
+      properties:
+        status: {type: string, enum: [withdrawn]}
+        id: {type: string}
+    SupplyChange:
+      type: object
+      additionalProperties: false
+      required: [amount, key]
+      properties:
+        amount: {$ref: "#/components/schemas/Amount"}
+        key: {$ref: "#/components/schemas/Key"}
+        again: {type: boolean, default: false, description: Try the key again if it has failed or was cancelled}
+    SupplyChanged:
+      type: object
+      required: [status, repeat, key, amount, transaction, height]
+      properties:
+        status: {type: string, enum: [committed]}
+        repeat: {type: boolean}
+        key: {type: string}
+        amount: {$ref: "#/components/schemas/Amount"}
+        transaction: {$ref: "#/components/schemas/Id"}
+        height: {$ref: "#/components/schemas/Whole"}
+    Supply:
+      type: object
+      required: [supply, height, time_ms, block]
+      properties:
+        supply: {$ref: "#/components/schemas/Whole"}
+        height: {$ref: "#/components/schemas/Whole"}
+        time_ms: {$ref: "#/components/schemas/Whole"}
+        block: {type: string, description: Its hash}
+    PeriodEnd: {type: object, additionalProperties: false, required: [to_ms], properties: {to_ms: {$ref: "#/components/schemas/Whole"}}}
+    Closing:
+      type: object
+      required: [payments, cursor]
+      properties:
+        payments: {type: integer, format: int64, description: How many this call has moved out}
+        cursor: {type: integer, format: int64, description: The incoming payments go on from this one}
     Notification:
       type: object
       required: [type, payments, cursor]
@@ -750,6 +904,7 @@ components:
         revocable: {type: boolean, description: It is unclaimed and its sender may take it back}
         transaction: {type: [string, "null"], description: Of this account's orders only}
         note: {type: [string, "null"], description: The payment's id}
+        payer: {type: [string, "null"], description: "The account that made a received payment, if that was asked for"}
         request: {type: [string, "null"]}
     HistoryPage:
       type: object

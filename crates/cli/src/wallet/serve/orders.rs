@@ -13,12 +13,13 @@ use super::{
     Api, Shared,
     answers::{Body, JsonResult},
     monitoring::count_order,
+    reads::WhichRequest,
 };
 use crate::wallet::{
     claim::Taken,
     errors::ErrorReport,
     pay::commit_json,
-    request::{self, request_json},
+    request::{self, request_json, withdrawn_json},
 };
 
 pub const MAX_BATCH: usize = 10_000;
@@ -40,6 +41,12 @@ pub struct Pay {
 }
 
 impl Api {
+    async fn share_requests(&self) {
+        if let Some(pair) = &self.pair {
+            pair.share_requests().await;
+        }
+    }
+
     fn order_of(&self, pay: Pay) -> Result<(Terms, Key, Action)> {
         let mut request = pay.to.parse::<PaymentRequest>()?.with_memo(pay.memo)?;
         request.refundable |= pay.return_address;
@@ -102,6 +109,68 @@ pub async fn pay_each(State(api): Shared, Body(payments): Body<Vec<Pay>>) -> Jso
     Ok(Json(answers.into_iter().map(answer).collect()))
 }
 
+pub async fn pay_all(State(api): Shared, Body(payments): Body<Vec<Pay>>) -> JsonResult {
+    let order = |(pay, number): (Pay, usize)| {
+        let order = api.order_of(pay).and_then(|(terms, key, action)| {
+            ensure!(
+                !terms.retry_failed && terms.expires.is_none(),
+                "a list takes neither `again` nor a request that expires"
+            );
+            Ok((key, action))
+        });
+        order.with_context(|| format!("nothing was paid, because of payment {number}"))
+    };
+    let orders: Vec<_> = payments
+        .into_iter()
+        .zip(1..)
+        .map(order)
+        .collect::<Result<_>>()?;
+    let commits = api
+        .wallet
+        .order_all(orders.clone())
+        .await
+        .inspect_err(|why| count_order(Err(why)))?;
+    let answers = orders.iter().zip(&commits).map(|((key, action), commit)| {
+        count_order(Ok(commit));
+        commit_json(&api.wallet, key, action, commit)
+    });
+    Ok(Json(answers.collect()))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SupplyChange {
+    amount: u64,
+    key: String,
+    #[serde(default)]
+    again: bool,
+}
+
+impl SupplyChange {
+    async fn order(self, api: &Api, action: fn(u64) -> Action) -> JsonResult {
+        let (key, action) = (Key::new(&self.key)?, action(self.amount));
+        let terms = Terms {
+            retry_failed: self.again,
+            ends_at_expiry: true,
+            ..Terms::default()
+        };
+        let commit = api
+            .wallet
+            .order_on(terms, key.clone(), action.clone())
+            .await;
+        count_order(commit.as_ref());
+        Ok(Json(commit_json(&api.wallet, &key, &action, &commit?)))
+    }
+}
+
+pub async fn mint(State(api): Shared, Body(change): Body<SupplyChange>) -> JsonResult {
+    change.order(&api, Action::Mint).await
+}
+
+pub async fn redeem(State(api): Shared, Body(change): Body<SupplyChange>) -> JsonResult {
+    change.order(&api, Action::Redeem).await
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GiveBack {
@@ -150,5 +219,30 @@ pub async fn reclaim(
 pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> JsonResult {
     let request = terms.request(api.wallet.address().await?)?;
     let request = api.wallet.remember_request(request).await?;
+    api.share_requests().await;
     Ok(Json(request_json(&request)))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Period {
+    to_ms: u64,
+}
+
+pub async fn close_period(
+    State(api): Shared,
+    Body(Period { to_ms }): Body<Period>,
+) -> JsonResult<tally_wallet::Closing> {
+    Ok(Json(
+        crate::wallet::periods::close(&api.wallet, &api.wallet_file, to_ms).await?,
+    ))
+}
+
+pub async fn withdraw_request(
+    State(api): Shared,
+    Body(WhichRequest { id }): Body<WhichRequest>,
+) -> JsonResult {
+    api.wallet.withdraw_request(&id).await?;
+    api.share_requests().await;
+    Ok(Json(withdrawn_json(&id)))
 }

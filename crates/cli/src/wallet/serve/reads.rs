@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use axum::{Json, extract::State};
 use serde::Deserialize;
 use serde_json::json;
-use tally_wallet::{Book, Entry, Error, Fate, HistoryPage, Key};
+use tally_wallet::{Book, Error, Fate, HistoryPage, Key, SupplyAt};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -14,7 +14,7 @@ use super::{
     answers::{JsonResult, Parameters},
     orders::Keyed,
 };
-use crate::wallet::{errors::ErrorReport, watch::next_change};
+use crate::wallet::{errors::ErrorReport, request::status_json, watch::next_change};
 
 const MAX_PAGE: usize = 10_000;
 pub const USUAL_PAGE: usize = 100;
@@ -36,6 +36,26 @@ impl Api {
         self.wallet.sync().await?;
         self.wallet.read(read).await
     }
+
+    /// The first page that is not empty, or an empty one after `wait_ms`.
+    async fn wait_for_page<T, F: Future<Output = Result<Vec<T>, Error>>>(
+        &self,
+        wait_ms: u64,
+        read: impl Fn() -> F,
+    ) -> anyhow::Result<Vec<T>> {
+        ensure!(
+            wait_ms <= LONGEST_WAIT_MS,
+            "wait_ms is at most {LONGEST_WAIT_MS}"
+        );
+        let until = Instant::now() + Duration::from_millis(wait_ms);
+        let mut events = self.wallet.events();
+        loop {
+            let page = read().await?;
+            if !page.is_empty() || timeout_at(until, next_change(&mut events)).await.is_err() {
+                return Ok(page);
+            }
+        }
+    }
 }
 
 pub async fn balance(State(api): Shared) -> JsonResult {
@@ -56,12 +76,14 @@ pub async fn receipt(
 pub struct WhichPayment {
     key: Option<String>,
     note: Option<String>,
+    #[serde(default)]
+    payer: bool,
 }
 
 pub async fn payment(
     State(api): Shared,
     Parameters(which): Parameters<WhichPayment>,
-) -> JsonResult<Entry> {
+) -> JsonResult {
     let entry = match (which.key, which.note) {
         (Some(key), None) => {
             let key = Key::new(&key)?;
@@ -77,33 +99,39 @@ pub async fn payment(
         }
         _ => return Err(ErrorReport::new("invalid", "give either a key or a note")),
     };
-    entry
-        .map(Json)
-        .ok_or_else(|| ErrorReport::new("not_found", "this account has no such payment"))
+    let entry =
+        entry.ok_or_else(|| ErrorReport::new("not_found", "this account has no such payment"))?;
+    let mut answer = json!(entry);
+    if which.payer {
+        answer["payer"] = json!(api.wallet.payer_of(&entry).await?);
+    }
+    Ok(Json(answer))
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WhichRequest {
-    id: String,
+    pub id: String,
 }
 
 pub async fn request(
     State(api): Shared,
     Parameters(WhichRequest { id }): Parameters<WhichRequest>,
 ) -> JsonResult {
-    let (found, status) = api.wallet.look_up_request(&id).await?.ok_or_else(|| {
-        ErrorReport::new("not_found", "this wallet knows no request with that id")
-    })?;
-    Ok(Json(json!({
-        "id": id,
-        "status": status,
-        "uri": found.request.map(|it| it.to_string()),
-        "amount": found.terms.and_then(|it| it.amount),
-        "expires": found.terms.and_then(|it| it.expires),
-        "settled_by": found.settled_by,
-        "payments": found.payments,
-    })))
+    Ok(Json(status_json(&api.wallet, &id).await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WhichSupply {
+    at_ms: Option<u64>,
+}
+
+pub async fn supply(
+    State(api): Shared,
+    Parameters(WhichSupply { at_ms }): Parameters<WhichSupply>,
+) -> JsonResult<SupplyAt> {
+    Ok(Json(api.wallet.supply_at(at_ms).await?))
 }
 
 #[derive(Deserialize)]
@@ -154,6 +182,7 @@ pub struct WhichIncoming {
     cursor: u64,
     limit: Option<usize>,
     wait_ms: u64,
+    payers: bool,
 }
 
 pub async fn incoming(
@@ -161,20 +190,30 @@ pub async fn incoming(
     Parameters(which): Parameters<WhichIncoming>,
 ) -> JsonResult {
     let limit = page_size(which.limit, MAX_PAGE)?;
-    if which.wait_ms > LONGEST_WAIT_MS {
-        return Err(ErrorReport::new(
-            "invalid",
-            format_args!("wait_ms is at most {LONGEST_WAIT_MS}"),
-        ));
+    let read = || api.wallet.incoming(which.cursor, limit);
+    let mut page = api.wait_for_page(which.wait_ms, read).await?;
+    if which.payers {
+        api.wallet.name_payers(&mut page).await?;
     }
-    let until = Instant::now() + Duration::from_millis(which.wait_ms);
-    let mut events = api.wallet.events();
-    loop {
-        let page = api.wallet.incoming(which.cursor, limit).await?;
-        let changed = next_change(&mut events);
-        if !page.is_empty() || timeout_at(until, changed).await.is_err() {
-            let next = page.last().map_or(which.cursor, |it| it.cursor);
-            return Ok(Json(json!({"payments": page, "cursor": next})));
-        }
-    }
+    let next = page.last().map_or(which.cursor, |it| it.cursor);
+    Ok(Json(json!({"payments": page, "cursor": next})))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WhichArrivals {
+    cursor: Option<String>,
+    limit: Option<usize>,
+    wait_ms: u64,
+}
+
+pub async fn arrivals(
+    State(api): Shared,
+    Parameters(which): Parameters<WhichArrivals>,
+) -> JsonResult {
+    let limit = page_size(which.limit, MAX_PAGE)?;
+    let read = || api.wallet.arrivals(which.cursor.as_deref(), limit);
+    let page = api.wait_for_page(which.wait_ms, read).await?;
+    let next = page.last().map(|it| &it.cursor).or(which.cursor.as_ref());
+    Ok(Json(json!({"payments": page, "cursor": next})))
 }

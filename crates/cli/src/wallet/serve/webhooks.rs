@@ -9,10 +9,10 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::hmac;
 use base64::{Engine, prelude::BASE64_STANDARD};
-use reqwest::{Client, Url, dns, header::CONTENT_TYPE, redirect::Policy};
+use reqwest::{Client, ClientBuilder, Url, dns, header::CONTENT_TYPE, redirect::Policy};
 use serde_json::{Value, json};
 use tally_client::names;
 use tally_node::{
@@ -21,10 +21,11 @@ use tally_node::{
 };
 use tally_timing::{RETRY_PAUSE, backoff};
 use tally_wallet::{Book, Error, Incoming, OpenWallet};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+pub use self::place::Delivered;
 use self::place::Place;
-use super::access::read_or_make;
+use super::{Api, access::read_or_make};
 use crate::wallet::watch::next_change;
 
 const SECRET_PREFIX: &str = "whsec_";
@@ -51,24 +52,31 @@ pub struct Webhook {
     client: Client,
     key: hmac::Key,
     place: Place,
+    names_payers: bool,
+}
+
+/// Refuses a URL that strangers could listen in on.
+pub fn client_for(url: &Url) -> Result<ClientBuilder> {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_local = host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback());
+    let client = Client::builder()
+        .dns_resolver(Names)
+        .redirect(Policy::none());
+    match url.scheme() {
+        "https" => Ok(client),
+        "http" if is_local => Ok(client.no_proxy().tls_certs_only([])),
+        _ => bail!("its URL is https, or http on this machine"),
+    }
 }
 
 impl Webhook {
-    pub fn new(url: Url, secret_file: &Path, cursor_file: PathBuf) -> Result<Self> {
-        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-        let is_local = host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback());
-        let client = Client::builder()
-            .dns_resolver(Names)
-            .redirect(Policy::none())
-            .timeout(ANSWER_WITHIN);
-        let client = match url.scheme() {
-            "https" => Some(client),
-            "http" if is_local => Some(client.no_proxy().tls_certs_only([])),
-            _ => None,
-        };
-        let client = client.context(
-            "a webhook holds amounts and memos, so its URL is https, or http on this machine",
-        )?;
+    pub fn new(
+        url: Url,
+        secret_file: &Path,
+        cursor_file: PathBuf,
+        names_payers: bool,
+    ) -> Result<Self> {
+        let client = client_for(&url).context("a webhook holds amounts and memos")?;
         let make = || {
             format!(
                 "{SECRET_PREFIX}{}",
@@ -82,17 +90,43 @@ impl Webhook {
             .with_context(|| format!("the secret in {} is not Base64", secret_file.display()))?;
         Ok(Self {
             url,
-            client: client.build()?,
+            client: client.timeout(ANSWER_WITHIN).build()?,
+            names_payers,
             key: hmac::Key::new(hmac::HMAC_SHA256, &secret),
             place: Place::read(cursor_file)?,
         })
     }
 
     /// Returns only if the wallet or the cursor's file cannot be used.
-    pub async fn deliver(mut self, wallet: &OpenWallet) -> Result<()> {
-        let mut events = wallet.events();
-        self.place.belongs_to(wallet.address().await?.account);
+    pub async fn run(mut self, api: &Api) -> Result<()> {
+        self.place.belongs_to(api.wallet.address().await?.account);
+        let Some(pair) = &api.pair else {
+            return self.deliver(api).await;
+        };
         loop {
+            let leaders = *pair.delivered.lock().expect("no holder panics");
+            if let Some(delivered) = leaders {
+                self.place.follow(delivered).await?;
+            }
+            if pair.leads() {
+                tokio::select! {
+                    stopped = self.deliver(api) => return stopped,
+                    () = pair.until_leading_is(false) => {}
+                }
+            }
+            _ = timeout(RETRY_PAUSE, pair.until_leading_is(true)).await;
+        }
+    }
+
+    async fn deliver(&mut self, Api { wallet, pair, .. }: &Api) -> Result<()> {
+        let mut events = wallet.events();
+        let tell_partner = |place: &Place| {
+            if let Some(pair) = pair {
+                *pair.delivered.lock().expect("no holder panics") = Some(place.delivered());
+            }
+        };
+        loop {
+            tell_partner(&self.place);
             let (kind, data, next) = match self.next_payments(wallet).await {
                 Ok(payments) => {
                     let Some(cursor) = payments.last().map(|it| it.cursor) else {
@@ -116,6 +150,7 @@ impl Webhook {
             };
             let event = json!({"type": kind, "payments": data, "cursor": next});
             let id = self.place.begin_post(next, data.is_empty()).await?;
+            tell_partner(&self.place);
             self.post_until_taken(&id, &event).await;
             self.place.end_post().await?;
         }
@@ -126,6 +161,9 @@ impl Webhook {
         let mut payments = wallet.incoming(self.place.taken, PAYMENTS_A_POST).await?;
         if let Some(sent) = self.place.sent_beyond() {
             wallet.incoming(sent, 0).await?;
+        }
+        if self.names_payers {
+            wallet.name_payers(&mut payments).await?;
         }
         let mut bytes = 0;
         payments.retain(|payment| {

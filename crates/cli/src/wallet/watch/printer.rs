@@ -10,12 +10,13 @@ use tally_wallet::Incoming;
 use tokio::sync::{mpsc, oneshot};
 
 pub struct Printer {
+    pub names_payers: bool,
     pages: mpsc::Sender<Vec<Incoming>>,
     done: oneshot::Receiver<Result<()>>,
 }
 
 impl Printer {
-    pub fn start() -> Self {
+    pub fn start(names_payers: bool) -> Self {
         let ((pages, mut queue), (report, done)) = (mpsc::channel(1), oneshot::channel());
         let mut print = move || {
             while let Some(page) = queue.blocking_recv() {
@@ -28,7 +29,11 @@ impl Printer {
             Ok(())
         };
         thread::spawn(move || report.send(print()));
-        Self { pages, done }
+        Self {
+            names_payers,
+            pages,
+            done,
+        }
     }
 
     /// Waits until it can take a page. If it has failed, [`finish`](Self::finish) says why.

@@ -313,7 +313,7 @@ async fn the_statement_needs_no_block_if_two_gateways_can_list_the_mailbox() {
     assert_eq!(page["movements"][1]["amount"], 50);
 }
 
-/// grocer-2. Only the block shows that the gateway has not garbled the note itself.
+/// A limit: only the block shows that the gateway has not garbled the note itself.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "there is no statement")]
 async fn the_statement_needs_no_block_from_a_wallets_only_gateway() {

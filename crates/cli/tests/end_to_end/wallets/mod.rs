@@ -16,6 +16,8 @@ mod merchants;
 mod migrated;
 mod names;
 mod notices;
+mod offices;
+mod pairs;
 mod payments;
 mod payouts;
 mod payrolls;

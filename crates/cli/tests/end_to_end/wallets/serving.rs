@@ -39,7 +39,12 @@ impl Server {
         Self::of(shell.kill_on_drop(true).spawn().unwrap()).await
     }
 
-    async fn of(mut process: Child) -> Self {
+    pub fn signal(&self, signal: rustix::process::Signal) {
+        let pid = rustix::process::Pid::from_raw(self.process.id().unwrap() as i32);
+        rustix::process::kill_process(pid.unwrap(), signal).unwrap();
+    }
+
+    pub async fn of(mut process: Child) -> Self {
         let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
         let said: Value = serde_json::from_str(&lines.next_line().await.unwrap().unwrap()).unwrap();
         Self {

@@ -6,13 +6,13 @@ use super::{Person, Town, serving::Server};
 use crate::harness::eventually;
 
 impl Server {
-    async fn link(&self, terms: Value) -> String {
+    pub async fn link(&self, terms: Value) -> String {
         let made = self.ok("POST /v1/requests", terms).await;
         made["uri"].as_str().unwrap().to_owned()
     }
 
     /// The request, once it has so many claimed payments.
-    async fn request_with(&self, id: &str, payments: usize) -> Value {
+    pub async fn request_with(&self, id: &str, payments: usize) -> Value {
         let look = async || {
             let (_, found) = self
                 .ask(&format!("GET /v1/requests?id={id}"), json!({}))
@@ -24,7 +24,7 @@ impl Server {
 }
 
 impl Person {
-    async fn pay_link(&self, link: &str) {
+    pub async fn pay_link(&self, link: &str) {
         self.json(&["pay", link]).await;
     }
 }

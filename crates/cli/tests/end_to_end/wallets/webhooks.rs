@@ -15,8 +15,8 @@ use tokio::{net::TcpListener, sync::mpsc, time::timeout};
 use super::{Person, Town, serving::Server};
 use crate::harness::{PATIENCE, eventually};
 
-struct Receiver {
-    url: String,
+pub(super) struct Receiver {
+    pub url: String,
     posts: mpsc::UnboundedReceiver<(String, String)>,
     /// It handles each post, and answers with an error.
     fails: Arc<AtomicBool>,
@@ -29,7 +29,7 @@ async fn until_unserved(shop: &Person) {
 }
 
 impl Receiver {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         let ((posted, posts), fails) = (mpsc::unbounded_channel(), Arc::<AtomicBool>::default());
         let is_failing = fails.clone();
         let take = async move |headers: HeaderMap, body: String| {
@@ -52,8 +52,14 @@ impl Receiver {
         Server::start_with(shop, &["--webhook", &self.url]).await
     }
 
+    /// It forgets the posts so far.
+    pub fn set_failing(&mut self, fails: bool) {
+        while self.posts.try_recv().is_ok() {}
+        self.fails.store(fails, SeqCst);
+    }
+
     /// The id and the event.
-    async fn next(&mut self) -> (String, Value) {
+    pub async fn next(&mut self) -> (String, Value) {
         let (id, body) = timeout(PATIENCE, self.posts.recv()).await.unwrap().unwrap();
         assert!(body.len() < 25_000);
         (id, serde_json::from_str(&body).unwrap())

@@ -195,6 +195,9 @@ impl Step<'_> {
         let voids = plan.voids.iter().map(|key| (key.clone(), Action::Rotate));
         record.orders.extend(voids);
         self.share_note(&mut record, self.is_ruled(plan), rng);
+        if self.has_only_lookalikes_of_rows(&plan.orders) {
+            record.extension = Some(Extension::NoRows);
+        }
         let made = envelope
             .notes(keys, &record)
             .into_iter()
@@ -232,6 +235,13 @@ impl Step<'_> {
             record.orders.push((key, Action::Pay(Payment::new(own, 1))));
         }
         record.extension = Some(extension);
+    }
+
+    fn has_only_lookalikes_of_rows(&self, orders: &[Order]) -> bool {
+        let looks_like_one =
+            |it: &Order| it.action.payment().and(crate::payout_of(&it.key)).is_some();
+        let mut pending = orders.iter().filter_map(|it| self.work.orders.get(&it.key));
+        orders.iter().any(looks_like_one) && !pending.any(|it| it.precondition.is_row)
     }
 
     fn reclaim_ms(&self, blocks: u64) -> u64 {

@@ -39,6 +39,7 @@ mod rulebook;
 mod saved;
 mod settle;
 mod stops;
+mod sweeps;
 mod tries;
 mod turns;
 mod types;

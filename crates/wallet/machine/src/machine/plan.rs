@@ -36,6 +36,7 @@ impl Step<'_> {
             let until = self.now + pause(RETRY_PAUSE, chain.setbacks - 1, rng);
             chain.not_before = chain.not_before.max(until);
         }
+        self.tend_waiting_notes();
         let has_work = !self.work.orders.is_empty() || self.core.notes.has_due();
         if !has_work || self.work.account.is_behind() {
             return;

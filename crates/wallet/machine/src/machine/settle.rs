@@ -133,6 +133,7 @@ impl Step<'_> {
         let voided = take_voids(&mut orders, rotated);
         self.keep_sent_notes(&opened, &orders);
         let settled = Arc::new(Settled {
+            denies_rows: opened.record.extension == Some(Extension::NoRows),
             writer: opened.envelope.writer(&self.core.keys, state.nonce),
             intent: opened.intent,
             receipt: opened.receipt,

@@ -185,6 +185,8 @@ pub struct Settled {
     /// This wallet built it, since it was loaded. Otherwise another device or an earlier run did.
     pub own: bool,
     pub writer: Writer,
+    /// Its record says that its keys of the form `NAME:n` are no payout's rows.
+    pub denies_rows: bool,
 }
 
 impl std::fmt::Debug for Settled {

@@ -18,6 +18,7 @@ use super::{
     mailbox::Mailbox,
     orders::Orders,
     paths::PathCache,
+    sweeps::Sweeps,
     turns::Turns,
 };
 use crate::{Action, Time};
@@ -37,6 +38,7 @@ pub(super) struct Work {
     pub paths: PathCache,
     pub contests: Contests,
     pub turn: Turns,
+    pub sweeps: Sweeps,
     pub spread: Spread,
     pub chain: Chain,
     pub checks: Checks,
@@ -320,7 +322,9 @@ impl<'a> Step<'a> {
 
     fn drop_needless_calls(&mut self) {
         if self.work.orders.is_empty() && !self.core.notes.has_due() {
-            self.work.calls.cancel(Lane::Paths);
+            if !self.work.sweeps.is_on {
+                self.work.calls.cancel(Lane::Paths);
+            }
             self.work.calls.cancel(Lane::Tip);
         }
     }

@@ -18,8 +18,11 @@ pub(super) const MARK: char = '\u{fdd0}';
 
 /// A reader that does not know a kind takes its parts for voids, as 0.4.0 does.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "a record has at most one")]
 pub(crate) enum Extension {
     ClaimedNote(ClaimedNote),
+    /// Some of its keys have the form `NAME:n`, and none is a payout's row.
+    NoRows,
 }
 
 /// The one note that the transaction consumes, which the mailbox may not show.

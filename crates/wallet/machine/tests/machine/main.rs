@@ -18,6 +18,7 @@ mod preconditions;
 mod random;
 mod server;
 mod store;
+mod sweeps;
 mod tiers;
 mod turns;
 mod upgrade;

@@ -59,6 +59,10 @@ impl OpenWallet {
         paid.check_account(&self.address().await?.account)?;
         self.sync().await?;
         let held = self.patiently(locate(&self.ledger(), &paid)).await?;
+        let may_be_closed = held.position < self.read(|book| book.closed()).await?.position;
+        if may_be_closed && self.look_up(&paid).await? == crate::NoteStatus::Claimed {
+            return Err(Error::ClaimedBefore);
+        }
         let claimed = self.consume(move |driver| {
             if driver.store.book().has_consumed(held.position)? {
                 return Err(Error::ClaimedBefore);

@@ -37,22 +37,35 @@ const WATCHERS_PERIOD: Duration = Duration::from_secs(60);
 
 /// For each gateway's address, up to which position it has listed the mailbox.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Listed(BTreeMap<String, u64>);
+pub(crate) struct Listed {
+    ends: BTreeMap<String, u64>,
+    /// The notes before this position may have left the file with a closed period.
+    #[borsh(skip)]
+    pub floor: u64,
+}
 
 impl Listed {
+    pub fn start_again(&mut self) {
+        self.ends.clear();
+    }
+
     /// No note is hidden before this position.
     fn agreed(&self) -> u64 {
-        let mut ends: Vec<_> = self.0.values().copied().collect();
+        let mut ends: Vec<_> = self.ends.values().copied().collect();
         ends.sort_unstable();
-        ends.into_iter().nth_back(GATEWAYS - 1).unwrap_or(0)
+        ends.into_iter()
+            .nth_back(GATEWAYS - 1)
+            .unwrap_or(0)
+            .max(self.floor)
     }
 
     fn furthest(&self) -> u64 {
-        self.0.values().copied().max().unwrap_or(0)
+        self.ends.values().copied().fold(self.floor, u64::max)
     }
 
     fn next_for(&self, gateway: &str) -> u64 {
-        self.agreed().max(self.0.get(gateway).copied().unwrap_or(0))
+        self.agreed()
+            .max(self.ends.get(gateway).copied().unwrap_or(0))
     }
 }
 
@@ -358,7 +371,12 @@ impl Driver {
             }
         }
         // Another listing by the same gateway may have overtaken this one.
-        let end = self.store.listed.0.entry(gateway.to_owned()).or_default();
+        let end = self
+            .store
+            .listed
+            .ends
+            .entry(gateway.to_owned())
+            .or_default();
         *end = stretch.range.end.max(*end);
         // An empty stretch costs less to list again than to save.
         self.store.has_new_listing |= stretch.has_notes;
@@ -394,7 +412,10 @@ async fn list_again(inputs: &Sender<Input>, link: &Link, min_height: u64) -> boo
 
 #[test]
 fn no_gateway_can_keep_another_from_listing_a_stretch() {
-    let listed = |ends: &[(&str, u64)]| Listed(ends.iter().map(|it| (it.0.into(), it.1)).collect());
+    let listed = |ends: &[(&str, u64)]| Listed {
+        ends: ends.iter().map(|it| (it.0.into(), it.1)).collect(),
+        floor: 0,
+    };
     assert_eq!(listed(&[("liar", 900)]).next_for("new"), 0);
     let listed = listed(&[("liar", 900), ("honest", 40), ("away", 7)]);
     let next = ["liar", "honest", "away", "new"].map(|it| listed.next_for(it));

@@ -96,6 +96,7 @@ impl Driver {
         if let Some(name) = store.book().unfinished_payout()? {
             wallet.resume_payout(&name);
         }
+        wallet.stay_awake();
         if options.alone {
             wallet.set_alone();
         }
@@ -305,6 +306,7 @@ impl Driver {
     /// No order leaves the process or is called failed until all is saved. If a job is waiting,
     /// nothing is left unsaved.
     fn turn(&mut self) -> Result<(), Error> {
+        self.save_control()?;
         self.outputs.holds_building &= self.queue.is_empty();
         let (now, mut exchange) = (self.now(), self.exchange());
         Cores::of_this_process().run(|| exchange.poll(now));

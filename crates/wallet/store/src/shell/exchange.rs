@@ -6,6 +6,7 @@ use tally_api::{Answer, Call, NotesPage, Refusal, Request, Response};
 use tokio::{sync::oneshot, task::AbortHandle};
 
 use super::{
+    controls::ControlReading,
     driver::{Handles, Input},
     pulse::Pulse,
     waiters::Waiters,
@@ -21,6 +22,7 @@ pub(super) struct Outputs {
     /// Those under way. Dropping one ends it at the gateway too.
     pub calls: HashMap<CallId, AbortHandle>,
     pub pulse: Pulse,
+    pub control: ControlReading,
     pub expects_a_page: bool,
     /// Many orders have come, and are not to be built until their write has begun.
     pub holds_building: bool,
@@ -118,6 +120,9 @@ impl Exchange<'_> {
                     self.outputs.next_page = self.fetch_page_after(call, page);
                 }
                 self.outputs.expects_a_page = page.more;
+            }
+            if let Answer::Account(account) = answer {
+                self.outputs.control.hear(account);
             }
             self.outputs.pulse.heard(answer);
         }

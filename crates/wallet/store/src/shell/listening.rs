@@ -6,7 +6,7 @@ use tally_client::Connection;
 use tally_timing::unix_time;
 
 use super::{OpenWallet, driver::Driver};
-use crate::{Error, HeldNote, PaymentRequest, Time};
+use crate::{Arrival, Error, HeldNote, PaymentRequest, Time};
 
 /// Somebody who has shown a request waits at most this long for it to be paid.
 const REQUEST_IS_OPEN: Duration = Duration::from_secs(10 * 60);
@@ -56,6 +56,12 @@ impl OpenWallet {
             .await
     }
 
+    /// See [`Wallet::set_claiming_late`](crate::Wallet::set_claiming_late).
+    pub async fn set_claiming_late(&self, on: bool) -> Result<(), Error> {
+        self.change(move |driver| driver.wallet.set_claiming_late(on))
+            .await
+    }
+
     /// While this is on, notes are claimed as they arrive. [`incoming`](Self::incoming) lists them.
     pub async fn set_watching(&self, on: bool) -> Result<(), Error> {
         if on {
@@ -67,6 +73,21 @@ impl OpenWallet {
             driver.wallet.set_watching(on);
         })
         .await
+    }
+
+    /// See [`Wallet::set_following`](crate::Wallet::set_following).
+    pub async fn set_following(&self, on: bool) -> Result<(), Error> {
+        self.change(move |driver| driver.wallet.set_following(on))
+            .await
+    }
+
+    /// [`Book::arrivals`](crate::Book::arrivals), after catching up the first time, and if the file cannot answer.
+    pub async fn arrivals(&self, after: Option<&str>, limit: usize) -> Result<Vec<Arrival>, Error> {
+        let read = || {
+            let after = after.map(str::to_owned);
+            self.read(move |book| book.arrivals(after.as_deref(), limit))
+        };
+        self.read_from_cursor(read).await
     }
 
     /// Turn this on while the app is in front.

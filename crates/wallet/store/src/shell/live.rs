@@ -1,5 +1,7 @@
 //! Gives and checks receipts by the ledger as it is now.
 
+use std::time::Duration;
+
 use serde::Serialize;
 use tally_api::{Call, TransactionsPage};
 use tally_client::CheckedReader;
@@ -60,7 +62,28 @@ impl OpenWallet {
         reads: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let patience = self.with(|driver| Ok(driver.patience)).await?;
-        timeout(patience, reads).await.map_err(unreachable)?
+        let client = self.client();
+        unless_stalled(patience, || client.bytes_arriving(), reads).await
+    }
+}
+
+/// A block can take a slow link longer than any `patience`, so no second counts in which much of it came.
+async fn unless_stalled<T>(
+    mut patience: Duration,
+    bytes_arriving: impl Fn() -> u64,
+    reads: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    /// More than gets through before a path drops its first large packet.
+    const LEAST_BYTES: u64 = 2000;
+    let mut reads = std::pin::pin!(reads);
+    loop {
+        let (before, step) = (bytes_arriving(), patience.min(Duration::from_secs(1)));
+        match timeout(step, &mut reads).await {
+            Ok(outcome) => return outcome,
+            Err(_) if bytes_arriving() >= before + LEAST_BYTES => {}
+            Err(late) if patience == step => return Err(unreachable(late)),
+            Err(_) => patience -= step,
+        }
     }
 }
 
@@ -138,4 +161,22 @@ async fn spender(
 
 pub(super) fn unreachable(why: impl ToString) -> Error {
     Error::Unreachable(why.to_string())
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_block_is_waited_for_while_it_comes_in_and_no_longer() {
+    for (bytes_a_second, ends_after_s) in [(4000, 55), (0, 30), (100, 30)] {
+        let start = tokio::time::Instant::now();
+        let block = async {
+            tokio::time::sleep(Duration::from_secs(55)).await;
+            Ok(())
+        };
+        let arriving = || bytes_a_second * start.elapsed().as_secs();
+        let outcome = unless_stalled(Duration::from_secs(30), arriving, block).await;
+        assert_eq!(
+            (outcome.is_ok(), start.elapsed().as_secs()),
+            (ends_after_s == 55, ends_after_s)
+        );
+    }
 }

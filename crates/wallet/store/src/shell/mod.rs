@@ -4,6 +4,7 @@ mod answers;
 mod call;
 mod claims;
 mod clock;
+mod controls;
 mod cores;
 mod cross_check;
 mod driver;
@@ -17,7 +18,9 @@ mod losses;
 mod note_marks;
 mod options;
 mod orders;
+mod payers;
 mod payouts;
+mod periods;
 mod policies;
 mod pulse;
 mod recovery;
@@ -25,6 +28,7 @@ mod refunds;
 mod requests;
 mod saving;
 mod signer;
+mod supply;
 mod tiers;
 mod tries;
 mod unnamed;
@@ -52,6 +56,7 @@ use tokio::sync::{broadcast, oneshot};
 use self::driver::{Driver, Input};
 pub use self::{
     claims::Claimed,
+    controls::check_not_stopped,
     holds::{Charge, Charged, HoldRefusal},
     live::{NoteStatus, look_up, shows_a_later_restore},
     losses::Loss,
@@ -61,6 +66,7 @@ pub use self::{
     recovery::{approve_recovery, request_recovery},
     refunds::Refund,
     signer::Signer,
+    supply::{SupplyAt, supply_at},
     tiers::Limits,
 };
 pub(crate) use self::{
@@ -323,14 +329,21 @@ impl OpenWallet {
 
     /// [`Book::incoming`], after catching up the first time, and if the file cannot answer.
     pub async fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
+        self.read_from_cursor(|| self.checked_incoming(cursor, limit))
+            .await
+    }
+
+    async fn read_from_cursor<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T, Error> {
         call::as_one(async {
             if !self.has_caught_up.load(Ordering::Relaxed) {
                 self.catch_up().await?;
                 self.has_caught_up.store(true, Ordering::Relaxed);
             }
-            let read = || self.checked_incoming(cursor, limit);
             match read().await {
-                Err(Error::UnknownCursor { .. } | Error::Rereading) => {
+                Err(Error::UnknownCursor { .. } | Error::UnknownPage | Error::Rereading) => {
                     self.sync().await.and(read().await)
                 }
                 page => page,

@@ -112,8 +112,11 @@ impl Driver {
         let _snapshot = book.whole_snapshot()?;
         let refuse = |why: &str| Error::NoRefund(why.to_owned());
         // Until it is claimed, its sender might get the refund and then take the payment back too.
-        let unknown =
-            || refuse("this account has claimed no payment with that id and a return address");
+        let unknown = || {
+            refuse(
+                "this account has claimed no payment with that id and a return address, outside a closed period",
+            )
+        };
         let held = book.refundable(&refund.note)?.ok_or_else(unknown)?;
         let (received, paid) = (book.amount_taken(&held)?, held.note);
         let to = paid.return_address.ok_or_else(unknown)?;

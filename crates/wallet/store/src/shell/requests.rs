@@ -9,8 +9,8 @@ use tally_kernel::MAX_MEMO_BYTES;
 
 use super::{OpenWallet, Terms, call, driver::Driver};
 use crate::{
-    Action, Commit, Error, Fate, Key, PaymentRequest, RequestStatus, Requested, Subject,
-    may_be_cut, request_of,
+    Action, Commit, Error, Fate, Key, PaymentRequest, RequestChanges, RequestCursor, RequestStatus,
+    Requested, Subject, may_be_cut, request_of,
 };
 
 /// Whether `paid` holds an id, and as much of `whole` as that leaves room for.
@@ -63,9 +63,9 @@ impl OpenWallet {
 
     /// Keeps a one-time request, to hold its payments against. Show only the request that this returns.
     pub async fn remember_request(&self, request: PaymentRequest) -> Result<PaymentRequest, Error> {
+        self.check_can_claim().await?;
         let saved = self
             .with(move |driver| {
-                driver.check_can_claim()?;
                 let request = driver.store.add_request(&request)?;
                 let now = driver.now();
                 driver.expecting.note_request(now, request.clone());
@@ -82,10 +82,26 @@ impl OpenWallet {
         .await
     }
 
-    /// Fails while the ledger refuses the account's transactions, as it does a frozen one's. Nothing
-    /// else tells a wallet of the operator's controls.
-    pub async fn check_can_claim(&self) -> Result<(), Error> {
-        self.with(|driver| driver.check_can_claim()).await
+    /// Ends an open request. Its link cannot be called back, so any later payment of it is `late`.
+    pub async fn withdraw_request(&self, id: &str) -> Result<(), Error> {
+        // The mailbox is read at least up to the block that was newest before the second sync.
+        self.sync().await?;
+        let (_, read_to_ms) = self.newest_block().await?;
+        self.sync().await?;
+        self.finish_cross_check().await?;
+        let id = id.to_owned();
+        self.with(move |driver| driver.store.withdraw_request(&id, read_to_ms))
+            .await
+    }
+
+    /// Takes the requests of another wallet file of the account, and gives the cursor to go on from.
+    pub async fn copy_requests(
+        &self,
+        changes: RequestChanges,
+        prevails: bool,
+    ) -> Result<RequestCursor, Error> {
+        self.with(move |driver| driver.store.copy_requests(changes, prevails))
+            .await
     }
 
     /// Catches up, and gives what has been paid under `id`. Its expiry goes by the date of a block,
@@ -123,17 +139,6 @@ impl OpenWallet {
 }
 
 impl Driver {
-    /// The wallet goes on trying what was refused, and so learns when the control is lifted. With nothing
-    /// left to try, it would never learn that.
-    fn check_can_claim(&self) -> Result<(), Error> {
-        let is_trying =
-            self.wallet.due_notes().next().is_some() || self.wallet.unfinished().next().is_some();
-        match &self.waiters.control {
-            Some(refusal) if is_trying => Err(Error::CannotClaim(refusal.to_string())),
-            _ => Ok(()),
-        }
-    }
-
     /// Refuses new orders if another key has paid the request of one, or is paying it.
     pub(super) fn check_requests<'a>(
         &self,

@@ -30,6 +30,7 @@ impl OpenWallet {
             amount: note.amount,
             memo: String::new(),
             return_address: None,
+            payer: None,
             height: block.height,
             time_ms: block.time_ms,
             position: note.position,

@@ -2,11 +2,26 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use tally_protocol::AccountId;
 
-use super::{Book, holds::HoldEnd};
+use super::{Book, Store, holds::HoldEnd, write::put};
 use crate::{Error, HeldNote, Order, Progress};
+
+const STOP: &str = "stop";
+
+/// A control of the operator's under which the account can neither pay nor claim.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize, thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Stop {
+    #[error("the operator has frozen it")]
+    Frozen,
+    #[error("it needs the operator's permit to open")]
+    NoPermit,
+}
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Balance {
@@ -24,6 +39,10 @@ pub struct Balance {
     pub height: u64,
     /// Sent or received in blocks that the network has lost. The history names them.
     pub lost_payments: u64,
+    /// What new payments can count on: the balance and the final notes, less what is set aside.
+    pub spendable: u64,
+    /// As of the last read of the account. While it is set, nothing is spendable.
+    pub stopped_by: Option<Stop>,
     /// In holds that it has given, and that have not ended.
     pub held: u64,
     /// The same for mandates, which it can cancel.
@@ -45,6 +64,7 @@ impl Balance {
             set_aside: costs.fold(0, u64::saturating_add),
             height: progress.seen.height,
             lost_payments: book.count_lost()?,
+            stopped_by: book.stop()?,
             ..Self::default()
         };
         for held in open_notes {
@@ -74,6 +94,9 @@ impl Balance {
                 sums.reclaimable = sums.reclaimable.saturating_add(note.amount);
             }
         }
+        if sums.stopped_by.is_none() {
+            sums.spendable = sums.available().saturating_sub(sums.revocable);
+        }
         Ok(sums)
     }
 
@@ -91,7 +114,20 @@ impl Balance {
     }
 }
 
+impl Store {
+    pub(crate) fn set_stop(&mut self, stop: Option<Stop>) -> Result<(), Error> {
+        match std::mem::replace(&mut self.stop, stop) == stop {
+            true => Ok(()),
+            false => put(&self.book.connection, STOP, &stop),
+        }
+    }
+}
+
 impl Book {
+    pub(super) fn stop(&self) -> Result<Option<Stop>, Error> {
+        Ok(self.optional_setting(STOP)?.flatten())
+    }
+
     pub fn balance(&self) -> Result<Balance, Error> {
         let _snapshot = self.snapshot()?;
         let (account, notes) = (self.address()?.account, self.open_notes()?);

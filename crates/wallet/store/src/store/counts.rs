@@ -13,7 +13,7 @@ use crate::Error;
 
 /// Each table with what `ROW` adds to its sum. Rows that change in place add a digest, and others
 /// are counted. The committed keys are counted in the file's mark.
-const SUMMED: [(&str, &str); 11] = [
+const SUMMED: [(&str, &str); 12] = [
     ("settings", "digest(ROW.name, ROW.body)"),
     (
         "orders",
@@ -24,6 +24,7 @@ const SUMMED: [(&str, &str); 11] = [
         "digest(ROW.key, ROW.clock_ms, ROW.owed, ROW.cancel_ms)",
     ),
     ("made_requests", "1"),
+    ("withdrawn_requests", "1"),
     ("dropped", "digest(ROW.key, ROW.body)"),
     ("payouts", "1"),
     ("uncertain", "1"),
@@ -34,13 +35,14 @@ const SUMMED: [(&str, &str); 11] = [
 ];
 
 /// The tables that only list the history. They can be long, so only its readers count them.
-const LISTED: [&str; 8] = [
+const LISTED: [&str; 9] = [
     "transactions",
     "statement",
     "notes",
     "consumed",
     "note_ids",
     "requests",
+    "closed_requests",
     "lost_orders",
     "lost_notes",
 ];

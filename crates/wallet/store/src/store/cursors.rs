@@ -71,7 +71,7 @@ impl Book {
     /// It takes either form, since a device of 0.4.0 gives bare places for every payment. A cursor that
     /// the account does not have would silently skip payments, or hide lost ones.
     pub(crate) fn place_of(&self, cursor: u64) -> Result<u64, Error> {
-        let cursors = self.cursors()?;
+        let (cursors, closed) = (self.cursors()?, self.closed()?.place);
         let last_up_to = |place: u64| {
             let sql = "SELECT coalesce(max(cursor), 0) FROM consumed WHERE cursor <= ?";
             self.value::<u64>(sql, [i64::try_from(place).unwrap_or(i64::MAX)])
@@ -80,12 +80,16 @@ impl Book {
             .into_iter()
             .flatten()
         {
-            if last_up_to(place)? == place {
+            if last_up_to(place)?.max(closed) == place {
                 return Ok(place);
             }
         }
+        if cursor < cursors.of(closed) {
+            return self.refuse_closed();
+        }
         let bare = cursor.min(cursors.bound_from - 1);
-        let before = cursors.of(last_up_to(bare.max(cursor.saturating_sub(cursors.offset)))?);
+        let before =
+            cursors.of(last_up_to(bare.max(cursor.saturating_sub(cursors.offset)))?.max(closed));
         Err(Error::UnknownCursor { cursor, before })
     }
 }

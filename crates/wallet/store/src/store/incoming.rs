@@ -1,13 +1,11 @@
 //! The payments that the account has claimed.
 
-use std::collections::HashMap;
-
 use serde::Serialize;
 use tally_kernel::Address;
-use tally_protocol::Hash;
+use tally_protocol::{AccountId, Hash};
 
-use super::{Book, history::split_memo_of, unpack};
-use crate::{Error, HeldNote, PaymentRequest, hold_id};
+use super::{Book, history::split_memo_of, requests::Judge, unpack};
+use crate::{Error, HeldNote, hold_id};
 
 /// A payment that the account has claimed, and that nobody can take back.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -17,6 +15,9 @@ pub struct Incoming {
     pub amount: u64,
     pub memo: String,
     pub return_address: Option<Address>,
+    /// The account whose transaction made it, once [`name_payers`](crate::OpenWallet::name_payers) has asked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payer: Option<AccountId>,
     pub height: u64,
     pub time_ms: u64,
     pub position: u64,
@@ -48,6 +49,7 @@ impl Incoming {
             amount: held.note.amount,
             memo,
             return_address: held.note.return_address,
+            payer: None,
             height: held.height,
             time_ms: held.time_ms,
             position: held.position,
@@ -68,14 +70,14 @@ impl Book {
     pub fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
         let _snapshot = self.whole_snapshot()?;
         let account = self.address()?.account;
-        let (after, cursors) = (self.place_of(cursor)?, self.cursors()?);
+        let (after, mut judge) = (self.place_of(cursor)?, Judge::new(self)?);
         let read_up_to = self.read_up_to()?;
         let mut query = self.connection.prepare_cached(
             "SELECT cursor, position, body FROM consumed LEFT JOIN notes USING (position)
                 WHERE cursor > ? ORDER BY cursor",
         )?;
         let mut rows = query.query([after])?;
-        let (mut found, mut answers) = (Vec::new(), HashMap::new());
+        let mut found = Vec::new();
         while found.len() < limit
             && let Some(row) = rows.next()?
         {
@@ -83,19 +85,11 @@ impl Book {
             match body.map(|body| unpack::<HeldNote>(&body)).transpose()? {
                 Some(held) if held.note.recipient == account && held.note.hold().is_some() => {
                     let amount = self.amount_taken(&held)?;
-                    let whole = Incoming::new(cursors.of(row.get(0)?), &held);
+                    let whole = Incoming::new(judge.cursors.of(row.get(0)?), &held);
                     found.extend((amount > 0).then_some(Incoming { amount, ..whole }));
                 }
                 Some(held) if held.note.recipient == account && held.note.change_of().is_none() => {
-                    let id = PaymentRequest::split_memo(&held.note.memo).1;
-                    if let Some(id) = id.filter(|id| !answers.contains_key(*id)) {
-                        answers.insert(id.to_owned(), self.request_payments(id)?);
-                    }
-                    let cursor = cursors.of(row.get(0)?);
-                    found.push(match id {
-                        Some(id) => answers[id].judge(cursor, &held),
-                        None => Incoming::new(cursor, &held),
-                    });
+                    found.push(judge.judge(judge.cursors.of(row.get(0)?), &held)?);
                 }
                 // Another device claimed it. To go on before it is read would skip it.
                 None if row.get::<_, u64>(1)? >= read_up_to => break,

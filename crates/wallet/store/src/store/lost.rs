@@ -34,13 +34,14 @@ pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
     }
     doubt_voids(db)?;
     super::cursors::forget_claims(book)?;
+    super::statement::closing::reopen(book)?;
     let sql = "REPLACE INTO lost_orders SELECT key, body FROM orders WHERE committed";
     run(db, sql, [])?;
     forget_committed(db)?;
     Ok(db.execute_batch(
         "DELETE FROM transactions; DELETE FROM notes; DELETE FROM open_notes;
         DELETE FROM consumed; DELETE FROM note_ids; DELETE FROM requests;
-        DELETE FROM paid_requests; DELETE FROM statement;
+        DELETE FROM paid_requests; DELETE FROM statement; DELETE FROM single_orders;
         DELETE FROM holds; DELETE FROM hold_ends;",
     )?)
 }

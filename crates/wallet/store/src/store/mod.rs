@@ -1,5 +1,6 @@
 //! A wallet's file: one SQLite database, which one process at a time may change.
 
+mod arrivals;
 mod balance;
 mod book;
 mod cipher;
@@ -34,16 +35,17 @@ use tally_config::ClientFile;
 use tally_protocol::Genesis;
 
 pub use self::{
-    balance::Balance,
+    arrivals::Arrival,
+    balance::{Balance, Stop},
     book::Book,
     cipher::Passphrase,
     create::Unpublished,
     history::{Entry, HistoryPage, Kind, Reclaimable, ShownOrder, Status},
     holds::{HoldEntry, HoldStatus},
     incoming::Incoming,
-    requests::{RequestStatus, Requested},
+    requests::{RequestChanges, RequestCursor, RequestStatus, Requested},
     rows::{Commit, Fate, StoredOrder},
-    statement::{Movement, MovementKind},
+    statement::{Movement, MovementKind, closing::Closing},
 };
 pub(crate) use self::{holds::HoldReader, statement::UnreadableNote};
 use self::{
@@ -94,6 +96,7 @@ pub struct Store {
     pub(crate) new_requests: Vec<PaymentRequest>,
     pub(crate) listed: Listed,
     pub(crate) has_new_listing: bool,
+    pub(crate) stop: Option<Stop>,
     /// Of the time that `memory`'s clock has counted since it was saved, what may not have passed.
     pub(crate) clock_doubt: Duration,
     /// Last, so that it outlives the connection.
@@ -148,6 +151,7 @@ impl Store {
             new_requests: Vec::new(),
             listed: book.optional_setting("listed")?.unwrap_or_default(),
             has_new_listing: false,
+            stop: book.stop()?,
             clock_doubt: Duration::ZERO,
             memory,
             book,
@@ -155,6 +159,7 @@ impl Store {
             mark,
             lock,
         };
+        store.listed.floor = store.book.closed()?.position;
         if has_plain_history {
             store.set_passphrase(passphrase)?;
         }
@@ -256,6 +261,7 @@ impl Store {
                     voids::date_cancels(&db, &cancels)?;
                     dropped::forget_answered(&self.book, settled)?;
                     cursors::note_claim(&self.book, settled)?;
+                    payouts::note_single_orders(&db, settled)?;
                     lost::consumed_again(&self.book, &settled.consumed)?;
                 }
                 Change::StartOver => {
@@ -282,7 +288,8 @@ impl Store {
         }
         if mark.progress.generation != self.mark.progress.generation {
             // The new keys may open notes that were passed over, if this rotation was once lost.
-            (self.listed, self.has_new_listing) = (Listed::default(), true);
+            self.listed.start_again();
+            self.has_new_listing = true;
         }
         if self.has_new_listing {
             put(&db, "listed", &self.listed)?;

@@ -1,5 +1,5 @@
-//! Tells a payout's rows from a till's keys such as `order:17`. The ledger's records cannot, but a
-//! device knows how it was given its own orders.
+//! Tells a payout's rows from a till's keys such as `order:17`. A device knows how it was given
+//! its own orders, and tells the others in its records.
 
 use rusqlite::{Connection, Transaction, TransactionBehavior};
 
@@ -7,10 +7,26 @@ use super::{
     Book, Fate, Store, StoredOrder,
     write::{put, run},
 };
-use crate::{Error, Key, Limit, payout::payout_of};
+use crate::{Error, Key, Limit, Settled, Writer, payout::payout_of};
 
 fn put_name(db: &Connection, name: &str) -> Result<(), Error> {
     run(db, "REPLACE INTO payouts VALUES (?)", [name])
+}
+
+/// A wallet of 0.4.0 takes a record's extension for a void, and may repeat it after a loss of blocks.
+pub(super) fn note_single_orders(db: &Connection, settled: &Settled) -> Result<(), Error> {
+    let is_told = settled.denies_rows && settled.writer == Writer::Current && !settled.own;
+    let mut orders = settled
+        .orders
+        .iter()
+        .filter(|it| is_told && payout_of(&it.key).is_some());
+    orders.try_for_each(|it| {
+        run(
+            db,
+            "REPLACE INTO single_orders VALUES (?)",
+            [it.key.as_str()],
+        )
+    })
 }
 
 fn uncommitted(book: &Book) -> Result<Vec<StoredOrder>, Error> {
@@ -84,10 +100,11 @@ impl Book {
         Ok(self.optional_setting("payout")?.flatten())
     }
 
-    /// False only if this device was given every order under `name`, and none by a payout.
+    /// False only if every order under `name` is known to have been given outside a payout.
     pub(crate) fn may_be_payout(&self, name: &str) -> Result<bool, Error> {
         let sql = "SELECT 1 FROM payouts WHERE name = ?1 UNION ALL SELECT 1 FROM orders
-            WHERE key BETWEEN ?1 || ':' AND ?1 || ';' AND committed AND open_place IS NULL";
+            WHERE key BETWEEN ?1 || ':' AND ?1 || ';' AND committed AND open_place IS NULL
+            AND key NOT IN (SELECT key FROM single_orders)";
         self.exists(sql, [name])
     }
 }

@@ -1,11 +1,17 @@
 //! The one-time requests that the account has made, and the payments under their ids.
 
+mod sharing;
+
+use std::{collections::HashMap, rc::Rc};
+
 use rusqlite::{Transaction, TransactionBehavior};
 use serde::Serialize;
 use tally_protocol::Hash;
 
+pub use self::sharing::{RequestChanges, RequestCursor};
 use super::{
     Book, Incoming, Store,
+    cursors::Cursors,
     rows::{column, pack},
     vault::Vault,
     write::{SAFE_WRITES, run},
@@ -28,6 +34,8 @@ pub struct Requested {
     pub payments: Vec<Incoming>,
     /// An unclaimed note meets its terms.
     awaits_claim: bool,
+    is_withdrawn: bool,
+    is_closed: bool,
     /// `settled_by` paid a link whose amount is not that of `terms`.
     is_for_another_amount: bool,
 }
@@ -38,6 +46,9 @@ pub enum RequestStatus {
     Open,
     Paid,
     Expired,
+    Withdrawn,
+    /// It was paid in a period that has been closed since.
+    Closed,
     /// Another device gave the id another amount, and that link was paid.
     Conflict,
     /// Its terms are not known.
@@ -48,9 +59,11 @@ impl Requested {
     /// `time_ms` is the date of a block up to which the mailbox has been read.
     pub fn status_at(&self, time_ms: u64) -> RequestStatus {
         match (self.terms, self.settled_by) {
+            _ if self.is_closed => RequestStatus::Closed,
             (None, _) => RequestStatus::MadeElsewhere,
             (_, Some(_)) if self.is_for_another_amount => RequestStatus::Conflict,
             (_, Some(_)) => RequestStatus::Paid,
+            (_, None) if self.is_withdrawn => RequestStatus::Withdrawn,
             (Some(terms), None) if terms.has_expired_by(time_ms) && !self.awaits_claim => {
                 RequestStatus::Expired
             }
@@ -60,9 +73,13 @@ impl Requested {
 }
 
 /// The claimed payments under one id, and what it takes to judge them.
-pub(super) struct RequestPayments {
+struct RequestPayments {
     request: Option<PaymentRequest>,
-    keys: Option<(Keys, Generation)>,
+    /// The date of the last block in which a payment could settle it, if it was withdrawn.
+    withdrawn_ms: Option<u64>,
+    /// The payment that settled it in a closed period.
+    closed_by: Option<Hash>,
+    keys: Option<Rc<(Keys, Generation)>>,
     /// With their cursors, and in that order.
     payments: Vec<(u64, HeldNote)>,
     /// The first that a payment carries.
@@ -91,17 +108,20 @@ impl RequestPayments {
 
     fn stamped_terms(&self, held: &HeldNote) -> Option<RequestTerms> {
         let (_, stamped, id) = PaymentRequest::read_memo(&held.note.memo);
-        let (StampedTerms(terms, stamp), (keys, generation)) = (stamped?, self.keys.as_ref()?);
+        let (StampedTerms(terms, stamp), (keys, generation)) = (stamped?, self.keys.as_deref()?);
         (terms.stamp(id?, keys, *generation) == stamp).then_some(terms)
     }
 
     /// A payment whose own terms are not known is held against those of another under the same id.
     fn meets_terms(&self, held: &HeldNote) -> bool {
-        let are_met =
-            |it: RequestTerms| !it.is_short(held.note.amount) && !it.has_expired_by(held.time_ms);
+        let are_met = |it: RequestTerms| !it.is_short(held.note.amount) && !self.is_late(it, held);
         self.terms_of(held)
             .or(self.first_stamped)
             .is_some_and(are_met)
+    }
+
+    fn is_late(&self, terms: RequestTerms, held: &HeldNote) -> bool {
+        terms.has_expired_by(held.time_ms) || self.withdrawn_ms.is_some_and(|at| at < held.time_ms)
     }
 
     fn first_of_at_least(&self, amount: u64) -> Option<usize> {
@@ -109,7 +129,7 @@ impl RequestPayments {
         self.highs.get(self.highs.partition_point(is_less)).copied()
     }
 
-    pub fn judge(&self, cursor: u64, held: &HeldNote) -> Incoming {
+    fn judge(&self, cursor: u64, held: &HeldNote) -> Incoming {
         let (terms, amount) = (self.terms_of(held), held.note.amount);
         let first = match terms {
             Some(_) => self.settling,
@@ -121,10 +141,74 @@ impl RequestPayments {
         Incoming {
             requested_amount: terms.and_then(|it| it.amount),
             underpaid: terms.map(|it| it.is_short(amount)),
-            late: terms.map(|it| it.has_expired_by(held.time_ms)),
-            duplicate_of: earlier.map(|(_, held)| held.commitment),
+            late: terms.map(|it| self.is_late(it, held)),
+            duplicate_of: self.closed_by.or(earlier.map(|(_, held)| held.commitment)),
             ..Incoming::new(cursor, held)
         }
+    }
+}
+
+/// Holds the payments of one page against their requests.
+pub(super) struct Judge<'a> {
+    book: &'a Book,
+    keys: Option<Rc<(Keys, Generation)>>,
+    pub cursors: Cursors,
+    requests: HashMap<String, RequestPayments>,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(book: &'a Book) -> Result<Self, Error> {
+        Ok(Self {
+            book,
+            keys: book.stamping_keys()?.map(Rc::new),
+            cursors: book.cursors()?,
+            requests: HashMap::new(),
+        })
+    }
+
+    pub fn judge(&mut self, cursor: u64, held: &HeldNote) -> Result<Incoming, Error> {
+        let Some(id) = PaymentRequest::split_memo(&held.note.memo).1 else {
+            return Ok(Incoming::new(cursor, held));
+        };
+        if !self.requests.contains_key(id) {
+            self.requests.insert(id.to_owned(), self.payments_of(id)?);
+        }
+        Ok(self.requests[id].judge(cursor, held))
+    }
+
+    fn payments_of(&self, id: &str) -> Result<RequestPayments, Error> {
+        let mut found = RequestPayments {
+            request: self.book.made_request(id)?,
+            withdrawn_ms: self.book.withdrawn_at(id)?,
+            closed_by: self.book.closed_by(id)?,
+            keys: self.keys.clone(),
+            payments: Vec::new(),
+            first_stamped: None,
+            settling: None,
+            highs: Vec::new(),
+        };
+        let mut query = self.book.connection.prepare_cached(
+            "SELECT cursor, body FROM requests JOIN consumed USING (position)
+                JOIN notes USING (position) WHERE id = ? ORDER BY cursor",
+        )?;
+        let (cursors, mut rows, mut most) = (self.cursors, query.query([id])?, 0);
+        while let Some(row) = rows.next()? {
+            let held: HeldNote = column(row, 1)?;
+            if held.note.amount > most {
+                most = held.note.amount;
+                found.highs.push(found.payments.len());
+            }
+            found.payments.push((cursors.of(row.get(0)?), held));
+        }
+        found.first_stamped = found
+            .payments
+            .iter()
+            .find_map(|(_, held)| found.stamped_terms(held));
+        found.settling = found
+            .payments
+            .iter()
+            .position(|(_, held)| found.meets_terms(held));
+        Ok(found)
     }
 }
 
@@ -132,10 +216,8 @@ impl Book {
     /// `None` if the wallet has neither made a request with that id nor claimed a payment under it.
     pub fn requested(&self, id: &str) -> Result<Option<Requested>, Error> {
         let _snapshot = self.whole_snapshot()?;
-        let found = self.request_payments(id)?;
-        let sql = "SELECT body FROM requests JOIN open_notes USING (position)
-            JOIN notes USING (position) WHERE id = ?";
-        let unclaimed = self.bodies::<HeldNote>(sql, [id])?;
+        let found = Judge::new(self)?.payments_of(id)?;
+        let unclaimed = self.unclaimed_payments(id)?;
         let settling = found.settling.map(|at| &found.payments[at].1);
         let mut notes = settling
             .into_iter()
@@ -149,15 +231,18 @@ impl Book {
         let payments = found.payments.iter().take(MOST_PAYMENTS_LISTED);
         let requested = Requested {
             terms,
-            settled_by: settling.map(|held| held.commitment),
+            settled_by: found.closed_by.or(settling.map(|held| held.commitment)),
+            is_closed: found.closed_by.is_some(),
             payments: payments
                 .map(|(cursor, held)| found.judge(*cursor, held))
                 .collect(),
             awaits_claim: unclaimed.iter().any(|it| found.meets_terms(it)),
+            is_withdrawn: found.withdrawn_ms.is_some(),
             is_for_another_amount: paid_terms.map(|it| it.amount) != terms.map(|it| it.amount),
             request: found.request,
         };
-        Ok(Some(requested).filter(|it| it.request.is_some() || !it.payments.is_empty()))
+        Ok(Some(requested)
+            .filter(|it| it.is_closed || it.request.is_some() || !it.payments.is_empty()))
     }
 
     /// Keeps a one-time request, to hold its payments against, and gives it its stamp. It works while
@@ -198,8 +283,14 @@ impl Book {
         let Some(id) = &request.id else {
             return Ok(());
         };
-        let (found, new) = (self.request_payments(id)?, request.terms());
+        let (found, new) = (Judge::new(self)?.payments_of(id)?, request.terms());
         check_against(request, &found.request)?;
+        if found.closed_by.is_some() {
+            return Err(Error::RequestClosed(id.clone()));
+        }
+        if found.withdrawn_ms.is_some() {
+            return Err(Error::RequestWithdrawn(id.clone()));
+        }
         for (_, held) in &found.payments {
             match found.terms_of(held) {
                 Some(old) if old.amount != new.amount => return Err(Error::IdReused(id.clone())),
@@ -220,12 +311,16 @@ impl Book {
             return Ok(());
         };
         let stays = |it: PaymentRequest| {
-            it.amount != request.amount || it.terms().outlasts(&request.terms())
+            it == *request || it.amount != request.amount || it.terms().outlasts(&request.terms())
         };
         if self.made_request(id)?.is_some_and(stays) {
             return Ok(());
         }
-        let values = rusqlite::params![id, pack(&request.to_string())];
+        self.replace_request(request)
+    }
+
+    fn replace_request(&self, request: &PaymentRequest) -> Result<(), Error> {
+        let values = rusqlite::params![request.id, pack(&request.to_string())];
         run(
             &self.connection,
             "REPLACE INTO made_requests VALUES (?, ?)",
@@ -238,41 +333,61 @@ impl Book {
         uri.map(|it| it.parse().or(Err(Error::Damaged))).transpose()
     }
 
-    pub(super) fn request_payments(&self, id: &str) -> Result<RequestPayments, Error> {
-        let mut found = RequestPayments {
-            request: self.made_request(id)?,
-            keys: self.stamping_keys()?,
-            payments: Vec::new(),
-            first_stamped: None,
-            settling: None,
-            highs: Vec::new(),
-        };
-        let mut query = self.connection.prepare_cached(
-            "SELECT cursor, body FROM requests JOIN consumed USING (position)
-                JOIN notes USING (position) WHERE id = ? ORDER BY cursor",
-        )?;
-        let (cursors, mut rows, mut most) = (self.cursors()?, query.query([id])?, 0);
-        while let Some(row) = rows.next()? {
-            let held: HeldNote = column(row, 1)?;
-            if held.note.amount > most {
-                most = held.note.amount;
-                found.highs.push(found.payments.len());
-            }
-            found.payments.push((cursors.of(row.get(0)?), held));
+    fn closed_by(&self, id: &str) -> Result<Option<Hash>, Error> {
+        let sql = "SELECT (SELECT settled_by FROM closed_requests WHERE id = ?)";
+        Ok(self.value::<Option<_>>(sql, [id])?.map(Hash))
+    }
+
+    fn withdrawn_at(&self, id: &str) -> Result<Option<u64>, Error> {
+        self.value(
+            "SELECT (SELECT time_ms FROM withdrawn_requests WHERE id = ?)",
+            [id],
+        )
+    }
+
+    /// The first withdrawal of a request stands.
+    fn put_withdrawal(&self, id: &str, time_ms: u64) -> Result<(), Error> {
+        let request = self
+            .made_request(id)?
+            .ok_or_else(|| Error::NoSuchRequest(id.to_owned()))?;
+        if self.withdrawn_at(id)?.is_some() {
+            return Ok(());
         }
-        found.first_stamped = found
-            .payments
-            .iter()
-            .find_map(|(_, held)| found.stamped_terms(held));
-        found.settling = found
-            .payments
-            .iter()
-            .position(|(_, held)| found.meets_terms(held));
-        Ok(found)
+        run(
+            &self.connection,
+            "INSERT INTO withdrawn_requests VALUES (?, ?)",
+            (id, time_ms),
+        )?;
+        self.replace_request(&request)
+    }
+
+    fn unclaimed_payments(&self, id: &str) -> Result<Vec<HeldNote>, Error> {
+        let sql = "SELECT body FROM requests JOIN open_notes USING (position) JOIN notes USING (position) WHERE id = ?";
+        self.bodies(sql, [id])
     }
 }
 
 impl Store {
+    /// The mailbox has been read up to a block of the date `read_to_ms`, and perhaps further.
+    pub(crate) fn withdraw_request(&mut self, id: &str, read_to_ms: u64) -> Result<(), Error> {
+        let book = &self.book;
+        let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
+        let found = book
+            .requested(id)?
+            .ok_or_else(|| Error::NoSuchRequest(id.to_owned()))?;
+        if found.settled_by.is_some() || found.awaits_claim {
+            return Err(Error::RequestPaid(id.to_owned()));
+        }
+        // A payment that has been listed does not turn late.
+        let unclaimed = book
+            .unclaimed_payments(id)?
+            .into_iter()
+            .map(|it| it.time_ms);
+        let listed = unclaimed.chain(found.payments.iter().map(|it| it.time_ms));
+        book.put_withdrawal(id, listed.fold(read_to_ms, u64::max))?;
+        Ok(write.commit()?)
+    }
+
     /// Gives the request its stamp. It is saved with the next changes, unless another process takes its id first.
     pub(crate) fn add_request(
         &mut self,

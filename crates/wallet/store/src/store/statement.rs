@@ -1,6 +1,8 @@
 //! The account's statement. Its rows come from the account's own transactions alone, so it only
 //! grows, and every device shows the same one. A received payment enters it when it is claimed.
 
+pub(super) mod closing;
+
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -151,7 +153,17 @@ impl Book {
         if self.lacks_summaries()? {
             return Err(Error::NotRead);
         }
-        let (nonce, passed) = after.map_or(Ok((0, 0)), |it| self.find_cursor(it))?;
+        let closed = self.closed()?;
+        let is_closed = |time_ms: &u64| (1..=closed.time_ms).contains(time_ms);
+        let (nonce, passed) = match after {
+            None if is_closed(period.start()) || is_closed(period.end()) => {
+                return self.refuse_closed();
+            }
+            Some(cursor) if closed.nonce == 0 || cursor != closed.statement_cursor => {
+                self.find_cursor(cursor)?
+            }
+            _ => (closed.nonce + 1, 0),
+        };
         let [from, to] =
             [period.start(), period.end()].map(|it| i64::try_from(*it).unwrap_or(i64::MAX));
         let mut query = self.connection.prepare_cached(
@@ -220,8 +232,8 @@ impl Book {
 
     /// Places rise with the nonce.
     fn summary_of_claim(&self, place: u64) -> Result<StatementRow, Error> {
-        let mut nonces =
-            1..self.value::<u64>("SELECT coalesce(max(nonce), 0) + 1 FROM statement", [])?;
+        let mut nonces = self.closed()?.nonce + 1
+            ..self.value::<u64>("SELECT coalesce(max(nonce), 0) + 1 FROM statement", [])?;
         while !nonces.is_empty() {
             let middle = nonces.start.midpoint(nonces.end);
             match self.summary(middle)?.ok_or(Error::NotRead)? {
@@ -240,6 +252,9 @@ impl Book {
         let (Some(Ok(nonce)), Some(Ok(passed))) = (parts.next(), parts.next()) else {
             return Err(Error::UnknownPage);
         };
+        if (1..=self.closed()?.nonce).contains(&nonce.into()) {
+            return self.refuse_closed();
+        }
         let summary =
             self.bodies::<StatementRow>("SELECT body FROM statement WHERE nonce = ?", [nonce])?;
         match summary.first() {

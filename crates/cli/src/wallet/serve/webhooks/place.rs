@@ -16,6 +16,13 @@ pub struct Place {
     cursor_file: PathBuf,
 }
 
+/// What the other server of a pair needs to go on.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivered {
+    taken: u64,
+    sent: Option<u64>,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Posts {
     account: String,
@@ -63,6 +70,21 @@ impl Place {
             (self.taken, self.posts.sent, self.posts.unanswered) = (0, Some(0), None);
         }
         self.posts.account = account;
+    }
+
+    pub fn delivered(&self) -> Delivered {
+        Delivered {
+            taken: self.taken,
+            sent: self.posts.sent,
+        }
+    }
+
+    pub async fn follow(&mut self, leaders: Delivered) -> Result<()> {
+        if leaders == self.delivered() {
+            return Ok(());
+        }
+        (self.taken, self.posts.sent, self.posts.unanswered) = (leaders.taken, leaders.sent, None);
+        self.end_post().await
     }
 
     pub fn sent_beyond(&self) -> Option<u64> {

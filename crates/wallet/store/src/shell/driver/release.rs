@@ -75,7 +75,10 @@ impl Driver {
             }
             Event::Submitted { .. } => self.waiters.stall.queued(now, Duration::ZERO),
             Event::NeedsSignature(request) => self.ask_signer(request),
-            Event::BlocksLost { .. } => self.waiters.blocks_lost(),
+            Event::BlocksLost { .. } => {
+                self.outputs.control = Default::default();
+                self.waiters.blocks_lost();
+            }
             // A caller who still waits gives its order again.
             Event::WithdrawnByLoss { keys } => {
                 let unattended = keys.into_iter().filter(|it| !self.waiters.has_caller(it));

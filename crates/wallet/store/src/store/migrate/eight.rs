@@ -9,6 +9,9 @@ use crate::{
 pub const ADDED_IN_8: &str = "
     CREATE TABLE uncertain (key TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
     CREATE TABLE unverified_notes (position INTEGER PRIMARY KEY) STRICT;
+    CREATE TABLE single_orders (key TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
+    CREATE TABLE closed_requests (id TEXT PRIMARY KEY, settled_by BLOB NOT NULL) STRICT, WITHOUT ROWID;
+    CREATE TABLE withdrawn_requests (id TEXT PRIMARY KEY, time_ms INTEGER NOT NULL) STRICT, WITHOUT ROWID;
     CREATE TABLE holds (position INTEGER PRIMARY KEY, id BLOB NOT NULL) STRICT;
     CREATE INDEX holds_by_id ON holds (id);
     CREATE TABLE hold_ends (position INTEGER PRIMARY KEY, body BLOB NOT NULL) STRICT;

@@ -1,0 +1,104 @@
+//! The follower passes its callers' calls to the leader, so both give the same answers.
+
+use std::time::Instant;
+
+use axum::{
+    body::to_bytes,
+    extract::{Request, State},
+    http::{
+        HeaderName, StatusCode,
+        header::{AUTHORIZATION, CONTENT_TYPE},
+    },
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use tokio::time::{sleep, timeout};
+
+use super::{CALL_EVERY, Role, election::SILENCE};
+use crate::wallet::{
+    errors::{ErrorReport, OrderStatus},
+    serve::{MAX_BODY_BYTES, Shared},
+};
+
+/// Marks a call that this very server is to answer, from its own wallet file.
+pub const ANSWER_HERE: HeaderName = HeaderName::from_static("tally-answer-here");
+/// Marks one that the partner has passed on. It is never passed back.
+const FORWARDED: HeaderName = HeaderName::from_static("tally-forwarded");
+
+pub async fn to_leader(
+    State(api): Shared,
+    request: Request,
+    next: Next,
+) -> Result<Response, ErrorReport> {
+    let is_local = request.method().is_safe() && request.headers().contains_key(ANSWER_HERE);
+    let Some(pair) = api.pair.as_ref().filter(|_| !is_local) else {
+        return Ok(next.run(request).await);
+    };
+    let (head, body) = request.into_parts();
+    let body = to_bytes(body, MAX_BODY_BYTES).await?;
+    let mut election = pair.election.subscribe();
+    loop {
+        let decided = async {
+            election
+                .wait_for(|it| it.role(Instant::now()) != Role::Undecided)
+                .await
+                .is_ok()
+        };
+        if timeout(4 * SILENCE, decided).await.is_err() {
+            return Err(ErrorReport::new(
+                "unavailable",
+                "neither server of the pair leads yet",
+            ));
+        }
+        match pair.role() {
+            Role::Leader | Role::Alone => {
+                return Ok(next.run(Request::from_parts(head, body.into())).await);
+            }
+            Role::Undecided => continue,
+            Role::Follower if head.headers.contains_key(FORWARDED) => {
+                return Ok(StatusCode::MISDIRECTED_REQUEST.into_response());
+            }
+            Role::Follower => {}
+        }
+        let path = head.uri.path_and_query().map_or("", |it| it.as_str());
+        let call = (pair
+            .client
+            .request(head.method.clone(), format!("{}{path}", pair.url)))
+        .header(AUTHORIZATION, &head.headers[AUTHORIZATION])
+        .header(FORWARDED, 1)
+        .body(body.clone());
+        let answer = async {
+            let answer = call.send().await?;
+            reqwest::Result::Ok((answer.status(), answer.bytes().await?))
+        };
+        let partner_is_lost = async {
+            election
+                .wait_for(|it| it.role(Instant::now()) == Role::Alone)
+                .await
+                .is_ok()
+        };
+        let may_have_arrived = tokio::select! {
+            answer = answer => match answer {
+                Ok((StatusCode::MISDIRECTED_REQUEST, _)) => false,
+                // These are a proxy's.
+                Ok((StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT, _)) => true,
+                Ok((status, body)) => {
+                    return Ok((status, [(CONTENT_TYPE, "application/json")], body).into_response());
+                }
+                Err(error) => !error.is_connect(),
+            },
+            _ = partner_is_lost => true,
+        };
+        // Only the caller knows whether a repeat should still be a new try.
+        if may_have_arrived && !head.method.is_safe() {
+            return Err(ErrorReport {
+                status: OrderStatus::Unknown,
+                ..ErrorReport::new(
+                    "unknown",
+                    "the leader of the pair stopped answering, so repeat the call",
+                )
+            });
+        }
+        sleep(CALL_EVERY / 4).await;
+    }
+}

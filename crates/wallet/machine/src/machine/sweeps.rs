@@ -1,0 +1,68 @@
+//! Late claims. A final note is as safe in the mailbox as in the account, so it waits for the next
+//! payment, which takes it along for no proof of its own.
+
+use std::time::Duration;
+
+use tally_api::Call;
+use tally_protocol::BULK_CLAIM_NOTES;
+
+use super::{Wallet, calls::Lane, clock::to_ms, notes::Entry, paths::PathCache, work::Step};
+
+/// Replicas keep only recent nullifiers in memory, and a listening wallet holds each waiting note's path.
+const LONGEST_WAIT: Duration = Duration::from_hours(7 * 24);
+
+#[derive(Clone, Default)]
+pub(super) struct Sweeps {
+    pub is_on: bool,
+    /// The mailbox's cursor and the newest block when the waiting notes were last looked at.
+    looked_at: Option<(u64, u64)>,
+}
+
+impl Wallet {
+    /// While this is on, the wallet listens, and leaves final notes to its next payment. It claims a note
+    /// that could be taken back at once, and the others when 32 wait or one has waited for a week.
+    pub fn set_claiming_late(&mut self, on: bool) {
+        self.set_listening(on);
+        self.work.get_or_insert_default().sweeps = Sweeps {
+            is_on: on,
+            looked_at: None,
+        };
+    }
+}
+
+impl Step<'_> {
+    pub fn tend_waiting_notes(&mut self) {
+        let (sweeps, progress) = (&mut self.work.sweeps, &self.core.progress);
+        let read_to = (progress.cursor, progress.seen.height);
+        let is_reading = self.work.mailbox.is_reading() || self.work.account.is_behind();
+        if !sweeps.is_on || is_reading || sweeps.looked_at.replace(read_to) == Some(read_to) {
+            return;
+        }
+        let date_ms = self.core.tip.as_ref().map_or(0, |it| it.time_ms);
+        let cannot_wait = |it: &&Entry| {
+            it.reclaim_ms < u64::MAX || it.held.time_ms + to_ms(LONGEST_WAIT) <= date_ms
+        };
+        let waiting = Vec::from_iter(self.core.notes.largest_first().take(BULK_CLAIM_NOTES));
+        if waiting.len() == BULK_CLAIM_NOTES || waiting.iter().any(cannot_wait) {
+            // The others cost nothing more in the same claim, which their older paths would split.
+            if waiting.len() > 1 && !self.core.notes.has_due() {
+                self.work.paths = PathCache::default();
+            }
+            self.core.notes.make_due(|it| it.incoming);
+            return;
+        }
+        // One transaction's notes share an anchor. Their paths are fetched now, so that no payment waits for them.
+        let mut positions = Vec::from_iter(waiting.iter().map(|it| it.held.position));
+        let has_path = |at: &u64| {
+            self.work
+                .paths
+                .newest()
+                .is_some_and(|it| it.of(*at).is_some())
+        };
+        if !positions.iter().all(has_path) {
+            positions.sort_unstable();
+            self.work.paths = PathCache::default();
+            self.ask(Lane::Paths, Call::NotePaths(positions));
+        }
+    }
+}
