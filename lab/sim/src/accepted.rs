@@ -1,4 +1,4 @@
-//! A crowd that is told "accepted" and goes offline, after which a gateway or a whole zone fails.
+//! A crowd that is told "accepted" and goes offline, after which a gateway, a whole zone or every gateway fails.
 
 use std::time::Duration;
 
@@ -18,6 +18,11 @@ const SETTLED_BY: Duration = Duration::from_secs(45);
 
 /// Returns how many accepted payments had yet to commit when the phones left. It fails unless all did.
 pub fn leave_at_accepted(seed: u64) -> Result<usize> {
+    let owed = leave_before(seed, |world| world.lose_a_gateway(seed))?;
+    Ok(owed.min(leave_before(seed, World::cut_every_gateways_power)?))
+}
+
+fn leave_before(seed: u64, fault: impl FnOnce(&mut World) -> Result<()>) -> Result<usize> {
     let mut world = World::with_one_prover(Network::new(seed, false), PHONES, &[])?;
     world.run_until(TAPPING)?;
     for index in ACCOUNT_OF_DEVICE.len()..world.devices.len() {
@@ -30,7 +35,7 @@ pub fn leave_at_accepted(seed: u64) -> Result<usize> {
     world.run_until(leaving)?;
     (0..world.devices.len()).for_each(|index| world.net.crash(Node::Device(index)));
     let owed = world.oracle.promised.count_uncommitted();
-    world.lose_a_gateway(seed)?;
+    fault(&mut world)?;
     world.run_until(SETTLED_BY)?;
     let lost = world.oracle.promised.count_uncommitted();
     ensure!(lost == 0, "{lost} of {owed} accepted payments failed");
@@ -38,6 +43,14 @@ pub fn leave_at_accepted(seed: u64) -> Result<usize> {
 }
 
 impl World {
+    fn cut_every_gateways_power(&mut self) -> Result<()> {
+        let mut gateways = (0..GATEWAYS).map(Node::Gateway);
+        gateways.clone().for_each(|it| self.net.crash(it));
+        let outage = millis(&mut self.net.rng, 0..10_000);
+        self.run_until(self.net.now + outage)?;
+        gateways.try_for_each(|it| self.restart(it))
+    }
+
     /// The seed chooses how.
     fn lose_a_gateway(&mut self, seed: u64) -> Result<()> {
         let index = self.net.rng.random_range(0..GATEWAYS);

@@ -219,7 +219,9 @@ impl World {
             Node::Replica(index) => self.reopen_replica(index)?,
             Node::Mirror(index) => self.mirrors[index] = Mirror::new(net.now, index, setting)?,
             Node::Gateway(index) => {
-                self.gateways[index] = Gateway::new(index, self.epoch, net, setting)
+                let journal = std::mem::take(&mut self.gateways[index].journal);
+                self.gateways[index] = Gateway::new(index, self.epoch, net, setting);
+                self.gateways[index].journal = journal;
             }
             Node::Dispatcher(index) => self.dispatchers[index] = pool::dispatcher(index, setting),
             Node::Prover(index) => self.provers[index] = Prover::new(net, setting)?,

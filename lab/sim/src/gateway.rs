@@ -24,6 +24,8 @@ use crate::world::World;
 pub struct Gateway {
     pub machine: machine::Gateway<Caller>,
     pub router: Router,
+    /// On its disk, which outlives it.
+    pub journal: BTreeMap<u64, pb::JournalSegment>,
     /// By dispatcher.
     pub pool_links: BTreeMap<usize, LinkId>,
     /// By gateway.
@@ -61,6 +63,7 @@ impl Gateway {
         Self {
             machine: machine::Gateway::new(epoch + net.now, config),
             router: Router::default(),
+            journal: BTreeMap::new(),
             pool_links: BTreeMap::new(),
             peer_links: BTreeMap::new(),
             feed: 0,
@@ -76,6 +79,9 @@ fn body(heard: Heard) -> ReplyBody {
 
 impl World {
     pub fn start_gateway(&mut self, index: usize) {
+        for (number, segment) in self.gateways[index].journal.clone() {
+            self.gateways[index].machine.recover(number, segment);
+        }
         self.net
             .every(Node::Gateway(index), tally_pool_link::TICK, move |world| {
                 world.gateways[index].router.handle_tick(world.net.now);
@@ -147,11 +153,25 @@ impl World {
             }
             let Some(output) = machine.poll_output(now) else {
                 let due = machine.poll_timeout() - self.epoch;
+                if let Some(write) = machine.poll_journal(now) {
+                    self.write_journal(index, write);
+                }
                 self.net.wake(Node::Gateway(index), due);
                 return Ok(());
             };
             self.carry_out(index, output)?;
         }
+    }
+
+    /// A crash loses the write that is under way.
+    fn write_journal(&mut self, index: usize, write: machine::JournalWrite) {
+        const SYNC: std::time::Duration = std::time::Duration::from_millis(5);
+        self.net.after(Node::Gateway(index), SYNC, move |world| {
+            let journal = &mut world.gateways[index].journal;
+            journal.extend(write.segment);
+            journal.retain(|number, _| !write.obsolete.contains(number));
+            world.tell_gateway(index, |it, now| it.handle_journal_written(now))
+        });
     }
 
     fn carry_out(&mut self, index: usize, output: Output<Caller>) -> Result<()> {

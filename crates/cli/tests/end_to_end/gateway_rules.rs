@@ -155,6 +155,22 @@ async fn an_accepted_chain_outlives_its_gateway_though_no_folder_lists_the_gatew
 }
 
 #[tokio::test]
+async fn accepted_payments_outlive_a_kill_of_every_gateway() {
+    let network = Network::start().await;
+    let payments = chain(&network, &mut network.account(), 3).await;
+    detail_becomes(&network, "lacks_standby", |it| it == false).await;
+    network
+        .commit(&chain(&network, &mut network.account(), 1).await[0])
+        .await;
+    accept_in_an_outage(&network, &payments).await;
+    let gateways = network.nodes_of(Role::Gateway);
+    gateways.iter().for_each(|it| network.kill(*it));
+    gateways.iter().for_each(|it| network.start(*it).unwrap());
+    commits_after_the_outage(&network, 1, &payments[2]).await;
+    network.finish().await;
+}
+
+#[tokio::test]
 async fn a_stopping_gateway_stays_until_another_has_its_accepted_payments() {
     let network = Network::start().await;
     let payments = chain(&network, &mut network.account(), 3).await;

@@ -30,7 +30,7 @@ mod types;
 pub use block::{Block, Receipts, Waits};
 pub use fitness::{Trouble, Unfit};
 pub use gateway::Gateway;
-pub use jobs::{Verdicts, Verification};
+pub use jobs::{JournalWrite, Verdicts, Verification};
 pub use lanes::{Lane, LaneFigures};
 pub use reads::{Read, ReadId, ReadKind};
 pub use replicas::{FIRST_MIRROR, Probed};

@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     door::{Calls, Wallet},
+    journal::Journal,
     metrics::{Metrics, show_figures},
     peers::Peers,
     streams::Streams,
@@ -42,6 +43,7 @@ const SORTED_PER_WORK: usize = 2;
 pub(crate) enum Input {
     Pool(Vec<Event>),
     Verdicts(Verdicts),
+    JournalWritten,
     Read(ReadId, ReplyBody),
     Probe(usize, Probed),
     Block(Box<Block>, OwnedSemaphorePermit),
@@ -68,6 +70,7 @@ pub(crate) struct Driver {
     pool: mpsc::UnboundedSender<Vec<Command>>,
     streams: Streams,
     peers: Peers,
+    journal: Journal,
     tls: Tls,
     probes: Vec<Link>,
     /// By kind, then by replica.
@@ -98,6 +101,10 @@ impl Driver {
         let work_per_round = WORK_PER_CORE * config.cores.min(CORES_IN_A_ROUND);
         let mut machine = Gateway::new(Instant::now(), config);
         machine.allow_work(work_per_round);
+        let journal = Journal::of(folder);
+        for (number, segment) in journal.read()? {
+            machine.recover(number, segment);
+        }
         let (figures, watched) = watch::channel(machine.figures(Instant::now()));
         let (inbox, inputs) = mpsc::unbounded_channel();
         let links = || folder.tls.replica_links(&folder.replica_places());
@@ -124,6 +131,7 @@ impl Driver {
             pool,
             streams,
             peers,
+            journal,
             tls: folder.tls.clone(),
             probes: links()?,
             reads: [links()?, links()?, links()?],
@@ -211,6 +219,7 @@ impl Driver {
         match input {
             Input::Pool(events) => machine.handle_pool(now, events),
             Input::Verdicts(verdicts) => machine.handle_verdicts(now, verdicts),
+            Input::JournalWritten => machine.handle_journal_written(now),
             Input::Read(id, reply) => machine.handle_read(now, id, reply),
             Input::Probe(replica, probed) => machine.handle_probe(now, replica, probed),
             Input::Block(block, _room) => {
@@ -244,6 +253,10 @@ impl Driver {
         let now = Instant::now();
         while let Some(output) = self.machine.poll_output(now) {
             self.carry_out(now, output);
+        }
+        if let Some(write) = self.machine.poll_journal(now) {
+            let (written, inbox) = (self.journal.clone().write(write), self.inbox.clone());
+            threads::others().spawn(written.map(move |()| _ = inbox.send(Input::JournalWritten)));
         }
         Responder::reply_all(self.replies.drain(..));
     }

@@ -1,9 +1,10 @@
 //! The gateway: the only server that wallets speak to. Its rules are in `tally-gateway-machine`,
-//! and this crate does their I/O. It keeps nothing on disk.
+//! and this crate does their I/O.
 
 mod copies;
 mod door;
 mod driver;
+mod journal;
 mod metrics;
 mod peers;
 mod streams;

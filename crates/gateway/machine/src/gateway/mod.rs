@@ -13,7 +13,7 @@ use tally_protocol::{Intent, Keyring, PublicKey, SealingKey};
 
 use self::intake::Intake;
 use crate::{
-    Caller, Client, Config, Figures, Output, ReadId, StreamId, Unfit, Verdicts,
+    Caller, Client, Config, Figures, JournalWrite, Output, ReadId, StreamId, Unfit, Verdicts,
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
@@ -182,6 +182,21 @@ impl<C: Caller> Gateway<C> {
         (self.jobs).hear_peer(self.chain.as_ref(), &mut self.out, from, bulletin);
     }
 
+    /// Before any other input, give it each segment of the journal, in the order of their numbers.
+    pub fn recover(&mut self, number: u64, segment: pb::JournalSegment) {
+        self.jobs.recover(number, segment);
+    }
+
+    /// Call it once [`Self::poll_output`] is empty, and answer with [`Self::handle_journal_written`].
+    pub fn poll_journal(&mut self, now: Instant) -> Option<JournalWrite> {
+        self.jobs.poll_journal(self.chain.as_ref()?, now)
+    }
+
+    pub fn handle_journal_written(&mut self, now: Instant) {
+        self.out.now = now;
+        (self.jobs).journal_written(self.chain.as_ref(), &mut self.out);
+    }
+
     /// A stream of any kind has failed or ended early. `leader` is its refusal's hint.
     pub fn handle_stream_ended(&mut self, now: Instant, stream: StreamId, leader: Option<u32>) {
         self.out.now = now;
@@ -228,7 +243,7 @@ impl<C: Caller> Gateway<C> {
             self.tick(now);
         }
         if is_tick || self.next_take_up.is_some_and(|at| at <= now) {
-            self.next_take_up = self.jobs.stand_in(&mut self.out);
+            self.next_take_up = self.jobs.stand_in(self.chain.as_ref(), &mut self.out);
             self.advance();
         }
     }

@@ -116,6 +116,7 @@ impl<C: Caller> Jobs<C> {
     pub(super) fn insert(&mut self, now: Instant, job: Job<C>) -> JobId {
         let is_uncopied = job.promise == Promise::Uncopied;
         let id = self.table.insert(job);
+        self.journal.enter(id, &self.table[id]);
         self.owed_copies.extend(is_uncopied.then_some(id));
         self.reviews.push_back((now + REVIEW_PERIOD, id));
         self.marked.push_back(id);

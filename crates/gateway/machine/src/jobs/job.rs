@@ -213,6 +213,8 @@ pub(crate) struct Job<C> {
     pub stage: Stage,
     pub account: Account,
     pub promise: Promise,
+    /// The segment of the journal that has it, or is about to.
+    pub segment: Option<u64>,
     /// It holds its nonce, and peers were told so under this number.
     pub hold: Option<(u64, Grip)>,
     /// What its children stand on.
@@ -282,6 +284,7 @@ impl<C> Job<C> {
             lifted_to: None,
             awaits_quotes_until: None,
             promise: Promise::None,
+            segment: None,
             hold: None,
             patience_ends,
             word_ends: patience_ends,

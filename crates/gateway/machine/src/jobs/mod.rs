@@ -9,6 +9,7 @@ mod admission;
 mod arrivals;
 mod events;
 mod job;
+mod journal;
 mod junk;
 mod margin;
 mod promises;
@@ -42,9 +43,11 @@ pub(crate) use self::{
     verifying::{Unverified, unverified},
 };
 
+pub use self::journal::JournalWrite;
 pub use self::verifying::{Verdicts, Verification};
 use self::{
     job::{Account, Lineage, Order},
+    journal::Journal,
     junk::Junk,
     margin::Margin,
     suspects::Suspects,
@@ -72,6 +75,7 @@ pub(crate) struct Jobs<C> {
     verifying: Verifying,
     to_send: ToSend,
     pub peers: Peers,
+    journal: Journal,
     /// Promised jobs that no peer has a copy of: those whose callers wait for that, and those whose
     /// callers may have left.
     to_copy: VecDeque<JobId>,
@@ -118,6 +122,7 @@ impl<C: Caller> Jobs<C> {
             keyring: config.keyring.clone(),
             key: config.credential.key,
             peers: Peers::new(config.run),
+            journal: Journal::default(),
             to_copy: VecDeque::new(),
             owed_copies: VecDeque::new(),
             unheeded: VecDeque::new(),
@@ -240,6 +245,7 @@ impl<C: Caller> Jobs<C> {
     /// Takes a job out of the table and the pool, and marks those that depended on it.
     fn remove(&mut self, out: &mut Outbox<C>, id: JobId) -> Option<Job<C>> {
         let job = self.table.remove(id)?;
+        self.journal.leave(id, &job);
         self.proving -= usize::from(job.is_being_proved());
         if job.is_pooled() {
             out.commands.push(Command::Withdraw(pool_id(id)));

@@ -74,6 +74,7 @@ impl<C: Caller> Jobs<C> {
         if is_sure {
             self.promise(chain, out, id);
         }
+        let is_durable = self.is_durable(id);
         let job = &mut self.table[id];
         let (is_safe, will_be) = match job.promise {
             _ if !is_sure || self.peers.any_is_cut_off(now) => (false, false),
@@ -81,8 +82,13 @@ impl<C: Caller> Jobs<C> {
                 let is_heeded = job.hold.is_none_or(|it| it.0 <= self.peers.heeded(now));
                 (is_heeded && self.peers.is_confirmed(copy), true)
             }
-            _ => (self.peers.is_alone(), self.peers.any_takes_copies()),
+            _ if self.peers.is_alone() => (true, true),
+            _ => (false, self.peers.any_takes_copies()),
         };
+        let (is_safe, will_be) = (
+            is_safe && is_durable,
+            will_be && !self.journal.is_stuck(now),
+        );
         for waiter in std::mem::take(&mut job.waiters) {
             let proves_sooner = waiter.own_proof.is_some_and(|own| own < wait);
             let must_stay = is_too_late
@@ -132,6 +138,7 @@ impl<C: Caller> Jobs<C> {
         let mut next = Some(id);
         while let Some(id) = next.filter(|it| !self.table[*it].is_promised()) {
             self.table[id].promise = Promise::Uncopied;
+            self.journal.record(id, &mut self.table[id]);
             out.commands.push(Command::Promise {
                 job: pool_id(id),
                 time_left: time_for_pool(chain, out.now, &self.table[id], self.margin.extra()),

@@ -74,14 +74,20 @@ impl<C: Caller> Jobs<C> {
         let Some(peer) = self.peers.choose(&job.slot().0, parents) else {
             return false;
         };
-        let line = std::iter::successors(Some(id), |id| self.best_parent(*id));
-        let missing = line.take_while(|it| self.kept_at(*it) != Some(peer));
+        let missing = self
+            .line(id)
+            .take_while(|it| self.kept_at(*it) != Some(peer));
         for id in Vec::from_iter(missing).into_iter().rev() {
             let job = &mut self.table[id];
             let copy = copy_of(chain, now, job);
             job.promise = Promise::Copied(self.peers.send(peer, id, copy));
         }
         true
+    }
+
+    /// The job, and then its ancestors in the table.
+    pub(super) fn line(&self, id: JobId) -> impl Iterator<Item = JobId> {
+        std::iter::successors(Some(id), |id| self.best_parent(*id))
     }
 
     pub(super) fn best_parent(&self, id: JobId) -> Option<JobId> {
@@ -100,7 +106,8 @@ impl<C: Caller> Jobs<C> {
 
     /// Takes up some of the jobs of peers that have failed, and leaves those of any that is back.
     /// Returns when to go on, if there may be more.
-    pub fn stand_in(&mut self, out: &mut Outbox<C>) -> Option<Instant> {
+    pub fn stand_in(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>) -> Option<Instant> {
+        let has_more = chain.is_some_and(|chain| self.resume(chain, out));
         let (mut peers, mut left) = (
             std::mem::replace(&mut self.peers, Peers::new(0)),
             TAKEN_UP_AT_ONCE,
@@ -118,16 +125,21 @@ impl<C: Caller> Jobs<C> {
                 && let Some(sleeper) = dormant.wake(duty == Duty::TakeUp)
             {
                 left -= 1;
-                sleeper.job = self.take_up(out, sleeper);
+                sleeper.job = self.take_up(out, sleeper, None);
             }
         }
         self.peers = peers;
         // Only now can the peers be told that these jobs' holds are over.
         spare.into_iter().for_each(|id| self.put_back(out, id));
-        (left == 0).then_some(out.now + TAKE_UP_PERIOD)
+        (has_more || left == 0).then_some(out.now + TAKE_UP_PERIOD)
     }
 
-    fn take_up(&mut self, out: &mut Outbox<C>, sleeper: &Sleeper) -> Option<JobId> {
+    pub(super) fn take_up(
+        &mut self,
+        out: &mut Outbox<C>,
+        sleeper: &Sleeper,
+        segment: Option<u64>,
+    ) -> Option<JobId> {
         let copy = &sleeper.copy;
         let intent = Intent::decode(&self.keyring.network(), copy.intent.clone()).ok()?;
         let source = Source::Witness(Box::new(Witness {
@@ -138,6 +150,7 @@ impl<C: Caller> Jobs<C> {
         }));
         let job = Job {
             promise: Promise::Uncopied,
+            segment,
             is_owners: true,
             queued_since: sleeper.queued_since,
             ..Job::new(intent.into(), source, PEERS, [out.now, sleeper.ends])
@@ -154,6 +167,7 @@ impl<C: Caller> Jobs<C> {
         known.was_joined = true;
         if known.promise == Promise::None {
             known.promise = Promise::Uncopied;
+            self.journal.record(id, known);
             self.owed_copies.push_back(id);
             // A copy is kept for a little longer than its job has.
             let slack = ACCEPT_AFTER + self.margin.extra();
@@ -186,6 +200,7 @@ impl<C: Caller> Jobs<C> {
         job.word_ends = job.patience_ends;
         if job.is_promised() {
             job.promise = Promise::Uncopied;
+            self.journal.record(id, job);
             self.owed_copies.push_back(id);
         }
         self.hold_again(chain, now, id);
@@ -212,7 +227,7 @@ pub(super) fn time_to_keep<C>(chain: Option<&Chain>, now: Instant, job: &Job<C>)
     (to_deadline.saturating_add(ACCEPT_AFTER)).min(job.patience_ends - now)
 }
 
-fn copy_of<C>(chain: Option<&Chain>, now: Instant, job: &Job<C>) -> JobCopy {
+pub(super) fn copy_of<C>(chain: Option<&Chain>, now: Instant, job: &Job<C>) -> JobCopy {
     let witness = job.witness().expect("no other job is promised");
     JobCopy {
         intent: job.intent.bytes().clone(),

@@ -25,6 +25,21 @@ pub(crate) struct Sleeper {
     pub job: Option<JobId>,
 }
 
+impl Sleeper {
+    /// `None` if it is no job.
+    pub fn new(now: Instant, copy: JobCopy) -> Option<Self> {
+        let (account, nonce) = Intent::peek(&copy.intent).ok()?;
+        let span = |ms: u32| Duration::from_millis(ms.into()).min(LONGEST_JOB);
+        Some(Self {
+            slot: (key_of(&account), nonce),
+            queued_since: now.checked_sub(span(copy.waited_ms)).unwrap_or(now),
+            ends: now + span(copy.time_left_ms),
+            copy,
+            job: None,
+        })
+    }
+}
+
 /// Sleepers are numbered as they come, so parents wake before their children. One stays after it
 /// has woken, since its gateway may come back.
 #[derive(Default)]
@@ -60,11 +75,10 @@ impl Dormant {
 
     /// False if it is no job.
     pub(super) fn keep(&mut self, now: Instant, copy: JobCopy) -> bool {
-        let Ok((account, nonce)) = Intent::peek(&copy.intent) else {
+        let Some(sleeper) = Sleeper::new(now, copy) else {
             return false;
         };
-        let span = |ms: u32| Duration::from_millis(ms.into()).min(LONGEST_JOB);
-        let (slot, ends) = ((key_of(&account), nonce), now + span(copy.time_left_ms));
+        let (slot, ends, copy) = (sleeper.slot, sleeper.ends, &sleeper.copy);
         let latest = (self.latest.get(&slot)).filter(|it| **it >= self.orphans_below);
         if let Some(known) = latest.and_then(|it| self.sleepers.get_mut(it))
             && known.copy.intent == copy.intent
@@ -72,15 +86,8 @@ impl Dormant {
             known.ends = known.ends.max(ends);
             return true;
         }
-        self.bytes += size(&copy);
+        self.bytes += size(copy);
         self.latest.insert(slot, self.next);
-        let sleeper = Sleeper {
-            queued_since: now.checked_sub(span(copy.waited_ms)).unwrap_or(now),
-            copy,
-            slot,
-            ends,
-            job: None,
-        };
         self.sleepers.insert(self.next, sleeper);
         self.next += 1;
         true

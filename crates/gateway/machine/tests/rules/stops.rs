@@ -111,3 +111,50 @@ fn a_gateway_does_not_stay_for_jobs_whose_deadlines_pass_while_no_block_comes() 
     network.run(10_000);
     assert!(network.stop(0));
 }
+
+#[test]
+fn accepted_payments_outlive_restarts_of_every_gateway_with_their_places() {
+    for zones in [&[0][..], &[0, 1], &[0, 1, 2]] {
+        let mut network = Network::new(zones);
+        let mut payments = network.payments(2500);
+        payments.extend(network.worlds[0].chain(9000, 3));
+        payments.chunks(100).for_each(|it| network.accept(it));
+        // The second restart comes before any job is back in the table.
+        for pause_ms in [0, 2000, 12_000] {
+            (0..zones.len()).for_each(|it| network.restart(it));
+            network.worlds[0].pool.least_waited = None;
+            network.run(pause_ms);
+        }
+        assert_eq!(network.committed(0, &payments), payments.len());
+        assert!(network.worlds[0].pool.least_waited.unwrap().as_millis() >= 2000);
+        assert!(network.worlds[0].journal.is_empty());
+    }
+}
+
+#[test]
+fn nobody_hears_accepted_while_the_disk_hangs_and_payments_still_commit() {
+    let mut network = Network::new(&[0, 1]);
+    network.worlds[0].disk_hangs = true;
+    let intent = network.worlds[0].first(1);
+    let phone = network.worlds[0].prove(&intent);
+    let asker = network.worlds[0].await_outcome(&intent, 500);
+    network.run(4000);
+    assert!(phone.waits() && asker.is_pending());
+    network.run(7000);
+    network.worlds[0].receipt(&phone, &intent);
+}
+
+#[test]
+fn a_restart_gives_an_accepted_job_no_new_patience() {
+    let mut network = Network::new(&[0]);
+    network.worlds[0].pool.starved_nonce = Some(1);
+    let intent = network.worlds[0].first(1);
+    let phone = network.worlds[0].prove_with(&intent, crate::world::GOOD_WITNESS, 20_000);
+    network.run(15_000);
+    assert!(phone.is_accepted());
+    network.restart(0);
+    network.run(3000);
+    assert_eq!(network.worlds[0].figures().jobs, 1);
+    network.run(6000);
+    assert_eq!(network.worlds[0].figures().jobs, 0);
+}

@@ -138,6 +138,8 @@ pub struct World {
     pub client: Client,
     /// For other gateways.
     pub bulletins: Vec<(u32, pb::Bulletin)>,
+    pub journal: BTreeMap<u64, pb::JournalSegment>,
+    pub disk_hangs: bool,
     pub follows: usize,
     pub offer_streams: usize,
     pub verified: usize,
@@ -185,6 +187,8 @@ impl World {
             snapshot_time: MS,
             client: Client::Connection(1),
             bulletins: Vec::new(),
+            journal: BTreeMap::new(),
+            disk_hangs: false,
             follows: 0,
             offer_streams: 0,
             verified: 0,
@@ -217,6 +221,9 @@ impl World {
 
     pub fn restart_with(&mut self, config: Config) {
         self.gateway = Gateway::new(self.now, config);
+        for (number, segment) in self.journal.clone() {
+            self.gateway.recover(number, segment);
+        }
         (self.pool.jobs, self.follower, self.offers) = Default::default();
     }
 
@@ -249,6 +256,14 @@ impl World {
             self.gateway.handle_timeout(self.now);
             while let Some(output) = self.gateway.poll_output(self.now) {
                 self.carry_out(output);
+            }
+            if let Some(write) = self.gateway.poll_journal(self.now)
+                && !self.disk_hangs
+            {
+                self.journal.extend(write.segment);
+                (write.obsolete.iter()).for_each(|it| _ = self.journal.remove(it).unwrap());
+                self.gateway.handle_journal_written(self.now);
+                continue;
             }
             let timeout = self.gateway.poll_timeout();
             assert!(timeout > self.now, "the gateway would spin");
