@@ -3,6 +3,7 @@
 mod agenda;
 mod kubernetes;
 mod policies;
+mod promises;
 mod queues;
 mod record;
 mod wallets;
@@ -191,6 +192,12 @@ fn details(record: &Record) -> Figures {
         ("p99.9", seconds(record.all.quantile_s(0.999))),
         ("mean wait, patient", mean(&record.ordinary)),
         ("mean wait, impatient", mean(&record.impatient)),
+        ("payments accepted", record.promises.payments.to_string()),
+        ("claims accepted", record.promises.claims.to_string()),
+        (
+            "accepted and not proved",
+            record.promises.broken.to_string(),
+        ),
         ("claims unfinished", record.claims.unfinished.to_string()),
         (
             "least use in overload",

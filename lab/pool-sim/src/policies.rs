@@ -40,6 +40,10 @@ pub struct Policies {
     #[arg(long, default_value_t = Self::default().headroom)]
     #[default(Policy::default().headroom)]
     pub headroom: f64,
+    /// The surge that the shipped scaler is to ride out, as a multiple of the load.
+    #[arg(long, default_value_t = Self::default().surge)]
+    #[default(Policy::default().surge)]
+    pub surge: f64,
     /// Make the shipped scaler ignore earlier days.
     #[arg(long)]
     pub no_forecast: bool,
@@ -61,6 +65,7 @@ impl Policies {
     pub fn check(&self) -> Result<()> {
         for (name, value, range) in [
             ("--headroom", self.headroom, 0.0..=10.0),
+            ("--surge", self.surge, 1.0..=100.0),
             ("--jobs-per-slot", self.jobs_per_slot, 0.01..=1000.0),
             ("--queue-limit-s", self.queue_limit_s, 0.0..=3600.0),
             ("--max-back-off-s", self.max_back_off_s, 0.001..=3600.0),
@@ -85,7 +90,11 @@ impl Policies {
         };
         match self.scaler {
             ScalerKind::Tally => {
-                format!("{queue}, headroom {:.0}%{forecast}", self.headroom * 100.0)
+                format!(
+                    "{queue}, surge {}, headroom {:.0}%{forecast}",
+                    self.surge,
+                    self.headroom * 100.0
+                )
             }
             ScalerKind::Kubernetes => {
                 format!("{queue}, Kubernetes at {} jobs a slot", self.jobs_per_slot)
@@ -111,8 +120,8 @@ impl Policies {
                 ..self.clone()
             },
         ];
-        all.extend([0.1, 0.5, 1.0, 2.0, 4.0].map(|headroom| Self {
-            headroom,
+        all.extend([6.0, 8.0, 10.0, 13.0].map(|surge| Self {
+            surge,
             ..self.clone()
         }));
         all

@@ -20,7 +20,9 @@ const PASSED: answer::Result = answer::Result::Proof(Bytes::new());
 pub enum Outcome {
     Prove(LinkId, Attempt),
     Check(LinkId, Attempt),
-    Queued(Attempt),
+    /// With its expected wait and its longest.
+    Queued(Attempt, [Duration; 2]),
+    Checked(Attempt),
     Proved(Attempt),
     Refused(Attempt, Refusal),
     Drained(LinkId),
@@ -39,6 +41,7 @@ pub trait Queue {
     fn free_slots(&self) -> u32;
     fn withdraw(&mut self, now: Time, attempt: Attempt);
     fn lift(&mut self, _now: Time, _claim: Attempt) {}
+    fn promise(&mut self, _now: Time, _attempt: Attempt) {}
     fn block_interval(&mut self, _interval: Duration) {}
 }
 
@@ -46,6 +49,10 @@ impl Queue for Dispatcher {
     /// It has to tell a repeat by itself.
     fn request(&mut self, now: Time, request: Request, _repeat: bool) {
         self.handle_request(now, request);
+    }
+
+    fn promise(&mut self, now: Time, attempt: Attempt) {
+        self.handle_promise(now, attempt.key());
     }
 
     fn lift(&mut self, now: Time, claim: Attempt) {
@@ -74,7 +81,7 @@ impl Queue for Dispatcher {
     }
 
     fn drain(&mut self, now: Time, into: &mut Vec<Outcome>) {
-        use to_gateway::Message::{Proved, Queued, Refused};
+        use to_gateway::Message::{Checked, Proved, Queued, Refused};
         let outcome = |output| match output {
             Output::ToProver(prover, message) => match message.message? {
                 to_prover::Message::Task(it) => {
@@ -86,7 +93,11 @@ impl Queue for Dispatcher {
                 _ => None,
             },
             Output::ToGateway(link, message) => match message.message? {
-                Queued(it) => Some(Outcome::Queued(Attempt::of_call(link, it.job))),
+                Queued(it) => Some(Outcome::Queued(
+                    Attempt::of_call(link, it.job),
+                    [it.wait_us, it.longest_wait_us].map(Duration::from_micros),
+                )),
+                Checked(job) => Some(Outcome::Checked(Attempt::of_call(link, job))),
                 Proved(it) => Some(Outcome::Proved(Attempt::of_call(link, it.job))),
                 Refused(it) => Some(Outcome::Refused(Attempt::of_call(link, it.job), it.into())),
                 _ => None,

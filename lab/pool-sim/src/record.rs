@@ -7,6 +7,7 @@ use serde::Serialize;
 use tally_bench::draws::Traits;
 use tally_bench::workload::{FIRST_PHONE, Ms, WalletId, Workload};
 
+use crate::promises::PromiseCounts;
 use crate::world::PROOF_MS;
 
 const WINDOW_S: usize = 10;
@@ -85,6 +86,7 @@ pub struct Record {
     pub claims: Waits,
     /// Of payments, repeats included.
     pub submissions: u64,
+    pub promises: PromiseCounts,
 }
 
 impl Record {
@@ -104,6 +106,7 @@ impl Record {
             impatient: Waits::new(3),
             claims: Waits::new(3),
             submissions: 0,
+            promises: PromiseCounts::default(),
         }
     }
 
@@ -155,6 +158,9 @@ impl Record {
         self.impatient.merge(&next.impatient);
         self.claims.merge(&next.claims);
         self.submissions += next.submissions;
+        self.promises.payments += next.promises.payments;
+        self.promises.claims += next.promises.claims;
+        self.promises.broken += next.promises.broken;
         self.windows.pop_if(|last| last.count() == 0);
         self.windows.extend(next.windows);
         self

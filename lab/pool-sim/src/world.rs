@@ -15,6 +15,7 @@ use tally_scaler::machine::{
 use crate::agenda::{Agenda, EPOCH, Event, time};
 use crate::kubernetes::{self, Kubernetes};
 use crate::policies::{Policies, QueueKind, ScalerKind};
+use crate::promises::Promises;
 use crate::queues::{Order, Outcome, PlainQueue, Queue};
 use crate::record::Record;
 use crate::wallets::{Attempt, Wallets};
@@ -54,6 +55,7 @@ struct World<'a, Q> {
     connections: HashMap<LinkId, Connection>,
     next_connection: LinkId,
     rng: Stream,
+    promises: Promises,
     record: Record,
 }
 
@@ -91,6 +93,7 @@ fn controller(workload: &Workload, policies: &Policies) -> Controller {
                 max_nodes: limits.max,
                 join_time: Duration::from_secs_f64(workload.join_delay_s.hi),
                 headroom: policies.headroom,
+                surge: policies.surge,
                 forecast: !policies.no_forecast,
             };
             let days: Vec<_> = workload
@@ -128,6 +131,7 @@ impl<'a, Q: Queue> World<'a, Q> {
             connections: HashMap::default(),
             next_connection: 0,
             rng: stream(workload.seed, Purpose::Fault, 0),
+            promises: Promises::default(),
             record: Record::new(workload, warm_up),
         }
     }
@@ -161,6 +165,7 @@ impl<'a, Q: Queue> World<'a, Q> {
             }
             events.drain(..).for_each(|event| self.handle(event));
             for attempt in self.wallets.withdrawn.drain(..) {
+                self.promises.ended(attempt.key());
                 (self.queues.iter_mut()).for_each(|queue| queue.withdraw(time(now), attempt));
             }
             if now.is_multiple_of(dispatch::TICK.as_millis() as Ms) {
@@ -184,6 +189,7 @@ impl<'a, Q: Queue> World<'a, Q> {
             }
         }
         self.wallets.record_unfinished(&mut self.record);
+        self.record.promises = self.promises.counts;
         self.record
     }
 
@@ -203,6 +209,7 @@ impl<'a, Q: Queue> World<'a, Q> {
             }
             Event::Arrives(attempt) => {
                 if let Some((request, repeat)) = wallets.arrive(attempt, now, record) {
+                    self.promises.sent(time(now), &request);
                     // By weight, unless only the other has room, as a gateway does.
                     let [first, second] = self
                         .queues
@@ -247,10 +254,22 @@ impl<'a, Q: Queue> World<'a, Q> {
                 self.queue_of(prover)
                     .answer(time(now), prover, attempt, Task::Check)
             }
-            Outcome::Queued(attempt) => self.wallets.queued(attempt),
-            Outcome::Proved(attempt) => self.wallets.prove(0, attempt, Some(now), &mut self.agenda),
+            Outcome::Queued(attempt, waits) => {
+                self.wallets.queued(attempt);
+                self.promises.quoted(time(now), attempt.key(), waits);
+                self.try_promise(attempt);
+            }
+            Outcome::Checked(attempt) => {
+                self.promises.checked(attempt.key());
+                self.try_promise(attempt);
+            }
+            Outcome::Proved(attempt) => {
+                self.promises.ended(attempt.key());
+                self.wallets.prove(0, attempt, Some(now), &mut self.agenda);
+            }
             Outcome::Refused(attempt, refusal) => {
                 self.record.second(now).refusals += 1;
+                self.promises.refused(attempt.key());
                 (self.wallets).refused(attempt, refusal, &mut self.agenda, &mut self.record);
             }
             Outcome::Drained(prover) => {
@@ -258,6 +277,13 @@ impl<'a, Q: Queue> World<'a, Q> {
                     self.drained(node);
                 }
             }
+        }
+    }
+
+    fn try_promise(&mut self, attempt: Attempt) {
+        let now = time(self.agenda.now);
+        if self.promises.try_promise(now, attempt.key()) {
+            (self.queues.iter_mut()).for_each(|it| it.promise(now, attempt));
         }
     }
 

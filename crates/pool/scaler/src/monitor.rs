@@ -75,6 +75,8 @@ impl Monitor {
             ("load", status.reasons.load),
             ("trend", status.reasons.trend),
             ("forecast", status.reasons.forecast),
+            ("announced", status.reasons.announced),
+            ("surge", status.reasons.surge),
             ("backlog", status.reasons.backlog),
             ("busy", status.reasons.busy),
             ("held", status.reasons.held),

@@ -1,15 +1,16 @@
 //! The `[settings]` table of a scaler's `node.toml`.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::machine::Policy;
+use crate::machine::{Policy, Spike};
 
 const MAX_NODES: u32 = 100_000;
 const MAX_JOIN_TIME_S: f64 = 24.0 * 3600.0;
+const MAX_SURGE: f64 = 100.0;
 const MAX_HEADROOM: f64 = 10.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,10 +20,22 @@ pub struct Settings {
     pub max_nodes: u32,
     pub join_time_s: f64,
     pub headroom: f64,
+    pub surge: f64,
     pub forecast: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub spikes: Vec<SpikeEntry>,
     /// Where a [`LocalPool`](crate::LocalPool) listens. It writes this itself.
     pub local_socket: Option<PathBuf>,
     pub commands: Option<Commands>,
+}
+
+/// Its times are in UTC, as in `2030-11-11T00:00:00Z`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SpikeEntry {
+    pub from: String,
+    pub until: String,
+    pub payments_per_s: u32,
 }
 
 /// Each is a program and its first arguments. It runs in the scaler's folder, with no shell.
@@ -45,7 +58,9 @@ impl Default for Settings {
             max_nodes: policy.max_nodes,
             join_time_s: policy.join_time.as_secs_f64(),
             headroom: policy.headroom,
+            surge: policy.surge,
             forecast: policy.forecast,
+            spikes: Vec::new(),
             local_socket: None,
             commands: None,
         }
@@ -53,6 +68,24 @@ impl Default for Settings {
 }
 
 impl Settings {
+    pub fn spikes(&self) -> Result<Vec<Spike>> {
+        let time = |text: &str| {
+            let time = humantime::parse_rfc3339(text)
+                .with_context(|| format!("{text:?} is not a time such as 2030-11-11T00:00:00Z"))?;
+            anyhow::Ok(time.duration_since(UNIX_EPOCH)?)
+        };
+        let spike = |it: &SpikeEntry| {
+            let (from, until) = (time(&it.from)?, time(&it.until)?);
+            ensure!(from < until, "the spike from {} must end later", it.from);
+            Ok(Spike {
+                from,
+                until,
+                payments_per_s: it.payments_per_s.into(),
+            })
+        };
+        self.spikes.iter().map(spike).collect()
+    }
+
     pub fn policy(&self) -> Result<Policy> {
         let (min_nodes, max_nodes) = (self.min_nodes, self.max_nodes);
         ensure!(
@@ -71,12 +104,17 @@ impl Settings {
             (0.0..=MAX_HEADROOM).contains(&self.headroom),
             "headroom must be from 0 to {MAX_HEADROOM}: it is a share, so 25% is 0.25"
         );
+        ensure!(
+            (1.0..=MAX_SURGE).contains(&self.surge),
+            "surge must be from 1 to {MAX_SURGE}: it is a multiple of the load"
+        );
 
         Ok(Policy {
             min_nodes,
             max_nodes,
             join_time: Duration::from_secs_f64(self.join_time_s),
             headroom: self.headroom,
+            surge: self.surge,
             forecast: self.forecast,
         })
     }

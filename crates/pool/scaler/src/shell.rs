@@ -6,14 +6,14 @@ use anyhow::Result;
 use borsh::BorshSerialize;
 use futures::{StreamExt, stream};
 use tally_dispatch::{PoolAdmin, Report};
-use tally_node::NodeFolder;
+use tally_node::{NodeFolder, reload::Reloaded};
 use tally_timing::unix_time;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
 
 use crate::Settings;
-use crate::machine::{Action, NodeId, Reading, Scaler, TICK, Time};
+use crate::machine::{Action, Alarm, NodeId, Reading, Scaler, Spike, TICK, Time};
 use crate::monitor::Monitor;
 use crate::provider::{Provider, Request};
 use crate::store::{HISTORY, ROSTER, Store};
@@ -42,6 +42,8 @@ enum Event {
 struct Shell {
     clock: Clock,
     scaler: Scaler,
+    /// As node.toml has them now.
+    spikes: Reloaded<Result<Vec<Spike>>>,
     admin: PoolAdmin,
     provider: Provider,
     store: Store,
@@ -52,6 +54,7 @@ struct Shell {
 /// Sizes the pool until `shutdown`, and then leaves it as it is.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let settings: Settings = folder.settings()?;
+    settings.spikes()?;
     let clock = Clock(unix_time(), Instant::now());
     let store = Store {
         dir: folder.data_dir(),
@@ -64,6 +67,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
             store.load(HISTORY)?,
             store.load(ROSTER)?,
         ),
+        spikes: folder.keep_reading(|it| Ok(read_spikes(it)))?,
         admin: PoolAdmin::connect(&folder)?,
         provider: Provider::new(&settings, folder.path())?,
         store,
@@ -87,15 +91,32 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     Ok(())
 }
 
+fn read_spikes(folder: &NodeFolder) -> Result<Vec<Spike>> {
+    NodeFolder::inspect(folder.path())?
+        .settings::<Settings>()?
+        .spikes()
+}
+
 impl Shell {
     async fn read_dispatchers(&mut self) {
         // Those that answer do so at once, whereas the call lasts as long as the slowest.
         let asked = self.clock.now();
         let reports = self.admin.figures().await.into_iter();
         let readings: Vec<_> = reports.map(|report| report.map(reading)).collect();
+        let unreadable = match &*self.spikes.get() {
+            Ok(spikes) => {
+                self.scaler.announce(spikes);
+                None
+            }
+            Err(error) => Some(Alarm::BadSettings {
+                cause: format!("{error:#}"),
+            }),
+        };
         self.scaler.handle_readings(asked, &readings);
-        self.monitor
-            .publish(self.scaler.status(), self.scaler.alarm(asked));
+        self.monitor.publish(
+            self.scaler.status(),
+            self.scaler.alarm(asked).or(unreadable),
+        );
     }
 
     fn handle(&mut self, event: Event) {

@@ -321,3 +321,36 @@ fn a_surge_seen_today_is_forecast_tomorrow_across_a_restart() {
     rig.run(24 * 3600 - 105, 1600);
     assert!(rig.scaler.status().counts.serving >= 500);
 }
+
+#[test]
+fn an_announced_spike_is_ordered_for_a_join_time_ahead_and_given_back_afterwards() {
+    let mut rig = Rig::new(100);
+    let at = |seconds| START + Duration::from_secs(seconds);
+    rig.scaler.announce(&[tally_scaler::machine::Spike {
+        from: at(600),
+        until: at(660),
+        payments_per_s: 8000.0,
+    }]);
+    rig.run(360, 1600);
+    rig.assert_size(100..=100);
+    rig.run(60, 1600);
+    rig.assert_size(500..=501);
+    rig.run(240, 1600);
+    rig.assert_size(500..=501);
+    rig.run(300, 1600);
+    rig.assert_size(100..=103);
+}
+
+#[test]
+fn a_larger_surge_to_ride_out_keeps_a_larger_pool_unless_nodes_join_quickly() {
+    for (join_s, nodes) in [(180, 160), (60, 100)] {
+        let policy = Policy {
+            surge: 10.0,
+            join_time: Duration::from_secs(join_s),
+            ..Policy::default()
+        };
+        let mut rig = Rig::with(100, policy, History::default());
+        rig.run(600, 1600);
+        rig.assert_size(nodes..=nodes + 1);
+    }
+}

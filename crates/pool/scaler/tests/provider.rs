@@ -298,8 +298,8 @@ fn a_passing_failure_of_every_command_raises_no_alarm() {
 #[test]
 fn orders_that_come_to_nothing_raise_an_alarm_until_one_works() {
     for (fault, seconds, words) in [
-        (Fault::Fails, 70, "Fails"),
-        (Fault::Lies, 70, "the list leaves them out"),
+        (Fault::Fails, 60, "Fails"),
+        (Fault::Lies, 60, "the list leaves them out"),
         (Fault::Hangs, 60 + TIME_OUT_S, "Hangs"),
     ] {
         let mut world = World::new(0);

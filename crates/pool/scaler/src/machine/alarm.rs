@@ -6,13 +6,16 @@ use std::time::Duration;
 use super::Time;
 use super::node::{Node, Stage};
 
-/// Three quick orders have come to nothing by then, or one that hung.
-const LONGEST_UNSEEN: Duration = Duration::from_secs(45);
+/// Two quick orders have come to nothing by then, or one that hung. The rest of a minute is for
+/// noticing that a node is missing, and for the next list.
+const LONGEST_UNSEEN: Duration = Duration::from_secs(35);
 /// A cloud may take minutes to delete a machine.
 const LONGEST_STOP: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
 pub enum Alarm {
+    #[display("the spikes in node.toml cannot be read, so the earlier ones stand: {cause}")]
+    BadSettings { cause: String },
     #[display("the provider gives no list of its nodes: {cause}")]
     NoListing { cause: String },
     #[display("the provider has not made {nodes} of the nodes that were ordered: {cause}")]

@@ -22,7 +22,7 @@ pub use tally_dispatch::machine::Time;
 pub use self::alarm::Alarm;
 pub use self::fleet::{Action, Counts, Fleet, Roster};
 pub use self::history::History;
-pub use self::policy::Policy;
+pub use self::policy::{Policy, Spike};
 pub use self::sizer::Reasons;
 use self::sizer::Sizer;
 
@@ -122,6 +122,11 @@ impl Scaler {
             listing_failure: None,
             last_decision: None,
         }
+    }
+
+    /// Replaces the spikes that were announced before.
+    pub fn announce(&mut self, spikes: &[Spike]) {
+        spikes.clone_into(&mut self.sizer.spikes);
     }
 
     pub fn history(&self) -> &History {

@@ -41,7 +41,7 @@ pub(super) struct Node {
     pub listed: bool,
     /// When the provider last showed it, or else when it was first ordered.
     listed_at: Time,
-    /// For how long it had been out of the list when it was last ordered again.
+    /// For how long it has been out of the list, once an order has come to nothing.
     pub unseen_for: Duration,
     /// The command that waits for its turn.
     pub due: Option<Verb>,
@@ -97,6 +97,8 @@ impl Node {
         if self.stage == Stage::Joining && self.since.max(self.listed_at) + LISTING_LAG <= as_of {
             (self.listed, self.unseen_for) = (false, as_of - self.listed_at);
             self.enter(as_of, Stage::Ordering);
+        } else if !self.unseen_for.is_zero() && self.stage == Stage::Joining {
+            self.unseen_for = as_of.saturating_sub(self.listed_at);
         }
     }
 

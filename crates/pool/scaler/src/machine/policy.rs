@@ -2,6 +2,8 @@ use std::time::Duration;
 
 use smart_default::SmartDefault;
 
+use super::Time;
+
 /// How much earlier or later than on other days a peak may come.
 pub(super) const FORECAST_MARGIN: Duration = Duration::from_secs(45);
 /// A rising load is assumed to stop at this multiple of where it is now.
@@ -14,6 +16,8 @@ pub(super) const SURPRISE_HOLD: Duration = Duration::from_secs(300);
 pub(super) const HOLD: Duration = Duration::from_secs(30);
 /// The largest share of the serving nodes that is drained in a minute.
 pub(super) const SHRINK_PER_MINUTE: f64 = 0.5;
+/// A surge is ridden out if no payment waits longer: nine tenths of the two minutes that wallets allow.
+const LONGEST_WAIT: Duration = Duration::from_secs(108);
 /// Added to twice the usual join time, before a node is given up.
 const JOIN_GRACE: Duration = Duration::from_secs(60);
 
@@ -31,12 +35,38 @@ pub struct Policy {
     /// Spare capacity, as a share of the load.
     #[default(0.25)]
     pub headroom: f64,
+    /// The multiple of the present payments that may come with no warning, and all be paid.
+    #[default(5.0)]
+    pub surge: f64,
     /// Whether to prepare for what earlier days did at this time.
     #[default(true)]
     pub forecast: bool,
 }
 
+/// A load that the operator has announced.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Spike {
+    pub from: Time,
+    pub until: Time,
+    pub payments_per_s: f64,
+}
+
 impl Policy {
+    /// The multiple of the present payments that the pool must prove to ride out the surge. The longest
+    /// wait is that of the payment which is proved just as the new nodes join.
+    pub(super) fn surge_cover(&self) -> f64 {
+        self.surge * (1.0 - LONGEST_WAIT.div_duration_f64(self.join_time)).max(0.0)
+    }
+
+    /// The most payments a second that nodes must be serving or on order for.
+    pub(super) fn announced(&self, now: Time, spikes: &[Spike]) -> f64 {
+        let soon = now + self.join_time + FORECAST_MARGIN;
+        let near = spikes
+            .iter()
+            .filter(|it| it.from <= soon && now <= it.until);
+        near.map(|it| it.payments_per_s).fold(0.0, f64::max)
+    }
+
     pub(super) fn longest_join(&self) -> Duration {
         self.join_time * 2 + JOIN_GRACE
     }

@@ -8,7 +8,7 @@ use tally_dispatch::machine::Figures;
 
 use super::history::{self, Forecast, History};
 use super::load::Load;
-use super::{Policy, Reading, Time, policy};
+use super::{Policy, Reading, Spike, Time, policy};
 
 /// A load this far above the forecast was not explained by it.
 const SURPRISE: f64 = 1.1;
@@ -25,6 +25,10 @@ pub struct Reasons {
     /// Where its slope leads by the time that a node joins.
     pub trend: u32,
     pub forecast: u32,
+    /// A spike that the operator has announced.
+    pub announced: u32,
+    /// Enough to ride out the surge of the policy.
+    pub surge: u32,
     /// The load, and clearing those who wait.
     pub backlog: u32,
     /// The slots in use now, whatever the counters say. This never grows the pool.
@@ -36,7 +40,8 @@ pub struct Reasons {
 impl Reasons {
     /// What the present figures ask for, whatever was needed lately.
     pub(super) fn present(&self) -> u32 {
-        (self.load.max(self.trend)).max(self.forecast.max(self.backlog))
+        let expected = self.trend.max(self.forecast).max(self.announced);
+        self.load.max(expected).max(self.surge).max(self.backlog)
     }
 }
 
@@ -61,6 +66,7 @@ impl Held {
 pub(super) struct Sizer {
     pub history: History,
     pub load: Load,
+    pub spikes: Vec<Spike>,
     pub reasons: Reasons,
     /// The bucket of history being filled, and the samples in it.
     bucket: (u64, Vec<f64>),
@@ -137,6 +143,9 @@ impl Sizer {
             load: with_headroom(load),
             trend: with_headroom(projected.unwrap_or(0.0) * per_payment),
             forecast: with_headroom(self.forecast.coming * per_payment),
+            announced: with_headroom(policy.announced(now, &self.spikes) * per_payment),
+            // Claims wait in a surge, so their slots count toward it.
+            surge: to_nodes(self.load.payments() * policy.surge_cover() * proof),
             backlog: to_nodes(load + backlog / policy::CATCH_UP.as_secs_f64()),
             busy: with_headroom(self.load.busy_slots()).min(nodes as u32),
             held: 0,
