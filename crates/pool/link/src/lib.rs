@@ -3,7 +3,6 @@
 
 mod claims;
 mod health;
-mod homecoming;
 mod recalls;
 mod route;
 mod router;
@@ -13,7 +12,7 @@ mod voids;
 pub mod wire;
 
 pub use health::TICK;
-pub use route::account_digest;
+pub use route::{account_digest, rendezvous};
 pub use router::{Lane, Output, Router};
 pub use types::*;
 

@@ -11,7 +11,7 @@ pub fn account_digest(account: &AccountId) -> u64 {
 /// dispatcher gets accounts in proportion to its weight, and a small change moves few of them.
 pub(crate) fn choose(account: u64, weights: impl Iterator<Item = (u32, u32)>) -> Option<u32> {
     let score = |(index, weight): (u32, u32)| {
-        let draw = mix(account ^ mix(u64::from(index) + 1));
+        let draw = rendezvous(account, index);
         let uniform = ((draw >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
         (index, f64::from(weight) / -uniform.ln())
     };
@@ -19,6 +19,11 @@ pub(crate) fn choose(account: u64, weights: impl Iterator<Item = (u32, u32)>) ->
     scores
         .max_by(|a, b| a.1.total_cmp(&b.1))
         .map(|(index, _)| index)
+}
+
+/// The draw of an account or a prover for one dispatcher.
+pub fn rendezvous(key: u64, dispatcher: u32) -> u64 {
+    mix(key ^ mix(u64::from(dispatcher) + 1))
 }
 
 /// SplitMix64's finalizer. A library's hasher could change between versions of two gateways.

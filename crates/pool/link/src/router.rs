@@ -5,7 +5,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::mem;
 use std::time::Duration;
 
 use tally_protocol::Hash;
@@ -13,13 +12,11 @@ use tally_timing::{PROOF, RETRY_PAUSE};
 
 use crate::claims::ClaimPace;
 use crate::health::{CLOGGED_AFTER, Dispatchers, Fault};
-use crate::homecoming::Homecoming;
 use crate::recalls::Recalls;
 use crate::voids::Voids;
 use crate::wire::{self, WHOLE_SHARE, from_gateway::Message as Sent, to_gateway::Message as Heard};
 use crate::{
-    Cause, Command, Event, Job, JobId, Maker, NEVER_FITS, Outlook, Reference, Refusal, Start, Time,
-    route,
+    Cause, Command, Event, Job, JobId, Maker, Outlook, Reference, Refusal, Start, Time, route,
 };
 
 /// A job of more bytes would hold up those behind it for a noticeable time.
@@ -77,7 +74,6 @@ pub struct Router {
     claims: ClaimPace,
     voids: Voids,
     recalls: Recalls,
-    homecoming: Homecoming,
     bytes_this_round: usize,
     /// On the main lanes, smoothed.
     bytes_a_round: usize,
@@ -142,19 +138,11 @@ impl Router {
         match message.message {
             Some(Heard::Queued(queued)) => {
                 if let Some(tracked) = self.jobs.get_mut(&queued.job) {
-                    let is_new = !mem::replace(&mut tracked.was_queued, true);
-                    // Jobs that are yet to move will pass it, and its quote leaves them out.
-                    let awaits_backlog = !self.homecoming.jobs.is_empty()
-                        || (self.dispatchers.status_mut(dispatcher))
-                            .is_some_and(|it| it.awaits_backlog);
-                    let longest_wait = match is_new && awaits_backlog {
-                        true => NEVER_FITS,
-                        false => Duration::from_micros(queued.longest_wait_us),
-                    };
+                    tracked.was_queued = true;
                     self.tell(Event::Queued {
                         job: queued.job,
                         wait: Duration::from_micros(queued.wait_us),
-                        longest_wait,
+                        longest_wait: Duration::from_micros(queued.longest_wait_us),
                     });
                 }
             }
@@ -223,7 +211,6 @@ impl Router {
             }
         }
         self.place_the_waiting(now);
-        self.bring_home(now);
         self.drop_the_overdue(now);
         self.ping(now);
         self.claims.tick(self.dispatchers.share_of(|it| it.slots));
@@ -287,29 +274,6 @@ impl Router {
         let in_use = self.dispatchers.in_use();
         route::choose(account, in_use.clone().map(weigh))
             .or_else(|| route::choose(account, in_use.map(|(at, _)| (at, 1))))
-    }
-
-    fn queues_away_from_home(&self, tracked: &Tracked) -> bool {
-        let home = || self.home(route::account_digest(&tracked.job.intent.account()));
-        tracked.was_queued && (tracked.at).is_some_and(|(at, _)| home().is_some_and(|it| it != at))
-    }
-
-    fn bring_home(&mut self, now: Time) {
-        if self.homecoming.observe(now, &self.dispatchers) {
-            let away = (self.jobs.iter()).filter(|(_, it)| self.queues_away_from_home(it));
-            self.homecoming.jobs = self.oldest_first(away.map(|(id, _)| *id)).into();
-        }
-        for id in self.homecoming.due(&self.dispatchers) {
-            // `choose` may prefer a free slot where it is, and there it is about to start.
-            let moves = |it: &Tracked| {
-                let to = self.choose(route::account_digest(&it.job.intent.account()));
-                self.queues_away_from_home(it) && to.is_some_and(|to| !it.is_at(to))
-            };
-            if self.jobs.get(&id).is_some_and(moves) {
-                self.amend(id, Sent::Withdraw(id), |_| {});
-                self.place(now, id);
-            }
-        }
     }
 
     /// An outage leaves equal queues, which machines work off at unequal rates.
@@ -446,6 +410,7 @@ impl Router {
             let others = others.map(|(dispatcher, it)| wire::Demand {
                 dispatcher,
                 demand: it.demand,
+                wait_us: it.wait_us,
             });
             let ping = wire::Ping {
                 round,
@@ -455,9 +420,6 @@ impl Router {
                     false => 0,
                 },
                 others: others.collect(),
-                backlog: (self.homecoming)
-                    .backlog_for(now, &self.dispatchers, dispatcher)
-                    .into(),
                 padding: vec![0; if it.is_on_trial() { trial_bytes } else { 0 }].into(),
             };
             self.outputs.push_back(Output::Send {

@@ -1,5 +1,6 @@
 //! A prover node: it takes jobs from a dispatcher, runs the kernel on each witness, and proves it.
 
+pub mod cell;
 mod engine;
 mod gather;
 mod host;

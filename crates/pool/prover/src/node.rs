@@ -1,6 +1,6 @@
 //! One prover node: its connections and its work, around [`Slots`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tally_dispatch::MAX_SLOTS;
 use tally_dispatch::dial::{Dialer, Directory, Discovery, Redial};
@@ -139,14 +139,20 @@ pub(crate) async fn run(
 ) {
     let (number, directory) = (number_of(&name), &setup.directory);
     let (discovery, mut addresses) = directory.discover();
-    let mut homes = Vec::from_iter(&directory.dispatchers);
+    let mut slots = Slots::new(setup.slots, number);
+    let mut known = BTreeMap::new();
+    while let Ok(to) = addresses.try_recv() {
+        slots.ranking.add(to.dispatcher, directory.is_near(&to));
+        known.insert(to.dispatcher, to);
+    }
+    let mut homes = Vec::from_iter(known.values());
+    homes.retain(|it| slots.ranking.is_in_cell(it.dispatcher));
     if homes.iter().any(|it| directory.is_near(it)) {
         homes.retain(|it| directory.is_near(it));
     }
-    let count = homes.len() as u64;
-    let home = homes[(number % count) as usize].dispatcher;
+    let home = homes[(number % homes.len() as u64) as usize].dispatcher;
     let state = State {
-        slots: Slots::new(setup.slots, number / count),
+        slots,
         outboxes: BTreeMap::new(),
     };
     let key = number.checked_rem(setup.hosted_keys.len() as u64);
@@ -161,18 +167,41 @@ pub(crate) async fn run(
         drain,
         state: Mutex::new(state),
     });
-    let mut links = FuturesUnordered::new();
+    let (mut links, mut dialled) = (FuturesUnordered::new(), BTreeSet::new());
     let mut draining = std::pin::pin!(node.drain.cancelled());
+    let mut outsider = None;
     loop {
+        let cell = Vec::from_iter(node.state.lock().slots.ranking.cell());
+        for index in cell.into_iter().chain(outsider.take()) {
+            if dialled.insert(index) {
+                // A head start for one spreads a new fleet evenly before any is called over.
+                let delay = HICCUP * u32::from(index != home);
+                links.push(
+                    node.keep_connected(known[&index].clone(), delay)
+                        .map(move |()| index),
+                );
+            }
+        }
         tokio::select! {
             biased;
             () = &mut draining => break,
             Some(to) = addresses.recv() => {
-                // A head start for one spreads a new fleet evenly before any is called over.
-                let delay = HICCUP * u32::from(to.dispatcher != home);
-                links.push(node.keep_connected(to, delay));
+                let more = std::iter::from_fn(|| addresses.try_recv().ok());
+                for to in std::iter::once(to).chain(more) {
+                    let is_near = node.setup.directory.is_near(&to);
+                    node.state.lock().slots.ranking.add(to.dispatcher, is_near);
+                    known.insert(to.dispatcher, to);
+                }
             }
-            Some(()) = links.next() => {}
+            Some(index) = links.next() => {
+                dialled.remove(&index);
+            }
+            () = sleep(SLOWEST_ANSWER) => {
+                let slots = &mut node.state.lock().slots;
+                if !slots.is_serving() && dialled.len() <= slots.ranking.cell().count() {
+                    outsider = slots.ranking.next_outsider();
+                }
+            }
         }
     }
     node.with(|slots, _| slots.handle_stop());
@@ -208,6 +237,9 @@ impl Node {
                 let (prover, dispatcher) = (&self.name, to.dispatcher);
                 let error = ended.err().map(|error| format!("{error:#}"));
                 tracing::warn!(prover, dispatcher, error, "no dispatcher takes this prover");
+            }
+            if !self.state.lock().slots.ranking.is_in_cell(to.dispatcher) {
+                return;
             }
             self.drain.run_until_cancelled(redial.pause()).await;
         }
@@ -259,14 +291,14 @@ impl Node {
             Ok(())
         });
         // A dispatcher knows this prover by the key of its hello, and must know which one proves.
-        let key_changes = async {
-            while self.credential() == credential {
+        let is_outdated = async {
+            while self.credential() == credential && self.state.lock().slots.needs(link) {
                 sleep(reload::PERIOD).await;
             }
         };
         let ended = tokio::select! {
             ended = link_ends => ended,
-            () = key_changes => Err(anyhow!("its key has been replaced")),
+            () = is_outdated => Err(anyhow!("its key or its cell has changed")),
         };
         self.state.lock().outboxes.remove(&link);
         self.with(|slots, _| slots.handle_closed(link));

@@ -1,14 +1,16 @@
 //! One prover's slots, and the dispatcher that it offers them to. No I/O and no clock.
 //!
-//! A prover is connected to every dispatcher. It serves the first that welcomes it, until that link
-//! ends or another dispatcher calls it over.
+//! A prover is connected to the dispatchers of its cell. It serves the first that welcomes it, until
+//! that link ends or another dispatcher calls it over.
 
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 use std::time::Duration;
 
-use tally_pool_link::Time;
 use tally_pool_link::wire::{Answer, Offer, Task, answer, from_prover::Message};
+use tally_pool_link::{Time, rendezvous};
 use tally_timing::RETRY_PAUSE;
+
+use crate::cell::Ranking;
 
 /// A dispatcher behind a clogged link may go on calling for a while, on news that is out of date.
 /// Gateways take longer than this to use one again.
@@ -33,6 +35,7 @@ pub enum Output {
 
 #[derive(Default)]
 pub struct Slots {
+    pub ranking: Ranking,
     slots: u32,
     /// Spreads the provers of a lost dispatcher over the others.
     seed: u64,
@@ -51,6 +54,7 @@ pub struct Slots {
 impl Slots {
     pub fn new(slots: u32, seed: u64) -> Self {
         Self {
+            ranking: Ranking::new(seed),
             slots,
             seed,
             ..Self::default()
@@ -63,6 +67,13 @@ impl Slots {
 
     pub fn is_serving(&self) -> bool {
         self.serving.is_some()
+    }
+
+    /// A link beyond the cell is kept only while the prover works for it.
+    pub fn needs(&self, link: Connection) -> bool {
+        self.ranking.is_in_cell(link.dispatcher)
+            || self.serving.is_none_or(|it| it == link)
+            || self.links.get(&link).is_some_and(|proofs| *proofs > 0)
     }
 
     pub fn handle_echo(&mut self, link: Connection, echo: u64) {
@@ -81,11 +92,8 @@ impl Slots {
         self.links.remove(&link);
         if self.serving == Some(link) {
             self.spares.clear();
-            let mut links = Vec::from_iter(self.links.keys().copied());
-            if links.iter().any(|it| it.is_near) {
-                links.retain(|it| it.is_near);
-            }
-            self.serve(links.get(self.seed as usize % links.len().max(1)).copied());
+            let rank = |it: &Connection| (it.is_near, rendezvous(self.seed, it.dispatcher));
+            self.serve(self.links.keys().copied().max_by_key(rank));
         }
     }
 
@@ -156,6 +164,7 @@ impl Slots {
         let offer = Offer {
             serving: self.serving.map(|link| link.dispatcher),
             slots: self.slots - (self.busy - self.links[&to]),
+            partner: self.ranking.partner_of(to.dispatcher),
             is_near: to.is_near,
             serves_near: self.serving.is_some_and(|link| link.is_near),
         };

@@ -1,20 +1,24 @@
 //! Provers follow the gateways' choice of dispatchers.
 //!
-//! Every prover is connected to every dispatcher, so one that has fewer than its share of the slots
-//! calls provers over by itself. Nothing is asked of the dispatcher that loses them, which may be
-//! dead, frozen or behind a clogged link. It also calls the provers of its own zone that serve
-//! another zone, up to its share. The strangers that it then has too many of are called in their turn.
+//! The dispatchers of a cell all hear whom each of its provers serves, so one that has less than its
+//! share of the cell's slots calls provers over by itself. Nothing is asked of the dispatcher that loses
+//! them, which may be dead, frozen or behind a clogged link. It also calls the provers of its own zone that
+//! serve another zone, up to its share. The strangers that it then has too many of are called in their turn.
+//!
+//! A long queue keeps its provers, since its jobs were promised on the strength of them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tally_pool_link::wire::to_prover;
-use tally_timing::HICCUP;
+use tally_timing::{HICCUP, RETRY_PAUSE};
 
-use super::{Dispatcher, Time, provers::Prover};
+use super::{Dispatcher, LinkId, Time, provers::Prover};
 
 /// Time for those who were called to say so.
 const CALL_TIME: Duration = HICCUP.saturating_mul(2);
+/// Every promise has more time to spare than a shorter queue could lose.
+const LONG_QUEUE: Duration = RETRY_PAUSE;
 /// A shortfall under this part of the share is left to the jobs, which go by slots anyway.
 const TOLERANCE: f64 = 0.03;
 /// A prover is called if this much of it is missing. Over a half, so that it is not called back.
@@ -29,14 +33,46 @@ impl Dispatcher {
         {
             return;
         }
+        let mut cells = BTreeMap::<Option<u32>, Vec<_>>::new();
+        for (&link, prover) in self.provers.all().iter().filter(|it| it.1.is_available()) {
+            cells
+                .entry(prover.offer.partner)
+                .or_default()
+                .push((link, prover));
+        }
+        let mut calls = Vec::new();
+        for (partner, provers) in cells {
+            let mut demand = demand.clone();
+            demand.retain(|it, _| *it == me || partner.is_none_or(|partner| partner == *it));
+            calls.extend(self.calls_in_cell(now, &demand, provers));
+        }
+        let backlogged = self.backlogged(now);
+        calls.retain(|(_, from)| !backlogged.contains(from));
+        for (link, from) in calls {
+            self.provers.update(link, |it| it.called = Some(now));
+            self.tell_prover(link, to_prover::Message::ComeFrom(from));
+        }
+    }
+
+    /// The dispatchers in use that have a long queue, unless the one here is far longer still.
+    fn backlogged(&self, now: Time) -> BTreeSet<u32> {
+        let own = self.queue.counts().payments as f64 / self.capacity();
+        let long = LONG_QUEUE.max(Duration::from_secs_f64(own / 2.0));
+        let others = self.fresh_pings(now).flat_map(|it| &it.others);
+        let backlogged = others.filter(|it| Duration::from_micros(it.wait_us) > long);
+        backlogged.map(|it| it.dispatcher).collect()
+    }
+
+    /// The provers to call, each with the dispatcher that it serves.
+    fn calls_in_cell(
+        &self,
+        now: Time,
+        demand: &BTreeMap<u32, u64>,
+        provers: Vec<(LinkId, &Prover)>,
+    ) -> Vec<(LinkId, u32)> {
         let (mut slots, mut near_slots) = (BTreeMap::<u32, u64>::new(), 0.0);
-        let mut elsewhere = Vec::new();
-        for (&link, prover) in self
-            .provers
-            .all()
-            .iter()
-            .filter(|(_, it)| it.is_available())
-        {
+        let (me, mut elsewhere) = (self.index, Vec::new());
+        for (link, prover) in provers {
             let Some(serving) = prover.offer.serving else {
                 continue;
             };
@@ -49,8 +85,8 @@ impl Dispatcher {
                 near_slots += f64::from(prover.size);
             }
         }
-        let mut wanted = slots_to_take(me, &demand, &slots);
-        let share = share_of(me, &demand, &slots);
+        let mut wanted = slots_to_take(me, demand, &slots);
+        let share = share_of(me, demand, &slots);
         let is_stray = |it: &Prover| it.offer.is_near && !it.offer.serves_near;
         // Whoever calls first gets those of an unused dispatcher. They are shared out later.
         let is_unused = |index| demand.get(&index).is_none_or(|demand| *demand == 0);
@@ -69,10 +105,7 @@ impl Dispatcher {
                 calls.push((link, from));
             }
         }
-        for (link, from) in calls {
-            self.provers.update(link, |it| it.called = Some(now));
-            self.tell_prover(link, to_prover::Message::ComeFrom(from));
-        }
+        calls
     }
 
     /// How much the gateways use each dispatcher.

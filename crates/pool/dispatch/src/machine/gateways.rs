@@ -5,17 +5,15 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tally_api::MAX_SEALED_WITNESS_BYTES;
 use tally_pool_link::account_digest;
-use tally_pool_link::wire::{self, Backlog, WHOLE_SHARE, from_gateway::Message, to_gateway};
+use tally_pool_link::wire::{self, from_gateway::Message, to_gateway};
 use tally_protocol::{DecodeError, Intent};
-use tally_timing::{PROOF, READING_LIFE, RESTART};
+use tally_timing::{PROOF, READING_LIFE};
 
 use super::callers::bad_witness;
 use super::{Applicant, Call, Class, Dispatcher, Job, JobKey, LinkId, Output, Request, Time};
 
 /// A ping that is older, or was longer on its way, says nothing about what its gateway wants now.
 const PING_LIFE: Duration = READING_LIFE;
-/// A gateway that has not called by this long after the provers came cannot reach this dispatcher.
-const GATEWAYS_COME_WITHIN: Duration = RESTART.checked_div(2).unwrap();
 /// Two clocks may drift apart by this much from one ping to the next.
 const DRIFT_US: i64 = 1000;
 /// A small change in the figures is reported at most this often.
@@ -171,17 +169,6 @@ impl Dispatcher {
         self.fresh_pings(now).map(|it| u64::from(it.share)).sum()
     }
 
-    /// Whether any gateway may be about to move queued jobs here. They keep their places, so they
-    /// would pass a job that was promised now.
-    fn awaits_backlog(&self, now: Time) -> bool {
-        let is_new = now < self.staffed_since + GATEWAYS_COME_WITHIN || !self.has_been_staffed(now);
-        // Each gateway's shares add up to a whole, so all the demand counts those that have not called.
-        let demand: u64 = self.demand(now).values().sum();
-        let heard = self.fresh_pings(now).count() as u64 * u64::from(WHOLE_SHARE);
-        let any_says = |backlog| self.fresh_pings(now).any(|it| it.backlog() == backlog);
-        any_says(Backlog::Moves) || (is_new && (demand > heard || any_says(Backlog::MayMove)))
-    }
-
     fn status(&self, now: Time) -> wire::Status {
         wire::Status {
             round: None,
@@ -191,7 +178,6 @@ impl Dispatcher {
             queued: self.backlog(),
             wait_us: self.queueing_time(now, Class::Payment, now).as_micros() as u64,
             demand: self.own_demand(now),
-            awaits_backlog: self.awaits_backlog(now),
             prover_delay_us: self.echoes.usual().as_micros() as u64,
         }
     }

@@ -34,7 +34,6 @@ use foldhash::{HashMap, HashSet};
 use tally_pool_link::wire::{self, MAX_DISPATCHERS, to_gateway, to_prover};
 use tally_proof::Verifier;
 use tally_protocol::{Genesis, PublicKey, Requirements};
-use tally_timing::READING_LIFE;
 
 use self::attempts::{Made, Strikes};
 use self::chain::Chain;
@@ -128,8 +127,6 @@ pub struct Dispatcher {
     last_idle: Time,
     /// When there last was a slot at all.
     last_staffed: Option<Time>,
-    /// Since when there have been slots with no break.
-    staffed_since: Time,
     arrivals_of: ByClass<Rate>,
     /// Payments that leave the queue because their time ran out.
     lapsing_payments: Rate,
@@ -204,7 +201,6 @@ impl Dispatcher {
             others: BTreeMap::new(),
             last_idle: Time::ZERO,
             last_staffed: None,
-            staffed_since: Time::ZERO,
             arrivals_of: ByClass::default(),
             lapsing_payments: Rate::default(),
             last_sample: Time::ZERO,
@@ -303,9 +299,6 @@ impl Dispatcher {
         while let Some((_, key)) = self.proof_expiries.pop_front_if(|(until, _)| *until <= now) {
             self.proofs.remove(&key);
         }
-        if !self.has_been_staffed(now) {
-            self.staffed_since = now;
-        }
         if self.slots() > 0 || self.last_staffed.is_none() {
             self.last_staffed = Some(now);
         }
@@ -322,11 +315,6 @@ impl Dispatcher {
             self.departed.forget_old(now);
             self.strikes.retain(|_, strikes| strikes.until > now);
         }
-    }
-
-    /// It has slots, and has not stood still since it last had some.
-    fn has_been_staffed(&self, now: Time) -> bool {
-        self.slots() > 0 && (self.last_staffed).is_some_and(|at| now < at + READING_LIFE)
     }
 
     /// A slot that would idle is worth a try, whose proof also corrects a time that is too high.

@@ -148,14 +148,22 @@ fn a_backlog_keeps_the_whole_pool_when_a_dispatcher_returns_in_an_overload() {
         world.set_fault(0, Fault::None);
         world.rate = 2 * pool;
         world.run(secs(18));
-        assert!(world.slots()[0] > 0);
         let waiting = world.waits[..backlog].iter().filter(|it| it.1.is_none());
         assert_eq!(waiting.count(), 0, "{dispatchers} and {provers}");
+        world.rate = 0;
+        world.run(secs(40));
+        assert!(world.slots()[0] > 0);
     }
 }
 
-/// The backlog is of 75 s. A burst with 30 s to live comes as soon as the dispatcher has slots.
+/// The backlog is of 75 s. A burst with 30 s to live comes at each moment of the dispatcher's return.
 fn burst_at_a_return(gateways_with_a_backlog: usize, they_call_late: bool) {
+    for after in (0..20).map(|it| 3 * PROOF * it) {
+        burst_after(after, gateways_with_a_backlog, they_call_late);
+    }
+}
+
+fn burst_after(after: Duration, gateways_with_a_backlog: usize, they_call_late: bool) {
     let mut world = World::new(2, 10);
     world.run(secs(2));
     world.set_fault(0, Fault::Frozen);
@@ -170,11 +178,7 @@ fn burst_at_a_return(gateways_with_a_backlog: usize, they_call_late: bool) {
             Fault::None
         },
     );
-    world.run(PROOF / 20);
-    while world.slots()[0] == 0 {
-        assert!(world.now < secs(20), "it never serves");
-        world.run(PROOF / 20);
-    }
+    world.run(after);
     (world.rate, world.patience) = (10_000, Some(secs(30)));
     world.run(secs(1) / 2);
     world.rate = 0;
@@ -191,6 +195,8 @@ fn burst_at_a_return(gateways_with_a_backlog: usize, they_call_late: bool) {
         world.promised.len() > promised + 90,
         "promises never resume"
     );
+    world.run(secs(100));
+    assert!(world.slots()[0] > 0, "it never serves");
 }
 
 #[test]
