@@ -343,7 +343,8 @@ fn an_announced_spike_is_ordered_for_a_join_time_ahead_and_given_back_afterwards
 
 #[test]
 fn a_larger_surge_to_ride_out_keeps_a_larger_pool_unless_nodes_join_quickly() {
-    for (join_s, nodes) in [(180, 160), (60, 100)] {
+    // Ten times 1,600 payments a second wait 108 s of 180 if two fifths of them are proved.
+    for (join_s, nodes) in [(180, 320), (60, 100)] {
         let policy = Policy {
             surge: 10.0,
             join_time: Duration::from_secs(join_s),

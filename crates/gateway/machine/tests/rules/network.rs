@@ -84,6 +84,12 @@ impl Network {
         self.meet(gateway);
     }
 
+    /// A restart with an empty disk.
+    pub fn replace(&mut self, gateway: usize) {
+        self.worlds[gateway].journal.clear();
+        self.restart(gateway);
+    }
+
     /// Through gateway 0, by phones that leave at "accepted".
     pub fn accept(&mut self, intents: &[Intent]) {
         let phones: Vec<_> = intents.iter().map(|it| self.worlds[0].prove(it)).collect();

@@ -201,7 +201,7 @@ fn a_hold_ends_with_its_job_at_the_gateway_that_took_it_up() {
         let chain = [first.clone(), network.worlds[0].child(&first)];
         network.accept(&chain);
         match restarts {
-            true => network.restart(0),
+            true => network.replace(0),
             false => network.stopped = vec![0],
         }
         network.run(3000);
@@ -264,7 +264,7 @@ fn a_hold_ends_when_its_job_is_lost_with_two_gateways() {
     let mut network = Network::new(&[0, 1, 0]);
     let payment = network.payments(1);
     network.accept(&payment);
-    [0, 1].into_iter().for_each(|it| network.restart(it));
+    [0, 1].into_iter().for_each(|it| network.replace(it));
     network.run(5000);
     let world = &mut network.worlds[2];
     let claim = [claiming(world, &payment[0], 1)];

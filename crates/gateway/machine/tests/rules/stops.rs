@@ -38,7 +38,13 @@ fn a_standby_that_is_stopped_while_it_takes_jobs_up_passes_them_on_first() {
 
 #[test]
 fn accepted_jobs_outlast_rolling_restarts_in_an_outage_of_the_pool_or_the_ledger() {
-    for is_the_ledger in [false, true] {
+    for (is_the_ledger, keeps_disks) in [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let restart = if keeps_disks {
+            Network::restart
+        } else {
+            Network::replace
+        };
         let mut network = Network::new(&[0, 1]);
         let chain = network.worlds[0].chain(1, 30);
         network.accept(&chain);
@@ -52,15 +58,16 @@ fn accepted_jobs_outlast_rolling_restarts_in_an_outage_of_the_pool_or_the_ledger
         network.run(2000);
         for gateway in [0, 1, 0, 1] {
             assert!(network.stop(gateway));
-            network.restart(gateway);
+            restart(&mut network, gateway);
             network.run(2000);
         }
         // This model's pool keeps nothing that it was sent while it was down.
         set_down(&mut network, false);
         network.run(500);
-        network.restart(0);
+        restart(&mut network, 0);
         network.run(14_000);
-        assert_eq!(network.committed(1, &chain), 30, "{is_the_ledger}");
+        let finisher = usize::from(!keeps_disks);
+        assert_eq!(network.committed(finisher, &chain), 30, "{is_the_ledger}");
     }
 }
 

@@ -8,7 +8,7 @@ use super::node::{Node, Stage};
 
 /// Two quick orders have come to nothing by then, or one that hung. The rest of a minute is for
 /// noticing that a node is missing, and for the next list.
-const LONGEST_UNSEEN: Duration = Duration::from_secs(35);
+const LONGEST_UNSEEN: Duration = Duration::from_secs(40);
 /// A cloud may take minutes to delete a machine.
 const LONGEST_STOP: Duration = Duration::from_secs(300);
 

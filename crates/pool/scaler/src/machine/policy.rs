@@ -36,7 +36,7 @@ pub struct Policy {
     #[default(0.25)]
     pub headroom: f64,
     /// The multiple of the present payments that may come with no warning, and all be paid.
-    #[default(5.0)]
+    #[default(3.0)]
     pub surge: f64,
     /// Whether to prepare for what earlier days did at this time.
     #[default(true)]
