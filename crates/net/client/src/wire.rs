@@ -62,8 +62,7 @@ impl Socket {
         }
     }
 
-    /// Has the current runtime watch the socket from now on, if it is the system's.
-    pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
+    fn move_to_current_runtime(&mut self) -> io::Result<()> {
         if (&*self.stream as &dyn Any).is::<TcpStream>() {
             let stream = mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
             let stream = (stream as Box<dyn Any>)
@@ -210,6 +209,11 @@ impl Wire {
             between_frames: filler != HTTP2_FILLER,
             is_trusted: None,
         }
+    }
+
+    /// Has the current runtime watch the socket from now on, if it is the system's.
+    pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        self.tls.get_mut().0.move_to_current_runtime()
     }
 
     /// Fails once a charter ends the trust in the other side's certificate, if it showed one.

@@ -1,4 +1,4 @@
-//! A door's UDP socket, on the same port number as its TCP one.
+//! A door's UDP socket, on the same port number as the TCP one.
 
 use std::{
     convert::Infallible,
@@ -16,7 +16,7 @@ use tally_api::{
 };
 use tokio::{io::Interest, net::UdpSocket, sync::mpsc, task::yield_now};
 
-use crate::{doors::Sharing, listener::socket_for, metrics};
+use crate::{doors::Sharing, listener::socket_for, metrics, threads::Watcher};
 
 /// About a tenth of a second of requests at the most that one core can open. The kernel lowers it
 /// to `net.core.rmem_max`.
@@ -65,7 +65,7 @@ impl DatagramSocket {
 
     /// A packet that came in a TLS hello has no path, and gets no answer.
     pub async fn serve<H: Handler>(
-        self,
+        mut self,
         mut server: DatagramServer<H, Option<Path>>,
         mut from_hellos: mpsc::Receiver<Vec<u8>>,
     ) -> Infallible {
@@ -74,7 +74,12 @@ impl DatagramSocket {
         let mut space = vec![0; BATCH_SIZE * JOINED_BYTES];
         let mut about = [RecvMeta::default(); BATCH_SIZE];
         let mut has_unopened = false;
+        let mut watcher = Watcher::default();
         loop {
+            if watcher.follow_task() {
+                let moved = self.socket.into_std().and_then(UdpSocket::from_std);
+                self.socket = moved.expect("one runtime can watch what another did");
+            }
             let mut count = tokio::select! {
                 biased;
                 packets = poll_fn(|context| server.poll_packets(context)) => {

@@ -1,17 +1,16 @@
-//! A public port's sockets. Each door has its own for TCP and for UDP, and the kernel deals the
-//! callers out among them by address, so that all of one call's packets come to one door.
+//! A public port's UDP sockets, one for each door. The kernel deals the callers out among them by
+//! address, so that all of one call's packets come to one door.
 
-use std::{convert::Infallible, io, net::SocketAddr};
+use std::{io, net::SocketAddr};
 
 use anyhow::Result;
-use socket2::{SockRef, Socket};
+use futures::FutureExt;
+use socket2::Socket;
 use tally_api::serve::{DatagramServer, Handler};
-use tokio::{net::TcpListener, runtime::Handle, sync::mpsc, task::JoinSet};
+use tokio::sync::mpsc;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{
-    datagrams::DatagramSocket,
-    listener::{Listening, bind_with},
-};
+use crate::{datagrams::DatagramSocket, threads};
 
 /// A head start that finds no room is dropped. Its call follows on the session.
 const HEAD_START_QUEUE: usize = 1024;
@@ -32,49 +31,43 @@ impl Sharing {
     }
 }
 
-/// Gives each of `doors` its sockets on the port of `first`. They serve datagrams while the tasks last.
+/// By door: what takes the packets that TLS hellos carry.
+pub(crate) type HeadStarts = Vec<mpsc::Sender<Vec<u8>>>;
+
+/// The doors serve datagrams until the guard is dropped.
 pub(crate) fn open<H: Handler>(
-    first: TcpListener,
-    doors: &[Handle],
+    address: SocketAddr,
+    doors: usize,
     datagrams: &DatagramServer<H, Option<crate::datagrams::Path>>,
-) -> Result<(Vec<Listening>, JoinSet<Infallible>)> {
-    SockRef::from(&first).set_reuse_port(true)?;
-    let (address, mut first) = (first.local_addr()?, Some(first.into_std()?));
-    let (mut sockets, mut tasks) = (Vec::new(), JoinSet::new());
-    for door in doors {
-        let _watched_there = door.enter();
-        let (listener, sharing) = match first.take() {
-            Some(first) => (TcpListener::from_std(first)?, Sharing::First),
-            None => (
-                bind_with(address, |it, at| Sharing::Further.bind(it, at))?,
-                Sharing::Further,
-            ),
+) -> Result<(HeadStarts, DropGuard)> {
+    let (mut head_starts, closed) = (Vec::new(), CancellationToken::new());
+    let guard = closed.clone().drop_guard();
+    for door in 0..doors {
+        let sharing = match door {
+            0 => Sharing::First,
+            _ => Sharing::Further,
         };
-        let (head_starts, from_hellos) = mpsc::channel(HEAD_START_QUEUE);
-        let socket = DatagramSocket::bind(address, sharing)?;
-        tasks.spawn(socket.serve(datagrams.another_door(), from_hellos));
-        sockets.push(Listening {
-            listener,
-            accepts_on: door.clone(),
-            sessions_on: door.clone(),
-            head_starts: Some(head_starts),
-        });
+        let (taker, from_hellos) = mpsc::channel(HEAD_START_QUEUE);
+        let serving =
+            DatagramSocket::bind(address, sharing)?.serve(datagrams.another_door(), from_hellos);
+        let serving = closed.clone().run_until_cancelled_owned(serving);
+        threads::at_door(door, Box::pin(serving.map(drop)));
+        head_starts.push(taker);
     }
-    Ok((sockets, tasks))
+    Ok((head_starts, guard))
 }
 
 #[cfg(test)]
 mod tests {
     use std::{sync::Arc, time::Duration};
 
-    use futures::future::select_all;
     use tally_api::{
         CallBody,
         datagram::{self, Kind, MAX_PACKET_BYTES, Packet},
         serve::Incoming,
     };
     use tally_protocol::hpke::SealingSecret;
-    use tokio::net::{TcpStream, UdpSocket};
+    use tokio::net::{TcpListener, UdpSocket};
 
     use super::*;
 
@@ -88,31 +81,23 @@ mod tests {
         SealingSecret::new(&[1; 32])
     }
 
-    fn four_doors() -> (SocketAddr, Vec<Listening>, JoinSet<Infallible>) {
-        let first = crate::testing::loopback_listener().0;
-        let address = first.local_addr().unwrap();
+    fn four_doors() -> (SocketAddr, TcpListener, DropGuard) {
+        let port = crate::testing::loopback_listener().0;
+        let address = port.local_addr().unwrap();
         let datagrams = DatagramServer::new(Arc::new(Refuser), secret(), Duration::ZERO);
-        let (sockets, tasks) = open(first, &vec![Handle::current(); 4], &datagrams).unwrap();
-        (address, sockets, tasks)
+        (address, port, open(address, 4, &datagrams).unwrap().1)
     }
 
     #[tokio::test]
-    async fn doors_share_a_ports_connections_and_a_second_gateway_cannot_bind_it() {
-        let (address, sockets, _tasks) = four_doors();
+    async fn a_second_gateway_cannot_bind_the_port_that_doors_share() {
+        let (address, _port, _doors) = four_doors();
         assert!(crate::bind(address).is_err());
         assert!(DatagramSocket::bind(address, Sharing::First).is_err());
-        let mut accepted = [0; 4];
-        for _ in 0..100 {
-            let _phone = TcpStream::connect(address).await.unwrap();
-            let accepts = sockets.iter().map(|it| Box::pin(it.listener.accept()));
-            accepted[select_all(accepts).await.1] += 1;
-        }
-        assert!(!accepted.contains(&0), "{accepted:?}");
     }
 
     #[tokio::test]
     async fn a_recorded_request_is_taken_once_whichever_door_it_comes_to() {
-        let (address, _sockets, _tasks) = four_doors();
+        let (address, _port, _doors) = four_doors();
         let call = CallBody::GetHeader(Default::default()).into();
         let (sealed, _) = datagram::seal_request(&secret().public(), call, 1).unwrap();
         let request = datagram::split(Kind::Request, 1, 0, &sealed)

@@ -41,9 +41,10 @@ use tonic::transport::server::Connected;
 use crate::{
     Peer, Role, Tls,
     certificates::{key_named_in, peer_named_in},
+    doors::HeadStarts,
     metrics,
     places::{Place, Places},
-    threads,
+    threads::Watcher,
 };
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -74,17 +75,10 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// Listens on `address`, even if a process that just died left connections there.
 pub fn bind(address: SocketAddr) -> Result<TcpListener> {
-    bind_with(address, |socket, address| socket.bind(&address.into()))
-}
-
-pub(crate) fn bind_with(
-    address: SocketAddr,
-    bind: impl FnOnce(&socket2::Socket, SocketAddr) -> io::Result<()>,
-) -> Result<TcpListener> {
     let listen = || {
         let (socket, address) = socket_for(address, Type::STREAM)?;
         socket.set_reuse_address(true)?;
-        bind(&socket, address)?;
+        socket.bind(&address.into())?;
         socket.listen(ACCEPT_BACKLOG)?;
         TcpListener::from_std(socket.into())
     };
@@ -131,31 +125,10 @@ pub(crate) enum Admit {
     Roles(Arc<[Role]>),
 }
 
-/// One of a port's sockets.
-pub(crate) struct Listening {
-    pub listener: TcpListener,
-    /// It watches `listener`.
-    pub accepts_on: Handle,
-    pub sessions_on: Handle,
-    /// Takes the packets that hellos carry.
-    pub head_starts: Option<mpsc::Sender<Vec<u8>>>,
-}
-
-impl Listening {
-    /// An internal port's only socket, which the current runtime watches.
-    pub fn alone(listener: TcpListener) -> Self {
-        Self {
-            listener,
-            accepts_on: Handle::current(),
-            sessions_on: threads::home(),
-            head_starts: None,
-        }
-    }
-}
-
-/// Yields admitted connections until the receiver is dropped. The sockets share the port's limits.
+/// Yields admitted connections until the receiver is dropped. Only a public port has `head_starts`.
 pub(crate) fn accept(
-    sockets: Vec<Listening>,
+    listener: TcpListener,
+    head_starts: HeadStarts,
     tls: &Tls,
     admit: Admit,
     protocols: &[&[u8]],
@@ -166,13 +139,9 @@ pub(crate) fn accept(
         true => (MAX_CONNECTIONS, Port::for_nodes()),
         false => (room_for_strangers(), Port::for_strangers()),
     };
-    // Strangers' handshakes would hold up the thread that accepts them.
-    let workers = match mutual {
-        true => Handle::current(),
-        false => threads::others(),
-    };
+    let workers = Handle::current().metrics().num_workers();
     if !mutual {
-        (sockets.iter()).for_each(|it| accept_only_with_data(&it.listener));
+        accept_only_with_data(&listener);
     }
     let config = tls.server_config(mutual, protocols)?;
     let mut for_no_one = config.clone();
@@ -183,10 +152,8 @@ pub(crate) fn accept(
         for_peers: Arc::new(tls.server_config(true, protocols)?),
         places: Places::new(capacity, port),
         room_wanted: Arc::default(),
-        turns: Semaphore::new(
-            workers.metrics().num_workers() * if mutual { NODE_TURNS } else { 1 },
-        ),
-        workers,
+        turns: Semaphore::new(workers * if mutual { NODE_TURNS } else { 1 }),
+        head_starts,
         admit,
         tls: tls.clone(),
         ready,
@@ -196,13 +163,7 @@ pub(crate) fn accept(
             "Connections closed for a failed handshake, a wrong role, a revoked key or a full port",
         ),
     });
-    for it in sockets {
-        let onward = Onward {
-            sessions_on: it.sessions_on,
-            head_starts: it.head_starts,
-        };
-        (it.accepts_on).spawn(accept_loop(it.listener, onward, entrance.clone()));
-    }
+    tokio::spawn(accept_loop(listener, entrance));
     Ok(connections)
 }
 
@@ -234,8 +195,7 @@ struct Entrance {
     room_wanted: Arc<Notify>,
     /// For the costly step of a handshake. Nobody holds one while waiting for the network.
     turns: Semaphore,
-    /// They make the handshakes, and watch the sockets of all but sessions.
-    workers: Handle,
+    head_starts: HeadStarts,
     admit: Admit,
     tls: Tls,
     ready: mpsc::Sender<Connection>,
@@ -243,15 +203,9 @@ struct Entrance {
     refused: metrics::Counter,
 }
 
-/// Where one socket's connections go, as its [`Listening`] says.
-#[derive(Clone)]
-struct Onward {
-    sessions_on: Handle,
-    head_starts: Option<mpsc::Sender<Vec<u8>>>,
-}
-
-async fn accept_loop(listener: TcpListener, onward: Onward, entrance: Arc<Entrance>) {
-    loop {
+async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
+    // Connections are dealt out among the doors in turn.
+    for door in (0..usize::MAX).cycle() {
         let accepted = tokio::select! {
             accepted = listener.accept() => accepted,
             () = entrance.ready.closed() => return,
@@ -271,10 +225,10 @@ async fn accept_loop(listener: TcpListener, onward: Onward, entrance: Arc<Entran
             entrance.refused.inc();
             continue;
         };
-        let (entrance, onward) = (entrance.clone(), onward.clone());
+        let entrance = entrance.clone();
         tokio::spawn(async move {
             if let Ok(1) = while_placed(&place, socket.peek(&mut [0])).await {
-                (entrance.workers).spawn(entrance.clone().let_in(socket, address, place, onward));
+                entrance.let_in(socket, address, place, door).await;
             }
         });
     }
@@ -301,9 +255,9 @@ impl Entrance {
         socket: TcpStream,
         address: SocketAddr,
         place: Place,
-        onward: Onward,
+        door: usize,
     ) {
-        match self.handshake(socket, address, place, onward).await {
+        match self.handshake(socket, address, place, door).await {
             // Sending fails only while the server is stopping.
             Ok(connection) => _ = self.ready.send(connection).await,
             Err(error) => {
@@ -320,11 +274,14 @@ impl Entrance {
     async fn secure(
         &self,
         socket: TcpStream,
-        onward: &Onward,
+        door: usize,
     ) -> io::Result<(TlsStream<Socket>, bool)> {
         let socket = Socket::new(Box::new(socket));
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
-        if let Some((taker, names)) = onward.head_starts.as_ref().zip(hello.client_hello().alpn()) {
+        let taker = door
+            .checked_rem(self.head_starts.len())
+            .map(|it| &self.head_starts[it]);
+        if let Some((taker, names)) = taker.zip(hello.client_hello().alpn()) {
             for packet in datagram::from_hello(names) {
                 _ = taker.try_send(packet);
             }
@@ -353,13 +310,11 @@ impl Entrance {
         socket: TcpStream,
         address: SocketAddr,
         mut place: Place,
-        onward: Onward,
+        door: usize,
     ) -> io::Result<Connection> {
-        // From here on this runtime watches it, and not the one that accepted it.
-        let socket = TcpStream::from_std(socket.into_std()?)?;
         socket.set_nodelay(true)?;
         let start = Instant::now();
-        let (mut stream, is_spare) = while_placed(&place, self.secure(socket, &onward)).await?;
+        let (stream, is_spare) = while_placed(&place, self.secure(socket, door)).await?;
         let certificate = stream
             .get_ref()
             .1
@@ -389,10 +344,7 @@ impl Entrance {
             HTTP2 => (HTTP2_FILLER, IDLE_SILENCE),
             _ => (&[][..], IDLE_SILENCE),
         };
-        let _timers_there = is_session.then(|| onward.sessions_on.enter());
-        if is_session {
-            stream.get_mut().0.move_to_current_runtime()?;
-        } else {
+        if !is_session {
             // Where files run out before memory does, it counts for less.
             let more = (HTTP2_PLACES - 1) * self.places.capacity / MAX_CONNECTIONS;
             if !place.grow(more) {
@@ -406,7 +358,9 @@ impl Entrance {
         self.open.inc();
         Ok(Connection {
             stream: Box::new(stream),
-            session_on: is_session.then(|| onward.sessions_on.clone()),
+            is_session,
+            door,
+            watcher: Watcher::default(),
             room_wanted: is_spare.then(|| self.room_wanted.clone()),
             caller: Caller {
                 address,
@@ -424,8 +378,10 @@ impl Entrance {
 /// An admitted connection. One task must do all its reading and writing.
 pub struct Connection {
     stream: Box<Wire>,
-    /// The runtime that watches it, if it speaks the session protocol and not HTTP.
-    pub(crate) session_on: Option<Handle>,
+    /// It speaks the session protocol, and not HTTP.
+    pub(crate) is_session: bool,
+    pub(crate) door: usize,
+    watcher: Watcher,
     /// Only for a spare, which must end when it is notified.
     pub(crate) room_wanted: Option<Arc<Notify>>,
     caller: Caller,
@@ -442,6 +398,9 @@ impl Connection {
     }
 
     fn stream(&mut self, cx: &Context<'_>) -> io::Result<Pin<&mut Box<Wire>>> {
+        if self.is_session && self.watcher.follow_task() {
+            self.stream.move_to_current_runtime()?;
+        }
         match self.place.poll_displaced(cx) {
             Poll::Ready(()) => Err(displaced()),
             Poll::Pending => Ok(Pin::new(&mut self.stream)),

@@ -35,7 +35,8 @@ pub async fn serve(listener: TcpListener, tls: &Tls) -> Result<()> {
 pub async fn serve_mutual_tls(listener: TcpListener, tls: &Tls) -> Result<()> {
     let address = listener.local_addr()?;
     let connections = listener::accept(
-        vec![listener::Listening::alone(listener)],
+        listener,
+        Vec::new(),
         tls,
         Admit::Roles(READERS.into()),
         &[b"http/1.1"],

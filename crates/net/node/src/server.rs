@@ -3,7 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use futures::future::{FutureExt, OptionFuture};
+use futures::future::OptionFuture;
 use tally_api::{
     datagram::{MAX_LEAD, unix_time},
     frames::SESSION_PROTOCOL,
@@ -29,7 +29,7 @@ use tonic::{
 
 use crate::{
     Caller, Chain, Connection, NodeFolder, Peer, Role, Tls, doors,
-    listener::{self, Admit, Listening},
+    listener::{self, Admit},
     threads,
 };
 
@@ -144,8 +144,7 @@ impl InternalServer {
             .http2_keepalive_interval(Some(INTERNAL_PING_AFTER))
             .http2_keepalive_timeout(Some(PING_TIMEOUT));
         let admit = Admit::Roles(self.roles.into());
-        let socket = Listening::alone(listener);
-        let connections = listener::accept(vec![socket], &self.tls, admit, PROTOCOLS)?;
+        let connections = listener::accept(listener, Vec::new(), &self.tls, admit, PROTOCOLS)?;
         run(server, self.routes, self.takers, connections, shutdown).await
     }
 }
@@ -179,8 +178,8 @@ pub async fn serve_public<H: Handler>(
         Some(datagram_secret.public()),
     )];
     let datagrams = DatagramServer::new(handler.clone(), datagram_secret, unix_time());
-    let (sockets, _datagrams) = doors::open(listener, &threads::doors()?, &datagrams)?;
-    let connections = listener::accept(sockets, tls, Admit::Anyone, PROTOCOLS)?;
+    let (head_starts, _doors) = doors::open(listener.local_addr()?, threads::doors()?, &datagrams)?;
+    let connections = listener::accept(listener, head_starts, tls, Admit::Anyone, PROTOCOLS)?;
     let server = Server::builder()
         .initial_stream_window_size(PUBLIC_WINDOW)
         .initial_connection_window_size(PUBLIC_WINDOW)
@@ -201,25 +200,26 @@ fn grpc_service<H: Handler>(handler: Arc<H>) -> serve::Service<H> {
 
 fn take_sessions<H: Handler>(handler: Arc<H>, datagram_key: Option<SealingKey>) -> Taker {
     Box::new(move |connection, stopped| {
-        let Some(runtime) = connection.session_on.clone() else {
+        if !connection.is_session {
             return Some(connection);
-        };
-        let limits = connection.caller().limits.clone();
+        }
+        let (limits, door) = (connection.caller().limits.clone(), connection.door);
         let room_wanted = connection.room_wanted.clone();
         let session = serve::serve_session(handler.clone(), limits, datagram_key, connection);
         let (session, stopped) = (Box::pin(session), stopped.clone());
-        // Only a public port has a datagram key. Its sessions stay at their doors.
-        let session = match datagram_key {
-            Some(_) => session.map(drop).left_future(),
-            None => threads::movable(session).right_future(),
-        };
-        runtime.spawn(async move {
+        // Only a public port has a datagram key.
+        if datagram_key.is_none() {
+            threads::home().spawn(stopped.run_until_cancelled_owned(threads::movable(session)));
+            return None;
+        }
+        let serving = async move {
             tokio::select! {
-                () = session => {}
+                _ = session => {}
                 () = stopped.cancelled() => {}
                 Some(()) = OptionFuture::from(room_wanted.as_deref().map(Notify::notified)) => {}
             }
-        });
+        };
+        threads::at_door(door, Box::pin(serving));
         None
     })
 }
@@ -239,7 +239,7 @@ async fn run(
     let _stop = stopped.clone().drop_guard();
     let for_grpc = ReceiverStream::new(connections)
         .filter_map(move |it| takers.iter().try_fold(it, |it, take| take(it, &stopped)))
-        .filter(|connection| connection.session_on.is_none());
+        .filter(|connection| !connection.is_session);
     let serving = server
         .add_routes(routes)
         .serve_with_incoming_shutdown(for_grpc.map(Ok::<_, Infallible>), shutdown.cancelled());

@@ -2,18 +2,21 @@
 //!
 //! Waking a thread, and moving a message between two cores' caches, cost more than most messages
 //! do. So these tasks share one thread for as long as it keeps up, and it works in turns while it is
-//! busy. When it falls behind, those that are [`movable`] go to the process's other threads. See
+//! busy. When it falls behind, those that are [`movable`] go to the process's other threads. A public
+//! port's tasks run [`at_door`], and leave sooner, for threads that wake as the load needs them. See
 //! `journal/home-thread.md`.
 
 mod load;
+mod rota;
 
 use std::{
+    cell::Cell,
     future::{pending, poll_fn},
     io,
     pin::Pin,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::Poll,
     thread,
@@ -29,13 +32,18 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use self::load::{Load, SAMPLE};
+use self::{
+    load::{Load, SAMPLE},
+    rota::Rota,
+};
 
 static THREADS: OnceLock<Threads> = OnceLock::new();
 
 struct Threads {
     home: TurnTaker,
-    doors: Mutex<Vec<TurnTaker>>,
+    doors: OnceLock<Vec<TurnTaker>>,
+    /// So many of those, from the first, have the doors. With none, home has them.
+    awake: AtomicUsize,
     others: Handle,
     turn: Duration,
     is_crowded: AtomicBool,
@@ -48,7 +56,8 @@ struct Threads {
 pub fn start(turn: Duration) -> io::Result<()> {
     let threads = Threads {
         home: TurnTaker::start("home", turn)?,
-        doors: Mutex::default(),
+        doors: OnceLock::new(),
+        awake: 0.into(),
         others: Handle::current(),
         turn,
         is_crowded: false.into(),
@@ -59,26 +68,58 @@ pub fn start(turn: Duration) -> io::Result<()> {
     Ok(())
 }
 
-/// The runtimes of the doors: threads for a public port's datagrams and sessions. They take turns as
-/// the home thread does, but wait for none of its work. The first call starts one for every two cores.
-/// A process with no home thread gets the current runtime.
-pub fn doors() -> io::Result<Vec<Handle>> {
+/// How many doors a public port has: one for every two cores. The first call starts a thread for each.
+pub fn doors() -> io::Result<usize> {
     let Some(threads) = THREADS.get() else {
-        return Ok(vec![Handle::current()]);
+        return Ok(1);
     };
-    let (mut doors, cores) = (threads.doors.lock(), thread::available_parallelism()?);
-    while doors.len() < (cores.get() / 2).max(1) {
-        let door = TurnTaker::start("door", threads.turn)?;
-        let load = door.load.clone();
-        door.runtime.spawn(async move {
-            loop {
-                sleep(SAMPLE).await;
-                load.lock().sample(Instant::now(), Duration::ZERO);
-            }
-        });
-        doors.push(door);
+    if threads.doors.get().is_none() {
+        let count = (thread::available_parallelism()?.get() / 2).max(1);
+        let count = std::env::var("NDOORS").map_or(count, |it| it.parse().unwrap()); // RACE
+        let doors = (0..count).map(|_| TurnTaker::start("door", threads.turn));
+        _ = threads.doors.set(doors.collect::<io::Result<_>>()?);
     }
-    Ok(doors.iter().map(|it| it.runtime.clone()).collect())
+    Ok(threads.doors.wait().len())
+}
+
+/// The runtime that has a door at present, or the current one in a process with no home thread.
+/// Any number names a door.
+pub fn host_of(door: usize) -> Handle {
+    (THREADS.get()).map_or_else(Handle::current, |it| it.host_of(door).runtime.clone())
+}
+
+/// Runs `work` to its end on whichever thread has the door. It moves only when it has something to do,
+/// and should then take its socket along: see [`Watcher`].
+pub fn at_door(door: usize, mut work: Pin<Box<impl Future<Output = ()> + Send + 'static>>) {
+    let Some(threads) = THREADS.get() else {
+        return drop(tokio::spawn(work));
+    };
+    let host = threads.host_of(door);
+    host.runtime.spawn(async move {
+        let must_move = poll_fn(|context| match std::ptr::eq(host, threads.host_of(door)) {
+            true => work.as_mut().poll(context).map(|()| false),
+            false => Poll::Ready(true),
+        });
+        if must_move.await {
+            at_door(door, work);
+        }
+    });
+}
+
+/// Which of the threads that take turns watches a socket. The default is none of them.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Watcher(Option<thread::ThreadId>);
+
+thread_local! {
+    static THIS_THREAD: Cell<Watcher> = const { Cell::new(Watcher(None)) };
+}
+
+impl Watcher {
+    /// Returns whether the socket's task has come to another of them, which must take it over.
+    pub fn follow_task(&mut self) -> bool {
+        let here = THIS_THREAD.get();
+        here.0.is_some() && std::mem::replace(self, here) != here
+    }
 }
 
 /// A thread that naps between its turns, and lasts as long as the process.
@@ -101,8 +142,10 @@ impl TurnTaker {
             .on_thread_unpark(move || waking.lock().begin_turn(Instant::now()))
             .build()?;
         let (handle, thread) = (runtime.handle().clone(), thread::Builder::new());
-        let spawned =
-            (thread.name(name.to_owned())).spawn(move || runtime.block_on(pending::<()>()))?;
+        let spawned = (thread.name(name.to_owned())).spawn(move || {
+            THIS_THREAD.set(Watcher(Some(thread::current().id())));
+            runtime.block_on(pending::<()>())
+        })?;
         Ok(Self {
             runtime: handle,
             thread: spawned.thread().clone(),
@@ -131,7 +174,7 @@ pub fn end_nap() {
 pub async fn round() {
     let mut busy = Vec::from_iter(is_crowded().then(others));
     if let Some(threads) = THREADS.get()
-        && let [door] = &threads.doors.lock()[..]
+        && let Some([door]) = threads.doors.get().map(Vec::as_slice)
         && door.load.lock().is_in_turn()
     {
         busy.push(door.runtime.clone());
@@ -165,6 +208,13 @@ pub async fn movable(mut work: Pin<Box<impl Future<Output: Send> + Send + 'stati
 }
 
 impl Threads {
+    fn host_of(&self, door: usize) -> &TurnTaker {
+        match door.checked_rem(self.awake.load(Relaxed)) {
+            Some(index) => &self.doors.wait()[index],
+            None => &self.home,
+        }
+    }
+
     /// Gives `work` back if home has room again before it ends.
     async fn away<F: Future>(&self, mut work: Pin<Box<F>>) -> Option<Pin<Box<F>>> {
         let has_ended = poll_fn(|context| {
@@ -184,12 +234,27 @@ impl Threads {
             "home_thread_crowded",
             "1 while the thread that serves sessions does not keep up alone",
         );
+        let shown = crate::metrics::gauge(
+            "door_threads_awake",
+            "Threads that serve the public port beside the home thread",
+        );
+        let mut rota = None;
+        let forced: Option<usize> = std::env::var("DOORS").ok().map(|it| it.parse().unwrap()); // RACE
         loop {
             sleep(SAMPLE).await;
             let away = Duration::from_nanos(self.away_nanos.swap(0, Relaxed));
-            let is_crowded = self.home.load.lock().sample(Instant::now(), away);
-            self.is_crowded.store(is_crowded, Relaxed);
-            crowded.set(is_crowded.into());
+            let home = self.home.load.lock().sample(Instant::now(), away);
+            self.is_crowded.store(home.is_crowded, Relaxed);
+            crowded.set(home.is_crowded.into());
+            if let Some(doors) = self.doors.get() {
+                let read = |it: &TurnTaker| it.load.lock().sample(Instant::now(), Duration::ZERO);
+                let (readings, now) = (Vec::from_iter(doors.iter().map(read)), Instant::now());
+                let rota = rota.get_or_insert_with(|| Rota::new(now, doors.len()));
+                let awake = rota.sample(now, home, &readings);
+                let awake = forced.unwrap_or(awake); // RACE
+                self.awake.store(awake, Relaxed);
+                shown.set(awake as i64);
+            }
         }
     }
 }

@@ -1,4 +1,4 @@
-//! How busy the home thread is, and so how long it naps and whether it needs help.
+//! How busy a thread is, and so how long it naps and whether it needs help.
 
 use std::time::{Duration, Instant};
 
@@ -10,13 +10,23 @@ const FULL_TURNS_AT: f64 = 0.2;
 /// A shorter turn would gather next to nothing, so a quiet thread never naps.
 const SHORTEST_TURN: Duration = Duration::from_micros(500);
 /// It is crowded from a sample in which it all but never rested, until all the work would fit.
-const CROWDED_AT: f64 = 0.97;
+pub(super) const CROWDED_AT: f64 = 0.97;
 const ROOMY_AT: f64 = 0.85;
 /// Work takes about twice as long away, where it is not gathered into turns and each piece wakes a
 /// thread. Counted in full, it would keep a thread crowded that could do all of it in half its time.
 const COST_AT_HOME: f64 = 0.5;
 /// The weight of each sample in the averages.
 const NEWEST: f64 = 0.2;
+
+/// Shares of a thread's time.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    /// In the last sample.
+    pub busy: f64,
+    /// The recent average, with the work of the tasks that left.
+    pub work: f64,
+    pub is_crowded: bool,
+}
 
 pub(super) struct Load {
     longest_turn: Duration,
@@ -49,7 +59,7 @@ impl Load {
     }
 
     pub fn is_in_turn(&self) -> bool {
-        self.turn_began > self.turn_ended
+        self.turn_began >= self.turn_ended
     }
 
     /// Returns how long to nap before looking for more work.
@@ -61,14 +71,21 @@ impl Load {
         }
     }
 
-    /// `away` is the time that its tasks took on other threads. Returns whether it is crowded.
-    pub fn sample(&mut self, now: Instant, away: Duration) -> bool {
+    /// `away` is the time that its tasks took on other threads.
+    pub fn sample(&mut self, now: Instant, away: Duration) -> Reading {
+        if !self.is_in_turn() {
+            self.rested += now - std::mem::replace(&mut self.turn_ended, now);
+        }
         let period = now - std::mem::replace(&mut self.sampled, now);
         let busy = 1.0 - std::mem::take(&mut self.rested).div_duration_f64(period);
         let away = COST_AT_HOME * away.div_duration_f64(period);
         self.work += NEWEST * (busy.max(0.0) + away - self.work);
         self.is_crowded = busy > CROWDED_AT || (self.is_crowded && self.work > ROOMY_AT);
-        self.is_crowded
+        Reading {
+            busy,
+            work: self.work,
+            is_crowded: self.is_crowded,
+        }
     }
 }
 
