@@ -75,7 +75,6 @@ pub fn doors() -> io::Result<usize> {
     };
     if threads.doors.get().is_none() {
         let count = (thread::available_parallelism()?.get() / 2).max(1);
-        let count = std::env::var("NDOORS").map_or(count, |it| it.parse().unwrap()); // RACE
         let doors = (0..count).map(|_| TurnTaker::start("door", threads.turn));
         _ = threads.doors.set(doors.collect::<io::Result<_>>()?);
     }
@@ -239,7 +238,6 @@ impl Threads {
             "Threads that serve the public port beside the home thread",
         );
         let mut rota = None;
-        let forced: Option<usize> = std::env::var("DOORS").ok().map(|it| it.parse().unwrap()); // RACE
         loop {
             sleep(SAMPLE).await;
             let away = Duration::from_nanos(self.away_nanos.swap(0, Relaxed));
@@ -251,7 +249,6 @@ impl Threads {
                 let (readings, now) = (Vec::from_iter(doors.iter().map(read)), Instant::now());
                 let rota = rota.get_or_insert_with(|| Rota::new(now, doors.len()));
                 let awake = rota.sample(now, home, &readings);
-                let awake = forced.unwrap_or(awake); // RACE
                 self.awake.store(awake, Relaxed);
                 shown.set(awake as i64);
             }
