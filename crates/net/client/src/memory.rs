@@ -31,6 +31,8 @@ pub struct Learned {
     round_trip_ms: Option<u32>,
     /// The last datagram got no answer, although TCP did.
     udp_blocked: bool,
+    /// The last call by datagram was answered, and none of its packets was missed.
+    udp_is_sure: bool,
     /// A gateway's reply was lost though its small packets arrived, and no large one has come since.
     loses_replies: bool,
     /// How far the gateways' clocks are ahead of the phone's.
@@ -131,6 +133,15 @@ impl Memory {
     /// A call by datagram should open a session at once as well.
     pub fn doubts_datagrams(&self) -> bool {
         self.learned.udp_blocked || self.learned.loses_replies
+    }
+
+    /// A call by datagram needs no connection beside it until a packet is missed.
+    pub fn is_udp_sure(&self) -> bool {
+        self.learned.udp_is_sure
+    }
+
+    pub fn set_udp_sure(&mut self, is_sure: bool) {
+        self.set(|it| &mut it.udp_is_sure, is_sure);
     }
 
     pub fn lost_reply(&mut self) {

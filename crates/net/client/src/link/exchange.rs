@@ -191,8 +191,13 @@ impl Exchange<'_> {
         let mut space = vec![0; MAX_PACKET_BYTES];
         let mut next_step = sleep(Duration::ZERO).boxed();
         let (mut is_due, mut is_spent, mut most_sends) = (true, false, MAX_SENDS);
+        let mut has_missed = false;
         loop {
             if mem::take(&mut is_due) {
+                if unanswered > 0 {
+                    has_missed = true;
+                    self.link.memory.lock().set_udp_sure(false);
+                }
                 let may_send = !is_spent && self.may_send(sent_at.len() < most_sends, unanswered);
                 if !may_send && (is_spent || self.link.state.lock().is_open) {
                     return Ok(Outcome::UseSession);
@@ -246,6 +251,7 @@ impl Exchange<'_> {
                 {
                     let whole = replies.entry(packet.copy).or_default().add(&packet);
                     if let Some(reply) = whole.and_then(|it| self.open(&it)) {
+                        self.link.memory.lock().set_udp_sure(!has_missed);
                         return Ok(Outcome::Reply(reply.into()));
                     }
                 }

@@ -268,6 +268,7 @@ impl Shared {
             let (has_just_answered, memory) = (self.has_just_answered(), self.memory.lock());
             Outlook {
                 doubts_datagrams: memory.doubts_datagrams(),
+                is_udp_sure: memory.is_udp_sure(),
                 round_trip: memory.round_trip().smoothed(),
                 has_just_answered,
             }

@@ -116,6 +116,7 @@ pub(super) struct NewDatagram {
 /// What a phone knows as it adds a call.
 pub(super) struct Outlook {
     pub doubts_datagrams: bool,
+    pub is_udp_sure: bool,
     pub round_trip: Duration,
     pub has_just_answered: bool,
 }
@@ -282,7 +283,7 @@ impl State {
             return id;
         };
         let heard_within = |time| self.datagram_heard_at.is_some_and(|at| now - at < time);
-        let udp_works = heard_within(LINGER);
+        let udp_works = outlook.is_udp_sure || heard_within(LINGER);
         if !heard_within(READING_LIFE) {
             self.datagrams_in_a_row = 0;
         }

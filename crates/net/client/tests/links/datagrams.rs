@@ -1,6 +1,13 @@
 //! A cold phone's first packets, and its way back to TCP.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{FutureExt, future::BoxFuture};
 use tally_api::{Call, datagram::PACKET_BYTES};
@@ -65,6 +72,40 @@ async fn any_one_lost_packet_is_made_good() {
     let up = (0..2).map(|packet| (vec![packet], vec![]));
     let down = (0..5).map(|packet| (vec![], vec![packet]));
     futures::future::join_all(up.chain(down).map(losing)).await;
+}
+
+#[derive(Default)]
+struct CountedDials(AtomicUsize);
+
+impl Sockets for CountedDials {
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        self.0.fetch_add(1, Relaxed);
+        System.connect(address)
+    }
+
+    fn datagrams(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Datagrams>>> {
+        System.datagrams(address)
+    }
+}
+
+#[tokio::test]
+async fn a_phone_whose_datagrams_passed_last_time_dials_only_once_one_is_missed() {
+    let (phone, open, network) = behind(Script::Pays(1000), Conditions::default()).await;
+    send(&phone, payment(900)).await;
+    let learned = phone.take_learned().unwrap();
+    let conditions = Conditions {
+        blocks_udp: true,
+        ..Conditions::default()
+    };
+    let blocked = Proxy::to(&network.addresses[0], conditions);
+    for (proxy, expected) in [(open, 0), (blocked, 1)] {
+        let addresses = std::slice::from_ref(&proxy.address);
+        let gateways = Gateways::new(&network.authority, addresses, &network.keys).unwrap();
+        let dials = Arc::new(CountedDials::default());
+        let phone = Client::phone_over(&gateways, learned.clone(), dials.clone());
+        assert_eq!(send(&phone, payment(900)).await, receipt(1000));
+        assert_eq!(dials.0.load(Relaxed), expected);
+    }
 }
 
 /// A proxy accepts at once, where a real server's answer takes a round trip.
