@@ -25,6 +25,8 @@ use tokio::time::{Instant, sleep};
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A job is sent again only after the dispatchers have forgotten its proof.
 const REUSE_AFTER_S: u32 = 4;
+/// Their links fit within the files that one process may open.
+const PROVERS_PER_HOST: u32 = 4000;
 /// Brings the intent near the size of a payment's.
 const RECORD_BYTES: usize = tally_protocol::max_record_bytes(0, 0);
 
@@ -103,18 +105,18 @@ async fn main() -> Result<()> {
         PoolLink::spawn(&folder, move |events| heard.lock().add(events))
     };
     let links: Vec<_> = (0..args.gateways).map(link).collect::<Result<_>>()?;
-    let host = Host::spawn(
-        &args.program,
-        &cluster.folder_path(Peer::prover(0)),
-        Stdio::inherit(),
-    )?;
-    (0..args.provers).try_for_each(|number| host.start(&name(number)))?;
+    let folder = cluster.folder_path(Peer::prover(0));
+    let host = |_| Host::spawn(&args.program, &folder, Stdio::inherit());
+    let hosts: Vec<_> = (0..args.provers.div_ceil(PROVERS_PER_HOST))
+        .map(host)
+        .collect::<Result<_>>()?;
+    (0..args.provers).try_for_each(|it| host_of(&hosts, it).start(&name(it)))?;
     while heard.lock().slots < u64::from(args.provers * args.slots) {
         sleep(Duration::from_millis(100)).await;
     }
 
     let processes = [
-        ("prover host", host.pid()),
+        ("the first prover host", hosts[0].pid()),
         (
             "the last dispatcher",
             cluster
@@ -126,7 +128,7 @@ async fn main() -> Result<()> {
     let before = processes.map(|(_, pid)| usage(pid));
     let ((), injected) = tokio::join!(
         offer(&args, &links, &heard, &jobs),
-        inject(&args, &cluster, &host)
+        inject(&args, &cluster, &hosts)
     );
     injected?;
     let total = args.rate * args.seconds;
@@ -150,7 +152,7 @@ async fn main() -> Result<()> {
     }
     println!(
         "{total} offered, {} proofs made, refusals: {:?}",
-        host.proofs_made(),
+        hosts.iter().map(Host::proofs_made).sum::<u64>(),
         heard.refusals
     );
     Ok(())
@@ -195,6 +197,10 @@ fn quantile(jobs: &[(Instant, Duration)], share: f64) -> Duration {
     waits.sort_unstable();
     let index = (waits.len().saturating_sub(1) as f64 * share) as usize;
     waits.get(index).copied().unwrap_or(PATIENCE)
+}
+
+fn host_of(hosts: &[Host], number: u32) -> &Host {
+    &hosts[(number / PROVERS_PER_HOST) as usize]
 }
 
 fn name(number: u32) -> String {
@@ -247,9 +253,9 @@ async fn offer(args: &Args, links: &[PoolLink], heard: &Mutex<Heard>, jobs: &[(I
     }
 }
 
-async fn inject(args: &Args, cluster: &LocalCluster, host: &Host) -> Result<()> {
+async fn inject(args: &Args, cluster: &LocalCluster, hosts: &[Host]) -> Result<()> {
     let victim = Peer::dispatcher(0);
-    let hundredth = |second: u32| (second % 100..args.provers).step_by(100).map(name);
+    let hundredth = |second: u32| (second % 100..args.provers).step_by(100);
     for second in 1..=args.seconds {
         if matches!((args.fault, second), (Some(Fault::Slow), 4..=13)) {
             for _ in 0..10 {
@@ -267,9 +273,9 @@ async fn inject(args: &Args, cluster: &LocalCluster, host: &Host) -> Result<()> 
             (Some(Fault::Pause), 3) => cluster.pause(victim)?,
             (Some(Fault::Pause), 8) => cluster.resume(victim)?,
             (Some(Fault::Churn), _) => {
-                hundredth(second).try_for_each(|name| host.kill(&name))?;
+                hundredth(second).try_for_each(|it| host_of(hosts, it).kill(&name(it)))?;
                 if second > 5 {
-                    hundredth(second - 5).try_for_each(|name| host.start(&name))?;
+                    hundredth(second - 5).try_for_each(|it| host_of(hosts, it).start(&name(it)))?;
                 }
             }
             _ => {}
