@@ -167,5 +167,8 @@ pub fn run(args: Args) -> Result<()> {
         "Keep {}/ off the servers: it holds the authority's keys.",
         Operator::FOLDER
     );
+    for risk in operator.layout().zone_risks(args.replicas.len(), |_| true) {
+        eprintln!("warning: {}{}", risk.what, risk.detail);
+    }
     Ok(())
 }

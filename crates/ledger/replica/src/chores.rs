@@ -115,7 +115,7 @@ impl Chores {
                 self.slow.set(is_slow.into());
             }
             Output::PassLead(successor) => {
-                self.hand_overs.inc();
+                self.hand_overs.inc_by(u64::from(self.slow.get() > 0));
                 (self.running).push(async move { consensus.pass_lead(successor).await }.boxed());
             }
             // The process stays up, to show its alarm and to go on storing the log for the others.

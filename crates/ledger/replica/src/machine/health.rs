@@ -120,6 +120,7 @@ impl Replica {
             clock_ms: date_ms,
             chain_clock: (self.timeline.reckoning(now)).or(self.health.clocks.recalled(now)),
             delays_us: own.delays.0.map(|delay| delay.as_micros() as u64).into(),
+            distance_us: own.distance.as_micros() as u64,
             resting: own.is_resting,
         }
     }
@@ -147,6 +148,7 @@ impl Replica {
         let delays_us = answer.delays_us.first_chunk().copied().unwrap_or_default();
         let report = PeerReport {
             delays: Delays(delays_us.map(Duration::from_micros)),
+            distance: Duration::from_micros(answer.distance_us),
             is_serving: answer.serving_tip.is_some(),
             is_resting: answer.resting,
         };
@@ -281,6 +283,14 @@ impl Replica {
             && let Some(successor) = health.slowness.poll_successor(now)
         {
             tracing::warn!(successor, ?by, "handing over the lead, since {delay}");
+            self.outputs.push_back(Output::PassLead(successor));
+        } else if self.log.leading
+            && let Some(successor) = health.slowness.poll_nearer(now)
+        {
+            tracing::info!(
+                successor,
+                "handing over the lead to a replica that is nearer to a majority"
+            );
             self.outputs.push_back(Output::PassLead(successor));
         }
     }

@@ -2,12 +2,17 @@
 //!
 //! Each replica measures its own delays and hears the others'. One is slow only if a majority does
 //! far better at the same thing, for a while. So nobody is slow when everybody is.
+//!
+//! A replica in a far region is not slow, since each link is judged against its own distance. But
+//! every commit waits for the leader's majority, so the lead moves to where that is nearest.
 
 use std::{collections::BTreeMap, ops::Index, time::Duration};
 
 use tally_consensus::ReplicaSet;
 use tally_health::{Evidence, Margin, Policy, Rest};
-use tally_timing::{HICCUP, READING_LIFE, RETRY_PAUSE, SLOWEST_ANSWER, STALL, ZONE_ROUND_TRIP};
+use tally_timing::{
+    Distance, HICCUP, READING_LIFE, RESTART, RETRY_PAUSE, SLOWEST_ANSWER, STALL, ZONE_ROUND_TRIP,
+};
 
 /// How often [`Slowness::handle_look`] expects to be called. A later call shows a pause.
 pub const LOOK_EVERY: Duration = HICCUP.checked_div(4).unwrap();
@@ -17,6 +22,17 @@ const POLICY: Policy = Policy {
     slow_after: HICCUP.saturating_mul(4),
     first_rest: RETRY_PAUSE.saturating_mul(15),
     longest_rest: RETRY_PAUSE.saturating_mul(15 * 32),
+};
+/// A hand-over holds up about one block, which is worth it for a majority that is this much nearer.
+const NEARER: Margin = Margin {
+    eighths: 9,
+    slack: ZONE_ROUND_TRIP,
+};
+/// The nearer replica must have been well for this long, by when a region that has returned has
+/// taken back its gateways' load.
+const PLACEMENT: Policy = Policy {
+    slow_after: RESTART,
+    ..POLICY
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
@@ -48,8 +64,10 @@ impl Delay {
         }
     }
 
-    fn is_far_worse(self, one: &Delays, other: &Delays) -> bool {
-        Margin::twice_plus(self.tolerated()).is_exceeded(one[self], [other[self]])
+    fn is_far_worse(self, one: &PeerReport, other: &PeerReport) -> bool {
+        one.delays[self] > other.delays[self]
+            && Margin::twice_plus(self.tolerated())
+                .is_exceeded(one.excess(self), [other.excess(self)])
     }
 }
 
@@ -69,8 +87,23 @@ impl Index<Delay> for Delays {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PeerReport {
     pub delays: Delays,
+    /// The part of [`Delay::Link`] that its links take at their best.
+    pub distance: Duration,
     pub is_serving: bool,
     pub is_resting: bool,
+}
+
+impl PeerReport {
+    fn excess(&self, delay: Delay) -> Duration {
+        let distance = self.distance * u32::from(delay == Delay::Link);
+        self.delays[delay].saturating_sub(distance)
+    }
+
+    /// Both at best and at present, so that neither a leader's load nor a limping link moves the lead.
+    fn is_nearer_than(&self, other: &Self) -> bool {
+        NEARER.is_exceeded(other.distance, [self.distance])
+            && NEARER.is_exceeded(other.delays[Delay::Link], [self.delays[Delay::Link]])
+    }
 }
 
 #[derive(Debug)]
@@ -89,12 +122,22 @@ struct Replica {
     /// When the question that it has yet to answer was sent.
     asked_at: Option<Duration>,
     round_trip: Option<Duration>,
+    distance: Distance,
     /// What it did worse at in the last look.
     worse_at: Option<Delay>,
     evidence: Evidence,
     /// The last look showed it slow.
     is_shown_slow: bool,
     verdict: Option<Delay>,
+    /// That it is well, and nearer to a majority than this replica is.
+    nearness: Evidence,
+    is_shown_nearer: bool,
+}
+
+impl Replica {
+    fn is_well(&self, report: &PeerReport) -> bool {
+        self.worse_at.or(self.verdict).is_none() && report.is_serving
+    }
 }
 
 impl Slowness {
@@ -123,6 +166,7 @@ impl Slowness {
     pub fn handle_answer(&mut self, now: Duration, peer: u32, report: PeerReport) {
         let peer = self.replica(peer);
         peer.round_trip = peer.asked_at.take().map(|asked_at| now - asked_at);
+        peer.round_trip.inspect(|&it| peer.distance.observe(it));
         peer.report = Some((now, report));
     }
 
@@ -132,8 +176,10 @@ impl Slowness {
         let passed = (now - self.looked_at.replace(now).unwrap_or(now)).min(HICCUP);
         let late = passed.saturating_sub(LOOK_EVERY);
         let paused = (3 * self.own_report().delays[Delay::Paused] + late) / 4;
+        let (round_trip, distance) = self.way_to_majority(now);
         let own = PeerReport {
-            delays: Delays([disk, paused, self.round_trip_to_majority(now), behind]),
+            delays: Delays([disk, paused, round_trip, behind]),
+            distance,
             is_serving: serves,
             is_resting: self.rest.is_some_and(|rest| now < rest.until),
         };
@@ -143,7 +189,7 @@ impl Slowness {
         for (index, replica) in &mut self.replicas {
             replica.worse_at = reports.get(index).and_then(|one| {
                 Delay::ALL.into_iter().find(|delay| {
-                    let is_better = |it: &&PeerReport| delay.is_far_worse(&one.delays, &it.delays);
+                    let is_better = |it: &&PeerReport| delay.is_far_worse(one, it);
                     reports.values().filter(is_better).count() >= self.majority
                 })
             });
@@ -152,6 +198,9 @@ impl Slowness {
             if replica.is_shown_slow || replica.evidence.is_clear() {
                 replica.verdict = replica.worse_at.filter(|_| replica.is_shown_slow);
             }
+            let is_nearer = (reports.get(index))
+                .is_some_and(|it| replica.is_well(it) && !it.is_resting && it.is_nearer_than(&own));
+            replica.is_shown_nearer = replica.nearness.observe(&PLACEMENT, is_nearer, passed);
         }
     }
 
@@ -170,19 +219,31 @@ impl Slowness {
 
     /// For the leader, after a look: the follower to hand over to, if it should.
     pub fn poll_successor(&mut self, now: Duration) -> Option<u32> {
-        let (me, own) = (&self.replicas[&self.me], self.own_report().delays);
+        let (me, own) = (&self.replicas[&self.me], self.own_report());
         let delay = me.worse_at.filter(|_| me.is_shown_slow)?;
-        let is_urgent = own[delay] > STALL / 2;
+        let is_urgent = own.delays[delay] > STALL / 2;
         let is_well = |(index, report): &(u32, PeerReport)| {
-            let replica = &self.replicas[index];
-            delay.is_far_worse(&own, &report.delays)
-                && replica.worse_at.or(replica.verdict).is_none()
-                && report.is_serving
+            delay.is_far_worse(&own, report)
+                && self.replicas[index].is_well(report)
                 && (is_urgent || !report.is_resting)
         };
         let total = |(_, report): &(u32, PeerReport)| report.delays.0.iter().sum::<Duration>();
         let (successor, _) = self.reports(now).filter(is_well).min_by_key(total)?;
         self.rest = Some(Rest::after(self.rest, now, &POLICY));
+        Some(successor)
+    }
+
+    /// For the leader, after a look: the follower at which commits would be quickest, if not here.
+    pub fn poll_nearer(&mut self, now: Duration) -> Option<u32> {
+        let is_nearer = |(index, _): &(u32, _)| self.replicas[index].is_shown_nearer;
+        let (successor, _) = self
+            .reports(now)
+            .filter(is_nearer)
+            .min_by_key(|(_, report)| report.distance)?;
+        // A hand-over that fails is then not repeated at once.
+        for replica in self.replicas.values_mut() {
+            (replica.nearness, replica.is_shown_nearer) = Default::default();
+        }
         Some(successor)
     }
 
@@ -195,11 +256,17 @@ impl Slowness {
         })
     }
 
-    fn round_trip_to_majority(&self, now: Duration) -> Duration {
+    /// The round trip to the peer that completes the quickest majority, and that peer's distance.
+    fn way_to_majority(&self, now: Duration) -> (Duration, Duration) {
         let peers = self.replicas.iter().filter(|(index, _)| **index != self.me);
         let known = |peer: &Replica| peer.round_trip.max(peer.asked_at.map(|at| now - at));
         let mut trips: Vec<_> = peers
-            .map(|(_, peer)| known(peer).unwrap_or(SLOWEST_ANSWER))
+            .map(|(_, peer)| {
+                (
+                    known(peer).unwrap_or(SLOWEST_ANSWER),
+                    peer.distance.round_trip(),
+                )
+            })
             .collect();
         trips.sort_unstable();
         trips[self.majority - 2]

@@ -46,7 +46,17 @@ type Outcome = (Vec<(u64, usize)>, Vec<(u32, Delay)>);
 
 /// Replicas in zones 10 ms apart, of which 0 leads at first. `ail` takes the time, a replica and
 /// whether it leads.
-fn run(count: usize, run_ms: u64, mut ail: impl FnMut(u64, usize, bool) -> Ailment) -> Outcome {
+fn run(count: usize, run_ms: u64, ail: impl FnMut(u64, usize, bool) -> Ailment) -> Outcome {
+    run_in_regions([10; 3], count, run_ms, ail)
+}
+
+/// The replicas go round three regions, with these round trips from 0 to 1, 0 to 2 and 1 to 2.
+fn run_in_regions(
+    regions_ms: [u64; 3],
+    count: usize,
+    run_ms: u64,
+    mut ail: impl FnMut(u64, usize, bool) -> Ailment,
+) -> Outcome {
     let new = |index| Slowness::new(index, count as u32);
     let mut replicas: Vec<_> = (0..count as u32).map(new).collect();
     let mut next_look = vec![Duration::ZERO; count];
@@ -57,7 +67,11 @@ fn run(count: usize, run_ms: u64, mut ail: impl FnMut(u64, usize, bool) -> Ailme
         let ailments: Vec<_> = (0..count).map(|it| ail(now, it, it == leader)).collect();
         for me in (0..count).filter(|it| !ailments[*it].is_frozen) {
             for peer in (0..count).filter(|peer| *peer != me) {
-                let trip = 10 + ailments[me].link_ms + ailments[peer].link_ms;
+                let distance = match [me % 3, peer % 3] {
+                    [one, other] if one == other => 10,
+                    [one, other] => regions_ms[one + other - 1],
+                };
+                let trip = distance + ailments[me].link_ms + ailments[peer].link_ms;
                 match &mut probes[me][peer] {
                     (asked, answer @ None) if now >= *asked + 100 => {
                         (*asked, *answer) = (now, Some(None));
@@ -82,7 +96,9 @@ fn run(count: usize, run_ms: u64, mut ail: impl FnMut(u64, usize, bool) -> Ailme
                 next_look[me] = ms(now) + LOOK_EVERY;
                 replicas[me].handle_look(ms(now), ms(ailments[me].disk_ms), ms(0), true);
                 if me == leader
-                    && let Some(successor) = replicas[me].poll_successor(ms(now))
+                    && let Some(successor) = replicas[me]
+                        .poll_successor(ms(now))
+                        .or_else(|| replicas[me].poll_nearer(ms(now)))
                 {
                     leader = successor as usize;
                     hand_overs.push((now, leader));
@@ -169,4 +185,43 @@ fn a_replica_that_is_well_again_is_used_again() {
         _ => WELL,
     };
     assert_eq!(run(3, 70_000, ail).0.last().unwrap().1, 0);
+}
+
+#[test]
+fn a_far_replica_is_not_slow_but_gives_the_lead_to_where_commits_are_quickest() {
+    for (count, regions_ms) in [(3, [90, 100, 10]), (5, [50, 70, 30])] {
+        let (hand_overs, slow) = run_in_regions(regions_ms, count, 60_000, |_, _, _| WELL);
+        assert!(
+            matches!(hand_overs[..], [(10_000..11_000, to)] if to % 3 > 0),
+            "{hand_overs:?}"
+        );
+        assert_eq!(slow, []);
+    }
+}
+
+#[test]
+fn a_region_that_has_returned_gets_the_lead_only_once_it_has_been_well_for_10_s() {
+    let ail = |now, replica, _| Ailment {
+        is_frozen: replica == 2 && now < 20_000,
+        ..WELL
+    };
+    let (hand_overs, _) = run_in_regions([70, 50, 30], 5, 60_000, ail);
+    assert!(
+        matches!(hand_overs[..], [(30_000..32_000, _)]),
+        "{hand_overs:?}"
+    );
+}
+
+#[test]
+fn a_leader_whose_links_gain_150_ms_is_slow_even_beside_far_regions() {
+    let ail = |now, replica, _| Ailment {
+        link_ms: 150 * u64::from(replica == 0 && now >= ONSET),
+        ..WELL
+    };
+    let (hand_overs, slow) = run_in_regions([30, 50, 70], 3, 60_000, ail);
+    assert!(
+        matches!(hand_overs[..], [(at, _)] if at < ONSET + 1000),
+        "{hand_overs:?}"
+    );
+    assert_eq!(slow, [(0, Delay::Link)]);
 }
