@@ -98,6 +98,7 @@ pub struct Network {
     pub now: Time,
     pub rng: ChaCha8Rng,
     pub fault_rates: FaultRates,
+    pub has_regions: bool,
     pub machines: BTreeMap<Node, Machine>,
     /// Nothing passes from the first to the second.
     pub cuts: BTreeSet<(Node, Node)>,
@@ -118,6 +119,7 @@ impl Network {
             now: Time::ZERO,
             rng: ChaCha8Rng::seed_from_u64(seed),
             fault_rates: FaultRates::default(),
+            has_regions: false,
             machines: BTreeMap::new(),
             cuts: BTreeSet::new(),
             counts: BTreeMap::new(),
@@ -362,7 +364,8 @@ impl Network {
             _ => 1..3 + jitter_ms,
         };
         let slowness = self.machines[&from].link_delay + self.machines[&to].link_delay;
-        self.now + millis(&mut self.rng, range) + slowness
+        let distance = crate::regions::one_way(from, to) * u32::from(self.has_regions);
+        self.now + millis(&mut self.rng, range) + slowness + distance
     }
 
     fn schedule(

@@ -93,3 +93,18 @@ fn the_promises_hold_through_a_storm_with_reads_and_feeds_from_mirrors() {
     let totals = Summary::total_counts(&Vec::from_iter((0..4).map(run)));
     assert!(totals["reads that mirrors answered"] > 100);
 }
+
+#[test]
+fn payments_go_on_when_the_leaders_region_is_cut_off_and_its_return_brings_no_second_dip() {
+    for seed in 0..12 {
+        let waits = tally_sim::lose_a_region(seed);
+        let waits = waits.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        println!("seed {seed}: {waits:?}");
+        let otherwise = waits
+            .at_first
+            .max(waits.while_gone)
+            .max(waits.as_it_returns);
+        assert!(waits.as_it_goes <= Duration::from_secs(3), "seed {seed}");
+        assert!(otherwise <= Duration::from_millis(1500), "seed {seed}");
+    }
+}
