@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use tally_cluster::Operator;
+use tally_node::{NodeFolder, Role};
 use tokio::task::block_in_place;
 use tokio_util::sync::CancellationToken;
 
@@ -22,7 +23,7 @@ use crate::{
     parts::{Parts, RunName},
     plan::{Part, Plan},
     record::Record,
-    servers::{Servers, Settings, inflict, watch},
+    servers::{Servers, Settings, give_prover_keys, inflict, watch},
     setup, told,
     workload::{Count, Workload},
 };
@@ -96,6 +97,10 @@ struct Existing {
         conflicts_with = "part"
     )]
     faults: Option<PathBuf>,
+    /// Run nothing: put a key for each of the workload's prover nodes into this prover's folder,
+    /// for `tally prover --host`.
+    #[arg(long, value_name = "DIR", requires = "cluster", conflicts_with_all = ["part", "merge"])]
+    give_prover_keys: Option<PathBuf>,
 }
 
 fn positive(text: &str) -> Result<f64> {
@@ -110,6 +115,15 @@ pub async fn run(args: Args, shutdown: CancellationToken) -> Result<()> {
     setup::create_folder(&args.out)?;
     let run = async {
         match &args.existing.cluster {
+            Some(dir) if let Some(prover) = &args.existing.give_prover_keys => {
+                let folder = NodeFolder::inspect(prover)?;
+                ensure!(
+                    folder.peer().role == Role::Prover,
+                    "{} is not a prover's folder",
+                    prover.display()
+                );
+                give_prover_keys(&Operator::open(dir)?, &workload, &[folder]).await
+            }
             Some(dir) => args.drive_existing(Operator::open(dir)?, workload).await,
             None => args.drive_own(workload).await,
         }

@@ -1,6 +1,9 @@
 //! What the wallets did and were told, and what was seen of the servers meanwhile.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -248,11 +251,27 @@ pub struct Record {
     pub start_unix_ms: u64,
     pub gateways: u32,
     /// By `PaymentId`.
+    #[borsh(serialize_with = "write_rows", deserialize_with = "read_rows")]
     pub rows: Vec<Row>,
     pub evidence: Evidence,
     pub servers: Vec<ServerSecond>,
     pub usage: BTreeMap<String, Usage>,
     pub faults: Vec<InflictedFault>,
+}
+
+/// Leaves out the empty ones, which are those of all other parts' wallets.
+fn write_rows(rows: &[Row], out: &mut impl io::Write) -> io::Result<()> {
+    let filled = rows.iter().enumerate().filter(|it| *it.1 != Row::default());
+    BorshSerialize::serialize(&(rows.len(), Vec::from_iter(filled)), out)
+}
+
+fn read_rows(input: &mut impl io::Read) -> io::Result<Vec<Row>> {
+    let (count, filled) = <(usize, Vec<(usize, Row)>)>::deserialize_reader(input)?;
+    let mut rows = vec![Row::default(); count];
+    for (id, row) in filled {
+        *rows.get_mut(id).ok_or(io::ErrorKind::InvalidData)? = row;
+    }
+    Ok(rows)
 }
 
 impl Merge for Record {

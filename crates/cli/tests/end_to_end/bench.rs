@@ -591,3 +591,35 @@ async fn a_gateway_holds_a_crowd_of_connections_and_takes_them_back_after_a_cras
     assert_eq!(summary["watching"]["open"], 200);
     assert!(summary["restart"]["max_ms"].as_u64().unwrap() > 0);
 }
+
+#[tokio::test]
+async fn cutting_off_the_leaders_region_costs_no_payment() {
+    let _turn = turn().await;
+    let bench = Bench::new(
+        r#"
+        rate = [[0, 20], [8, 20]]
+        give_up_s = 15
+        provers = [3, 3, 3]
+        cold_share = 0.5
+        zone_rtt_ms = [30, 50, 70]
+        fault = [{ at_s = 2, role = "zone", action = "partition", for_s = 4 }]
+        "#,
+    );
+    bench.measure(&["--gateways", "1", "--cold-reads"]).await;
+
+    bench.assert_clean_and_all_paid();
+    let summary = bench.json("summary.json");
+    assert!(
+        ["a", "b", "c"]
+            .map(Value::from)
+            .contains(&summary["faults"][0]["hit"])
+    );
+    let loads = bench.table("gateways.csv");
+    for gateway in ["0", "1", "2"] {
+        assert!(
+            loads
+                .iter()
+                .any(|row| row["gateway"] == gateway && row["calls"] != "0")
+        );
+    }
+}

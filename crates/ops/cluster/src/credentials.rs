@@ -59,11 +59,11 @@ impl Operator {
         let lock = self.lock()?;
         self.save_layout(|layout| layout.follow_changes(&changes))?;
         drop(lock);
-        for change in changes {
-            if let Change::Register(key) = change {
-                self.keep_for_import(key)?;
-            }
-        }
+        let keys = changes.into_iter().filter_map(|change| match change {
+            Change::Register(key) => Some(key),
+            _ => None,
+        });
+        self.keep_for_import(keys.collect())?;
         if is_unstarted {
             Self::open(self.folder().path())?.write_opening()?;
         }

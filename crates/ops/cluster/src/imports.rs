@@ -42,8 +42,8 @@ pub(crate) fn noted_dispatchers(charter: &Charter) -> impl Iterator<Item = Place
 
 impl Operator {
     /// Keeps a key that cannot be registered yet.
-    pub(crate) fn keep_for_import(&self, key: RegisteredKey) -> Result<()> {
-        self.amend_file(ISSUED, |issued: &mut Vec<_>| issued.push(key))
+    pub(crate) fn keep_for_import(&self, keys: Vec<RegisteredKey>) -> Result<()> {
+        self.amend_file(ISSUED, |issued: &mut Vec<_>| issued.extend(keys))
     }
 
     /// Wallets are told a revoked gateway's address, after it has left the list of nodes.

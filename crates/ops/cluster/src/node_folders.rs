@@ -83,7 +83,7 @@ impl Operator {
         let peer = config.peer();
         let key = grant_of(peer.role).map(|it| self.certify(it)).transpose()?;
         if let Some(key) = &key {
-            self.keep_for_import(registered(peer.to_string(), key))?;
+            self.keep_for_import(vec![registered(peer.to_string(), key)])?;
         }
         self.write_folder(path, config, key.as_ref())
     }

@@ -13,9 +13,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tally_cluster::{Funded, LocalCluster, NetworkSpec, Shape};
+use tally_cluster::{Funded, LocalCluster, NetworkSpec, Operator, Shape};
 use tally_dispatch::PoolAdmin;
-use tally_node::{Peer, ProveMode, ProverConfig, Role};
+use tally_node::{NodeFolder, Peer, ProveMode, ProverConfig, Role};
 use tally_protocol::Grant;
 use tally_prover::Host;
 use tally_scaler::{LocalPool, LocalPoolSpec, seed_history};
@@ -98,11 +98,13 @@ impl Servers {
         settings.start(&cluster, &nodes).await?;
 
         let hosts = cluster.nodes_of(Role::Prover);
-        let grants = vec![Grant::Prover; provers.max as usize];
-        let keys = cluster.operator().issue_keys(&grants).await?;
-        for &host in &hosts {
-            Host::give_keys(&cluster.folder(host)?, &keys)?;
-        }
+        let folders = hosts.iter().map(|&host| cluster.folder(host));
+        give_prover_keys(
+            cluster.operator(),
+            workload,
+            &folders.collect::<Result<Vec<_>>>()?,
+        )
+        .await?;
         let join_delay = workload.join_delay_s;
         let pool = LocalPool::start(LocalPoolSpec {
             program,
@@ -198,4 +200,15 @@ impl Servers {
             .chain(self.pool.pids().into_iter().map(|pid| (Role::Prover, pid)))
             .collect()
     }
+}
+
+/// Each node that is hosted from one of `folders` then signs with a key of its own.
+pub async fn give_prover_keys(
+    operator: &Operator,
+    workload: &Workload,
+    folders: &[NodeFolder],
+) -> Result<()> {
+    let grants = vec![Grant::Prover; workload.provers.max as usize];
+    let keys = operator.issue_keys(&grants).await?;
+    folders.iter().try_for_each(|it| Host::give_keys(it, &keys))
 }
