@@ -47,3 +47,15 @@ the threshold of 45 s also left no room for the 10 s that a missing node is give
 | 120 s; a third | 127,395 | 97,142 | 0 |
 | 60 s; a fifth | 93,796 | 96,844 | 1,530 |
 | 60 s; half | 96,419 | 94,561 | 6,210 |
+
+## The line against those rules
+
+A first version of one line, which no later job passes and which takes no claim or long chain, was raced on the same five runs. It accepted as many payments, to within 0.3%, and broke 0, 0, 0, 1,530 and 6,208 promises.
+So the rules for jobs that fall due save no promise in a surge, and neither design keeps a tight promise when the pool shrinks. The line is 162 lines shorter.
+It is not in the product yet: the tests of accepted claims and long chains must be replaced first, and payrolls and mixed deadlines were not raced.
+
+## More runs
+
+`surge.toml` at full size has a p99 of 59.8 s with 647 provers on average, here and on 675d7b9a.
+`pool_load --provers 12000 --slots 1 --dispatchers 12 --rate 2000 --seconds 10 --fault churn` proved all 20,000 jobs with a p99 of 611 ms, in one run of a development build on four busy cores.
+Those provers were 97% idle, and a dispatcher took about 670 µs for each of its own jobs.
