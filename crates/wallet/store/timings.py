@@ -230,8 +230,6 @@ def time_commands(watch: Stopwatch, notes: int) -> None:
 
 
 def time_holds(watch: Stopwatch, count: int) -> None:
-    """Each mandate takes a transaction of its own to make, so many payers make them side by side."""
-
     def named(what: str) -> str:
         return f"{what}, {count}"
 

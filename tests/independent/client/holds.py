@@ -34,6 +34,7 @@ async def capture_a_part(home: Household, payer: Wallet, payee: Wallet) -> None:
         most = held[1].amount
         amount = home.rng.choice([0, home.rng.randint(0, most), most])
         await home.carry_out(capture(payee, "capture", held, amount))
+        await home.carry_out(capture(payee, "double spend", held, most))
 
 
 async def capture_near_expiry(home: Household, payer: Wallet, payee: Wallet) -> None:

@@ -12,7 +12,7 @@ from protocol.datagrams import Request
 from protocol.encoding import uint
 from protocol.headers import committed_header, proved_account
 from protocol.pages import Page
-from protocol.transactions import MAX_LIFETIME, Note, Reclaim
+from protocol.transactions import MAX_LIFETIME, Hold, Note, Reclaim
 from record import LEFT_ALONE, REPLAYED
 
 BULK_CLAIM_NOTES = 32
@@ -151,7 +151,9 @@ async def replay_datagram(home: Household, payer: Wallet, payee: Wallet) -> None
 
 
 async def spend_twice(home: Household, wallet: Wallet, _: Wallet) -> None:
-    if spent := some(home, wallet.spent, 1):
+    """A hold cannot be consumed without change, so its own scenario spends it twice."""
+    notes = {at: note for at, note in wallet.spent.items() if not isinstance(note.condition, Hold)}
+    if spent := some(home, notes, 1):
         await home.carry_out(Plan(wallet, "double spend", spent | some(home, wallet.unclaimed, 1)))
 
 

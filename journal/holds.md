@@ -1,0 +1,65 @@
+# Holds, mandates and keys outside the wallet
+
+## The problem
+
+A reclaimable payment was the only stand-in for a hold. Its payee could take all of it, at any time before the payer did, so a gym could take three prepaid months at once.
+And any device that could read an account could also empty it.
+
+## Holds
+
+The first design gave holds only to accounts with a policy, and named the amount taken in a new part of the witness. Neither proved necessary.
+The hold carries its sender's address, so the kernel can derive the change and seal it again for any account, and the amount taken is the hold less its change.
+
+| Choice | The alternative | Why |
+|---|---|---|
+| Every capture makes change, even of 0 | Only if something is left | A full capture would look like a claim, which the pool serves last. Its record would have 16 bytes for its key. And the payer would have to poll nullifiers |
+| The payee can consume nothing after the expiry | A release at any time | An expired hold is then as safe as a final note, and can fund a payment whose phone goes offline |
+| The kernel checks that a new hold's return address can be sealed to | Only its account | With a key of small order no change could be made, so a hold that looks firm could never be captured |
+| A cancel is one order for each period | A reclaim | Orders survive a restart and are not served last. A charge that wins one period fails only that order |
+| A hold's id is its commitment, and a mandate's leaves out the times | A hash of the serial | A payer could give a firm hold of 50 and a mandate of 1 the same id |
+| Months are the calendar's | 30.44 days | A run on 1 February and one on 1 March could meet the same period |
+| A sync does not ask about mandates, and a charge does | As for reclaimable notes | Each read by a biller would fetch a proof for every period that it holds |
+
+These alternatives were reasoned through, and none was built. Mandates that renew themselves, and links that ask for a hold, are not built either.
+A payer with many mandates can delay a run by cancelling them one at a time, since each spoils a transaction. That was not measured.
+
+## What the tests found
+
+The simulation has two accounts of two devices each and a cheating payee, with bad links, replays, leaps and lost blocks. Its 60 seeds pass, with 406 holds ended early and 1,740 taken back after expiry.
+
+- The kernel first compared the expiry with the later of the reference and the deadline. An honest capture that reached a prover late was then a bad witness, where it had only expired. It now compares the deadline alone.
+- The oracle found a hold that was called expired and had change. We first blamed a sender that learns of a hold after passing its change, and closed that gap. The cause was another:
+  a biller cannot tell a cancel from the payer taking an expired period back. Nothing was charged either way, so the manual says so, and the oracle allows just that.
+- A restored payer listed as open a hold that it had taken back, since no change marks that.
+- The independent client's double spend took spent holds with no change, which the kernel rightly refused. Holds now have a double spend of their own.
+
+## Timings
+
+These are from one run of `crates/wallet/store/timings.py TALLY --holds`, on a debug build with timer proofs. The network and the wallets shared three cores with another test, so they are upper bounds.
+Each mandate had two periods. Single calls are medians of seven.
+
+| Seconds, for a biller with | 10 mandates | 100,000 |
+|---|---|---|
+| First sync | 0.04 | 14.4 |
+| `mandate collect` | 0.32 | 32.6 |
+| The same on a second device, which charges nothing | 0.11 | 10.1 |
+| `holds`, all of them | 0.12 | 7.4 |
+| `capture` | 0.33 | 0.72 |
+| `POST /v1/captures` | 0.31 | 0.31 |
+| `GET /v1/holds`, a page of 1,000 | 0.01 | 0.05 |
+| A payer's `hold` | 0.37 | 0.37 |
+| A payer's `mandate cancel` | 0.32 | 0.40 |
+
+At first each new hold took a transaction of its own. They now share one as payments do, so 1,100 take two.
+
+## View keys and signers
+
+A generation's secret also gives an owner key, so a view key lists each generation's sealing and record secrets in its place.
+
+An intent's id leaves its signature out. So an attempt can stand in the wallet's chain while it waits for a signer, and a cancel, a give-up time or another device's transaction drops it like any other.
+A late signature then finds no attempt. The signer's key is named in a policy, so P-256 needed no second way to derive an account.
+
+## Android
+
+`cargo check -p tally-ffi --target aarch64-linux-android`, with Rust 1.93.1, stops in the build scripts of `aws-lc-sys` and `libsqlite3-sys`, which need the NDK's `aarch64-linux-android-clang`. We had no NDK.
+With the compiler for ARM Linux standing in for it, all the Rust code passed the check. That was at 8dc5bda7, before holds and policies. Nothing was linked or run.
