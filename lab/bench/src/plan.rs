@@ -27,9 +27,30 @@ pub enum Kind {
     SecondDevice,
 }
 
+/// What a hold, or each period of a mandate, sets aside. No payment is larger.
+pub const HELD: u8 = 100;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Method {
+    Push,
+    Hold,
+    /// The payee charges only its first period.
+    Mandate,
+}
+
+impl Method {
+    pub fn periods(self) -> u16 {
+        match self {
+            Self::Push | Self::Hold => 1,
+            Self::Mandate => 3,
+        }
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Payment {
     pub kind: Kind,
+    pub method: Method,
     pub payer: WalletId,
     pub payee: WalletId,
     pub amount: u8,
@@ -45,6 +66,16 @@ pub struct Payment {
     pub respend: Option<PaymentId>,
     /// Forged copies to send just before it.
     pub forgeries: u32,
+}
+
+impl Payment {
+    /// What it takes from the payer's balance at first.
+    pub fn cost(&self) -> u16 {
+        match self.method {
+            Method::Push => self.amount.into(),
+            method => u16::from(HELD) * method.periods(),
+        }
+    }
 }
 
 /// One of several generators that share a workload. Each runs the wallets whose id leaves its
@@ -142,6 +173,17 @@ impl Planner<'_> {
         let reclaim_race = self.rng.random_bool(workload.reclaim_race_share.0) && by_phone;
         let device_race = self.rng.random_bool(workload.device_race_share.0) && by_phone;
         let first = self.add(Kind::Rate, payer, Some(at), reclaim_race);
+        let payment = &mut self.plan.payments[first as usize];
+        // A workload without holds draws nothing for them, so its seed keeps its plan.
+        let may_hold =
+            workload.hold_share.0 > 0.0 && by_phone && payment.payee < FIRST_PHONE && !reclaim_race;
+        if may_hold && self.rng.random_bool(workload.hold_share.0) {
+            payment.method = if self.rng.random() {
+                Method::Hold
+            } else {
+                Method::Mandate
+            };
+        }
         let later = at + self.rng.random_range(0..=RACE_MS);
         if device_race && later <= workload.schedule_end() {
             let second = self.add(Kind::SecondDevice, payer, Some(later), false);
@@ -180,9 +222,10 @@ impl Planner<'_> {
         let id = self.plan.payments.len();
         let payment = Payment {
             kind,
+            method: Method::Push,
             payer,
             payee,
-            amount: self.rng.random_range(1..=100),
+            amount: self.rng.random_range(1..=HELD),
             at,
             claim_after,
             reclaim_after,

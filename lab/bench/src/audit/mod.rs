@@ -18,7 +18,7 @@ use deadline::Deadlines;
 
 use crate::{
     draws::Traits,
-    plan::{PaymentId, Plan},
+    plan::{HELD, Method, PaymentId, Plan},
     record::{Belief, Built, Fingerprint, Record},
     workload::{WalletId, Workload},
 };
@@ -117,6 +117,8 @@ pub struct Audit<'a> {
     /// By the plan's amounts: each wallet's gain so far, and after each of its nonces.
     gains: HashMap<WalletId, i64>,
     believed_gains: HashMap<(WalletId, u64), Option<i64>>,
+    /// The holds whose change has been consumed.
+    changes: HashSet<PaymentId>,
     supply: u64,
     found: Findings,
 }
@@ -161,6 +163,7 @@ impl<'a> Audit<'a> {
             accounts: HashMap::with_capacity(evidence.beliefs.len()),
             gains: HashMap::with_capacity(evidence.beliefs.len()),
             believed_gains: evidence.beliefs.iter().map(unknown_yet).collect(),
+            changes: HashSet::new(),
             supply: first.supply,
             found: Findings {
                 overdue: HashMap::new(),
@@ -287,6 +290,14 @@ impl<'a> Audit<'a> {
         let gain = self.gains.entry(built.wallet).or_default();
         let mut repeats = 0;
         for &payment in &built.consumes {
+            let planned = self.plan.payment(payment);
+            // No hold expires in a run, so what its payer consumes is its change.
+            if planned.method != Method::Push && built.wallet == planned.payer {
+                let is_captured = self.found.fates[payment as usize].consumer.is_some();
+                repeats += usize::from(!(is_captured && self.changes.insert(payment)));
+                *gain += i64::from(HELD - planned.amount);
+                continue;
+            }
             let (fate, amount) = (
                 &mut self.found.fates[payment as usize],
                 self.plan.payment(payment).amount,
@@ -304,7 +315,7 @@ impl<'a> Audit<'a> {
             if fate.commits == 1 {
                 fate.height = height;
             }
-            *gain -= i64::from(self.plan.payment(payment).amount);
+            *gain -= i64::from(self.plan.payment(payment).cost());
         }
         if let Some(believed) = self.believed_gains.get_mut(&(built.wallet, nonce)) {
             *believed = Some(*gain);

@@ -102,6 +102,7 @@ impl Case {
     fn audit(&self) -> Findings {
         let workload = Workload::parse("rate = [[0, 1], [10, 1]]\ngive_up_s = 15", &[]).unwrap();
         let payment = Payment {
+            method: crate::plan::Method::Push,
             kind: Kind::Rate,
             payer: PAYER,
             payee: PAYEE,

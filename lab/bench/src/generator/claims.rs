@@ -6,6 +6,7 @@
 use foldhash::{HashMap, HashSet};
 use tally_kernel::Note;
 use tally_protocol::Hash;
+use tally_wallet_machine::HeldNote;
 
 use super::{
     device::{Device, DeviceId, payment_of},
@@ -13,7 +14,7 @@ use super::{
 };
 use crate::{
     draws::Presence,
-    plan::PaymentId,
+    plan::{Method, PaymentId},
     workload::{FIRST_PHONE, Ms, WalletId},
 };
 
@@ -28,6 +29,8 @@ pub(super) struct Claims {
     /// Found earlier, and in no attempt yet. Each one's respend must follow its claim.
     unclaimed: HashSet<PaymentId>,
     watchers: Vec<WalletId>,
+    /// Change names only its hold's position.
+    pub holds_by_position: HashMap<u64, PaymentId>,
 }
 
 impl Shard<'_> {
@@ -101,6 +104,18 @@ impl Shard<'_> {
                 shard.world.row(id).claim_dropped |= device.offline_until.is_some();
                 shard.claims.begun.insert(id);
                 device.wallet.claim_note(note);
+                let found = || {
+                    device
+                        .wallet
+                        .notes()
+                        .find(|held| held.commitment == note)
+                        .cloned()
+                };
+                if payment.method != Method::Push
+                    && let Some(held) = found()
+                {
+                    shard.capture(device, &held);
+                }
             }
             if let Some(respend) = payment.respend {
                 shard.world.row(respend).tap = Some(due);
@@ -143,13 +158,18 @@ impl Shard<'_> {
         );
     }
 
-    pub fn note_found(&mut self, device: &mut Device, note: &Note) {
-        let Some(id) = payment_of(note) else { return };
+    pub fn note_found(&mut self, device: &mut Device, held: &HeldNote) {
+        let Some(id) = payment_of(&held.note) else {
+            return;
+        };
         let to_this_device = device.id == DeviceId::Own(self.world.plan.payment(id).payee);
         if to_this_device && device.traits.presence == Presence::Listening {
             self.world.row(id).noticed.get_or_insert(self.now);
         }
         let awaited = self.claims.awaited.remove(&id).is_some();
+        if awaited || !self.claims.watchers.is_empty() {
+            self.capture(device, held);
+        }
         match self.world.plan.payment(id).respend {
             Some(respend) if awaited => self.order(device, respend),
             _ if !awaited && device.owner < FIRST_PHONE && !self.claims.watchers.is_empty() => {

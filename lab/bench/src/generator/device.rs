@@ -1,5 +1,7 @@
 //! One phone or server: the product's wallet, and what the generator keeps beside it.
 
+mod holds;
+
 use std::time::{Duration, Instant};
 
 use tally_api::Refusal;
@@ -10,6 +12,7 @@ use tally_wallet_machine::{
     Action, CallId, DeviceJob, Event, Key, Order, Output, Payment, Proving, Wallet,
 };
 
+use self::holds::authorisation;
 use super::{
     impatience::Pestered,
     network::Ticket,
@@ -95,13 +98,17 @@ fn proving(traits: Traits) -> Proving {
     own_proof.map_or(Proving::Pool, Proving::Either)
 }
 
-/// The memo tells the payee which payment a note is, as an invoice number would.
+/// The memo tells the payee which payment a note is, as an invoice number would. A mandate's later
+/// periods are none.
 pub(super) fn payment_of(note: &Note) -> Option<PaymentId> {
-    PaymentId::from_str_radix(&note.memo, 16).ok()
+    PaymentId::from_str_radix(&note.memo, 16)
+        .ok()
+        .filter(|_| note.hold().is_none_or(|it| it.opens_ms == 0))
 }
 
-fn payment_under(key: &Key) -> PaymentId {
-    PaymentId::from_str_radix(key.as_str(), 16).expect("the generator made the key")
+/// `None` for the key of a capture.
+fn payment_under(key: &Key) -> Option<PaymentId> {
+    PaymentId::from_str_radix(key.as_str(), 16).ok()
 }
 
 impl Shard<'_> {
@@ -189,17 +196,17 @@ impl Shard<'_> {
     pub fn order(&mut self, device: &mut Device, id: PaymentId) {
         let (planned, name) = (self.world.plan.payment(id), format!("{id:x}"));
         let to = self.world.addresses[planned.payee as usize].as_deref();
+        let to = *to.expect("every payee is in the book");
         let mut row = self.world.row(id);
         let give_up_at = row.tap.unwrap_or(self.now) + ms(self.world.workload.give_up_s.0);
         let order = Order {
             key: Key::new(&name).expect("a number is a fit key"),
-            action: Action::Pay(Payment {
-                memo: name,
-                reclaim_after: planned.reclaim_after.map(|_| 0),
-                ..Payment::new(
-                    *to.expect("every payee is in the book"),
-                    planned.amount.into(),
-                )
+            action: authorisation(planned.method, to, name.clone()).unwrap_or_else(|| {
+                Action::Pay(Payment {
+                    memo: name,
+                    reclaim_after: planned.reclaim_after.map(|_| 0),
+                    ..Payment::new(to, planned.amount.into())
+                })
             }),
             give_up_at: self.time_at(device, give_up_at),
         };
@@ -228,7 +235,7 @@ impl Shard<'_> {
         {
             match output {
                 // A wallet's state survives a drop, so memory is its disk.
-                Output::Save(_) => {}
+                Output::Save(change) => self.remember_hold(&change),
                 Output::Send { call, request } => self.send(device, call, request),
                 Output::Prove(job) => {
                     let done = self.now + device.traits.proof_ms.unwrap_or(0);
@@ -292,21 +299,23 @@ impl Shard<'_> {
                 self.evidence.built.push(Built {
                     id: transaction.intent.id().into(),
                     wallet: device.owner,
-                    pays: keys.iter().map(payment_under).collect(),
-                    consumes: inputs.filter_map(|input| payment_of(&input.note)).collect(),
+                    pays: keys.iter().filter_map(payment_under).collect(),
+                    consumes: inputs
+                        .filter_map(|input| self.payment_behind(&input.note))
+                        .collect(),
                 });
                 self.respend_after_claims(device);
             }
             Event::Accepted { keys, .. } => self.accepted(device, &keys),
-            Event::Committed { key, note, .. } => self.resolve(device, payment_under(&key), note),
-            Event::Expired { key } => {
-                _ = self
-                    .world
-                    .row(payment_under(&key))
-                    .expired
-                    .get_or_insert(self.now)
+            Event::Committed { key, note, .. } if let Some(id) = payment_under(&key) => {
+                self.resolve(device, id, note)
             }
-            Event::Failed { key, .. } => self.resolve(device, payment_under(&key), None),
+            Event::Expired { key } if let Some(id) = payment_under(&key) => {
+                self.world.row(id).expired.get_or_insert(self.now);
+            }
+            Event::Failed { key, .. } if let Some(id) = payment_under(&key) => {
+                self.resolve(device, id, None)
+            }
             Event::Settled(settled) => {
                 self.evidence
                     .receipts
@@ -315,7 +324,7 @@ impl Shard<'_> {
                     .attempts
                     .retain(|it| it.intent.nonce() > settled.intent.nonce());
             }
-            Event::NoteFound(held) => self.note_found(device, &held.note),
+            Event::NoteFound(held) => self.note_found(device, &held),
             Event::NoteConsumed { note, .. } => self.note_ended(device, &note.note, true),
             Event::NoteLost(held) => self.note_ended(device, &held.note, false),
             _ => {}
@@ -325,7 +334,7 @@ impl Shard<'_> {
     fn accepted(&mut self, device: &mut Device, keys: &[Key]) {
         let world = self.world;
         let taps = keys.iter().filter_map(|key| {
-            let mut row = world.row(payment_under(key));
+            let mut row = world.row(payment_under(key)?);
             row.accepted = true;
             row.tap
         });

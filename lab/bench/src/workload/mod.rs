@@ -64,6 +64,7 @@ pub struct Workload {
     pub give_up_s: Amount,
     pub device_race_share: Share,
     pub reclaim_race_share: Share,
+    pub hold_share: Share,
     pub duplicate_share: Share,
     pub forged_share: Amount,
     pub stale_share: Amount,
