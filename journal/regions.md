@@ -51,7 +51,11 @@ A new leader's 20 ms wait for other batches stays too. Waiting 70 ms for far gat
 
 In the first run the election went to the far region, whose majority is 50 ms away where the others' is 30, and the lead stayed there.
 The leader now hands over to a replica that is nearer to a majority both at best and at present. With only the second condition, a leader's own load could move the lead for ever.
-The 10 s of evidence keep that hand-over out of the time in which a returning region catches up. We did not measure this change alone on real processes.
+The 10 s of evidence keep that hand-over out of the time in which a returning region catches up.
+On real processes such a hand-over took 120 ms, and that second's p99 was 812 ms against about 600. We did not measure the gain in calm alone.
+
+**Our mistake.** Followers at first gathered that evidence too. In a run with `zone_rtt_ms = [70, 50, 30]`, a new leader at once handed back to the frozen one, whose last report was under 2 s old.
+Receipts stopped for 1.8 s, and the cold p99 of those 10 s was 2.5 s. Only a leader now gathers evidence, and only of a replica that answers.
 
 The old rule for slow links compared whole round trips. A replica 100 ms from two close ones counted as slow, and a leader whose links had gained 150 ms did not, beside followers 70 ms apart.
 Each link is now judged by what it takes beyond its own distance.
@@ -60,6 +64,7 @@ Each link is now judged by what it takes beyond its own distance.
 
 - A zone that is cut off from the others while phones still reach it is the worst case. The cold p99 of the next 10 s was 1.6 s in two runs, where a frozen zone gave 0.7 to 0.9 s.
   We infer that the gateway, which answers pings, holds the payment until the phone's hedge.
-- While a region with two replicas is gone, the cold p99 was 680 to 830 ms.
+- While a region is gone, the cold p99 was 680 to 830 ms.
+- In the run that showed our mistake, on far busier cores, it was 935 ms, and the survivors' loads were 1 to 1.49 in favour of the leader's region despite both fixes. That is untraced.
 - Phones that listened in the background at a frozen zone learnt of notes only when it thawed.
 - A server's link still guesses 10 ms until its first measurement.

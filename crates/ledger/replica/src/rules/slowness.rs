@@ -112,6 +112,7 @@ pub struct Slowness {
     majority: usize,
     replicas: BTreeMap<u32, Replica>,
     looked_at: Option<Duration>,
+    led_at: Option<Duration>,
     /// The present one, or the last.
     rest: Option<Rest<Duration>>,
 }
@@ -131,7 +132,6 @@ struct Replica {
     verdict: Option<Delay>,
     /// That it is well, and nearer to a majority than this replica is.
     nearness: Evidence,
-    is_shown_nearer: bool,
 }
 
 impl Replica {
@@ -147,6 +147,7 @@ impl Slowness {
             majority: replicas as usize / 2 + 1,
             replicas: (0..replicas).map(|it| (it, Replica::default())).collect(),
             looked_at: None,
+            led_at: None,
             rest: None,
         }
     }
@@ -198,9 +199,6 @@ impl Slowness {
             if replica.is_shown_slow || replica.evidence.is_clear() {
                 replica.verdict = replica.worse_at.filter(|_| replica.is_shown_slow);
             }
-            let is_nearer = (reports.get(index))
-                .is_some_and(|it| replica.is_well(it) && !it.is_resting && it.is_nearer_than(&own));
-            replica.is_shown_nearer = replica.nearness.observe(&PLACEMENT, is_nearer, passed);
         }
     }
 
@@ -233,17 +231,26 @@ impl Slowness {
         Some(successor)
     }
 
-    /// For the leader, after a look: the follower at which commits would be quickest, if not here.
+    /// For the leader, after each look: the follower at which commits would be quickest, if not here.
+    /// Only an unbroken time as leader counts, or the lead would go back to one that has just failed.
     pub fn poll_nearer(&mut self, now: Duration) -> Option<u32> {
-        let is_nearer = |(index, _): &(u32, _)| self.replicas[index].is_shown_nearer;
-        let (successor, _) = self
-            .reports(now)
-            .filter(is_nearer)
-            .min_by_key(|(_, report)| report.distance)?;
+        let passed = self.led_at.replace(now).map(|at| now - at);
+        let Some(passed) = passed.filter(|it| *it < READING_LIFE) else {
+            (self.replicas.values_mut()).for_each(|it| it.nearness = Evidence::default());
+            return None;
+        };
+        let (own, reports) = (self.own_report(), BTreeMap::from_iter(self.reports(now)));
+        let nearer = self.replicas.iter_mut().filter_map(|(index, replica)| {
+            let patience = replica.distance.round_trip() + HICCUP;
+            let answers = replica.asked_at.is_none_or(|at| now < at + patience);
+            let is_fit = |it: &&PeerReport| answers && replica.is_well(it) && !it.is_resting;
+            let report = (reports.get(index).filter(is_fit)).filter(|it| it.is_nearer_than(&own));
+            let is_shown = (replica.nearness).observe(&PLACEMENT, report.is_some(), passed);
+            is_shown.then_some((report?.distance, *index))
+        });
+        let (_, successor) = nearer.min()?;
         // A hand-over that fails is then not repeated at once.
-        for replica in self.replicas.values_mut() {
-            (replica.nearness, replica.is_shown_nearer) = Default::default();
-        }
+        self.led_at = None;
         Some(successor)
     }
 

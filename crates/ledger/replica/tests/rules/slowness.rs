@@ -225,3 +225,22 @@ fn a_leader_whose_links_gain_150_ms_is_slow_even_beside_far_regions() {
     );
     assert_eq!(slow, [(0, Delay::Link)]);
 }
+
+#[test]
+fn a_new_leader_does_not_hand_back_to_the_nearer_one_that_has_just_stopped() {
+    let mut far = Slowness::new(0, 3);
+    let near = PeerReport {
+        is_serving: true,
+        ..PeerReport::default()
+    };
+    for now in (0..40_000).step_by(100) {
+        far.handle_asked(ms(now), 1);
+        if now < 20_000 {
+            far.handle_answer(ms(now + 70), 1, near);
+        }
+        far.handle_look(ms(now + 70), ms(0), ms(0), true);
+        if now >= 19_900 {
+            assert_eq!(far.poll_nearer(ms(now + 70)), None, "at {now} ms");
+        }
+    }
+}
