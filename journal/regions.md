@@ -68,3 +68,5 @@ Each link is now judged by what it takes beyond its own distance.
 - In the run that showed our mistake, on far busier cores, it was 935 ms, and the survivors' loads were 1 to 1.49 in favour of the leader's region despite both fixes. That is untraced.
 - Phones that listened in the background at a frozen zone learnt of notes only when it thawed.
 - A server's link still guesses 10 ms until its first measurement.
+- A valid run with `kill`, at 300 taps a second, also missed a fifth: its loads were 1 to 1.27.
+- In seed 3 of the whole simulation, payments waited about a second for a prover just as the region returned, and took up to 2 s. That fails its test, which had passed before the pool got cells. The cause is untraced.
