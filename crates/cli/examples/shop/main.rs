@@ -53,7 +53,7 @@ async fn main() -> Result<()> {
         funded: Some(phones::funding(phone_count)),
         allow_timer_proofs: true,
         prover: ProverConfig {
-            slots: args.rate.max(32),
+            slots: args.rate.clamp(32, tally_dispatch::MAX_SLOTS),
             mode: ProveMode::Hold,
         },
         ..NetworkSpec::default()
