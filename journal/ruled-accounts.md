@@ -38,3 +38,40 @@ Its weakness is that a rotation outdates it, and only a warning says so. Sealing
 
 - Two more pointers in a wallet's progress seemed free. They took an idle wallet from 400 to 416 bytes, which a test bounds. A boxed slice and a `NonZeroU32` won them back.
 - The first recovery with a delay of 1 s would have waited 121 s, since the delay counts from the transaction's deadline. Such a transaction gets a near deadline.
+- A payout of 3,000 rows that passed a role's daily amount took 6.9 and 9.5 s to stop, since the plan was halved anew for each row. A refusal now takes the payout's other rows with it, and every payment that is no smaller.
+
+## Measured
+
+In the kernel, for a payment with no inputs. Each is the best of many calls on one core of a busy EPYC, in the test build. A proof is 200,000 µs.
+
+| | Build | Execute | Intent | Witness |
+|---|---|---|---|---|
+| Plain | 64 µs | 59 µs | 250 bytes | 278 bytes |
+| Ruled, with one key | 108 µs | 146 µs | 372 bytes | 469 bytes |
+| Ruled, with five roles | 114 µs | 149 µs | 372 bytes | 831 bytes |
+| Plain, 1,000 payments | 45 ms | 0.7 ms | 123 KB | 73 KB |
+| Ruled, 1,000 payments | 46 ms | 42 ms | 123 KB | 106 KB |
+
+Sealing each output again is the only cost that matters: a fifth of a proof, for the largest transaction. It keeps a till from burning a refund, and an approved payment from being sealed to another key.
+
+On a local network with real proofs, on three busy cores, in the test build. Each is one run. The large policy has 16 roles and 182 keys.
+
+| ms | Small policy | Large policy |
+|---|---|---|
+| `pay`, plain and then ruled | 504, 529 | 370, 344 |
+| `policy set` | 492 | 416 |
+| `policy show`, `policy kit`, `limits` | 33, 24, 115 | 23, 34, 54 |
+| `join` | 399 | 223 |
+| A till's `refund`, and a refused `pay` | 606, 44 | 377, 23 |
+| `propose`, and the last `approve` | 218, 618 | 70, 284 |
+| `recover request`, `approve`, `start`, `finish` | 28, 16, 709, 542 | 15, 15, 604, 445 |
+| HTTP: the policy, a kit, the limits | 11, 14, 16 | 5, 15, 5 |
+| HTTP: set the policy, propose and pay, veto | 379, 382, 397 | 342, 382, 376 |
+
+The machine's load decided more than the policy's size. Each call that commits takes one proof and one block.
+In the same run, a wallet of 675d7b9a paid a ruled account, claimed its payments and verified its receipt, and the audit was clean.
+
+## Checked
+
+Each of the 32 `require` calls of the ruled kernel and of the tiers was switched off in turn, and each time a test of `crates/core/kernel/tests/ruled` failed.
+`members.rs` runs four members at random against the real kernel and ledger, with stolen keys that garble or replay annexes, crashes, lost replies, outages, lost blocks and changing fees. Recovery is not in that run, and has only its fixed tests.

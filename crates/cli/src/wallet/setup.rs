@@ -195,7 +195,7 @@ pub async fn rotate(wallet: &WalletArgs, source: SeedSource) -> Result<()> {
         let commit = open.rotate(&seed).await?;
         if open.is_ruled().await? {
             eprintln!(
-                "Every earlier kit is now useless, also for a recovery. Save a new one from `tally wallet policy kit`."
+                "Every earlier kit is now useless, also for a recovery. Save a new one at once, from `tally wallet policy kit`."
             );
         }
         Ok((commit, open.address().await?))

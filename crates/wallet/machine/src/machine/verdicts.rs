@@ -2,6 +2,8 @@
 
 use std::{mem, time::Duration};
 
+use tally_kernel::Forbidden;
+
 use super::{
     CallId, Change, Core, Event, Exposure, Limit,
     chain::Serial,
@@ -55,11 +57,38 @@ impl Work {
 
     /// Like a withdrawal, of its whole list if it has one, but with a cause to tell the caller.
     pub fn refuse(&mut self, core: &mut Core, key: &Key, failure: Failure) {
-        let list = self.orders.get(key).and_then(|it| it.list);
-        for key in list.map_or_else(|| vec![key.clone()], |it| self.orders.members(it)) {
+        let Some(first) = self.orders.get(key) else {
+            return;
+        };
+        let keys = match first.list {
+            Some(list) => self.orders.members(list),
+            None => self.refused_with(first, failure),
+        };
+        for key in keys {
             self.mark_withdrawn(&key);
             self.doom_alone(core, &key, failure);
         }
+    }
+
+    /// `first`, and the waiting payments that need not be tried after it: a payout stops at its first
+    /// refused row, and only the balance cap can allow a payment because it is larger.
+    fn refused_with(&self, first: &Pending, failure: Failure) -> Vec<Key> {
+        let checked = self.account.checked.min(self.account.rulebook.checked);
+        let amount = |it: &Pending| {
+            let has_evidence = self.account.governing.evidence.contains_key(&it.order.key);
+            let is_alike = it.list.is_none() && !has_evidence && it.since <= checked;
+            Some(it.order.action.payment().filter(|_| is_alike)?.amount)
+        };
+        let least = amount(first).filter(|_| failure != Failure::Forbidden(Forbidden::BalanceCap));
+        let Some(least) = least else {
+            return vec![first.order.key.clone()];
+        };
+        let is_refused = |it: &&Pending| {
+            let are_rows = first.precondition.is_row && it.precondition.is_row;
+            amount(it).is_some_and(|amount| are_rows || amount >= least)
+        };
+        let refused = self.orders.waiting().filter(is_refused);
+        refused.map(|it| it.order.key.clone()).collect()
     }
 
     pub fn withdraw_alone(&mut self, core: &mut Core, key: &Key) {
