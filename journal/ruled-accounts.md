@@ -38,7 +38,8 @@ Its weakness is that a rotation outdates it, and only a warning says so. Sealing
 
 - Two more pointers in a wallet's progress seemed free. They took an idle wallet from 400 to 416 bytes, which a test bounds. A boxed slice and a `NonZeroU32` won them back.
 - The first recovery with a delay of 1 s would have waited 121 s, since the delay counts from the transaction's deadline. Such a transaction gets a near deadline.
-- A payout of 3,000 rows that passed a role's daily amount took 6.9 and 9.5 s to stop, since the plan was halved anew for each row. A refusal now takes the payout's other rows with it, and every payment that is no smaller.
+- A transaction's latest time was first taken as no earlier than its reference. The random runs showed an honest intent, sent again after a long outage, being called a bad witness for its day, when it had only expired.
+- A payout of 3,000 rows that passed a role's daily amount took 6.9 and 9.5 s to stop, since the plan was halved anew for each row. A refusal now takes the payout's other rows with it, and every payment that is no smaller. It then took 0.6 s.
 
 ## Measured
 
@@ -74,4 +75,4 @@ In the same run, a wallet of 675d7b9a paid a ruled account, claimed its payments
 ## Checked
 
 Each of the 32 `require` calls of the ruled kernel and of the tiers was switched off in turn, and each time a test of `crates/core/kernel/tests/ruled` failed.
-`members.rs` runs four members at random against the real kernel and ledger, with stolen keys that garble or replay annexes, crashes, lost replies, outages, lost blocks and changing fees. Recovery is not in that run, and has only its fixed tests.
+`members.rs` runs four members at random against the real kernel and ledger, with stolen keys that garble or replay annexes, crashes, lost replies, outages, lost blocks and changing fees. Another random run races starts, vetoes and finishes through crashes and lost blocks.

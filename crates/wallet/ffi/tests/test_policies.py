@@ -39,6 +39,7 @@ def test_a_large_payment_needs_a_second_approver(tmp_path: Path) -> None:
     assert partner.approve(proposal).commit is not None
     assert [used.sent for used in firm.policy().today] == [50, 900]
     assert firm.statement()[-1].balance == 50
+    assert (firm.limits().tier, firm.limits().sent_today) == (None, 950)
 
 
 def test_a_guardian_gives_an_account_back(tmp_path: Path) -> None:

@@ -160,12 +160,13 @@ pub(crate) struct Span {
 
 impl Span {
     /// A deadline beyond a leap that is yet to come bounds nothing, and so lies decades ahead.
+    /// One that has passed makes no witness bad: the ledger refuses its transaction.
     pub fn new(reference: ChainTime, deadline: ChainTime) -> Self {
         let earliest_ms = reference.measured_ms();
-        let ahead = u64::from(deadline).saturating_sub(reference.into());
+        let leapt = u64::from(reference) - earliest_ms;
         Self {
             earliest_ms,
-            latest_ms: earliest_ms.saturating_add(ahead),
+            latest_ms: u64::from(deadline).saturating_sub(leapt),
         }
     }
 }

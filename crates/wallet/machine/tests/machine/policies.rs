@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tally_api::{Call, NullifiersAnswer};
-use tally_kernel::{Forbidden, Power, Proposal, Refund, Role, SignerKey};
+use tally_kernel::{
+    CheckedRecord, Forbidden, Power, Proposal, Refund, Role, SealingSecret, SignerKey,
+};
+use tally_protocol::Namespace;
 use tally_wallet_machine::{
     Action, Event, Evidence, Failure, Governance, HeldNote, Keys, Kit, Payment, PolicyTerms,
     RecoveryRequest, Wallet,
@@ -11,7 +16,7 @@ use tally_wallet_machine::{
 
 use crate::{
     chain::{OPENING_BALANCE, seed},
-    world::{Device, World, key},
+    world::{Device, Fate, World, key},
 };
 
 pub const DELAY: Duration = Duration::from_secs(3 * 24 * 3600);
@@ -346,4 +351,105 @@ fn a_listening_owner_hears_of_a_recovery_and_vetoes_it() {
         forbidden(Forbidden::NoPower)
     );
     world.try_pay(&mut owner, "still mine", 1).unwrap();
+}
+
+/// Says whether the heir has the account in the end.
+fn race_for_the_account(number: u64) -> bool {
+    let (mut world, rng) = (
+        World::seeded(number),
+        &mut ChaCha8Rng::seed_from_u64(number),
+    );
+    let (owner, kit) = world.open_shop();
+    let (first_height, to) = (world.chain.tip().height, world.keys(1).address());
+    let mut devices = [owner, world.heir(&kit).0, world.join(&kit, CLERK)];
+    let network = world.chain.genesis().network();
+    for step in 0..40 {
+        let (name, any) = (&step.to_string(), rng.random_range(0..3));
+        match rng.random_range(0..16) {
+            0..3 => {
+                let proposal = Proposal {
+                    id: rng.random(),
+                    expiry: u64::MAX,
+                    era: 0,
+                };
+                let mut request =
+                    RecoveryRequest::new(&network, &kit, &seed(HEIR), proposal).unwrap();
+                request.approve(&network, &seed(GUARDIAN)).unwrap();
+                devices[1].show(key(name), Evidence::Approvals(request.approvals));
+                world.order(
+                    &mut devices[1],
+                    name,
+                    Action::Govern(Governance::StartRecovery),
+                );
+            }
+            3..6 => {
+                devices[1].lend_seed(&seed(HEIR)).unwrap();
+                world.order(&mut devices[1], name, Action::Rotate);
+            }
+            6..8 => world.order(&mut devices[0], name, Action::Govern(Governance::Veto)),
+            8 => world.tap(&mut devices[any], name, to, 1),
+            9..13 => world.pass(DELAY.mul_f64(rng.random_range(0.3..1.2))),
+            13 => devices[any] = devices[any].restarted(),
+            14 => devices[any].spoil_attempts(2, || Fate::LoseReply),
+            _ => {
+                let height = world
+                    .chain
+                    .tip()
+                    .height
+                    .saturating_sub(rng.random_range(1..6));
+                world.lose_blocks(height.max(first_height), (true, 8));
+            }
+        }
+        world.run(rng.random_range(0..4), &mut devices.each_mut());
+    }
+    world.run(40, &mut devices.each_mut());
+
+    // The first address reads every record up to the heir's rotation.
+    let steps: [(&str, &[u8]); 2] = [("generation", &[0]), ("sealing", &[])];
+    let derive = |secret: [u8; 32], (purpose, context)| {
+        Namespace::WalletKey.hash(&(secret, purpose, context)).0
+    };
+    let secret = SealingSecret::new(&steps.into_iter().fold([0; 32], derive));
+    let blocks = world.chain.blocks.iter();
+    let committed = blocks.flat_map(|it| {
+        it.intents
+            .iter()
+            .zip(std::iter::repeat(it.signed.header.clock()))
+    });
+    let (mut started, mut is_inherited) = (None, false);
+    for (intent, clock) in committed.skip(1) {
+        match CheckedRecord::open(&secret, intent).map(|it| it.role) {
+            Some(Some(0)) => started = None,
+            Some(Some(_)) => {}
+            Some(None) => started = Some(clock),
+            None => {
+                assert!(clock.measured_since(started.expect("it was vetoed")) >= DELAY);
+                is_inherited = true;
+                break;
+            }
+        }
+    }
+    let mut winner = match is_inherited {
+        true => world.heir(&kit).0,
+        false => world.restore(0),
+    };
+    let paid = world.restore(1).notes().count() as u64;
+    world
+        .try_pay(&mut winner, "the rest", OPENING_BALANCE - paid)
+        .unwrap();
+
+    // The winner's device from before can go on too.
+    let mut device = devices[usize::from(is_inherited)].restarted();
+    device.sync();
+    world.run(400, &mut [&mut device]);
+    assert_eq!((device.balance(), device.address()), (0, winner.address()));
+    is_inherited
+}
+
+#[test]
+fn through_crashes_and_lost_blocks_an_account_goes_to_its_heir_only_after_a_delay_with_no_veto() {
+    let inherited = (0..30)
+        .inspect(|it| println!("seed {it}"))
+        .filter(|it| race_for_the_account(*it));
+    assert!((1..30).contains(&inherited.count()));
 }
