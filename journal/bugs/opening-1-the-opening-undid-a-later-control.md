@@ -10,4 +10,5 @@ The command read the controls and then ordered them again. An unfreeze by a tool
 | Make the list a statement that changes nothing, and let the replay turn it into orders | Chosen. The running ledger has those controls already, so there is no race left |
 
 It costs one more kind of change. After a loss of the opening's block, the amendments of a network that had such controls are signed again, which a resume already does for a history that has gone another way.
+My first version changed nothing anywhere, and two existing tests failed: a register that is rebuilt from its amendments alone lacked those controls. So one that has taken no control applies the list.
 The test is beside `Remembered::replay`. The bug was never released.

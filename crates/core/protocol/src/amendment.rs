@@ -72,8 +72,8 @@ pub enum Change {
     TicketKey(PublicKey),
     /// The chain clock makes at least this many leaps. It needs a rulebook, and never falls.
     LeastLeaps(u32),
-    /// A numbered control that held when the register was opened. It changes nothing, since another
-    /// may have lifted it meanwhile. After a loss of blocks, the replay orders it as a `Control`.
+    /// A numbered control that held when the register was opened. A register that has taken any
+    /// control ignores it, since a later one may have lifted it. A replay orders it as a `Control`.
     EarlierControl(Control),
 }
 

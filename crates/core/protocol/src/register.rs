@@ -161,6 +161,7 @@ impl Register {
             Change::LeastLeaps(leaps) if self.rulebook.is_some() => {
                 self.least_leaps = self.least_leaps.max(*leaps);
             }
+            Change::EarlierControl(it) if self.controls.serial == 0 => self.controls.set(*it),
             Change::Rulebook(_) | Change::LeastLeaps(_) | Change::EarlierControl(_) => {}
             Change::RequireRegistration => self.requires_registration = true,
             Change::Register(new) => self.register(new),
