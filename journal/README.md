@@ -165,6 +165,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Backups](backups.md)
 - [A restore that loses blocks](lost-blocks.md)
 - [One notary, and one machine for recovery](notary.md)
+- [Mirrors](mirrors.md)
 - [History in object storage](object-store.md)
 - [Backups that restore the real chain](true-backups.md)
 

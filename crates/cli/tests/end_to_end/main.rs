@@ -19,6 +19,7 @@ mod links;
 mod live_page;
 mod look_ups;
 mod membership;
+mod mirrors;
 mod monitoring;
 mod offering;
 mod operations;

@@ -6,7 +6,7 @@
 
 use std::time::Instant;
 
-use tally_api::pb::FollowRequest;
+use tally_api::pb::{AccountsRequest, FollowRequest};
 use tally_timing::RETRY_PAUSE;
 
 use crate::{
@@ -150,13 +150,20 @@ impl Feed {
         let has_mirror = !replicas.mirrors().usable().is_empty();
         (self.accounts)
             .take_if(|it| !replicas.serves(it.replica) || has_mirror && it.replica < FIRST_MIRROR);
-        if chain.is_some_and(|chain| chain.accounts.unloaded_from().is_some())
+        if let Some(from) = chain.and_then(|chain| chain.accounts.unloaded_from())
             && self.accounts.is_none()
             && now >= self.load_at
         {
             let (stream, preferred) = (out.new_stream(), replicas.preferred());
             let replica = preferred[stream as usize % preferred.len()];
-            (out.outputs).push_back(Output::LoadAccounts { stream, replica });
+            let request = AccountsRequest {
+                from: from.to_vec().into(),
+            };
+            (out.outputs).push_back(Output::LoadAccounts {
+                stream,
+                replica,
+                request,
+            });
             self.accounts = Some(Open { stream, replica });
         }
     }

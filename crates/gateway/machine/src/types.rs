@@ -121,6 +121,8 @@ impl Decoded {
 pub type StreamId = u64;
 
 /// A gateway has one stream of each kind. Opening another abandons it.
+///
+/// Except for offers, a `replica` from [`FIRST_MIRROR`](crate::FIRST_MIRROR) up is a mirror.
 pub enum Output<C> {
     Reply(C, ReplyBody),
     Receipts(Receipts<C>),
@@ -144,6 +146,7 @@ pub enum Output<C> {
     LoadAccounts {
         stream: StreamId,
         replica: usize,
+        request: pb::AccountsRequest,
     },
     /// Answer with `handle_grant`, and `handle_stream_ended`.
     OpenOffers {

@@ -25,6 +25,7 @@ use crate::{
     door::{Calls, Wallet},
     journal::Journal,
     metrics::{Metrics, show_figures},
+    mirrors::Mirrors,
     peers::Peers,
     streams::Streams,
 };
@@ -70,6 +71,7 @@ pub(crate) struct Driver {
     pool: mpsc::UnboundedSender<Vec<Command>>,
     streams: Streams,
     peers: Peers,
+    mirrors: Mirrors,
     journal: Journal,
     tls: Tls,
     probes: Vec<Link>,
@@ -131,6 +133,7 @@ impl Driver {
             pool,
             streams,
             peers,
+            mirrors: Mirrors::new(folder),
             journal,
             tls: folder.tls.clone(),
             probes: links()?,
@@ -226,6 +229,9 @@ impl Driver {
                 (block.revoked().iter()).for_each(|key| self.tls.refuse_key(*key));
                 machine.handle_block(now, *block);
                 self.flush();
+                if let Some(mirrors) = self.mirrors.follow(self.machine.registered_mirrors()) {
+                    self.machine.set_mirrors(now, &mirrors);
+                }
             }
             Input::Accounts(stream, page, _room) => match AccountRow::unpack(&page.rows) {
                 Ok(rows) => machine.handle_accounts(now, stream, page.height, rows),
@@ -292,12 +298,22 @@ impl Driver {
                 request,
             }) => {
                 let inbox = self.inbox.clone();
-                let done = move |reply| _ = inbox.send(Input::Read(id, reply));
-                self.reads[kind as usize][replica].relay(request.into(), done);
+                let link = match self.mirrors.get(replica) {
+                    Some(mirror) => &mirror.reads[kind as usize],
+                    None => &self.reads[kind as usize][replica],
+                };
+                // A mirror that is removed meanwhile keeps its link until it has answered.
+                let kept = link.clone();
+                link.relay(request.into(), move |reply| {
+                    _ = inbox.send(Input::Read(id, reply));
+                    drop(kept);
+                });
             }
             Output::Probe { replica } => {
-                let (inbox, link) = (self.inbox.clone(), self.probes[replica].clone());
-                self.probes[replica].send(Call::TIP.at_least(0).into(), move |reply| {
+                let probes = (self.mirrors.get(replica))
+                    .map_or_else(|| &self.probes[replica], |it| &it.probes);
+                let (inbox, link) = (self.inbox.clone(), probes.clone());
+                probes.send(Call::TIP.at_least(0).into(), move |reply| {
                     _ = inbox.send(Input::Probe(
                         replica,
                         Probed::from_reply(reply, link.is_up()),
@@ -308,8 +324,14 @@ impl Driver {
                 stream,
                 replica,
                 request,
-            } => self.streams.follow(stream, replica, request),
-            Output::LoadAccounts { stream, replica } => self.streams.load_accounts(stream, replica),
+            } => self.streams.follow(stream, replica, &self.mirrors, request),
+            Output::LoadAccounts {
+                stream,
+                replica,
+                request,
+            } => self
+                .streams
+                .load_accounts(stream, replica, &self.mirrors, request),
             Output::OpenOffers { stream, replica } => self.streams.open_offers(stream, replica),
             Output::Bulletin(peer, bulletin) => self.peers.send(peer, bulletin),
             Output::Offer(offered) => self.streams.offer(offered),

@@ -6,6 +6,7 @@ mod door;
 mod driver;
 mod journal;
 mod metrics;
+mod mirrors;
 mod peers;
 mod streams;
 mod traces;

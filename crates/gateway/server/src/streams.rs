@@ -1,6 +1,6 @@
 //! The three streams to the replicas: blocks, accounts and offers. The machine says when to open one.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
 use tally_api::{
@@ -10,7 +10,7 @@ use tally_api::{
 use tally_gateway_machine::{Block, StreamId};
 use tally_node::{NodeFolder, Role, threads};
 use tally_protocol::HeaderChecker;
-use tally_timing::RETRY_PAUSE;
+use tally_timing::{HICCUP, RETRY_PAUSE};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::{JoinSet, spawn_blocking},
@@ -23,13 +23,17 @@ use tonic::{Status, transport::Channel};
 use crate::{
     copies::Copies,
     driver::{Inbox, Input},
+    mirrors::Mirrors,
 };
 
 /// The ids, changes and notes of about a million transactions.
 const MAX_SUMMARY_BYTES: usize = 512 << 20;
 /// A smaller summary is checked in place, in about half a millisecond.
 const SUMMARY_BYTES_IN_PLACE: usize = 1 << 20;
-/// Blocks, or pages of accounts, that the machine has not taken yet.
+/// After a page of accounts, the stream rests this many times as long as the machine took to get to it and
+/// merge it. So a snapshot takes at most a quarter of the machine's time, and less while that is busy.
+const REST_PER_PAGE: u32 = 3;
+/// Blocks that the machine has not taken yet.
 const QUEUED_MESSAGES: usize = 2;
 
 /// One kind of stream. Each has its own connections, so that none waits behind another's bytes.
@@ -48,8 +52,8 @@ impl Kind {
         })
     }
 
-    fn client(&self, replica: usize) -> ReplicaClient<Channel> {
-        ReplicaClient::new(self.replicas[replica].clone())
+    fn client(&self, replica: usize, mirror: Option<&Channel>) -> ReplicaClient<Channel> {
+        ReplicaClient::new(mirror.unwrap_or_else(|| &self.replicas[replica]).clone())
             .max_decoding_message_size(MAX_SUMMARY_BYTES)
     }
 
@@ -113,8 +117,15 @@ impl Streams {
         })
     }
 
-    pub fn follow(&mut self, stream: StreamId, replica: usize, request: pb::FollowRequest) {
-        let (mut client, inbox) = (self.blocks.client(replica), self.inbox.clone());
+    pub fn follow(
+        &mut self,
+        stream: StreamId,
+        replica: usize,
+        mirrors: &Mirrors,
+        request: pb::FollowRequest,
+    ) {
+        let mirror = mirrors.get(replica).map(|it| &it.blocks);
+        let (mut client, inbox) = (self.blocks.client(replica, mirror), self.inbox.clone());
         let (headers, room) = (
             self.headers.clone(),
             Arc::new(Semaphore::new(QUEUED_MESSAGES)),
@@ -141,20 +152,27 @@ impl Streams {
         });
     }
 
-    pub fn load_accounts(&mut self, stream: StreamId, replica: usize) {
-        let (mut client, inbox) = (self.accounts.client(replica), self.inbox.clone());
-        let room = Arc::new(Semaphore::new(QUEUED_MESSAGES));
+    pub fn load_accounts(
+        &mut self,
+        stream: StreamId,
+        replica: usize,
+        mirrors: &Mirrors,
+        request: pb::AccountsRequest,
+    ) {
+        let mirror = mirrors.get(replica).map(|it| &it.accounts);
+        let (mut client, inbox) = (self.accounts.client(replica, mirror), self.inbox.clone());
+        let room = Arc::new(Semaphore::new(1));
         self.accounts.start(&self.inbox, stream, async move {
-            let mut pages = client
-                .accounts(pb::AccountsRequest::default())
-                .await?
-                .into_inner();
+            let mut pages = client.accounts(request).await?.into_inner();
             while let Some(page) = pages.message().await? {
+                let given = Instant::now();
                 _ = inbox.send(Input::Accounts(
                     stream,
                     page,
                     room.clone().acquire_owned().await?,
                 ));
+                drop(room.acquire().await?);
+                sleep((given.elapsed() * REST_PER_PAGE).min(HICCUP)).await;
             }
             _ = inbox.send(Input::AccountsLoaded(stream));
             Ok(())
@@ -162,7 +180,7 @@ impl Streams {
     }
 
     pub fn open_offers(&mut self, stream: StreamId, replica: usize) {
-        let (mut client, inbox) = (self.offers.client(replica), self.inbox.clone());
+        let (mut client, inbox) = (self.offers.client(replica, None), self.inbox.clone());
         let (offered, queue) = mpsc::unbounded_channel();
         self.offered = offered;
         self.offers.start(&self.inbox, stream, async move {
