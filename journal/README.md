@@ -85,6 +85,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Where the calm gateway's extra quarter went](calm-cpu-again.md)
 - [15,000 connections on one gateway](connections.md)
 - [Roles in certificates](tls-roles.md)
+- [The client's copies after an outage](copies-after-an-outage.md)
 
 ## The gateway
 
@@ -110,6 +111,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Outcomes that came late](late-verdicts.md)
 - [An overload in which every proof came late](late-proofs.md)
 - [A lease for each gateway's batches](gateway-lease.md)
+- [Doors that wake with load, and a gateway's limit](doors-that-wake.md)
 
 ## The pool
 
@@ -149,6 +151,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Bodies through the leader, or straight to each replica](direct-bodies.md)
 - [Lanes against copies](lanes.md)
 - [What a replica spends, and how long a close takes](replica-costs.md)
+- [Three regions, and the loss of one](regions.md)
 
 ## State and storage
 
@@ -202,6 +205,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The simulation](simulation.md)
 - [Simulating the real machines](simulating-the-machines.md)
 - [Version 2 in three zones](three-zones.md)
+- [Finding a payment by its id, and tracing a slow one](finding-payments.md)
 
 ## Bugs
 
