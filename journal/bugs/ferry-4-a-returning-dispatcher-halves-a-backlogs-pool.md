@@ -15,7 +15,7 @@ So the old queue went on at half the rate that it was quoted on, while the same 
 
 ## Fix
 
-When a dispatcher gains slots in its first 2 s of serving, beside a queue that is over 2 s longer, each gateway moves the queued jobs that are away from their accounts' dispatchers ([homecoming.rs](../../crates/pool/link/src/homecoming.rs)).
+When a dispatcher gains slots in its first 2 s of serving, beside a queue that is over 2 s longer, each gateway moves the queued jobs that are away from their accounts' dispatchers (`homecoming.rs`).
 They go oldest first, with their places and promises, and paced so that they do not clog the newcomer's link.
 
 Sharing slots by queue length was not tried. Accounts are routed by slots, so the longer queue would draw more of the new jobs too.
