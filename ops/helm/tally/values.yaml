@@ -18,6 +18,9 @@ gateway:
   count: 2
   resources:
     requests: { cpu: 4, memory: 8Gi }
+  # Holds accepted payments until they commit. A full queue takes 2 GiB.
+  disk: 8Gi
+  storageClass: ""
   # Each gateway has its own address, for TCP and UDP.
   serviceType: LoadBalancer
   # Replaces what the chart works out for EKS and GKE: `udp`, `class` and `annotations`.

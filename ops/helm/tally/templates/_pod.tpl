@@ -37,7 +37,7 @@ spec:
         - |
           mkdir -p /node/folder
           tar -C /node/folder -xzf /secret/folder.tgz --exclude ./data --exclude ./object-store --exclude ./notary --exclude ./chain-clock
-          {{- if eq .role "replica" "mirror" }}
+          {{- if eq .role "replica" "mirror" "gateway" }}
           mkdir -p /volume/data /volume/object-store /volume/notary
           for name in data object-store notary chain-clock; do
             ln -sfn "/volume/$name" "/node/folder/$name"
@@ -69,7 +69,7 @@ spec:
       volumeMounts:
         - { name: secret, mountPath: /secret, readOnly: true }
         - { name: node, mountPath: /node }
-        {{- if eq .role "replica" "mirror" }}
+        {{- if eq .role "replica" "mirror" "gateway" }}
         - { name: volume, mountPath: /volume }
         {{- end }}
   volumes:

@@ -56,7 +56,7 @@ spec:
     matchLabels: { app: tally, node: {{ $node }} }
   template:
     {{- include "tally.pod" (dict "values" $.Values "role" $role "node" $node) | nindent 4 }}
-  {{- if eq $role "replica" "mirror" }}
+  {{- if eq $role "replica" "mirror" "gateway" }}
   volumeClaimTemplates:
     - metadata: { name: volume }
       spec:
