@@ -152,6 +152,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Lanes against copies](lanes.md)
 - [What a replica spends, and how long a close takes](replica-costs.md)
 - [Three regions, and the loss of one](regions.md)
+- [The country's evening on separate machines](three-regions.md)
 
 ## State and storage
 
