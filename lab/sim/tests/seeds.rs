@@ -96,7 +96,7 @@ fn the_promises_hold_through_a_storm_with_reads_and_feeds_from_mirrors() {
 
 #[test]
 fn payments_go_on_when_the_leaders_region_is_cut_off_and_its_return_brings_no_second_dip() {
-    for seed in 0..12 {
+    for seed in 0..30 {
         let waits = tally_sim::lose_a_region(seed);
         let waits = waits.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         println!("seed {seed}: {waits:?}");

@@ -19,6 +19,8 @@ use super::{Dispatcher, LinkId, Time, provers::Prover};
 const CALL_TIME: Duration = HICCUP.saturating_mul(2);
 /// Every promise has more time to spare than a shorter queue could lose.
 const LONG_QUEUE: Duration = RETRY_PAUSE;
+/// The gateways that were out of reach together with a prover have dialled again within this long.
+const REDIAL_TIME: Duration = RETRY_PAUSE;
 /// A shortfall under this part of the share is left to the jobs, which go by slots anyway.
 const TOLERANCE: f64 = 0.03;
 /// A prover is called if this much of it is missing. Over a half, so that it is not called back.
@@ -34,7 +36,13 @@ impl Dispatcher {
             return;
         }
         let mut cells = BTreeMap::<Option<u32>, Vec<_>>::new();
-        for (&link, prover) in self.provers.all().iter().filter(|it| it.1.is_available()) {
+        // As a partition heals, the gateways that use a prover's dispatcher may be the last to be heard.
+        let is_known = |it: &Prover| {
+            it.offer.serving.is_some_and(|it| demand.contains_key(&it))
+                || it.present_since.is_some_and(|it| now >= it + REDIAL_TIME)
+        };
+        let provers = self.provers.all().iter();
+        for (&link, prover) in provers.filter(|(_, it)| it.is_available() && is_known(it)) {
             cells
                 .entry(prover.offer.partner)
                 .or_default()

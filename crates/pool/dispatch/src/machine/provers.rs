@@ -63,7 +63,7 @@ impl Prover {
             offer: wire::Offer::default(),
             called: None,
             is_leaving: false,
-            present_since: Some(Time::ZERO),
+            present_since: None,
             left: Vec::new(),
             slots: 0,
             is_offered: false,

@@ -74,7 +74,8 @@ impl Dispatcher {
     pub fn handle_prover_message(&mut self, now: Time, link: LinkId, message: wire::FromProver) {
         match (self.provers.hear(link), message.message) {
             (false, Some(Message::Hello(hello))) => match self.check_hello(hello) {
-                Ok(prover) => {
+                Ok(mut prover) => {
+                    prover.present_since = Some(now);
                     if !self.is_idle() {
                         self.prover_comes(now);
                     }

@@ -19,19 +19,18 @@ fn even_the_last_prover_is_called_from_a_dispatcher_that_no_gateway_uses() {
             message: Some(offer),
         },
     );
-    let ping = from_gateway::Message::Ping(wire::Ping {
-        share: 2,
-        ..Default::default()
-    });
-    let (ping, machine) = (
-        wire::FromGateway {
-            message: Some(ping),
-        },
-        &mut pool.machine,
-    );
-    machine.handle_gateway_message(pool.now, GATEWAY, ping);
-    machine.handle_tick(pool.now);
     let call = Some(to_prover::Message::ComeFrom(1));
     let is_call = |it: &Output| matches!(it, Output::ToProver(LAST, told) if told.message == call);
-    assert_eq!(machine.drain(pool.now).filter(is_call).count(), 1);
+    // One that has just come into reach may serve gateways that have yet to.
+    for (now, calls) in [(pool.now, 0), (pool.now + secs(2), 1)] {
+        let ping = from_gateway::Message::Ping(wire::Ping {
+            share: 2,
+            sent_us: now.as_micros() as u64,
+            ..Default::default()
+        });
+        let machine = &mut pool.machine;
+        machine.handle_gateway_message(now, GATEWAY, ping.into());
+        machine.handle_tick(now);
+        assert_eq!(machine.drain(now).filter(is_call).count(), calls);
+    }
 }

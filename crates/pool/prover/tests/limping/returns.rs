@@ -150,20 +150,27 @@ fn a_backlog_keeps_the_whole_pool_when_a_dispatcher_returns_in_an_overload() {
         world.run(secs(18));
         let waiting = world.waits[..backlog].iter().filter(|it| it.1.is_none());
         assert_eq!(waiting.count(), 0, "{dispatchers} and {provers}");
-        world.rate = 0;
-        world.run(secs(40));
-        assert!(world.slots()[0] > 0);
+        world.rate = pool / 2;
+        let waiting = |world: &World| world.waits.iter().filter(|it| it.1.is_none()).count();
+        // The 34 s of work that are left fall to 2 s in 64 s, if no slot idles.
+        world.run(secs(65));
+        assert!(waiting(&world) <= 2 * pool as usize, "{}", waiting(&world));
+        world.run(secs(2));
+        let (slots, share) = (world.slots(), provers * 4 / dispatchers);
+        assert!(slots[0] >= share * 9 / 10, "{slots:?}");
     }
 }
 
 /// The backlog is of 75 s. A burst with 30 s to live comes at each moment of the dispatcher's return.
 fn burst_at_a_return(gateways_with_a_backlog: usize, they_call_late: bool) {
     for after in (0..20).map(|it| 3 * PROOF * it) {
-        burst_after(after, gateways_with_a_backlog, they_call_late);
+        burst_after(Some(after), gateways_with_a_backlog, they_call_late);
     }
+    burst_after(None, gateways_with_a_backlog, they_call_late);
 }
 
-fn burst_after(after: Duration, gateways_with_a_backlog: usize, they_call_late: bool) {
+/// With no time given, the burst comes as soon as the dispatcher has slots.
+fn burst_after(after: Option<Duration>, gateways_with_a_backlog: usize, they_call_late: bool) {
     let mut world = World::new(2, 10);
     world.run(secs(2));
     world.set_fault(0, Fault::Frozen);
@@ -178,7 +185,11 @@ fn burst_after(after: Duration, gateways_with_a_backlog: usize, they_call_late: 
             Fault::None
         },
     );
-    world.run(after);
+    world.run(after.unwrap_or(PROOF / 20));
+    while after.is_none() && world.slots()[0] == 0 {
+        assert!(world.now < secs(77), "the backlog is over, and it idles");
+        world.run(PROOF / 20);
+    }
     (world.rate, world.patience) = (10_000, Some(secs(30)));
     world.run(secs(1) / 2);
     world.rate = 0;
@@ -186,10 +197,16 @@ fn burst_after(after: Duration, gateways_with_a_backlog: usize, they_call_late: 
     world.run(secs(31));
     let (promised, expired) = (world.promised.len(), world.expired);
     assert_eq!(expired, 0, "promised payments expired, of {promised}");
-    assert!(promised == 0 || !they_call_late, "{promised} were promised");
+    let has_a_backlog = after.is_some();
+    assert!(
+        promised == 0 || !(they_call_late && has_a_backlog),
+        "{promised} were promised"
+    );
     let is_proved = |job: &u64| world.waits[*job as usize].1.is_some();
     assert!(world.promised.iter().all(is_proved));
-    (world.rate, world.patience) = (100, Some(secs(600)));
+    // Only a job that queues is promised. An idle pool starts 240 in this second.
+    let unqueued = if has_a_backlog { 0 } else { 240 };
+    (world.rate, world.patience) = (100 + unqueued, Some(secs(600)));
     world.run(secs(1));
     assert!(
         world.promised.len() > promised + 90,
