@@ -253,6 +253,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - record-12: [A rebuild over links that break never ends, and two false alarms](record-12-rebuild-over-breaking-links.md)
 - record-13: [Four answers that broke the gateway's own rules](record-13-accepted-and-refused-untruly.md)
 - record-14: [Replacing the TLS authority failed a second of reads](record-14-new-tls-authority-fails-reads.md)
+- region-1: [A returning dispatcher takes every prover](region-1-a-returning-dispatcher-takes-every-prover.md)
 - relic-1: [A move beside a waiting replica of 71001ba makes two majorities](relic-1-early-move-beside-an-old-replica.md)
 - relic-2: [The repeats of two early moves shut both newcomers out](relic-2-repeats-of-two-early-moves.md)
 - relic-3: [Another copy of the operator's folder takes an early move for a loss](relic-3-early-move-is-called-a-loss.md)

@@ -219,7 +219,11 @@ impl World {
             Node::Replica(index) => self.reopen_replica(index)?,
             Node::Mirror(index) => self.mirrors[index] = Mirror::new(net.now, index, setting)?,
             Node::Gateway(index) => {
-                let journal = std::mem::take(&mut self.gateways[index].journal);
+                let mut journal = std::mem::take(&mut self.gateways[index].journal);
+                if !self.gateways[index].keeps_its_disk && net.rng.random() {
+                    net.note(node, "gateways wiped");
+                    journal.clear();
+                }
                 self.gateways[index] = Gateway::new(index, self.epoch, net, setting);
                 self.gateways[index].journal = journal;
             }

@@ -26,6 +26,8 @@ pub struct Gateway {
     pub router: Router,
     /// On its disk, which outlives it.
     pub journal: BTreeMap<u64, pb::JournalSegment>,
+    /// Or else its next start may find the disk empty.
+    pub keeps_its_disk: bool,
     /// By dispatcher.
     pub pool_links: BTreeMap<usize, LinkId>,
     /// By gateway.
@@ -64,6 +66,7 @@ impl Gateway {
             machine: machine::Gateway::new(epoch + net.now, config),
             router: Router::default(),
             journal: BTreeMap::new(),
+            keeps_its_disk: false,
             pool_links: BTreeMap::new(),
             peer_links: BTreeMap::new(),
             feed: 0,

@@ -162,6 +162,10 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
+    pub fn has_any(&self) -> bool {
+        self.table.len() > 0
+    }
+
     /// Whether the stages behind the table can take another job.
     pub fn has_room(&self) -> bool {
         self.admission.has_room(self.proving + self.backlog())

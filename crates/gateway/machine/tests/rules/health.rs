@@ -390,6 +390,18 @@ fn with_no_pool_phones_are_sent_on_and_status_says_so() {
 }
 
 #[test]
+fn a_lone_payment_that_came_as_the_last_prover_went_counts_as_stuck() {
+    let mut world = World::new();
+    world.run(1000);
+    (world.pool.starved_nonce, world.pool.paused_checks) = (Some(1), Some(Vec::new()));
+    let _phone = world.prove(&world.first(1));
+    world.run(10);
+    world.pool.is_empty = true;
+    world.run(5000);
+    assert!(world.figures().stuck_for > Duration::from_secs(4));
+}
+
+#[test]
 fn a_stream_to_a_far_follower_is_given_time_to_open() {
     let mut world = World::new();
     for follower in &mut world.replicas[1..] {
