@@ -1,5 +1,6 @@
 //! A wallet's keys and payment logic. [`Wallet`] is a state machine with no I/O.
 
+mod allowance;
 mod governance;
 mod holds;
 mod keys;
@@ -10,6 +11,7 @@ mod record;
 mod request;
 mod subject;
 
+pub use allowance::Allowance;
 pub use governance::{
     Approvals, Certificate, DocumentError, Governance, Kit, PolicyTerms, Proposed, RecoveryRequest,
 };

@@ -788,7 +788,7 @@ components:
         reclaimable: {type: integer, format: int64, description: Sent and unclaimed and this wallet's to take back}
         height: {$ref: "#/components/schemas/Whole"}
         lost_payments: {type: integer, format: int64, description: In blocks that the network has lost}
-        spendable: {type: integer, format: int64, description: "The balance and the final notes, less what is set aside"}
+        spendable: {type: integer, format: int64, description: "The balance and the final notes, less what is set aside, and less what the account's tier would refuse or charge"}
         stopped_by: {type: [string, "null"], description: "The operator's control, `frozen` or `no_permit`, under which nothing is spendable"}
         held: {type: integer, format: int64, description: In holds that it has given and that have not ended}
         mandated: {type: integer, format: int64, description: The same for mandates}

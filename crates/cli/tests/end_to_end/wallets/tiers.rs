@@ -42,9 +42,11 @@ async fn caps_bind_everyone_and_a_merchant_with_higher_ones_pays_a_fee() {
     assert_eq!(ann.refusal_code(&rent).await, "over_limit");
     let limits = ann.json(&["limits"]).await;
     assert_eq!([&limits["daily_cap"], &limits["sent_today"]], [300, 200]);
+    assert_eq!(ann.json(&["balance"]).await["spendable"], 100);
     issuer.pay(&shop, 5000, &[]).await;
     assert_eq!(shop.refusal_code(&["claim"]).await, "over_limit");
     assert_eq!(shop.money().await, [200, 5000, 0]);
+    assert_eq!(shop.json(&["balance"]).await["spendable"], 200);
 
     town.network
         .operator()
@@ -71,6 +73,7 @@ async fn caps_bind_everyone_and_a_merchant_with_higher_ones_pays_a_fee() {
     );
     shop.json(&["tier", "add", &certificate, "--key", "tier"])
         .await;
+    assert_eq!(shop.json(&["balance"]).await["spendable"], 5125);
     town.killing_the_leader(shop.json(&["claim"])).await;
     assert_eq!(collector.money().await, [0, 75, 0]);
 

@@ -145,7 +145,8 @@ impl Driver {
         let _snapshot = book.snapshot()?;
         let (account, progress) = (wallet.account(), wallet.progress());
         // The file does not have the orders of the jobs just before this one yet.
-        Balance::of(book, account, progress, wallet.notes(), wallet.unfinished())
+        let (keyring, unfinished) = (self.handles.headers.keyring(), wallet.unfinished());
+        Balance::of(book, keyring, account, progress, wallet.notes(), unfinished)
     }
 
     pub fn parts(

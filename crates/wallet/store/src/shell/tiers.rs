@@ -38,27 +38,21 @@ impl OpenWallet {
 impl Driver {
     fn limits(&self) -> Result<Limits, Error> {
         let (keyring, wallet) = (self.handles.headers.keyring(), &self.wallet);
-        let (tip, rules) = (wallet.tip().ok_or(Error::NotRead)?, wallet.rules());
+        let (tip, progress) = (wallet.tip().ok_or(Error::NotRead)?, wallet.progress());
         let now_ms = tip.clock().measured_ms();
         let end_of =
             |day: u32| (tip.time_ms + (u64::from(day) + 1) * DAY_MS).saturating_sub(now_ms);
-        let (today, tiers) = (day_of(now_ms), wallet.progress().rulebook().tiers());
-        let tiers = tiers.filter(|_| wallet.account() != keyring.issuer_account());
-        let granted = rules
-            .zip(tiers)
-            .and_then(|(it, tiers)| it.policy.certificate_on(keyring, tiers, today));
-        let tier = granted
-            .map(|it| &it.grant.tier)
-            .or(tiers.map(|it| &it.base));
+        let allowance = progress.allowance(keyring, wallet.account(), now_ms);
+        let allowance = allowance.as_ref();
+        let tier = allowance.map(|it| it.tier);
         Ok(Limits {
             tier: tier.map(|it| it.name.clone()),
-            tier_ends_ms: granted.map(|it| end_of(it.grant.last_day)),
+            tier_ends_ms: allowance.and_then(|it| it.last_day).map(end_of),
             balance_cap: tier.and_then(|it| it.balance_cap),
             daily_cap: tier.and_then(|it| it.daily_cap),
-            sent_today: rules.map(|it| it.counters.sent * u64::from(it.counters.day == today)),
-            day_ends_ms: end_of(today),
-            fee_basis_points: rules
-                .and(tier)
+            sent_today: progress.sent_on(now_ms),
+            day_ends_ms: end_of(day_of(now_ms)),
+            fee_basis_points: allowance
                 .and_then(|it| it.fee)
                 .map_or(0, |it| it.basis_points),
         })

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use tally_protocol::AccountId;
+use tally_protocol::{AccountId, ChainTime, Keyring};
 
 use super::{Book, Store, holds::HoldEnd, write::put};
 use crate::{Error, HeldNote, Order, Progress};
@@ -39,7 +39,8 @@ pub struct Balance {
     pub height: u64,
     /// Sent or received in blocks that the network has lost. The history names them.
     pub lost_payments: u64,
-    /// What new payments can count on: the balance and the final notes, less what is set aside.
+    /// What new payments can count on: the balance and the final notes, less what is set aside, and
+    /// less what its tier would refuse or charge.
     pub spendable: u64,
     /// As of the last read of the account. While it is set, nothing is spendable.
     pub stopped_by: Option<Stop>,
@@ -52,6 +53,7 @@ pub struct Balance {
 impl Balance {
     pub(crate) fn of<'a>(
         book: &Book,
+        keyring: &Keyring,
         account: AccountId,
         progress: &Progress,
         open_notes: impl Iterator<Item = &'a Arc<HeldNote>>,
@@ -67,6 +69,7 @@ impl Balance {
             stopped_by: book.stop()?,
             ..Self::default()
         };
+        let mut income = Vec::new();
         for held in open_notes {
             let (note, mut is_claimable) = (&held.note, held.note.recipient == account);
             if let Some(hold) = note.hold() {
@@ -89,13 +92,21 @@ impl Balance {
                 sums.unclaimed_notes += 1;
                 if note.reclaim().is_some() {
                     sums.revocable = sums.revocable.saturating_add(note.amount);
+                } else if note.recipient == account && note.change_of().is_none() {
+                    income.push(note.amount);
                 }
             } else if note.reclaim().is_some() {
                 sums.reclaimable = sums.reclaimable.saturating_add(note.amount);
             }
         }
         if sums.stopped_by.is_none() {
-            sums.spendable = sums.available().saturating_sub(sums.revocable);
+            let now_ms = ChainTime::from(progress.seen_clock_ms).measured_ms();
+            let mut total = sums.balance.saturating_add(sums.unclaimed - sums.revocable);
+            if let Some(allowance) = progress.allowance(keyring, account, now_ms) {
+                let own = income.iter().copied().fold(total, u64::saturating_sub);
+                total = allowance.spendable(own, income);
+            }
+            sums.spendable = total.saturating_sub(sums.set_aside);
         }
         Ok(sums)
     }
@@ -133,7 +144,8 @@ impl Book {
         let (account, notes) = (self.address()?.account, self.open_notes()?);
         let pending = self.pending_orders()?;
         let unfinished = pending.iter().map(|it| &it.order);
-        Balance::of(self, account, &self.progress()?, notes.iter(), unfinished)
+        let (keyring, progress) = (self.network()?.keyring, self.progress()?);
+        Balance::of(self, &keyring, account, &progress, notes.iter(), unfinished)
     }
 
     pub(super) fn open_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {
