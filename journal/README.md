@@ -37,6 +37,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [An immutable genesis](keyring.md)
 - [A drill under keys of its own](drills.md)
 - [One register of nodes, keys and controls](register.md)
+- [The tests of rollbacks, drills, the register and the clock](four-families.md)
 - [Getting the rulebook in force to every kernel](rulebooks.md)
 - [Ruled accounts](ruled-accounts.md)
 - [A bond on reclaims in bulk](reclaim-bond.md)

@@ -66,7 +66,7 @@ fn check(operator: &Operator, survey: &Survey) -> Result<()> {
     ensure!(verdict.payments_work && is_settled, "{verdict}");
     ensure!(
         !operator.has_unfinished_resume()?,
-        "a resume has not finished, so replaced keys may prove blocks: run `tally backup resume` again"
+        "a resume has not finished: run `tally backup resume` again"
     );
     Ok(())
 }

@@ -16,7 +16,7 @@ use super::{
     pose_as,
     register::{lose, proves, tally},
 };
-use crate::harness::{Network, copy_of_operator, eventually};
+use crate::harness::{Network, copy_of_operator, eventually, free_ports};
 
 /// Writes a key into this copy's own list, as release 0.4.0 did.
 fn issue_unregistered(folder: &Path, name: &str, grant: Grant) -> CertifiedKey {
@@ -150,6 +150,27 @@ async fn while_a_replica_may_be_older_orders_take_the_form_that_it_reads() {
         [1, 1]
     );
     assert!(!charter.former_gateways[0].address.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn most_replicas_must_be_seen_to_run_this_program_whoever_is_named() {
+    let network = Network::start_unopened().await;
+    // The ledger serves, but this copy looks for two replicas' statuses where nothing answers.
+    let copy = copy_of_operator(network.dir());
+    let mut places = network.operator().layout().0.clone();
+    for place in &mut places {
+        if [1, 2].map(Peer::replica).contains(&place.node) {
+            place.metrics_port = free_ports();
+        }
+    }
+    files::write_json(&copy.path().join("operator/nodes.json"), &places).unwrap();
+    tally(
+        copy.path(),
+        "upgrade --without replica-1 --without replica-2",
+    )
+    .await
+    .fails_with("name fewer by --without");
+    assert!(!is_open(&network).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -496,6 +496,7 @@ async fn assert_replaced_keys_end_at_the_tip(resume: impl AsyncFnOnce(&Network, 
     (network.tally(&["credential", "replace", "replica-1"]).await).success();
     settles_on(&network, &[0, 1, 2]).await;
     let ended_at = last_height_of_the_first_keys(&network);
+    let wallet = Operator::open(network.dir()).unwrap().reader().unwrap();
     resume(&network, store.path()).await;
     let tip = Operator::open(network.dir())
         .unwrap()
@@ -507,6 +508,10 @@ async fn assert_replaced_keys_end_at_the_tip(resume: impl AsyncFnOnce(&Network, 
         last_height_of_the_first_keys(&network) <= tip.min(ended_at - 1),
         "they prove blocks above the tip"
     );
+    let read = async || wallet.tip().await.ok().filter(|it| it.restored_ms > 0);
+    let seen = eventually("a wallet with the lost charter reads the new chain", read).await;
+    let end = wallet.headers().keyring().keys().key_sets[0].last_height;
+    assert!(end.is_some_and(|it| it < seen.height), "{end:?}");
     assert_audits(&network).await;
 }
 
@@ -650,9 +655,7 @@ async fn restore_and_begin_to_resume(network: &Network, store: &Path) {
     assert!(network.operator().has_unfinished_resume().unwrap());
 }
 
-/// admin-2.
 #[tokio::test]
-#[should_panic(expected = "they prove blocks above the tip")]
 async fn replaced_keys_prove_nothing_above_the_tip_while_a_resume_is_unfinished() {
     assert_replaced_keys_end_at_the_tip(restore_and_begin_to_resume).await;
 }

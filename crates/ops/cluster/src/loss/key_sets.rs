@@ -1,32 +1,33 @@
 //! Fits the heights at which replaced attestation keys ended to the chain after a loss.
 //!
-//! Those heights are of the lost chain. The new one may have needed the old keys for longer, or may
-//! be so much shorter that they would prove blocks which are yet to be made.
+//! Those heights are of the lost chain. The kept blocks may have needed the old keys for longer, or
+//! may be so few that those keys would prove blocks which are yet to be made.
 
 use anyhow::{Context, Result};
-use tally_protocol::{Charter, Directive, LIFETIME_BLOCKS};
+use tally_protocol::{Charter, Directive};
 use tally_recovery::Holdings;
 
 use crate::Operator;
 
 impl Operator {
-    /// The disks may hold blocks that were made with keys which the newest charter ends earlier. If
-    /// so, this signs another, which the resume then orders.
-    pub(super) fn keep_blocks_proved<'a>(
+    /// Signs a charter in which replaced keys prove all that they did on the stopped `disks`, and
+    /// nothing above `height`, the last kept block. The replicas get it with the decision, so the
+    /// present keys prove every later block, and whoever hears of one hears of this charter.
+    pub(super) fn end_old_keys_by<'a>(
         &self,
+        height: u64,
         disks: impl Iterator<Item = &'a Holdings> + Clone,
     ) -> Result<()> {
-        // A few more may have been on their way to the disks.
-        let newest = disks.clone().map(Holdings::height).max().unwrap_or(0) + LIFETIME_BLOCKS;
         let in_force = self.keyring().keys();
         let mut next = Charter::clone(&in_force);
         for (place, set) in next.key_sets.iter_mut().enumerate() {
             let ends = disks
                 .clone()
                 .filter_map(|it| it.blocks.key_set_ends.get(place));
-            let used_until = ends.copied().fold(newest, u64::min);
+            let used_until = ends.copied().fold(height, u64::min);
             set.last_height = set.last_height.map(|last| last.max(used_until));
         }
+        next.end_broken_sets(height);
         if next == *in_force {
             return Ok(());
         }
@@ -35,22 +36,5 @@ impl Operator {
         let signed = self.sign(Directive::Charter(next.into()))?.to_charter();
         self.keyring().adopt(&signed.context("it is a charter")?)?;
         self.folder().save_charter()
-    }
-
-    /// Call it once the new chain holds the newest charter.
-    pub(super) async fn end_old_keys_at_the_tip(&self) -> Result<()> {
-        let charter = self.keyring().keys();
-        let Some(last) = charter
-            .key_sets
-            .iter()
-            .filter_map(|it| it.last_height)
-            .max()
-        else {
-            return Ok(());
-        };
-        if last > self.rules(&[]).await?.height {
-            self.amend_charter(|_| Ok(())).await?;
-        }
-        Ok(())
     }
 }

@@ -124,7 +124,7 @@ impl Operator {
         let holdings = disks::holdings(folder, &disks).await?;
         let Plan { replaced, height } = plan(&holdings).context("the replicas have stopped")?;
         let kept = || holdings.iter().filter(|it| replaced & 1 << it.replica == 0);
-        self.keep_blocks_proved(kept())?;
+        self.end_old_keys_by(height, kept())?;
         let loss = Loss {
             replaced,
             stopped_ms,
@@ -209,7 +209,7 @@ impl Operator {
         Ok(again)
     }
 
-    /// Until it is finished, keys that were replaced in lost blocks may prove new ones.
+    /// Until it is finished, the notary may lack what it has ordered.
     pub fn has_unfinished_resume(&self) -> Result<bool> {
         Ok(self.read_file::<Record>(RECORD)?.is_resuming)
     }
@@ -217,8 +217,6 @@ impl Operator {
     async fn finish_resume(&self, replaced: u32) -> Result<Resumed> {
         self.share_charter()?;
         self.write_client_file()?;
-        (self.end_old_keys_at_the_tip().await)
-            .context("the replicas serve, but replaced keys may prove blocks: run this again")?;
         // The notary lacks whatever this has ordered outside an amendment.
         self.import_if_upgraded().await?;
         self.amend(|record| record.is_resuming = false)?;
