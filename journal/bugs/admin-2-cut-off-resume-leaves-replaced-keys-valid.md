@@ -21,7 +21,7 @@
 
 "No order of its steps helps" stopped being true when [replicas ceased to make blocks before a resume](../notary.md). The last kept block is now known while they are stopped.
 So the resume ends the old keys there, in the charter that goes out with its decision. The present keys prove every later block, and each reply that names one names that charter, which a wallet of 675d7b9a also waits for.
-The step after the replicas serve is deleted, and so is the margin of 60 blocks. The expected failure passes unchanged, and now also checks a client that holds the lost charter.
+The step after the replicas serve is deleted, and so is the margin of 60 blocks. The expected failure passes, and now also checks a client that holds the lost charter. It had to put back the `client.json` that it deletes, since it had never before reached its audit.
 
 | Option, not built | Why not |
 |---|---|

@@ -648,10 +648,12 @@ async fn a_resume_orders_again_a_charter_that_only_restarted_gateways_hold() {
 async fn restore_and_begin_to_resume(network: &Network, store: &Path) {
     restore(network, &[0, 1, 2], store).await;
     let client_file = network.dir().join("client.json");
+    let as_it_was = fs::read(&client_file).unwrap();
     fs::remove_file(&client_file).unwrap();
     fs::create_dir(&client_file).unwrap();
     (network.tally(&["backup", "resume"]).await).fails_with("client.json");
     fs::remove_dir(&client_file).unwrap();
+    fs::write(&client_file, as_it_was).unwrap();
     assert!(network.operator().has_unfinished_resume().unwrap());
 }
 
