@@ -358,6 +358,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - wallet-10: [Money sent to a lost rotation's address was invisible](wallet-10-lost-rotation-hides-notes.md)
 - wallet-11: [An upgraded file paid a key twice](wallet-11-upgraded-file-pays-a-key-twice.md)
 - wallet-12: [`claim` never stopped waiting while the provers were down](wallet-12-claim-ignores-timeout.md)
+- archive-1: [A replica waits for ever for proofs that no peer has kept](archive-1-replay-waits-for-lost-proofs.md)
 - wallet-13: [Overlapping lists counted the same money](wallet-13-overlapping-pay-many-partial.md)
 - wallet-14: [A listener was not told that a payer had taken a note back](wallet-14-listener-misses-changes.md)
 - wallet-15: [A lost reclaim was not named](wallet-15-lost-reclaim-is-not-named.md)

@@ -12,10 +12,11 @@ use tally_archive::Archive;
 use tally_consensus::{Consensus, Position};
 use tally_node::metrics::{self, Counter, Gauge, Histogram};
 use tally_protocol::Header;
+use tally_timing::READING_LIFE;
 use tokio::{
     sync::mpsc,
     task::spawn_blocking,
-    time::{Instant, sleep_until},
+    time::{Instant, interval, sleep_until},
 };
 
 use crate::{driver::Driver, links::Links, machine::Output};
@@ -59,6 +60,7 @@ impl Chores {
     pub async fn run(mut self, mut chores: mpsc::UnboundedReceiver<Output>) -> Result<()> {
         let (driver, mut status) = (self.driver.clone(), self.consensus.status());
         status.mark_changed();
+        let mut looks = interval(READING_LIFE);
         loop {
             tokio::select! {
                 biased;
@@ -78,6 +80,10 @@ impl Chores {
                 () = sleep_until(driver.due_at().into()) => {
                     let disk_delay = self.consensus.disk_delay();
                     driver.tell(|machine, now| machine.handle_timeout(now, disk_delay));
+                }
+                _ = looks.tick() => {
+                    let missing = driver.missing(&self.archive);
+                    driver.tell(|machine, now| machine.handle_missing(now, missing));
                 }
                 () = driver.sooner.notified() => {}
             }

@@ -154,6 +154,7 @@ impl Driver {
                 self.close_to_feed.observe(took.as_secs_f64());
                 _ = self.events.send(Event::Attested(attested));
             }
+            Output::PassedOver => self.feed.interrupt(),
             Output::Permit(permit) => self.set_permit(permit),
             Output::EndFeeds => self.feed.end_streams(),
             chore => _ = self.chores.send(chore),
@@ -182,9 +183,14 @@ impl Driver {
         Instant::now() + wait
     }
 
+    /// How many blocks up to the tip `archive` lacks.
+    pub fn missing(&self, archive: &Archive) -> u64 {
+        backfill::count(&archive.gaps(self.height() + 1))
+    }
+
     /// `alarm` is shown with those of the archive and the store.
     pub fn status(&self, archive: &Archive, alarm: Option<String>) -> NodeStatus {
-        let missing = backfill::count(&archive.gaps(self.height() + 1));
+        let missing = self.missing(archive);
         let store_alarm = self.store.get().and_then(|store| store.alarm());
         let alarms = [alarm, archive.latest_damage(), store_alarm];
         let alarms = alarms.into_iter().flatten().collect();

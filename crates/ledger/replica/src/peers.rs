@@ -82,11 +82,16 @@ async fn read_attestations(
 ) -> Result<()> {
     let mut client = BlocksClient::new(links.to(peer)?);
     let mut stream = (client.attest(AttestRequest { from_height }).await?).into_inner();
+    let mut is_empty = true;
     while let Some(message) = stream.message().await? {
+        is_empty = false;
         if let Some(checked) = check_if_needed(driver, &message)? {
             (driver.wait_until(|it| message.height <= it.signed() + EARLY_BLOCKS)).await;
             driver.tell(|machine, now| machine.handle_attestations(now, checked));
         }
+    }
+    if is_empty {
+        driver.tell(|machine, now| machine.handle_lacking(now, peer, from_height));
     }
     Ok(())
 }

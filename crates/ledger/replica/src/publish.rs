@@ -76,8 +76,12 @@ impl Publisher {
         refuse(&self.tls, block.revoked());
         let ordered = block.applied.verdicts.iter().map(Vec::len).sum::<usize>() as u64;
         let tip = attested.archive(&self.archive, &self.driver.keyring)?;
-        let previous = self.driver.tip.borrow().position.map_or(0, |it| it.term);
-        if previous != position.term {
+        let last = self.driver.tip.borrow().clone();
+        let previous = last.position.map_or(0, |it| it.term);
+        if tip.header.height != last.header.height + 1 {
+            // Blocks were passed over, so this is a jump like that to a peer's checkpoint.
+            refuse(&self.tls, tip.view.revoked().copied());
+        } else if previous != position.term {
             let term = Term::starting_with(position.term, tip.header.height, tip.header.hash().0);
             _ = self.new_terms.send((previous, term));
         }

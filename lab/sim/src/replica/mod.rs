@@ -278,6 +278,7 @@ impl World {
             }
             // Its log has fixed members. Those of `tally-consensus`'s own simulation change.
             Output::Want(_) => {}
+            Output::PassedOver => unreachable!("no peer is said to lack a block"),
             Output::Diverged => bail!("P3: replica {index} disagrees with the others"),
         }
         Ok(())

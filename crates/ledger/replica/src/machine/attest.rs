@@ -4,12 +4,17 @@
 //! nothing is lost in a crash: a block that is replayed is signed and asked for again. A replica that
 //! gets stuck all the same is sent what it lacks by those that probe it. The leader reaches every
 //! replica that has a block, so it can gather the proof and pass it on.
+//!
+//! Peers that start from later checkpoints cannot sign a replayed block again. If their archives
+//! lack it too, it can have no proof, and is passed over. It is then a gap, as if this replica had
+//! installed one of those checkpoints, and the next proof vouches for the state.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
 use tally_api::pb::BlockSummary;
 use tally_archive::Archive;
+use tally_consensus::ReplicaSet;
 use tally_protocol::{Attestation, Charter, Hash, SignedHeader, SigningKey, decode, encode};
 use tally_timing::HICCUP;
 
@@ -76,6 +81,10 @@ pub struct Attesting {
     quorum: Quorum<(AppliedBlock, BlockSummary)>,
     /// Each peer's unproved blocks by its last answer, and whether the one before began there too.
     unproved: BTreeMap<u32, (Range<u64>, bool)>,
+    /// An unproved block, and the peers that have gone past it and kept no attestation.
+    lacking: (u64, ReplicaSet),
+    /// The last block that was passed over.
+    pub passed_over: u64,
 }
 
 struct Signed {
@@ -93,6 +102,8 @@ impl Attesting {
             early: BTreeMap::new(),
             quorum: Quorum::new(majority, height),
             unproved: BTreeMap::new(),
+            lacking: Default::default(),
+            passed_over: 0,
         }
     }
 
@@ -135,6 +146,27 @@ impl Replica {
         if peers.height <= self.signed() + EARLY_BLOCKS {
             let keyed = |one: Attestation| ((peers.height, one.replica), (peers.hash, one));
             (self.attesting.early).extend(peers.all.into_iter().map(keyed));
+            self.release_blocks(now);
+        }
+    }
+
+    /// `peer` has gone past block `height`, and has no attestation of it.
+    pub fn handle_lacking(&mut self, now: Duration, peer: u32, height: u64) {
+        if height != self.attested() + 1 {
+            return;
+        }
+        let attesting = &mut self.attesting;
+        if attesting.lacking.0 != height {
+            attesting.lacking = (height, ReplicaSet::default());
+        }
+        attesting.lacking.1 = attesting.lacking.1 | ReplicaSet::from_iter([peer]);
+        let could_sign = self.counted - attesting.lacking.1;
+        if !self.counted.has_majority_in(could_sign) && attesting.quorum.pass_over() {
+            if attesting.passed_over + 1 != height {
+                tracing::warn!(height, "passing over blocks whose proofs no peer has kept");
+            }
+            attesting.passed_over = height;
+            self.outputs.push_back(Output::PassedOver);
             self.release_blocks(now);
         }
     }
@@ -200,7 +232,7 @@ impl Replica {
         self.attesting.signed
     }
 
-    /// The last block for which this replica holds a proof.
+    /// The last block for which this replica holds a proof, or has given up on one.
     pub fn attested(&self) -> u64 {
         self.attesting.quorum.attested()
     }

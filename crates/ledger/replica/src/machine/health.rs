@@ -206,8 +206,8 @@ impl Replica {
     /// What `tally status` shows. The archive lacks `missing` blocks, and the stores have `alarms`.
     pub fn status(&mut self, now: Duration, missing: u64, alarms: Vec<String>) -> NodeStatus {
         let doubt = self.lead.awaits_upgrade.then(|| AWAITS_UPGRADE.to_owned());
-        let ready = self.serves(now) && self.log.leader.is_some() && doubt.is_none();
-        let stall = self.stall(now, ready, missing);
+        let ready = self.is_ready(now);
+        let stall = self.handle_missing(now, missing);
         let stall = doubt.or(stall);
         let (log, health) = (&self.log, &self.health);
         let state = match log.phase {
@@ -258,6 +258,10 @@ impl Replica {
         }
     }
 
+    fn is_ready(&self, now: Duration) -> bool {
+        self.serves(now) && self.log.leader.is_some() && !self.lead.awaits_upgrade
+    }
+
     fn serves(&self, now: Duration) -> bool {
         self.health.permit.check(now).is_ok()
     }
@@ -295,7 +299,10 @@ impl Replica {
         }
     }
 
-    fn stall(&mut self, now: Duration, ready: bool, missing: u64) -> Option<String> {
+    /// The archive lacks `missing` blocks. Returns the alarm for a stall, which only shows over many
+    /// calls, so call it every second or so whether or not anybody asks for the status.
+    pub fn handle_missing(&mut self, now: Duration, missing: u64) -> Option<String> {
+        let ready = self.is_ready(now);
         let Permit { height, proved, .. } = self.health.permit;
         let behind = |blocks, fetched_bytes| Behind {
             blocks,

@@ -91,7 +91,8 @@ impl Replica {
     }
 
     pub(super) fn hand_out_blocks(&mut self) {
-        while self.intake.handed_out < self.height() + MAX_UNPUBLISHED_BLOCKS
+        let done = self.height().max(self.attesting.passed_over);
+        while self.intake.handed_out < done + MAX_UNPUBLISHED_BLOCKS
             && let Some(block) = self.intake.waiting.pop_front()
         {
             self.intake.handed_out += 1;

@@ -58,6 +58,8 @@ pub enum Output {
     Apply(ClosedBlock),
     /// Send it to the feed, archive it, and answer with [`Replica::handle_published`], in order.
     Attested(Box<AttestedBlock>),
+    /// A block can have no proof, so the next `Attested` will not follow the last.
+    PassedOver,
     /// Send a peer its [`Replica::probe`], which asks for its [`Replica::progress`], and answer
     /// with [`Replica::handle_progress`].
     Probe(u32),

@@ -92,6 +92,13 @@ impl<T> Quorum<T> {
         })
     }
 
+    /// Drops the next block with no proof, if it has been applied.
+    pub fn pass_over(&mut self) -> bool {
+        let is_applied = self.waiting.pop_front().is_some();
+        self.attested += u64::from(is_applied);
+        is_applied
+    }
+
     /// The next block, once `prove` finds a proof among its attestations.
     pub fn poll_attested(
         &mut self,

@@ -216,6 +216,27 @@ fn followers_that_reach_only_the_leader_get_its_proofs() {
 }
 
 #[test]
+fn a_block_is_passed_over_only_once_too_few_peers_could_sign_it() {
+    let mut cluster = Cluster::new(3);
+    cluster.reaches = |from, to| from.min(to) > 0;
+    cluster.close("012", 20);
+    for height in 1..=12 {
+        for peer in [1, 2] {
+            let machine = &mut cluster.nodes[0].machine;
+            assert_eq!(machine.attested(), height - 1);
+            machine.handle_lacking(cluster.now, peer, height);
+            cluster.run_for(25);
+        }
+    }
+    assert_eq!(cluster.heights("012"), [0, 20, 20]);
+
+    cluster.nodes[0].streams = [13; 5];
+    cluster.reaches = |_, _| true;
+    cluster.run_for(500);
+    assert_eq!(cluster.heights("012"), [20; 3]);
+}
+
+#[test]
 fn a_follower_that_cannot_dial_the_leader_gets_its_proofs() {
     let mut cluster = Cluster::new(3);
     cluster.reaches = |from, to| matches!((from, to), (0, 1) | (1, 2) | (2, 1) | (2, 0));

@@ -2,8 +2,13 @@
 
 use std::fs;
 
+use tally_protocol::Outcome;
+
 use super::{ALL, Replicas, files_under, flip_a_bit, flip_bits, objects, settings};
-use crate::harness::{eventually, text};
+use crate::{
+    harness::{eventually, text},
+    replicas::final_outcome,
+};
 
 impl Replicas {
     /// No client reads a block meanwhile.
@@ -171,4 +176,22 @@ async fn a_replica_that_has_lost_a_file_of_its_checkpoint_says_that_it_makes_no_
     let largest = runs.max_by_key(|it| it.metadata().map_or(0, |it| it.len()));
     fs::remove_file(largest.unwrap()).unwrap();
     replicas.alarm_with(ALL[0], "accounts-").await;
+}
+
+#[tokio::test]
+async fn replicas_serve_and_raise_an_alarm_once_every_archive_is_deleted() {
+    let replicas = Replicas::start_with(settings(None)).await;
+    replicas.pay_often().await;
+    replicas.pass_blocks(25).await;
+    replicas.kill_all();
+    for replica in ALL {
+        fs::remove_dir_all(replicas.data(replica).join("archive")).unwrap();
+    }
+    replicas.restart_all().await;
+    let (intent, _) = replicas.pay(1).await;
+    for replica in ALL {
+        let outcome = final_outcome(&replicas.only(replica), &intent).await;
+        assert!(matches!(outcome, Outcome::Committed(_)));
+        replicas.alarm_with(replica, "old blocks").await;
+    }
 }
