@@ -20,6 +20,9 @@ pub const SLOWEST_BYTES_PER_SECOND: u64 = 8_000;
 /// The longest that one fault may stop payments. It is a target, so only the time-outs that find a
 /// fault, and the alarms that say that the target was missed, derive from it.
 pub const STALL: Duration = Duration::from_secs(2);
+/// A replica or mirror answers only while it holds every block that was committed this long ago. A
+/// read that it then refuses is sent elsewhere in time to finish within a stall.
+pub const OLDEST_ANSWER: Duration = STALL.saturating_sub(HICCUP.saturating_mul(5));
 /// The longest that a well but busy server takes over a small call, or to finish what it has begun.
 pub const SLOWEST_ANSWER: Duration = Duration::from_secs(2);
 /// The longest that replicas take to choose a leader, once they have missed the old one.

@@ -67,6 +67,8 @@ pub struct AccountAnswer {
     pub tip: SignedHeader,
     pub proof: AccountProof,
     pub control: AccountControl,
+    /// It shows every block that was committed this long before it was made.
+    pub age_ms: Option<u32>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -186,7 +188,7 @@ macro_rules! answers {
 answers! {
     GetBlockPathResponse = BlockPathAnswer { tip, path }
     GetBlockResponse = BlockPage { header, entries, entry_count }
-    GetAccountResponse = AccountAnswer { tip, proof, control }
+    GetAccountResponse = AccountAnswer { tip, proof, control, age_ms }
     GetNullifiersResponse = NullifiersAnswer { tip, proofs }
     NotesResponse = NotesPage { tip, notes, blocks, next_position, more }
     GetNotePositionsResponse = PositionsPage { positions, next_position, more }

@@ -92,6 +92,7 @@ fn answers(chain: &Chain) -> Vec<Answer> {
             tip: chain.tip(),
             proof: chain.view.account_proof(&intent.account()),
             control: tally_api::AccountControl::Free,
+            age_ms: Some(40),
         }),
         Answer::Nullifiers(NullifiersAnswer {
             tip: chain.tip(),

@@ -106,6 +106,7 @@ impl Answers<'_> {
                     Some(Rejection::Frozen) => AccountControl::Frozen,
                     Some(_) => AccountControl::NoPermit,
                 },
+                age_ms: None,
             }),
             Call::Nullifiers(nullifiers) => {
                 Answer::Nullifiers(self.nullifiers(nullifiers, budget)?)

@@ -13,6 +13,7 @@ mod history;
 use std::{
     sync::{Arc, Weak},
     thread,
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -34,7 +35,7 @@ use self::{
     budget::Budget,
     fair_queue::FairQueue,
 };
-use crate::{machine::Tip, serving::Serving};
+use crate::{machine::Tip, rules::FRESH_FOR, serving::Serving};
 
 /// A read that asks for a block further ahead than this is sent elsewhere at once.
 const MAX_LAG_BLOCKS: u64 = 10;
@@ -140,10 +141,10 @@ impl Reads {
     /// Returns the calls that need a later block.
     fn answer_or_queue(&self, calls: Vec<Incoming>) -> Vec<Incoming> {
         let (mut early, mut queued) = (Vec::new(), Vec::new());
-        let tip = self.serving.serving_tip();
+        let tip = self.serving.lease();
         let mut calls = calls.into_iter();
         for number in 0.. {
-            if let Ok(tip) = &tip
+            if let Ok((tip, _)) = &tip
                 && number % PREFETCHED_CALLS == 0
             {
                 let ahead = calls.as_slice().iter().take(PREFETCHED_CALLS);
@@ -155,11 +156,18 @@ impl Reads {
             let Some(call) = calls.next() else { break };
             match &tip {
                 Err(refusal) => self.refuse(call.responder, refusal.clone()),
-                Ok(tip) if tip.header.height < needed_height(&call.request) => early.push(call),
-                Ok(tip) => match self.answer_from_memory(tip, &call.request.call).transpose() {
-                    Some(result) => self.respond(call.responder, tip, result),
-                    None => queued.push(call),
-                },
+                Ok((tip, _)) if tip.header.height < needed_height(&call.request) => {
+                    early.push(call)
+                }
+                Ok((tip, time_left)) => {
+                    match self.answer_from_memory(tip, &call.request.call).transpose() {
+                        Some(result) => {
+                            let result = result.map(|it| with_age(it, *time_left));
+                            self.respond(call.responder, tip, result);
+                        }
+                        None => queued.push(call),
+                    }
+                }
             }
         }
         if !queued.is_empty() {
@@ -273,6 +281,15 @@ impl Reads {
         self.refused.inc();
         responder.refuse(refusal);
     }
+}
+
+/// `time_left` is for how much longer the answer's tip counts as fresh.
+fn with_age(mut answer: Answer, time_left: Duration) -> Answer {
+    if let Answer::Account(account) = &mut answer {
+        let age = FRESH_FOR.saturating_sub(time_left);
+        account.age_ms = Some(age.as_millis() as u32 + 1);
+    }
+    answer
 }
 
 fn overloaded() -> Refusal {

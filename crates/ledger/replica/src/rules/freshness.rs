@@ -10,10 +10,8 @@ use std::{
 };
 
 use tally_consensus::ReplicaSet;
-use tally_timing::{HICCUP, STALL};
 
-/// How old an answer to a client may be. It is sent elsewhere in time to finish within a stall.
-pub const FRESH_FOR: Duration = STALL.saturating_sub(HICCUP.saturating_mul(5));
+pub const FRESH_FOR: Duration = tally_timing::OLDEST_ANSWER;
 /// Enough for [`FRESH_FOR`] several times over. Forgetting one only delays a confirmation.
 const MAX_CLAIMS: usize = 64;
 

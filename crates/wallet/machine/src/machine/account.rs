@@ -9,6 +9,7 @@ use tally_protocol::{AccountLeaf, CheckedHeader, EMPTY_COMMITMENT, Hash};
 use super::{
     CallId, Change, Core, Event,
     calls::{Lane, Question},
+    currency::Currency,
     governing::Governing,
     holds::Party,
     rulebook::RulebookReader,
@@ -28,6 +29,7 @@ pub(super) struct AccountReader {
     /// The last height that [`read_once_at`](Self::read_once_at) was given.
     read_height: Option<u64>,
     pub reclaim_when_located: BTreeSet<Hash>,
+    pub currency: Currency,
     pub governing: Governing,
     pub rulebook: RulebookReader,
     walk: Option<Walk>,
@@ -38,6 +40,10 @@ pub(super) struct AccountReader {
 impl AccountReader {
     /// While it is, nothing is built.
     pub fn is_behind(&self) -> bool {
+        self.needs_a_proof() || self.currency.next_read().is_some()
+    }
+
+    fn needs_a_proof(&self) -> bool {
         self.checked < self.needed || self.walk.is_some() || self.rulebook.is_behind()
     }
 
@@ -82,6 +88,7 @@ struct Reading {
     call: CallId,
     asked_at: Time,
     tip: CheckedHeader,
+    age_ms: Option<u32>,
 }
 
 /// The way back from the account's newest transaction to the wallet's state.
@@ -111,13 +118,16 @@ impl Step<'_> {
             from_nonce,
         };
         let read_at = self.work.account.read_at;
+        let doubt_at = self.work.account.currency.next_read();
+        let is_due = doubt_at.is_some_and(|at| self.has_reached(at))
+            || read_at.is_some_and(|at| at <= self.now);
         // Positions come first, since a later record may name one.
         let call = if let Some(&(block, nonce)) = self.core.progress.unlocated.first() {
             transactions(block.height, nonce)
         } else if let Some(walk) = &self.work.account.walk {
             let read = walk.in_block.last().map(|it| it.intent.nonce());
             transactions(walk.block, read.unwrap_or(self.core.nonce()) + 1)
-        } else if self.work.account.is_behind() || read_at.is_some_and(|at| at <= self.now) {
+        } else if self.work.account.needs_a_proof() || is_due {
             self.work.account.read_at = None;
             Call::Account(account)
         } else {
@@ -175,6 +185,7 @@ impl Step<'_> {
             call: question.id,
             asked_at: question.sent_at.unwrap_or(self.now),
             tip,
+            age_ms: answer.age_ms,
         };
         if nonce > self.core.nonce() {
             self.work.account.walk = Some(Walk {
@@ -236,6 +247,7 @@ impl Step<'_> {
     fn caught_up(&mut self, reading: &Reading) {
         self.work.account.checked = reading.call;
         self.work.account.stuck_at = None;
+        self.weigh_age(reading.asked_at, reading.age_ms);
         self.tell_of_recovery();
         let clock_ms = self.genesis().clock_at(&reading.tip);
         self.give_verdicts(reading.call, clock_ms, reading.asked_at);

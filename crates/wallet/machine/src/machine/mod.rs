@@ -22,6 +22,7 @@ mod calls;
 mod chain;
 mod claims;
 mod clock;
+mod currency;
 mod device;
 mod doubts;
 mod expiry;

@@ -190,8 +190,10 @@ impl Step<'_> {
 
     /// Whether the wallet knows all the money that the account had when the order was given.
     fn has_looked_for(&self, pending: &Pending) -> bool {
+        let currency = &self.work.account.currency;
         // A note that is known to be spent may have gone to another device of this account.
-        self.work.account.checked.min(self.work.mailbox.read) >= pending.since
+        currency.covers >= pending.since
+            && self.work.mailbox.read >= currency.from
             && self.core.notes.spent().next().is_none()
     }
 
@@ -251,7 +253,10 @@ impl Step<'_> {
             self.work.mailbox.wants_page = true;
             self.check_notes_block(since);
         } else if short > self.core.notes.free_worth() {
-            // It waits for the orders before it.
+            // Once that is sure, it waits for the orders before it.
+            if self.work.account.currency.covers < since {
+                self.work.doubt_currency(self.core, self.now);
+            }
         } else if largest.len() == MAX_NOTES {
             let inputs = self.with_paths(largest)?;
             return Some(Plan::new(Goal::Funds, Some(inputs), deadline_ms));

@@ -73,10 +73,10 @@ impl Work {
     /// `first`, and the waiting payments that need not be tried after it: a payout stops at its first
     /// refused row, and only the balance cap can allow a payment because it is larger.
     fn refused_with(&self, first: &Pending, failure: Failure) -> Vec<Key> {
-        let checked = self.account.checked.min(self.account.rulebook.checked);
+        let covered = self.account.currency.covers;
         let amount = |it: &Pending| {
             let has_evidence = self.account.governing.evidence.contains_key(&it.order.key);
-            let is_alike = it.list.is_none() && !has_evidence && it.since <= checked;
+            let is_alike = it.list.is_none() && !has_evidence && it.since <= covered;
             Some(it.order.action.payment().filter(|_| is_alike)?.amount)
         };
         let least = amount(first).filter(|_| failure != Failure::Forbidden(Forbidden::BalanceCap));

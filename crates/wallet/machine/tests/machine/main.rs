@@ -3,6 +3,7 @@
 mod chain;
 mod chains;
 mod clocks;
+mod currency;
 mod devices;
 mod holds;
 mod leaps;

@@ -130,6 +130,7 @@ impl Chain {
                 tip,
                 proof: view.account_proof(id),
                 control: tally_api::AccountControl::Free,
+                age_ms: Some(0),
             }),
             Call::Nullifiers(asked) => {
                 let proofs = asked

@@ -83,9 +83,15 @@ impl OpenWallet {
     /// Takes back the payment under `key`, waiting for its time if need be, and fails unless this
     /// call got the money. With no key, takes back every unclaimed payment whose time has come.
     pub async fn reclaim(&self, key: Option<Key>) -> Result<Claimed, Error> {
+        let mut is_current = false;
         loop {
             match self.reclaim_on_this_chain(key.clone()).await {
                 Err(Error::Rereading) => {}
+                Err(Error::NoSuchPayment(_) | Error::Refused(OrderError::Forbidden(_)))
+                    if !std::mem::replace(&mut is_current, true) =>
+                {
+                    self.sync_up_to_now().await?
+                }
                 outcome => return outcome,
             }
         }

@@ -239,7 +239,13 @@ impl Driver {
     }
 
     pub fn begin_sync(&mut self, at_once: bool) {
-        if self.waiters.begin_sync(at_once) {
+        if !self.waiters.begin_sync(at_once) {
+            return;
+        }
+        if std::mem::take(&mut self.waiters.next_sync_is_current) {
+            let now = self.now();
+            self.wallet.sync_up_to(now);
+        } else {
             self.wallet.sync();
         }
     }

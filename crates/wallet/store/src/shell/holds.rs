@@ -87,7 +87,11 @@ impl OpenWallet {
     ) -> Result<Vec<HoldEntry>, Error> {
         self.sync().await?;
         let page = move |book: &Book| book.holds(id.as_ref(), after, limit);
-        let entries = self.read(page).await?;
+        let mut entries = self.read(page).await?;
+        if id.is_some() && entries.is_empty() {
+            self.sync_up_to_now().await?;
+            entries = self.read(page).await?;
+        }
         let doubtful = Vec::from_iter(
             entries
                 .iter()
@@ -165,7 +169,10 @@ impl OpenWallet {
             let (reader, mut doubtful, mut lacks_one) = (book.hold_reader()?, Vec::new(), false);
             for charge in &charges {
                 let periods = reader.periods(&charge.hold)?;
-                lacks_one |= periods.is_empty();
+                lacks_one |= matches!(
+                    open_period(&periods),
+                    Err(HoldRefusal::NotFound | HoldRefusal::NotOpen)
+                );
                 doubtful.extend(
                     open_period(&periods)
                         .ok()
@@ -181,6 +188,7 @@ impl OpenWallet {
                 self.look_up_holds(doubtful).await?;
             }
             if lacks_one {
+                self.sync_up_to_now().await?;
                 // This also finds a hold that one gateway has left out.
                 self.sync().await?;
             }

@@ -283,6 +283,15 @@ impl OpenWallet {
     }
 
     async fn sync_with(&self, seed: Option<Seed>) -> Result<(), Error> {
+        self.run_sync(seed, false).await
+    }
+
+    /// Reads all that was committed before the call, as a refusal must. It takes about 100 ms longer.
+    async fn sync_up_to_now(&self) -> Result<(), Error> {
+        self.run_sync(None, true).await
+    }
+
+    async fn run_sync(&self, seed: Option<Seed>, is_current: bool) -> Result<(), Error> {
         if let Some(why) = call::unreached() {
             return Err(Error::Unreachable(why));
         }
@@ -293,6 +302,7 @@ impl OpenWallet {
             seed.map(|seed| driver.wallet.lend_seed(&seed))
                 .transpose()?;
             driver.waiters.wait_for_sync(answer);
+            driver.waiters.next_sync_is_current |= is_current;
             driver.begin_sync(at_once);
             Ok(())
         })

@@ -47,7 +47,7 @@ impl OpenWallet {
 
     /// It catches up first.
     pub async fn policy(&self) -> Result<PolicyStatus, Error> {
-        self.sync_with(None).await?;
+        self.sync_up_to_now().await?;
         self.with(|driver| driver.policy_status()).await
     }
 
@@ -58,7 +58,7 @@ impl OpenWallet {
         policy: WrittenPolicy,
         hand_over: bool,
     ) -> Result<Action, Error> {
-        self.sync_with(None).await?;
+        self.sync_up_to_now().await?;
         self.with(move |driver| {
             let (old, new) = (driver.policy_terms()?, policy.terms(driver.own_key()?)?);
             let governors = |terms: &PolicyTerms| {
@@ -76,7 +76,7 @@ impl OpenWallet {
 
     /// What members join with, and what a recovery starts from. A rotation makes it useless.
     pub async fn kit(&self) -> Result<Kit, Error> {
-        self.sync_with(None).await?;
+        self.sync_up_to_now().await?;
         let network = self.genesis().network();
         let kit = self.with(move |driver| Ok(driver.wallet.kit(network, &mut rand::rng())));
         (kit.await?).ok_or_else(|| Error::Setup("the account has no policy yet".to_owned()))
@@ -85,7 +85,7 @@ impl OpenWallet {
     /// Carries the order out if this device may do so alone, and otherwise starts its round of approvals.
     pub async fn propose(&self, key: Key, action: Action) -> Result<Approved, Error> {
         call::as_one(async {
-            self.sync_with(None).await?;
+            self.sync_up_to_now().await?;
             if !self.is_ruled().await? {
                 return Ok(Approved::Committed(self.order(key, action).await?.into()));
             }
@@ -108,7 +108,7 @@ impl OpenWallet {
     /// Adds this device's approval, and carries the order out if that makes enough.
     pub async fn approve(&self, proposed: Proposed) -> Result<Approved, Error> {
         call::as_one(async {
-            self.sync_with(None).await?;
+            self.sync_up_to_now().await?;
             self.sign_and_try(proposed).await
         })
         .await
@@ -148,7 +148,7 @@ impl OpenWallet {
         if self.patiently(read).await?.1.is_none() {
             return Ok(false);
         }
-        self.sync_with(None).await?;
+        self.sync_up_to_now().await?;
         Ok(!self.has_ended(key.clone()).await?)
     }
 
@@ -178,7 +178,6 @@ impl OpenWallet {
 
     /// What a till must show, to give back the claimed payment `id` under `key`.
     pub(super) async fn evidence_of_sale(&self, id: Hash, key: &Key) -> Result<Evidence, Error> {
-        self.sync_with(None).await?;
         let refuse = |why: &str| Error::NoRefund(why.to_owned());
         let held = self.read(move |book| book.refundable(&id)).await?;
         let held = held.ok_or_else(|| refuse("the payment has not been claimed"))?;

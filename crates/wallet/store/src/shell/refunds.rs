@@ -66,7 +66,10 @@ impl OpenWallet {
                     Error::NoRefund(_)
                     | Error::Rereading
                     | Error::Refused(OrderError::KeyReused(_)),
-                ) if !std::mem::replace(&mut has_synced, true) => drop(self.sync().await?),
+                ) if !std::mem::replace(&mut has_synced, true) => {
+                    self.sync_up_to_now().await?;
+                    self.sync().await?;
+                }
                 Err(error) => return Err(error),
             }
         }

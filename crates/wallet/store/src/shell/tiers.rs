@@ -30,7 +30,7 @@ impl OpenWallet {
             Ok(())
         };
         self.with(doubt).await?;
-        self.sync_with(None).await?;
+        self.sync_up_to_now().await?;
         self.with(|driver| driver.limits()).await
     }
 }

@@ -49,6 +49,8 @@ pub(super) struct Waiters {
     syncs: Vec<Answer<()>>,
     /// They came while a sync was under way, which may have read too early for them.
     next_syncs: Vec<Answer<()>>,
+    /// One of those needs the very newest blocks too.
+    pub next_sync_is_current: bool,
     claims: Vec<Claim>,
     /// Since when somebody has been waiting.
     since: Option<Time>,

@@ -208,6 +208,7 @@ impl Ledger {
                 tip,
                 proof: self.prove(account),
                 control: tally_api::AccountControl::Free,
+                age_ms: None,
             }),
             Call::Outcome { intent, .. } => {
                 let intent = Intent::decode(&tip.header.network, intent.clone()).unwrap();

@@ -143,9 +143,10 @@ impl Step<'_> {
             }
         };
         let account = &mut self.work.account;
-        if account.checked.min(account.rulebook.checked) < since {
+        if account.currency.covers < since {
+            self.work.doubt_currency(self.core, self.now);
+        } else if account.rulebook.checked < account.currency.from {
             account.rulebook.doubt(self.core);
-            self.work.mark_stale(self.core);
         } else if let Some(key) = first.map(|it| it.order.key.clone()) {
             self.work.refuse(self.core, &key, Failure::Forbidden(why));
         } else {
