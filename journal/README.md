@@ -40,6 +40,8 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The tests of rollbacks, drills, the register and the clock](four-families.md)
 - [Getting the rulebook in force to every kernel](rulebooks.md)
 - [Ruled accounts](ruled-accounts.md)
+- [A kit that lasts](lasting-kit.md)
+- [A refusal needs a current read](current-refusals.md)
 - [A bond on reclaims in bulk](reclaim-bond.md)
 
 ## Wallets

@@ -28,7 +28,7 @@ That reuses approvals and their stamps, and gives "two of three guardians" for n
 The design allowed one pending recovery at a time. An heir who lost the new phone during the delay would then have blocked recovery for ever, so one that is ready can be replaced.
 
 **One kit for members, guardians and heirs.** It is the view key under a secret that is sealed to each Ed25519 key of the policy, taken as an X25519 point. A second key for each member would have had to be stored in the policy or beside it.
-Its weakness is that a rotation outdates it, and only a warning says so. Sealing each new view key to a lasting recovery key, in the rotation's record, would end that. It needs a reader that finds that record before it can open any other, and was not built.
+A rotation outdated that first kit, so it now [lies in the ledger](lasting-kit.md).
 
 **A threshold binds only what sends or governs.** The model wanted it for every transaction. Then an account that two people govern could not claim a payment, or void a key, without both.
 

@@ -148,7 +148,7 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
             let answer = wallet.with(set).await?;
             let text = match answer["repeat"] == true {
                 true => "Nothing changed now: this is a repeat. That policy was set in block",
-                false => "New members and guardians need a new kit. The policy was set in block",
+                false => "The policy was set in block",
             };
             wallet.print(&answer, format_args!("{text} {}.", answer["height"]))
         }

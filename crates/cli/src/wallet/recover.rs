@@ -45,7 +45,7 @@ pub enum Command {
         #[command(flatten)]
         new: NewArgs,
     },
-    /// After the delay, take the account and print its new kit. It reads the new phrase on standard input.
+    /// After the delay, take the account and print its kit. It reads the new phrase on standard input.
     Finish,
     /// Stop a recovery that you did not ask for.
     Veto {
@@ -101,11 +101,11 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
                 .with(async |open| Ok(open.finish_recovery(&seed).await?))
                 .await?;
             eprintln!(
-                "The account is yours. Keep this new kit: your phrase and your guardians need it."
+                "The account is yours. Keep its kit: your phrase and your guardians need it."
             );
             let printed =
                 wallet.print(&json!({"status": "committed", "kit": kit.to_string()}), kit);
-            printed.context("run `tally wallet policy kit` for the new kit")
+            printed.context("run `tally wallet policy kit` for the kit")
         }
         Command::Veto { key } => {
             let veto =

@@ -194,9 +194,7 @@ pub async fn rotate(wallet: &WalletArgs, source: SeedSource) -> Result<()> {
     let rotate = async |open: &OpenWallet| {
         let commit = open.rotate(&seed).await?;
         if open.is_ruled().await? {
-            eprintln!(
-                "Every earlier kit is now useless, also for a recovery. Save a new one at once, from `tally wallet policy kit`."
-            );
+            eprintln!("The policy's other members must `join` again, with the same kit.");
         }
         Ok((commit, open.address().await?))
     };

@@ -5,6 +5,7 @@ use tally_protocol::{
     AccountProof, BlockPath, DecodeError, Hash, Keyring, NeverReason, NotePath, NullifierProof,
     Outcome, Receipt, SignedHeader, Tag, decode,
 };
+use tally_timing::OLDEST_ANSWER;
 
 use crate::{
     AccountControl, Cause, LostRace, Refusal, ReplyBody,
@@ -69,6 +70,16 @@ pub struct AccountAnswer {
     pub control: AccountControl,
     /// It shows every block that was committed this long before it was made.
     pub age_ms: Option<u32>,
+}
+
+impl AccountAnswer {
+    /// A server that does not say is taken to be as far behind as it may be.
+    pub fn age(&self) -> std::time::Duration {
+        let said = self
+            .age_ms
+            .map(|it| std::time::Duration::from_millis(it.into()));
+        said.unwrap_or(OLDEST_ANSWER).min(OLDEST_ANSWER)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -94,6 +94,25 @@ impl CheckedReader {
         Ok((tip, leaf))
     }
 
+    /// Like [`account`](Self::account), with every transaction that was committed before the call.
+    pub async fn current_account(
+        &self,
+        account: AccountId,
+    ) -> Result<(CheckedHeader, Option<AccountLeaf>), ReadError> {
+        let began = Instant::now();
+        loop {
+            let (floor, waited) = (self.highest_seen.load(Relaxed), began.elapsed());
+            let answer: AccountAnswer = self.ask(Call::Account(account)).await?;
+            if answer.age() <= waited {
+                let tip = self.check_tip(answer.tip, floor)?;
+                let leaf = answer.proof.check(&tip, &account)?;
+                return Ok((tip, leaf));
+            }
+            let wait = answer.age().max(waited + tally_timing::HICCUP);
+            tokio::time::sleep_until(began + wait).await;
+        }
+    }
+
     /// The height at which the note was spent, or `None` if it is proved unspent.
     pub async fn nullifier(
         &self,

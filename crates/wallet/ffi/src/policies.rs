@@ -223,7 +223,7 @@ impl Wallet {
         Ok(Self::new(wait(started)?.0))
     }
 
-    /// After the delay, takes the account and gives its new kit, which the app must keep.
+    /// After the delay, takes the account and gives its kit, which the app must go on keeping.
     fn finish_recovery(&self, phrase: &str) -> Result<String> {
         Ok(wait(self.open()?.finish_recovery(&seed(phrase)?))?.to_string())
     }

@@ -13,7 +13,8 @@ mod subject;
 
 pub use allowance::Allowance;
 pub use governance::{
-    Approvals, Certificate, DocumentError, Governance, Kit, PolicyTerms, Proposed, RecoveryRequest,
+    Approvals, Certificate, DocumentError, Governance, KeyBox, Kit, PolicyTerms, Proposed,
+    RecoveryRequest,
 };
 pub use holds::{Authorisation, Capture, MAX_PERIODS, Period, Schedule, hold_id};
 pub use keys::{Generation, Keys, PhraseError, Seed, ViewKey, ViewKeyError, new_phrase};

@@ -16,6 +16,7 @@ pub(crate) use self::extension::{ClaimedNote, Extension};
 use crate::{
     Action, Authorisation, Certificate, Done, Generation, Governance, Key, Keys, Payment,
     PolicyTerms,
+    governance::split_annex,
     holds::Start,
     keys::{Epoch, Secret, derive, leading},
     order::{read_short_text, write_short_text},
@@ -159,7 +160,7 @@ impl Envelope {
         intent: &Intent,
     ) -> Option<(Self, Record)> {
         Self::open(keys, likely, intent).or_else(|| {
-            let annex = RuledRecord::split(intent.record()).map(|it| it.annex);
+            let annex = RuledRecord::split(intent.record()).map(|it| split_annex(it.annex).0);
             let found = keys.follow(epoch, |keys, it| {
                 let opens =
                     |sealed: &[u8]| Self::of_next(keys, it, *sealed.first_chunk()?).decrypt(sealed);
@@ -199,6 +200,10 @@ impl Envelope {
             true => Writer::Current,
             false => Writer::Earlier,
         }
+    }
+
+    pub fn box_secret(&self) -> Zeroizing<Secret> {
+        Zeroizing::new(derive(&self.secret, "key box", &[]))
     }
 
     pub fn salt(&self) -> Salt {

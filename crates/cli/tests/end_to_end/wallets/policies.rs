@@ -215,6 +215,8 @@ async fn guardians_give_an_account_back_after_a_delay_unless_its_owner_vetoes() 
         ]})
     };
     let kit = town.rule(&phone, policy(3600)).await;
+    let rotated = phone.answer_to_phrase(&["rotate"]).await;
+    assert!(rotated["address"].is_string(), "{rotated}");
     let (heir, key) = town.member("new phone", &phone).await;
     let gather = async || {
         let request = town.keep(
@@ -275,14 +277,15 @@ async fn guardians_give_an_account_back_after_a_delay_unless_its_owner_vetoes() 
         (heir.json(&["policy", "show"]).await["recovery"]["is_ready"] == true).then_some(())
     };
     eventually("the delay passes", is_ready).await;
-    let new_kit = town.keep(&town.killing_the_leader(finish()).await, "kit", "new kit");
+    let finished = town.killing_the_leader(finish()).await;
+    assert_eq!(finished["kit"], std::fs::read_to_string(&kit).unwrap());
     assert_eq!(finish().await["status"], "committed");
     assert_eq!(phone.refusal_code(&["balance"]).await, "locked_out");
 
     employer.pay(&phone, 50, &[]).await;
     let tablet = town.device("tablet", &heir);
     assert_eq!(
-        town.with_phrase(&tablet, &["join", &new_kit]).await["unclaimed"],
+        town.with_phrase(&tablet, &["join", &kit]).await["unclaimed"],
         50
     );
     tablet.pay(&employer, 750, &[]).await;

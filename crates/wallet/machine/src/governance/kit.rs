@@ -1,12 +1,13 @@
-//! An account's view key, locked so that each key of its policy can open it.
+//! How a member or an heir comes by the keys that read an account.
 //!
-//! A member joins with it. A guardian is shown only the slots, and hands their secret on to the heir.
-//! So neither whoever keeps the kit nor a guardian can read the account alone.
+//! Each transaction that sets a policy or rotates leaves a key box in the ledger: the view key, locked so
+//! that each key of the new policy can open it. The kit, which never changes, finds and unwraps the
+//! boxes. A guardian is shown only its slots, and hands their secrets on to the heir. So neither whoever
+//! keeps the kit nor a guardian can read the account alone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::{CryptoRng, RngExt};
-use tally_kernel::{Policy, Power, SealingSecret, SignerKey};
-use tally_protocol::{AccountId, NetworkId, PublicKey, SealingKey, hpke};
+use tally_kernel::{CheckedRecord, Policy, Power, RuledRecord, SealingSecret, SignerKey};
+use tally_protocol::{AccountId, Intent, NetworkId, PublicKey, SealingKey, encode};
 use zeroize::Zeroizing;
 
 use super::{
@@ -15,27 +16,41 @@ use super::{
 };
 use crate::{
     Generation, Key, Keys, Seed, ViewKey,
-    keys::{Identity, Secret, sealing_key_of},
+    keys::{Identity, Secret, derive, sealing_key_of},
 };
 
 const FORM: Form = Form {
     name: "kit",
     prefix: "tallykit1",
 };
-const SEALED_KIT: &[u8] = b"tally1 sealed kit\n";
+const SEALED_BOX: &[u8] = b"tally1 sealed key box\n";
+const SEALED_VIEW_KEY: &[u8] = b"tally1 sealed view key\n";
 const SEALED_SLOT: &[u8] = b"tally1 sealed slot\n";
+/// Ends an annex that holds a box, after the box and its length.
+const BOX_MARK: &[u8; 8] = b"key box\n";
 
-/// It is good until the account's next rotation.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Debug)]
+#[debug("Kit(of {account})")]
 pub struct Kit {
     pub network: NetworkId,
     pub account: AccountId,
-    pub(super) members: Vec<Slot>,
-    pub(super) guardians: Vec<Slot>,
+    secret: Secret,
+}
+
+/// One that the kit has unwrapped. Any member could have written it, until it is opened.
+pub struct KeyBox {
+    intent: Intent,
+    pub(super) contents: Contents,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Contents {
+    members: Vec<Slot>,
+    pub guardians: Vec<Slot>,
     sealed_view_key: Vec<u8>,
 }
 
-/// The kit's secret, sealed to one signing key.
+/// A box's secret, sealed to one signing key.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Slot {
     key: PublicKey,
@@ -44,15 +59,38 @@ pub(super) struct Slot {
     sealed: Vec<u8>,
 }
 
+/// `secret` must be that of a single box. `None` if the key is not sound.
+fn seal(
+    secret: &Secret,
+    to: &SealingKey,
+    info: &[u8],
+    account: &AccountId,
+    plain: &[u8],
+) -> Option<Vec<u8>> {
+    let ephemeral = Zeroizing::new(derive(secret, "ephemeral", &[info, &to.0].concat()));
+    let sealed = SealingSecret::new(&ephemeral).seal_once(to, info, &account.0, plain);
+    Some(sealed.ok()?.0)
+}
+
+/// The sealed record in an annex, and the box after it.
+pub(crate) fn split_annex(annex: &[u8]) -> (&[u8], Option<&[u8]>) {
+    let split = || {
+        let (rest, length) = annex.strip_suffix(BOX_MARK)?.split_last_chunk()?;
+        let start = rest
+            .len()
+            .checked_sub(u32::from_le_bytes(*length) as usize)?;
+        Some(rest.split_at(start))
+    };
+    split().map_or((annex, None), |(record, it)| (record, Some(it)))
+}
+
 impl Slot {
     /// `None` if `key` is not sound.
     pub fn new(key: PublicKey, account: &AccountId, secret: &Secret) -> Option<Self> {
-        let (sealed, _) =
-            hpke::seal(&sealing_key_of(&key)?, SEALED_SLOT, &account.0, secret).ok()?;
         Some(Self {
             key,
             rotation: None,
-            sealed,
+            sealed: seal(secret, &sealing_key_of(&key)?, SEALED_SLOT, account, secret)?,
         })
     }
 
@@ -65,18 +103,25 @@ impl Slot {
 }
 
 impl Kit {
-    pub fn new(
-        keys: &Keys,
-        current: Generation,
+    pub(crate) fn new(keys: &Keys, network: NetworkId) -> Self {
+        Self {
+            network,
+            account: keys.account(),
+            secret: derive(&keys.record_secret(0), "kit", &[]),
+        }
+    }
+
+    /// What follows the sealed record, in the annex of a transaction that leaves `policy` and `generation`.
+    pub(crate) fn pack(
+        &self,
+        (keys, generation): (&Keys, Generation),
         policy: &Policy,
-        rng: &mut impl CryptoRng,
-        network: NetworkId,
-    ) -> Self {
-        let (account, secret) = (keys.account(), Zeroizing::new(rng.random::<Secret>()));
+        secret: &Secret,
+    ) -> Vec<u8> {
         let slot = |key: &SignerKey| match key {
             SignerKey::Ed25519(key) => Some(Slot {
                 rotation: keys.rotation_to(key).cloned(),
-                ..Slot::new(*key, &account, &secret)?
+                ..Slot::new(*key, &self.account, secret)?
             }),
             SignerKey::P256(_) => None,
         };
@@ -85,45 +130,61 @@ impl Kit {
             let roles = roles.filter(|it| (it.power == Power::Recover) == of_guardians);
             roles.flat_map(|it| &it.keys).filter_map(slot).collect()
         };
-        let (to, view_key) = (
-            SealingKey::from_secret(&secret),
-            keys.view_key(current).to_text(),
-        );
-        let sealed = hpke::seal(&to, SEALED_KIT, &account.0, view_key.as_bytes());
-        Self {
-            network,
-            account,
+        let seal_to = |opener, info, plain: &[u8]| {
+            let to = SealingKey::from_secret(opener);
+            seal(secret, &to, info, &self.account, plain).expect("the key was just made")
+        };
+        let view_key = keys.view_key(generation).to_text();
+        let contents = Contents {
             members: slots(false),
             guardians: slots(true),
-            sealed_view_key: sealed.expect("the key was just made").0,
-        }
+            sealed_view_key: seal_to(secret, SEALED_VIEW_KEY, view_key.as_bytes()),
+        };
+        let sealed = seal_to(&self.secret, SEALED_BOX, &encode(&contents));
+        [&sealed[..], &(sealed.len() as u32).to_le_bytes(), BOX_MARK].concat()
     }
 
-    /// The keys of a device that acts for the account with the key of `seed`.
-    pub fn join(&self, network: &NetworkId, seed: &Seed) -> Result<Keys, DocumentError> {
-        self.check_network(network)?;
-        let opened = self
-            .members
-            .iter()
-            .find_map(|it| it.open(seed, &self.account));
-        let (identity, secret) = opened.ok_or(DocumentError::NoMember)?;
-        self.unlock(&secret, &identity)
-            .ok_or(DocumentError::Damaged(FORM.name))
+    /// The box in one of the account's transactions, if it has one.
+    pub fn box_in(&self, intent: &Intent) -> Option<KeyBox> {
+        let sealed = split_annex(RuledRecord::split(intent.record())?.annex).1?;
+        let opened = SealingSecret::new(&self.secret).open(SEALED_BOX, &self.account.0, sealed);
+        Some(KeyBox {
+            contents: borsh::from_slice(&opened.ok()?.0).ok()?,
+            intent: intent.clone(),
+        })
     }
 
-    pub(super) fn check_network(&self, network: &NetworkId) -> Result<(), DocumentError> {
+    pub fn check_network(&self, network: &NetworkId) -> Result<(), DocumentError> {
         (self.network == *network)
             .then_some(())
             .ok_or(DocumentError::Foreign(FORM.name))
     }
+}
 
-    pub(super) fn unlock(&self, secret: &Secret, identity: &Identity) -> Option<Keys> {
-        let opened =
-            SealingSecret::new(secret).open(SEALED_KIT, &self.account.0, &self.sealed_view_key);
+impl KeyBox {
+    /// The keys of a device that acts for the account with the key of `seed`, if that has a slot.
+    pub fn join(&self, network: &NetworkId, seed: &Seed) -> Option<Keys> {
+        self.open(network, &self.contents.members, seed)
+    }
+
+    pub(super) fn open(&self, network: &NetworkId, slots: &[Slot], seed: &Seed) -> Option<Keys> {
+        let account = self.intent.account();
+        let mut opened = slots.iter().filter_map(|it| it.open(seed, &account));
+        opened.find_map(|(identity, secret)| {
+            Some(self.unlock(network, &secret)?.acting_as(&identity))
+        })
+    }
+
+    /// A box counts only in a transaction that set a policy, which the kernel lets no lesser role make.
+    fn unlock(&self, network: &NetworkId, secret: &Secret) -> Option<Keys> {
+        let (account, sealed) = (self.intent.account(), &self.contents.sealed_view_key);
+        let opened = SealingSecret::new(secret).open(SEALED_VIEW_KEY, &account.0, sealed);
         let text = Zeroizing::new(opened.ok()?.0);
         let view_key: ViewKey = str::from_utf8(&text).ok()?.parse().ok()?;
-        let keys = view_key.keys(&self.network).ok()?;
-        (keys.account() == self.account).then(|| keys.acting_as(identity))
+        let keys = view_key.keys(network).ok()?;
+        let sealing = SealingSecret::new(&keys.sealing_secret(keys.newest()));
+        CheckedRecord::open(&sealing, &self.intent)?.policy?;
+        (keys.account() == account).then_some(keys)
     }
 }
 

@@ -11,8 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{Policy, PolicyError, Power, Role, SignerKey};
 use tally_protocol::TierCertificate;
 
+pub(crate) use self::kit::split_annex;
 pub use self::{
-    kit::Kit,
+    kit::{KeyBox, Kit},
     proposal::{Approvals, Proposed},
     recovery::RecoveryRequest,
 };
@@ -113,9 +114,7 @@ pub enum DocumentError {
     Damaged(&'static str),
     #[error("the {0} belongs to another account or network")]
     Foreign(&'static str),
-    #[error(
-        "the kit was not made for this phrase's key: add that to the policy, and make a new kit"
-    )]
+    #[error("the account's policy does not name this phrase's key")]
     NoMember,
     #[error("this phrase's key is not among the account's guardians")]
     NoGuardian,

@@ -5,7 +5,7 @@ use tally_kernel::{Proposal, Subject};
 use tally_protocol::{AccountId, NetworkId, Nullifier, PublicKey};
 
 use super::{
-    DocumentError, Kit,
+    DocumentError, KeyBox, Kit,
     kit::Slot,
     text::{Form, as_text},
 };
@@ -28,21 +28,17 @@ pub struct RecoveryRequest {
 }
 
 impl RecoveryRequest {
-    pub fn new(
-        network: &NetworkId,
-        kit: &Kit,
-        heir: &Seed,
-        proposal: Proposal,
-    ) -> Result<Self, DocumentError> {
-        kit.check_network(network)?;
-        Ok(Self {
+    /// It takes all of the account's `boxes`, since nobody can tell a forged one before it is open.
+    pub fn new(kit: &Kit, boxes: &[KeyBox], heir: &Seed, proposal: Proposal) -> Self {
+        let slots = boxes.iter().flat_map(|it| &it.contents.guardians);
+        Self {
             network: kit.network,
             account: kit.account,
             heir: heir.member_key(),
             approvals: Approvals::of(proposal),
-            guardians: kit.guardians.clone(),
+            guardians: slots.cloned().collect(),
             handed_on: Vec::new(),
-        })
+        }
     }
 
     pub fn has_guardians(&self) -> bool {
@@ -59,17 +55,18 @@ impl RecoveryRequest {
         if self.network != *network {
             return Err(DocumentError::Foreign(FORM.name));
         }
-        let opened = self
-            .guardians
-            .iter()
-            .find_map(|it| it.open(guardian, &self.account));
-        let (identity, secret) = opened.ok_or(DocumentError::NoGuardian)?;
-        let slot = Slot::new(self.heir, &self.account, &secret);
-        self.handed_on
-            .push(slot.ok_or(DocumentError::Damaged(FORM.name))?);
-        let (key, digest) = (identity.signing_key(), self.stamp().digest);
-        self.approvals
-            .add(&digest, key.public().into(), key.sign(&digest))
+        let (digest, mut outcome) = (self.stamp().digest, Err(DocumentError::NoGuardian));
+        let slots = self.guardians.iter();
+        for (identity, secret) in slots.filter_map(|it| it.open(guardian, &self.account)) {
+            let slot = Slot::new(self.heir, &self.account, &secret);
+            self.handed_on
+                .push(slot.ok_or(DocumentError::Damaged(FORM.name))?);
+            let key = identity.signing_key();
+            outcome = self
+                .approvals
+                .add(&digest, key.public().into(), key.sign(&digest));
+        }
+        outcome
     }
 
     /// Adds the approvals of another copy.
@@ -83,18 +80,19 @@ impl RecoveryRequest {
         signatures.try_for_each(|(key, signature)| self.approvals.add(&digest, key, signature))
     }
 
-    /// The keys of the heir's device.
-    pub fn keys(&self, network: &NetworkId, kit: &Kit, heir: &Seed) -> Result<Keys, DocumentError> {
-        kit.check_network(network)?;
+    pub fn check_made_by(&self, kit: &Kit, heir: &Seed) -> Result<(), DocumentError> {
         if heir.member_key() != self.heir {
-            return Err(DocumentError::OtherHeir);
+            Err(DocumentError::OtherHeir)
+        } else if self.account != kit.account || self.handed_on.is_empty() {
+            Err(DocumentError::Unapproved)
+        } else {
+            Ok(())
         }
-        let mut opened = self
-            .handed_on
-            .iter()
-            .filter_map(|it| it.open(heir, &kit.account));
-        let keys = opened.find_map(|(identity, secret)| kit.unlock(&secret, &identity));
-        keys.ok_or(DocumentError::Unapproved)
+    }
+
+    /// The keys of the heir's device, if a guardian has handed on the secret of that box.
+    pub fn keys(&self, key_box: &KeyBox, heir: &Seed) -> Option<Keys> {
+        key_box.open(&self.network, &self.handed_on, heir)
     }
 }
 

@@ -221,6 +221,13 @@ impl Keys {
         Some(&self.last_drawn(rotation)?.generation)
     }
 
+    /// Holds that generation, as if its rotation had committed.
+    pub(crate) fn take_up(&mut self, rotation: &Key) -> Generation {
+        let generation = *self.prepared(rotation).expect("it was drawn");
+        self.later_mut().generations.push(generation);
+        self.newest()
+    }
+
     fn last_drawn(&self, rotation: &Key) -> Option<&Prepared> {
         let mut prepared = self.later().prepared.iter();
         prepared.rfind(|it| it.rotation == *rotation)

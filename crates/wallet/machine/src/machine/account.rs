@@ -1,6 +1,6 @@
 //! Reads the account, and walks back through the transactions that the wallet has not seen.
 
-use std::{collections::BTreeSet, mem};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use tally_api::{AccountAnswer, Answer, Call, Refusal, TransactionsPage};
 use tally_kernel::AccountState;
@@ -88,7 +88,7 @@ struct Reading {
     call: CallId,
     asked_at: Time,
     tip: CheckedHeader,
-    age_ms: Option<u32>,
+    age: Duration,
 }
 
 /// The way back from the account's newest transaction to the wallet's state.
@@ -169,6 +169,7 @@ impl Step<'_> {
         question: &Question,
         answer: AccountAnswer,
     ) -> Result<(), Refusal> {
+        let age = answer.age();
         let tip = self.check_tip(question, answer.tip)?;
         let account = self.core.keys.account();
         let leaf = answer.proof.check(&tip, &account).map_err(unsound)?;
@@ -185,7 +186,7 @@ impl Step<'_> {
             call: question.id,
             asked_at: question.sent_at.unwrap_or(self.now),
             tip,
-            age_ms: answer.age_ms,
+            age,
         };
         if nonce > self.core.nonce() {
             self.work.account.walk = Some(Walk {
@@ -247,7 +248,7 @@ impl Step<'_> {
     fn caught_up(&mut self, reading: &Reading) {
         self.work.account.checked = reading.call;
         self.work.account.stuck_at = None;
-        self.weigh_age(reading.asked_at, reading.age_ms);
+        self.weigh_age(reading.asked_at, reading.age);
         self.tell_of_recovery();
         let clock_ms = self.genesis().clock_at(&reading.tip);
         self.give_verdicts(reading.call, clock_ms, reading.asked_at);

@@ -208,7 +208,7 @@ impl Step<'_> {
         draft.tiers = tally_kernel::tiers_of(genesis, &charter, rulebook, &draft.account).cloned();
         let unsigned = if self.is_ruled(plan) {
             record.consumed.clear();
-            self.prepare_ruled(draft, plan, envelope.seal(&record))?
+            self.prepare_ruled(draft, plan, &envelope, &record)?
         } else {
             record.balance = draft.new_state()?.balance;
             draft.prepare(genesis, envelope.seal(&record))?

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tally_timing::{HICCUP, OLDEST_ANSWER};
+use tally_timing::HICCUP;
 
 use super::{
     CallId, Core, Wallet,
@@ -61,13 +61,12 @@ impl Wallet {
 
 impl Step<'_> {
     /// The wallet has read all that an account proof of this age shows.
-    pub fn weigh_age(&mut self, asked_at: Time, age_ms: Option<u32>) {
+    pub fn weigh_age(&mut self, asked_at: Time, age: Duration) {
         let currency = &mut self.work.account.currency;
         let Some(doubt) = &mut currency.doubt else {
             return;
         };
-        let age = age_ms.map_or(OLDEST_ANSWER, |it| Duration::from_millis(it.into()));
-        let enough_at = doubt.at + age.min(OLDEST_ANSWER);
+        let enough_at = doubt.at + age;
         if asked_at < enough_at {
             doubt.read_at = enough_at.max(asked_at + HICCUP);
             return;

@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rand::CryptoRng;
 use tally_kernel::{Forbidden, Power, Recovery, Refund, Rules, SignerKey};
 use tally_protocol::{Header, NetworkId, Nullifier};
 
@@ -89,15 +88,8 @@ impl Wallet {
     }
 
     /// `None` for a plain account.
-    pub fn kit(&self, network: NetworkId, rng: &mut impl CryptoRng) -> Option<Kit> {
-        let Core { keys, progress, .. } = &self.core;
-        Some(Kit::new(
-            keys,
-            progress.generation,
-            &self.rules()?.policy,
-            rng,
-            network,
-        ))
+    pub fn kit(&self, network: NetworkId) -> Option<Kit> {
+        self.rules().map(|_| Kit::new(&self.core.keys, network))
     }
 
     /// `expiry` is on the chain clock, and `era` is any that the ledger has reached.

@@ -9,7 +9,7 @@ use tally_kernel::{CheckedRecord, RuledRecord, SealingSecret};
 use tally_protocol::{Hash, Intent, Supply};
 
 use super::{Envelope, Record, extension::MARK};
-use crate::{Action, Capture, Generation, Governance, Key, Keys};
+use crate::{Action, Capture, Generation, Governance, Key, Keys, governance::split_annex};
 
 impl Envelope {
     pub(super) fn open_ruled(
@@ -17,7 +17,7 @@ impl Envelope {
         generation: Generation,
         intent: &Intent,
     ) -> Option<(Self, Record)> {
-        let annex = RuledRecord::split(intent.record())?.annex;
+        let (annex, _) = split_annex(RuledRecord::split(intent.record())?.annex);
         let secret = SealingSecret::new(&keys.sealing_secret(generation));
         let checked = CheckedRecord::open(&secret, intent)?;
         let nonce = annex.first_chunk().copied().unwrap_or_default();

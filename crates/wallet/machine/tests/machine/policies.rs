@@ -10,8 +10,8 @@ use tally_kernel::{
 };
 use tally_protocol::Namespace;
 use tally_wallet_machine::{
-    Action, Event, Evidence, Failure, Governance, HeldNote, Keys, Kit, Payment, PolicyTerms,
-    RecoveryRequest, Wallet,
+    Action, Event, Evidence, Failure, Governance, HeldNote, KeyBox, Keys, Kit, Payment,
+    PolicyTerms, RecoveryRequest, Wallet,
 };
 
 use crate::{
@@ -92,9 +92,7 @@ impl World {
     }
 
     fn kit(&self, device: &Device) -> Kit {
-        device
-            .kit(self.chain.genesis().network(), &mut rand::rng())
-            .unwrap()
+        device.kit(self.chain.genesis().network()).unwrap()
     }
 
     fn set_up(&mut self, keys: Keys, number: u8) -> Device {
@@ -110,11 +108,17 @@ impl World {
     }
 
     pub fn join(&mut self, kit: &Kit, number: u8) -> Device {
-        self.set_up(
-            kit.join(&self.chain.genesis().network(), &seed(number))
-                .unwrap(),
-            number,
-        )
+        self.set_up(self.keys_of_member(kit, number).unwrap(), number)
+    }
+
+    fn keys_of_member(&self, kit: &Kit, number: u8) -> Option<Keys> {
+        (self.boxes(kit).iter()).find_map(|it| it.join(&kit.network, &seed(number)))
+    }
+
+    /// Newest first.
+    fn boxes(&self, kit: &Kit) -> Vec<KeyBox> {
+        let intents = self.chain.blocks.iter().flat_map(|it| &it.intents);
+        intents.rev().filter_map(|it| kit.box_in(it)).collect()
     }
 
     fn heir(&mut self, kit: &Kit) -> (Device, Evidence) {
@@ -124,12 +128,14 @@ impl World {
             expiry: u64::MAX,
             era: 0,
         };
-        let request = RecoveryRequest::new(&network, kit, &seed(HEIR), proposal).unwrap();
-        assert!(request.keys(&network, kit, &seed(HEIR)).is_err());
+        let boxes = self.boxes(kit);
+        let keys = |of: &RecoveryRequest| boxes.iter().find_map(|it| of.keys(it, &seed(HEIR)));
+        let request = RecoveryRequest::new(kit, &boxes, &seed(HEIR), proposal);
+        assert!(keys(&request).is_none());
         let mut request: RecoveryRequest = request.to_string().parse().unwrap();
         assert!(request.approve(&network, &seed(TILL)).is_err());
         request.approve(&network, &seed(GUARDIAN)).unwrap();
-        let heir = self.set_up(request.keys(&network, kit, &seed(HEIR)).unwrap(), HEIR);
+        let heir = self.set_up(keys(&request).unwrap(), HEIR);
         (heir, Evidence::Approvals(request.approvals))
     }
 
@@ -326,6 +332,49 @@ fn an_heir_gets_the_account_after_the_delay_and_the_lost_phone_can_no_longer_rea
 }
 
 #[test]
+fn the_first_kit_recovers_an_account_after_rotations_and_a_change_of_guardian() {
+    let mut world = World::new();
+    let (mut lost, mut terms) = (world.device(0), shop());
+    terms.roles[4].keys = vec![member(99)];
+    world.try_order(&mut lost, "first", set(terms)).unwrap();
+    let kit = world.kit(&lost);
+    world.try_order(&mut lost, "second", set(shop())).unwrap();
+    for name in ["one", "two"] {
+        world.try_rotate(&mut lost, 0, name).unwrap();
+        world
+            .try_pay(&mut lost, &format!("after {name}"), 1)
+            .unwrap();
+    }
+    let mut heir = world.start_recovery(&kit);
+    world.pass(2 * DELAY);
+    world.try_rotate(&mut heir, HEIR, "finish").unwrap();
+    assert_eq!(world.kit(&heir), kit);
+    let mut tablet = world.join(&kit, HEIR);
+    world
+        .try_pay(&mut tablet, "all", OPENING_BALANCE - 2)
+        .unwrap();
+}
+
+#[test]
+fn the_kit_follows_a_rotation_only_for_those_whom_the_policy_still_names() {
+    let mut world = World::new();
+    let ((mut owner, kit), mut terms) = (world.open_shop(), shop());
+    terms.roles.remove(1);
+    world.try_order(&mut owner, "dismiss", set(terms)).unwrap();
+    world.try_rotate(&mut owner, 0, "rotate").unwrap();
+    let mut clerk = world.join(&kit, CLERK);
+    world.try_pay(&mut clerk, "pens", 1).unwrap();
+
+    let keys = world.keys_of_member(&kit, TILL).unwrap();
+    let mut till = Device::new(world.chain.genesis(), Wallet::new(keys));
+    till.lend_seed(&seed(TILL)).unwrap();
+    till.sync();
+    world.run(3, &mut [&mut till]);
+    assert_eq!(till.count(|it| matches!(it, Event::LockedOut)), 1);
+    assert!(world.keys_of_member(&kit, GUARDIAN).is_none());
+}
+
+#[test]
 fn a_listening_owner_hears_of_a_recovery_and_vetoes_it() {
     let mut world = World::new();
     let (mut owner, kit) = world.open_shop();
@@ -373,7 +422,7 @@ fn race_for_the_account(number: u64) -> bool {
                     era: 0,
                 };
                 let mut request =
-                    RecoveryRequest::new(&network, &kit, &seed(HEIR), proposal).unwrap();
+                    RecoveryRequest::new(&kit, &world.boxes(&kit), &seed(HEIR), proposal);
                 request.approve(&network, &seed(GUARDIAN)).unwrap();
                 devices[1].show(key(name), Evidence::Approvals(request.approvals));
                 world.order(

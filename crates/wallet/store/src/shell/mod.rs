@@ -11,6 +11,7 @@ mod driver;
 mod exchange;
 mod expiry;
 mod holds;
+mod key_boxes;
 mod listening;
 mod lists;
 mod live;

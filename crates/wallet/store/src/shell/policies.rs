@@ -8,11 +8,13 @@ use tally_kernel::{DAY_MS, Forbidden, Policy, Power, SignerKey, day_of};
 use tally_protocol::{CheckedHeader, Hash, Nullifier};
 
 use super::{
-    OpenWallet, Options, Terms, call, driver::Driver, live::unreachable, orders::only_outcome,
+    OpenWallet, Options, Terms, call, driver::Driver, key_boxes, live::unreachable,
+    orders::only_outcome,
 };
 use crate::{
-    Action, Commit, Error, Evidence, Failure, Fate, Governance, Key, Kit, OrderError,
-    PendingRecovery, PolicyStatus, PolicyTerms, Proposed, RoleUsage, Seed, WrittenPolicy,
+    Action, Commit, DocumentError, Error, Evidence, Failure, Fate, Governance, Key, KeyBox, Kit,
+    OrderError, PendingRecovery, PolicyStatus, PolicyTerms, Proposed, RoleUsage, Seed,
+    WrittenPolicy,
 };
 
 /// Long enough for an approver who is away for a weekend.
@@ -34,9 +36,14 @@ impl OpenWallet {
         seed: &Seed,
         options: Options,
     ) -> Result<Self, Error> {
-        let keys = kit.join(&network.keyring.network(), seed)?;
+        let open = |it: KeyBox| it.join(&kit.network, seed);
+        let keys = key_boxes::search(network, kit, options.patience, open).await?;
+        let keys = keys.ok_or(DocumentError::NoMember)?;
         let joined = Self::restore_with(path, network, &keys, Some(seed), options).await;
-        joined.map_err(blame_the_kit)
+        joined.map_err(|error| match error {
+            Error::LockedOut => DocumentError::NoMember.into(),
+            other => other,
+        })
     }
 
     /// As far as the wallet has read. It does not use the network.
@@ -74,11 +81,11 @@ impl OpenWallet {
         .await
     }
 
-    /// What members join with, and what a recovery starts from. A rotation makes it useless.
+    /// What members join with, and what a recovery starts from. It never changes.
     pub async fn kit(&self) -> Result<Kit, Error> {
         self.sync_up_to_now().await?;
         let network = self.genesis().network();
-        let kit = self.with(move |driver| Ok(driver.wallet.kit(network, &mut rand::rng())));
+        let kit = self.with(move |driver| Ok(driver.wallet.kit(network)));
         (kit.await?).ok_or_else(|| Error::Setup("the account has no policy yet".to_owned()))
     }
 
@@ -210,16 +217,6 @@ impl OpenWallet {
             spent,
         };
         Ok(Evidence::Refund((refund, (*tip).clone()).into()))
-    }
-}
-
-/// The keys in a kit do not read what came after the account's next rotation.
-pub(super) fn blame_the_kit(error: Error) -> Error {
-    match error {
-        Error::LockedOut => Error::Setup(
-            "the account's keys were rotated after this kit was made: use a newer kit".to_owned(),
-        ),
-        other => other,
     }
 }
 

@@ -7,7 +7,7 @@ use tally_config::ClientFile;
 use tally_kernel::{Forbidden, Power, Proposal};
 use tally_protocol::CheckedHeader;
 
-use super::{OpenWallet, Options, connect, live::unreachable, policies::blame_the_kit};
+use super::{OpenWallet, Options, connect, key_boxes, live::unreachable};
 use crate::{
     Action, DocumentError, Error, Evidence, Governance, Key, Kit, OrderError, PendingRecovery,
     PolicyStatus, RecoveryRequest, Seed,
@@ -34,15 +34,20 @@ pub async fn request_recovery(
     heir: &Seed,
     patience: Duration,
 ) -> Result<RecoveryRequest, Error> {
+    let mut boxes = Vec::new();
+    let gather = |it| {
+        boxes.push(it);
+        None::<()>
+    };
+    key_boxes::search(network, kit, patience, gather).await?;
     let tip = read_tip(network, patience).await?;
     let proposal = Proposal {
         id: rand::random(),
         expiry: tip.clock_ms + REQUEST_LIFE_MS,
         era: network.keyring.era_of(tip.first_position),
     };
-    let request = RecoveryRequest::new(&network.keyring.network(), kit, heir, proposal)?;
-    let unguarded =
-        || Error::Setup("the account had no guardian when this kit was made".to_owned());
+    let request = RecoveryRequest::new(kit, &boxes, heir, proposal);
+    let unguarded = || Error::Setup("the account has no guardian".to_owned());
     request
         .has_guardians()
         .then_some(request)
@@ -82,17 +87,22 @@ impl OpenWallet {
         heir: &Seed,
         options: Options,
     ) -> Result<(Self, PendingRecovery), Error> {
-        let keys = request.keys(&network.keyring.network(), kit, heir)?;
+        request.check_made_by(kit, heir)?;
         let wallet = match path.exists() {
             true => Self::open(path, options).await,
-            false => Self::restore_with(path, network, &keys, Some(heir), options).await,
+            false => {
+                let open = |it| request.keys(&it, heir);
+                let keys = key_boxes::search(network, kit, options.patience, open).await?;
+                let keys = keys.ok_or(DocumentError::Unapproved)?;
+                Self::restore_with(path, network, &keys, Some(heir), options).await
+            }
         };
-        let wallet = wallet.map_err(blame_the_kit)?;
+        let wallet = wallet.map_err(blame_a_rotation)?;
         match wallet.claim_account(request).await {
             Ok(pending) => Ok((wallet, pending)),
             Err(error) => {
                 wallet.close().await;
-                Err(blame_the_kit(error))
+                Err(blame_a_rotation(error))
             }
         }
     }
@@ -116,7 +126,7 @@ impl OpenWallet {
     }
 
     /// Takes the account, once the delay has passed, and shuts out every other device. It is safe to
-    /// repeat. Keep the new kit: the heir's phrase finds the account only with that.
+    /// repeat. Keep the kit that it gives: the heir's phrase finds the account only with that.
     pub async fn finish_recovery(&self, heir: &Seed) -> Result<Kit, Error> {
         self.sync_with(Some(heir.clone())).await?;
         if self.policy().await?.own_recovery().is_some() {
@@ -129,6 +139,14 @@ impl OpenWallet {
             true => self.kit().await,
             false => Err(Error::Vetoed),
         }
+    }
+}
+
+fn blame_a_rotation(error: Error) -> Error {
+    let why = "the account's keys were rotated after this request was made: make a new one, and use a new wallet file";
+    match error {
+        Error::LockedOut => Error::Setup(why.to_owned()),
+        other => other,
     }
 }
 

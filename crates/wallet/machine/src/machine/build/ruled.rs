@@ -12,8 +12,9 @@ use tally_protocol::ChainTime;
 
 use super::{FIRST_ATTEMPT, Plan};
 use crate::{
-    Action, Evidence, Governance, Order, PolicyTerms,
+    Action, Evidence, Governance, Kit, Order, PolicyTerms,
     machine::{chain::Goal, clock::to_ms, work::Step},
+    record::{Envelope, Record},
 };
 
 impl Plan {
@@ -65,7 +66,8 @@ impl Step<'_> {
         &self,
         mut draft: Draft,
         plan: &Plan,
-        annex: Vec<u8>,
+        envelope: &Envelope,
+        record: &Record,
     ) -> Result<UnsignedIntent, KernelError> {
         match self.evidence_for(plan) {
             Some(Evidence::Approvals(it))
@@ -91,15 +93,30 @@ impl Step<'_> {
             // The delay counts from the deadline, so a short one gets a near deadline.
             draft.deadline = draft.deadline.min(self.chain_now().saturating_add(life_ms));
         }
-        let mut refusal = Forbidden::NoPower.into();
+        let (sealed, mut refusal) = (envelope.seal(record), Forbidden::NoPower.into());
         for (actor, key) in self.actors(plan, &draft)? {
-            draft.ruled = Some(self.acting(actor, key, plan, draft.deadline));
-            match draft.clone().prepare(self.genesis(), annex.clone()) {
+            let ruled = self.acting(actor, key, plan, draft.deadline);
+            let key_box = (ruled.policy.as_ref()).map(|it| self.key_box(plan, it, envelope));
+            draft.ruled = Some(ruled);
+            let annex = [&sealed[..], &key_box.unwrap_or_default()].concat();
+            match draft.clone().prepare(self.genesis(), annex) {
                 Ok(unsigned) => return Ok(unsigned),
                 Err(error) => refusal = std::cmp::max_by_key(refusal, error, helpfulness),
             }
         }
         Err(refusal)
+    }
+
+    /// Empty unless the transaction can change the account's keys or its members.
+    fn key_box(&self, plan: &Plan, policy: &Policy, envelope: &Envelope) -> Vec<u8> {
+        let mut keys = self.core.keys.clone();
+        let generation = match plan.governance() {
+            Some(Governance::SetPolicy(_)) => self.core.progress.generation,
+            None if plan.goal == Goal::Rotation => keys.take_up(&plan.orders[0].key),
+            _ => return Vec::new(),
+        };
+        let kit = Kit::new(&keys, self.genesis().network());
+        kit.pack((&keys, generation), policy, &envelope.box_secret())
     }
 
     /// The ways in which this device might sign.
