@@ -176,6 +176,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - load-3: [`GetOutcome` called a phone's own proof accepted](load-3-own-proof-is-called-accepted.md)
 - load-4: [A phone that can prove is never sent away from a dead pool](load-4-phone-is-never-told-to-prove.md)
 - locks-1: [`--finish`, `renew` and `replace ticket` refuse wrongly, or miss a node](locks-1-finish-and-renew-refuse-or-miss.md)
+- limping-1: [A follower that was cut from the leader answered](limping-1-cut-follower-answered.md)
 - merchant-1: [A refund outlived the loss of its payment](merchant-1-refund-after-loss.md)
 - merchant-2: [A paid row that moved up was paid again](merchant-2-payout-moved-row-paid-twice.md)
 - merchant-3: [`notices` missed an address that was listed while it was cut off](merchant-3-notices-miss-new-address.md)

@@ -2,8 +2,10 @@
 
 use std::{cell::Cell, fs, time::Duration};
 
+use futures::future::join_all;
 use tally_api::Call;
 use tally_node::Peer;
+use tally_timing::{HICCUP, STALL};
 use tokio::time::sleep;
 
 use super::{
@@ -94,25 +96,106 @@ async fn a_leader_behind_a_slow_link_hands_over_and_counts_as_well_once_it_is() 
     replicas.finish().await;
 }
 
+/// A follower that is cut from the leader, and how things stood before.
+struct Cut<'a> {
+    replicas: &'a Replicas,
+    links: &'a Links,
+    roles: [Peer; 3],
+    term: u64,
+    suspicions: [usize; 3],
+}
+
+impl<'a> Cut<'a> {
+    async fn make(replicas: &'a Replicas, links: &'a Links) -> Self {
+        links.watch_silences();
+        let suspicions = ALL.map(|replica| suspicions(replicas, replica));
+        let (term, roles) = (term(replicas).await, replicas.roles().await);
+        links.set(Trouble::Cut([roles[0], roles[1]]));
+        Self {
+            replicas,
+            links,
+            roles,
+            term,
+            suspicions,
+        }
+    }
+
+    /// Fails at an election that the cut alone has caused. A busy machine may also hold up one of
+    /// the other two, and then the follower rightly serves under the next leader.
+    async fn was_ended_by_a_stall(&self) -> bool {
+        if term(self.replicas).await == self.term {
+            return false;
+        }
+        let [leader, _, other] = self.roles;
+        let silence = self.links.longest_silence([leader, other]);
+        let has_suspected =
+            suspicions(self.replicas, other) > self.suspicions[other.index as usize];
+        assert!(
+            silence >= 2 * HICCUP || has_suspected,
+            "the term changed, though {leader} and {other} heard each other every {silence:?}"
+        );
+        true
+    }
+}
+
+/// The highest of any replica.
+async fn term(replicas: &Replicas) -> u64 {
+    let term = async |it| replicas.status(it).await.unwrap().details["term"].as_u64();
+    join_all(ALL.map(term))
+        .await
+        .into_iter()
+        .max()
+        .flatten()
+        .unwrap()
+}
+
+fn suspicions(replicas: &Replicas, follower: Peer) -> usize {
+    let log = fs::read_to_string(replicas.log_path(follower)).unwrap();
+    log.matches("the leader is silent").count()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_follower_cut_from_the_leader_disturbs_nobody_and_stops_answering() {
     let replicas = Replicas::start().await;
     let links = Links::install(&replicas).await;
-    let [leader, cut, _] = replicas.roles().await;
-    let term = async || replicas.status(leader).await.unwrap().details["term"].clone();
-    let (before, alone) = (term().await, replicas.only(cut));
-    links.set(Trouble::Cut([leader, cut]));
-
-    let refuses = async || alone.client().call(Call::TIP.at_least(0)).await.err();
-    eventually("it stops answering", refuses).await;
-    let mut paid = Vec::new();
-    for _ in 0..40 {
+    let (mut paid, mut refusals) = (Vec::new(), 0);
+    loop {
+        let cut = Cut::make(&replicas, &links).await;
+        let alone = replicas.only(cut.roles[1]);
         paid.push(replicas.pay(1).await);
-        assert!(refuses().await.is_some());
+        // No answer may be older than this.
+        sleep(STALL).await;
+        let (floor, mut answer) = (paid[paid.len() - 1].1.height(), None);
+        while refusals < 40 && answer.is_none() {
+            paid.push(replicas.pay(1).await);
+            answer = alone.client().call(Call::TIP.at_least(0)).await.ok();
+            refusals += usize::from(answer.is_none());
+        }
+        links.set(Trouble::None);
+        replicas.assert_keeps(cut.roles[1], &paid).await;
+        let was_ended = cut.was_ended_by_a_stall().await;
+        let Some(answer) = answer else { break };
+        assert!(was_ended, "it answered while it was cut from the leader");
+        assert!(answer.height >= floor, "it answered from before the cut");
     }
+    replicas.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_cut_from_the_leader_answers_again_only_once_it_has_caught_up_with_the_next() {
+    let replicas = Replicas::start().await;
+    let links = Links::install(&replicas).await;
+    let cut = Cut::make(&replicas, &links).await;
+    let alone = replicas.only(cut.roles[1]);
+    let paid = replicas.pay(1).await;
+    sleep(STALL).await;
+    replicas.pause(cut.roles[0]).unwrap();
+    let answers = async || alone.client().call(Call::TIP.at_least(0)).await.ok();
+    assert!(eventually("it answers", answers).await.height >= paid.1.height());
+    replicas.resume(cut.roles[0]).unwrap();
     links.set(Trouble::None);
-    replicas.assert_keeps(cut, &paid).await;
-    assert_eq!(term().await, before);
+    replicas.assert_keeps(cut.roles[0], &[paid]).await;
+    assert!(cut.was_ended_by_a_stall().await);
     replicas.finish().await;
 }
 

@@ -1,7 +1,8 @@
 //! Proxies between one replica and the others.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tally_node::{
     Peer,
     testing::relay::{Bottleneck, Way, relay},
@@ -35,6 +36,13 @@ pub struct Links {
     trouble: watch::Sender<Trouble>,
     /// The slow replica's link, out and in.
     bottlenecks: [Bottleneck; 2],
+    /// By sender and receiver.
+    silences: Mutex<HashMap<[Peer; 2], Silence>>,
+}
+
+struct Silence {
+    since: Instant,
+    longest: Duration,
 }
 
 impl Links {
@@ -57,6 +65,24 @@ impl Links {
     pub fn set(&self, trouble: Trouble) {
         self.bottlenecks.iter().for_each(Bottleneck::clear);
         self.trouble.send_replace(trouble);
+    }
+
+    /// Forgets the silences so far.
+    pub fn watch_silences(&self) {
+        (self.silences.lock().values_mut()).for_each(|it| it.longest = Duration::ZERO);
+    }
+
+    /// The longest time in which one of the two sent the other nothing, of those that have ended.
+    pub fn longest_silence(&self, [one, other]: [Peer; 2]) -> Duration {
+        let silences = self.silences.lock();
+        (silences[&[one, other]].longest).max(silences[&[other, one]].longest)
+    }
+
+    fn hear(&self, ends: [Peer; 2]) {
+        let (since, mut silences) = (Instant::now(), self.silences.lock());
+        let before = silences.get(&ends);
+        let longest = before.map_or(Duration::ZERO, |it| it.longest.max(since - it.since));
+        silences.insert(ends, Silence { since, longest });
     }
 
     async fn proxy(self: &Arc<Self>, [from, to]: [Peer; 2], target: String) -> String {
@@ -83,6 +109,7 @@ impl Way for Wire {
 
     async fn take(&mut self, bytes: usize) -> Option<Instant> {
         let (Self(links, ends, dialed), mut trouble) = (&*self, self.0.trouble.subscribe());
+        links.hear(*ends);
         let is_cut = |it: &Trouble| match it {
             Trouble::Cut(cut) => ends.iter().all(|end| cut.contains(end)),
             Trouble::CannotDial(pairs) => pairs.contains(dialed),
