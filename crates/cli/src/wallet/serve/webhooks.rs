@@ -1,5 +1,7 @@
 //! Posts claimed payments to a merchant's URL, in order and at least once, signed as the Standard
 //! Webhooks specification says. The cursor moves only when the receiver has answered 2xx.
+//!
+//! Posts go out in rounds, each of which reads the wallet once and saves its place before and after.
 
 mod place;
 
@@ -21,7 +23,7 @@ use tally_node::{
 };
 use tally_timing::{RETRY_PAUSE, backoff};
 use tally_wallet::{Book, Error, Incoming, OpenWallet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use self::place::Delivered;
 use self::place::Place;
@@ -29,6 +31,9 @@ use super::{Api, access::read_or_make};
 use crate::wallet::watch::next_change;
 
 const SECRET_PREFIX: &str = "whsec_";
+const PAYMENTS_A_ROUND: usize = 2000;
+/// What a round has not posted by then is read again, since its blocks may have been lost.
+const LONGEST_ROUND: Duration = Duration::from_secs(1);
 const PAYMENTS_A_POST: usize = 100;
 /// What the specification recommends. Payers write the memos, so the count alone bounds too little.
 const BYTES_A_POST: usize = 20_000;
@@ -148,28 +153,42 @@ impl Webhook {
                 }
                 Err(error) => return Err(error.into()),
             };
-            let event = json!({"type": kind, "payments": data, "cursor": next});
-            let id = self.place.begin_post(next, data.is_empty()).await?;
-            tell_partner(&self.place);
-            self.post_until_taken(&id, &event).await;
-            self.place.end_post().await?;
+            let round = self.place.begin_round(next, data.is_empty()).await?;
+            let ends_at = Instant::now() + LONGEST_ROUND;
+            for (index, payments) in posts_of(&data).into_iter().enumerate() {
+                let cursor = payments.last().map_or(next, |it| it.cursor);
+                let event = json!({"type": kind, "payments": payments, "cursor": cursor});
+                tell_partner(&self.place);
+                self.post_until_taken(&format!("{round}_{index}"), &event)
+                    .await;
+                self.place.taken = cursor;
+                if Instant::now() > ends_at {
+                    break;
+                }
+            }
+            self.place.end_round().await?;
         }
     }
 
     /// Fails if the ledger lacks a payment that was posted, whether or not the answer came.
     async fn next_payments(&self, wallet: &OpenWallet) -> Result<Vec<Incoming>, Error> {
-        let mut payments = wallet.incoming(self.place.taken, PAYMENTS_A_POST).await?;
+        let most = match self.names_payers {
+            true => PAYMENTS_A_POST,
+            false => PAYMENTS_A_ROUND,
+        };
+        let mut payments = wallet.incoming(self.place.taken, most).await?;
+        if let Some(last) = payments
+            .iter()
+            .position(|it| self.place.ends_round(it.cursor))
+        {
+            payments.truncate(last + 1);
+        }
         if let Some(sent) = self.place.sent_beyond() {
             wallet.incoming(sent, 0).await?;
         }
         if self.names_payers {
             wallet.name_payers(&mut payments).await?;
         }
-        let mut bytes = 0;
-        payments.retain(|payment| {
-            bytes += json!(payment).to_string().len() + 1;
-            bytes <= BYTES_A_POST
-        });
         Ok(payments)
     }
 
@@ -220,4 +239,24 @@ impl Webhook {
         ensure!(status.is_success(), "it answered {status}");
         Ok(())
     }
+}
+
+/// At least one, which may be empty.
+fn posts_of(mut payments: &[Incoming]) -> Vec<&[Incoming]> {
+    let mut posts = Vec::new();
+    while posts.is_empty() || !payments.is_empty() {
+        let mut bytes = 0;
+        let fits = |payment: &&Incoming| {
+            let is_first = bytes == 0;
+            bytes += json!(payment).to_string().len() + 1;
+            is_first || bytes <= BYTES_A_POST
+        };
+        let count = payments
+            .iter()
+            .take(PAYMENTS_A_POST)
+            .take_while(fits)
+            .count();
+        posts.extend(payments.split_off(..count));
+    }
+    posts
 }

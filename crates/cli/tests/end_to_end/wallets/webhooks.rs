@@ -137,3 +137,39 @@ async fn no_memos_make_a_post_large() {
     assert_eq!(posted, 100);
     town.network.finish().await;
 }
+
+#[tokio::test]
+async fn a_backlog_is_posted_in_order_and_a_restart_keeps_its_first_id_though_more_has_come() {
+    let (town, issuer) = Town::start().await;
+    let (shop, mut receiver) = (town.person("shop").await, Receiver::start().await);
+    let (to, payer) = (shop.address.parse().unwrap(), issuer.open().await);
+    let pay = async |amounts: std::ops::RangeInclusive<u64>| {
+        let action = |amount| tally_wallet::Action::Pay(tally_wallet::Payment::new(to, amount));
+        let orders = amounts.map(|it| (it.into(), action(it))).collect();
+        payer.order_all(orders).await.unwrap();
+    };
+    pay(1..=300).await;
+    receiver.set_failing(true);
+    let server = receiver.serve(&shop).await;
+    let unanswered = receiver.next().await;
+    drop(server);
+    pay(301..=350).await;
+
+    let mut receiver = Receiver::start().await;
+    let _server = receiver.serve(&shop).await;
+    let (mut posts, mut amounts) = (Vec::<(String, Value)>::new(), Vec::new());
+    while amounts.len() < 350 {
+        let (id, event) = receiver.next().await;
+        let payments = event["payments"].as_array().unwrap();
+        assert_eq!(event["cursor"], payments.last().unwrap()["cursor"]);
+        assert!(posts.iter().all(|(other, earlier)| {
+            *other != id && earlier["cursor"].as_u64() < payments[0]["cursor"].as_u64()
+        }));
+        amounts.extend(payments.iter().map(|it| it["amount"].as_u64().unwrap()));
+        posts.push((id, event));
+    }
+    assert_eq!(posts[0], unanswered);
+    amounts.sort_unstable();
+    assert_eq!(amounts, Vec::from_iter(1..=350));
+    town.network.finish().await;
+}

@@ -28,11 +28,11 @@ struct Posts {
     account: String,
     /// The receiver may have booked all up to this cursor. Absent until this file is first written.
     sent: Option<u64>,
-    unanswered: Option<Post>,
+    unanswered: Option<Round>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Post {
+struct Round {
     /// Random, since cursors recur in other accounts, in a replay and after a loss.
     id: String,
     from: u64,
@@ -84,7 +84,7 @@ impl Place {
             return Ok(());
         }
         (self.taken, self.posts.sent, self.posts.unanswered) = (leaders.taken, leaders.sent, None);
-        self.end_post().await
+        self.end_round().await
     }
 
     pub fn sent_beyond(&self) -> Option<u64> {
@@ -96,12 +96,18 @@ impl Place {
         has_lost_blocks || self.posts.sent == Some(cursor)
     }
 
-    /// Gives the id of the post that leads to the cursor `to`, which a restart does not change.
-    pub async fn begin_post(&mut self, to: u64, is_loss: bool) -> Result<String> {
+    /// Whether a restart broke off a round that led from here to this cursor.
+    pub fn ends_round(&self, cursor: u64) -> bool {
+        let unanswered = self.posts.unanswered.as_ref();
+        unanswered.is_some_and(|it| (it.from, it.to) == (self.taken, cursor))
+    }
+
+    /// Gives the id of the round that leads to the cursor `to`, which a restart does not change.
+    pub async fn begin_round(&mut self, to: u64, is_loss: bool) -> Result<String> {
         let from = self.taken;
-        let is_same = |it: &Post| (it.from, it.to, it.is_loss) == (from, to, is_loss);
+        let is_same = |it: &Round| (it.from, it.to, it.is_loss) == (from, to, is_loss);
         let id = match self.posts.unanswered.take().filter(is_same) {
-            Some(post) => post.id,
+            Some(round) => round.id,
             None => format!("msg_{:032x}", rand::random::<u128>()),
         };
         if self.posts.sent <= Some(0) {
@@ -109,7 +115,7 @@ impl Place {
             write(self.cursor_file.clone(), from).await?;
         }
         self.posts.sent = self.posts.sent.max(Some(to));
-        self.posts.unanswered = Some(Post {
+        self.posts.unanswered = Some(Round {
             id: id.clone(),
             from,
             to,
@@ -119,13 +125,10 @@ impl Place {
         Ok(id)
     }
 
-    /// The receiver has answered 2xx.
-    pub async fn end_post(&mut self) -> Result<()> {
-        if let Some(post) = self.posts.unanswered.take() {
-            self.taken = post.to;
-            if post.is_loss {
-                self.posts.sent = Some(post.to);
-            }
+    /// The receiver has answered 2xx for each post that was made.
+    pub async fn end_round(&mut self) -> Result<()> {
+        if let Some(loss) = self.posts.unanswered.take().filter(|it| it.is_loss) {
+            self.posts.sent = Some(loss.to);
         }
         write(self.cursor_file.clone(), self.taken).await?;
         self.save_posts().await
