@@ -77,7 +77,7 @@ impl OpenWallet {
             if !driver.store.new_requests.is_empty() {
                 driver.store.apply(&[])?;
             }
-            driver.store.book().check_request(&saved).map(|()| saved)
+            driver.store.book().check_id_is_its(&saved).map(|()| saved)
         })
         .await
     }

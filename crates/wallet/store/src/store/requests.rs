@@ -248,7 +248,8 @@ impl Book {
     /// Keeps a one-time request, to hold its payments against, and gives it its stamp. It works while
     /// another process pays.
     pub fn remember_request(&self, request: &PaymentRequest) -> Result<PaymentRequest, Error> {
-        let request = self.stamped(request)?;
+        let keys = self.stamping_keys()?;
+        let request = stamped(request, keys.as_ref().map(|(keys, at)| (keys, *at)));
         if request.id.is_none() {
             return self.check_request(&request).map(|()| request);
         }
@@ -260,15 +261,6 @@ impl Book {
         Ok(request)
     }
 
-    fn stamped(&self, request: &PaymentRequest) -> Result<PaymentRequest, Error> {
-        let stamp = (request.id.as_ref().zip(self.stamping_keys()?))
-            .map(|(id, (keys, generation))| request.terms().stamp(id, &keys, generation));
-        Ok(PaymentRequest {
-            stamp,
-            ..request.clone()
-        })
-    }
-
     fn stamping_keys(&self) -> Result<Option<(Keys, Generation)>, Error> {
         Ok(match self.setting("keys")? {
             Vault::Plain(keys) => Some((keys, self.progress()?.generation)),
@@ -278,11 +270,14 @@ impl Book {
 
     /// Refuses a request that would change the meaning of a payment under its id: one with another
     /// amount, since the first link may have been paid unseen, and one for which a late payment is in time.
-    pub(crate) fn check_request(&self, request: &PaymentRequest) -> Result<(), Error> {
+    fn check_request(&self, request: &PaymentRequest) -> Result<(), Error> {
         request.check_whole()?;
         let Some(id) = &request.id else {
             return Ok(());
         };
+        if !self.knows_id(id)? {
+            return Ok(());
+        }
         let (found, new) = (Judge::new(self)?.payments_of(id)?, request.terms());
         check_against(request, &found.request)?;
         if found.closed_by.is_some() {
@@ -303,6 +298,12 @@ impl Book {
             }
         }
         Ok(())
+    }
+
+    /// Another process may have saved the id first.
+    pub(crate) fn check_id_is_its(&self, request: &PaymentRequest) -> Result<(), Error> {
+        let saved = request.id.as_deref().map(|id| self.made_request(id));
+        check_against(request, &saved.transpose()?.flatten())
     }
 
     /// Of two links under one id, it keeps the first one's amount, and the later expiry.
@@ -326,6 +327,12 @@ impl Book {
             "REPLACE INTO made_requests VALUES (?, ?)",
             values,
         )
+    }
+
+    fn knows_id(&self, id: &str) -> Result<bool, Error> {
+        let sql = "SELECT 1 FROM made_requests WHERE id = ?1 UNION ALL SELECT 1 FROM requests WHERE id = ?1
+            UNION ALL SELECT 1 FROM closed_requests WHERE id = ?1";
+        self.exists(sql, [id])
     }
 
     fn made_request(&self, id: &str) -> Result<Option<PaymentRequest>, Error> {
@@ -394,13 +401,22 @@ impl Store {
         request: &PaymentRequest,
     ) -> Result<PaymentRequest, Error> {
         let _snapshot = self.book.snapshot()?;
-        let request = self.book.stamped(request)?;
+        let request = stamped(request, Some((&self.keys, self.mark.progress.generation)));
         self.book.check_request(&request)?;
         check_against(&request, &self.new_requests)?;
         if request.id.is_some() {
             self.new_requests.push(request.clone());
         }
         Ok(request)
+    }
+}
+
+fn stamped(request: &PaymentRequest, keys: Option<(&Keys, Generation)>) -> PaymentRequest {
+    let stamp = (request.id.as_ref().zip(keys))
+        .map(|(id, (keys, generation))| request.terms().stamp(id, keys, generation));
+    PaymentRequest {
+        stamp,
+        ..request.clone()
     }
 }
 
