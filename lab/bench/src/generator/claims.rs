@@ -163,7 +163,8 @@ impl Shard<'_> {
             return;
         };
         let to_this_device = device.id == DeviceId::Own(self.world.plan.payment(id).payee);
-        if to_this_device && device.traits.presence == Presence::Listening {
+        let listens = device.owner < FIRST_PHONE || device.traits.presence == Presence::Listening;
+        if to_this_device && listens {
             self.world.row(id).noticed.get_or_insert(self.now);
         }
         let awaited = self.claims.awaited.remove(&id).is_some();

@@ -58,6 +58,7 @@ pub struct Summary {
     pub all_taps: Option<Waits>,
     pub phone_claim_lag: Option<Waits>,
     pub busiest_server: Option<WalletId>,
+    pub busiest_server_notice: Option<Waits>,
     pub busiest_server_claim_lag: Option<Waits>,
     pub unfinished_claims: usize,
     pub burst_completion_ms: Vec<f64>,
@@ -204,11 +205,12 @@ impl Summary {
             cold: Waits::flagged(taps, "cold"),
             cold_calm: Waits::flagged(taps.iter().filter(|tap| !is_troubled(tap.at)), "cold"),
             cold_plateau: Waits::flagged(on_plateau, "cold"),
-            notice: Waits::notice(taps, workload),
+            notice: Waits::notice(taps, workload.listeners()),
             impatient: Waits::flagged(taps, "impatient"),
             all_taps: Waits::of(taps.iter().map(Tap::wait)),
             phone_claim_lag: lag(workload.phones()),
             busiest_server,
+            busiest_server_notice: busiest_server.and_then(|it| Waits::notice(taps, it..it + 1)),
             busiest_server_claim_lag: busiest_server.and_then(|server| lag(server..server + 1)),
             unfinished_claims: taps
                 .iter()
@@ -347,8 +349,8 @@ impl Aftermath {
             ordinary_on_return: Waits::ordinary(on_return),
             cold_on_return: Waits::flagged(on_return, "cold"),
             survivors_load_ratio: survivors_load_ratio(run, fault),
-            notice_next_10s: Waits::notice(first, run.workload),
-            notice_rest: Waits::notice(rest, run.workload),
+            notice_next_10s: Waits::notice(first, run.workload.listeners()),
+            notice_rest: Waits::notice(rest, run.workload.listeners()),
             unpaid_taps: (first.iter().chain(rest))
                 .filter(|tap| tap.row.receipt.is_none())
                 .count(),

@@ -284,6 +284,7 @@ impl Summary {
             ("cold", self.cold),
             ("notice", self.notice),
             ("claim", self.phone_claim_lag),
+            ("merchant notice", self.busiest_server_notice),
             ("merchant claim", self.busiest_server_claim_lag),
         ] {
             if waits.is_some() {

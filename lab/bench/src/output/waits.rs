@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::Tap;
-use crate::workload::{Ms, Workload};
+use crate::workload::{Ms, WalletId};
 
 pub fn between(from: Ms, to: Option<Ms>) -> f64 {
     to.map_or(f64::INFINITY, |to| f64::from(to) - f64::from(from))
@@ -66,8 +66,8 @@ impl Waits {
         Self::of(taps.map(Tap::wait))
     }
 
-    pub(super) fn notice(taps: &[Tap], workload: &Workload) -> Option<Self> {
-        let listens = |tap: &&Tap| workload.listeners().contains(&tap.payment.payee);
+    pub(super) fn notice(taps: &[Tap], payees: Range<WalletId>) -> Option<Self> {
+        let listens = |tap: &&Tap| payees.contains(&tap.payment.payee);
         let taps = taps.iter().filter(|tap| tap.is_ordinary()).filter(listens);
         Self::of(taps.map(|tap| between(tap.at, tap.row.noticed)))
     }
