@@ -3,6 +3,9 @@
 //! No payment reads it. It serves people who ask where a payment is, so it is small rather than
 //! exact, and the asker checks each block that it names.
 
+#[cfg(test)]
+mod timing;
+
 use std::{io, ops::Range};
 
 use tally_protocol::Hash;
