@@ -98,6 +98,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The gateway](gateway.md)
 - [A second gateway for accepted jobs](standby.md)
 - ["Accepted" on the gateway's disk](accepted-on-disk.md)
+- [The line](the-line.md)
 - [Cells, and the surge to ride out](cells.md)
 - [Accepted payments that lost to their own claims](overtaken-payments.md)
 - ["Accepted", with no time left](accepted-too-late.md)

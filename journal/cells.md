@@ -52,7 +52,7 @@ the threshold of 45 s also left no room for the 10 s that a missing node is give
 
 A first version of one line, which no later job passes and which takes no claim or long chain, was raced on the same five runs. It accepted as many payments, to within 0.3%, and broke 0, 0, 0, 1,530 and 6,208 promises.
 So the rules for jobs that fall due save no promise in a surge, and neither design keeps a tight promise when the pool shrinks. The line is 162 lines shorter.
-It is not in the product yet: the tests of accepted claims and long chains must be replaced first, and payrolls and mixed deadlines were not raced.
+That version was not kept. [The line that was built](the-line.md) also takes claims and long chains.
 
 ## More runs
 

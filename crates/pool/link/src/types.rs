@@ -14,11 +14,14 @@ pub use tally_protocol::Reference;
 /// wait for a block.
 pub const COMMIT_MARGIN: Duration = tally_timing::HICCUP.saturating_mul(3);
 
-/// A longest wait far beyond any patience, however often that is renewed.
+/// The longest wait of a job that is not in line: far beyond any patience, however often that is renewed.
 pub const NEVER_FITS: Duration = Duration::from_secs(24 * 3600);
 
-/// The longest wait for its proof with which a job may be promised. Quotes run a quarter short, and
-/// the rest is for a failover and the commit. A promised job that has waited so long goes first.
+/// The most ancestors that join a dispatcher's line together with a job.
+pub const TAKEN_ALONG: usize = 4;
+
+/// The longest wait for its proof with which a job may be promised. The rest is for a smaller pool,
+/// a failover and the commit.
 pub fn longest_promise(time_left: Duration) -> Duration {
     time_left.saturating_sub(tally_timing::SLOWEST_ANSWER) / 5 * 4
 }
@@ -89,7 +92,7 @@ pub enum Event {
     Queued {
         job: JobId,
         wait: Duration,
-        /// The wait if later jobs take every turn that they may, and none ahead runs out of time.
+        /// Until it is due in the line, or [`NEVER_FITS`]. A job joins only once it is checked.
         longest_wait: Duration,
     },
     /// The kernel accepts the witness. It may come unasked or twice, and a proof may overtake it.

@@ -55,7 +55,7 @@ pub(crate) enum Stage {
         since: Instant,
         /// When the pool said that the proof would be ready.
         ready_at: Option<Instant>,
-        /// The same if later jobs take every turn that they may.
+        /// When it is due in the pool's line.
         ready_by: Option<Instant>,
     },
     Verifying {
@@ -138,15 +138,6 @@ pub(crate) enum Lineage {
     Sent,
 }
 
-/// Whether the pool should have a proof well within its job's time, whatever comes later.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Timing {
-    Late,
-    /// Later payments could keep this claim waiting for too long, unless one is built on it.
-    IfLifted,
-    InTime,
-}
-
 /// What a job and its ancestors in the table give a child to stand on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Footing {
@@ -157,8 +148,8 @@ pub(crate) struct Footing {
     /// Each has a checked witness, so can be proved again, and no rival that may win. Only then can
     /// a phone be told that it may leave.
     pub is_sure: bool,
-    /// The worst of theirs.
-    pub timing: Timing,
+    /// The pool should have each one's proof well within its time, whatever comes later.
+    pub is_in_time: bool,
 }
 
 impl Footing {
@@ -166,24 +157,25 @@ impl Footing {
         lineage: Lineage::Broken,
         is_moving: false,
         is_sure: false,
-        timing: Timing::Late,
+        is_in_time: false,
     };
     /// The account's state itself.
     pub const FIRM: Self = Self {
         lineage: Lineage::Sent,
         is_moving: true,
         is_sure: true,
-        timing: Timing::InTime,
+        is_in_time: true,
     };
 
     /// Either of two copies of a parent will do, but a promise rests on one of them alone.
     pub fn or(self, other: Self) -> Self {
-        let (is_sure, timing) = (self.is_sure, self.timing).max((other.is_sure, other.timing));
+        let (is_sure, is_in_time) =
+            (self.is_sure, self.is_in_time).max((other.is_sure, other.is_in_time));
         Self {
             lineage: self.lineage.max(other.lineage),
             is_moving: self.is_moving || other.is_moving,
             is_sure,
-            timing,
+            is_in_time,
         }
     }
 }
@@ -241,8 +233,6 @@ pub(crate) struct Job<C> {
     pub queued_since: Instant,
     /// A payment is built on this claim, and this is the payment's place.
     pub lifted_to: Option<Instant>,
-    /// This payment has lifted a long chain of claims, whose new quotes may take until then.
-    pub awaits_quotes_until: Option<Instant>,
     pub patience_ends: Instant,
     /// Any copy or hold that a peer was given lasts at least for the patience that ends then.
     pub word_ends: Instant,
@@ -282,7 +272,6 @@ impl<C> Job<C> {
             arrived,
             queued_since: arrived,
             lifted_to: None,
-            awaits_quotes_until: None,
             promise: Promise::None,
             segment: None,
             hold: None,
@@ -349,7 +338,7 @@ impl<C> Job<C> {
     }
 
     /// What its children stand on, given what it stands on itself.
-    pub fn footing_on(&self, parents: Footing, is_contested: bool, timing: Timing) -> Footing {
+    pub fn footing_on(&self, parents: Footing, is_contested: bool, is_in_time: bool) -> Footing {
         let lineage = match self.stage {
             _ if self.is_sent() && !self.was_stopped => Lineage::Sent,
             _ if self.is_owners => Lineage::Owners,
@@ -358,15 +347,11 @@ impl<C> Job<C> {
         };
         // Second proofs keep their early places, so a chain's are made side by side.
         let is_proved = self.proof().is_some() || (self.was_proved && self.has_started());
-        let below = match parents.timing {
-            Timing::IfLifted if !self.intent.is_claim => Timing::InTime,
-            timing => timing,
-        };
         Footing {
             lineage: lineage.min(parents.lineage),
             is_moving: parents.is_moving && is_proved && !self.was_stopped,
             is_sure: parents.is_sure && self.is_owners && self.witness().is_some() && !is_contested,
-            timing: below.min(timing),
+            is_in_time: parents.is_in_time && is_in_time,
         }
     }
 
@@ -392,14 +377,6 @@ impl<C> Job<C> {
         match self.stage {
             Stage::Pooled { ready_by, .. } => ready_by,
             _ => None,
-        }
-    }
-
-    /// This claim now waits as a payment with that place, and the pool will quote it as one.
-    pub fn lift_to(&mut self, place: Instant) {
-        self.lifted_to = Some(place);
-        if let Stage::Pooled { ready_by, .. } = &mut self.stage {
-            *ready_by = None;
         }
     }
 

@@ -8,12 +8,12 @@ use tally_api::{
     Cause, Refusal, ReplyBody,
     pb::{self, Bulletin, outcome_response::Outcome},
 };
-use tally_pool_link::{Command, longest_promise};
+use tally_pool_link::{Command, TAKEN_ALONG, longest_promise};
 use tally_timing::RETRY_PAUSE;
 
 use super::{
     Blocks, JobId, Jobs,
-    job::{Account, Job, Lineage, Promise, Timing, Waiter},
+    job::{Account, Job, Lineage, Promise, Waiter},
     look_up, pool_id, refuse,
     rules::time_for_pool,
 };
@@ -52,9 +52,7 @@ impl<C: Caller> Jobs<C> {
         let is_owners = job.footing.lineage >= Lineage::Owners && is_open;
         let is_checked = is_owners && job.footing.is_sure && !self.is_contested(now, job);
         let is_wait_known = job.is_promised() || !job.may_be_quoted_soon(now);
-        let is_in_time = is_wait_known
-            && job.footing.timing == Timing::InTime
-            && self.timing(chain, now, id) == Timing::InTime;
+        let is_in_time = is_wait_known && job.footing.is_in_time && self.is_in_time(chain, now, id);
         // One that is only held up on its way has no wait to tell of.
         let is_queued = job.ready_at().is_some();
         let is_too_late = is_queued && is_checked && !is_in_time;
@@ -108,28 +106,16 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    /// Whether its own proof and its parent's should come well within its time.
-    pub(super) fn timing(&self, chain: &Chain, now: Instant, id: JobId) -> Timing {
+    /// Whether its own proof and its ancestors' should come well within its time.
+    pub(super) fn is_in_time(&self, chain: &Chain, now: Instant, id: JobId) -> bool {
         let job = &self.table[id];
-        if job.awaits_quotes_until > Some(now) {
-            return Timing::Late;
-        }
-        let (mut wait, mut ready_by) = (job.wait_for_proof(now), job.ready_by());
-        if job.account != Account::Extended
-            && let Some(parent) = self.best_parent(id)
-        {
-            let parent = &self.table[parent];
-            wait = wait.max(parent.wait_for_proof(now));
-            if job.is_unlifted_claim() || !parent.is_unlifted_claim() {
-                ready_by = ready_by.max(parent.ready_by());
-            }
-        }
-        let time_left = job.time_left(chain, now);
-        let most = longest_promise(time_left.saturating_sub(self.margin.extra()));
-        match (wait <= most, ready_by <= Some(now + most)) {
-            (true, true) => Timing::InTime,
-            (true, false) if job.is_unlifted_claim() => Timing::IfLifted,
-            _ => Timing::Late,
+        let most = longest_promise((job.time_left(chain, now)).saturating_sub(self.margin.extra()));
+        let fits =
+            |it: &Job<C>| it.wait_for_proof(now) <= most && it.ready_by() <= Some(now + most);
+        match job.account {
+            Account::Extended => fits(job),
+            // The pool takes only a few along. Any below those were judged for the last of them.
+            _ => (self.line(id).take(TAKEN_ALONG + 2)).all(|it| fits(&self.table[it])),
         }
     }
 

@@ -92,7 +92,7 @@ impl<C: Caller> Jobs<C> {
         }
         // Nothing else shows that a peer's hold has run out, or that time alone has changed its chances.
         let is_unsure = job.is_owners
-            && (!job.footing.is_sure || job.footing.timing != self.timing(chain, now, id));
+            && (!job.footing.is_sure || job.footing.is_in_time != self.is_in_time(chain, now, id));
         if waits
             || is_unsure
             || job.intent.deadline <= chain.tip().clock_ms

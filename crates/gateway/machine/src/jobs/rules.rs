@@ -21,13 +21,10 @@ use crate::{
     Caller,
     accounts::State,
     chain::Chain,
-    limits::{ACCEPT_AFTER, ATTEMPTS, ORPHAN_WAIT, SMALLEST_FULL_BATCH_BYTES},
+    limits::{ATTEMPTS, ORPHAN_WAIT, SMALLEST_FULL_BATCH_BYTES},
     outbox::{Outbox, Purpose},
     reads::too_many_reads,
 };
-
-/// With more below a payment, the pool counts their account as heavy, and may put them far back.
-const FEW_JOBS: usize = 3;
 
 enum Ground {
     /// The account's state itself.
@@ -195,24 +192,12 @@ impl<C: Caller> Jobs<C> {
         };
         let parents = self.table.parents(&job.intent);
         let claims = parents.filter(|(_, it)| it.is_unlifted_claim());
-        let claims = Rivals::from_iter(claims.map(|it| it.0));
-        if own_place.is_some() && !claims.is_empty() && self.tops_many_unproved_jobs(id) {
-            self.table[id].awaits_quotes_until = Some(out.now + ACCEPT_AFTER);
-            self.marked.push_back(id);
-        }
-        for claim in claims {
-            self.table[claim].lift_to(place);
+        for claim in Rivals::from_iter(claims.map(|it| it.0)) {
+            self.table[claim].lifted_to = Some(place);
             self.tell_of_lift(out, claim);
             self.mark_rivals(claim);
             self.marked.push_back(claim);
         }
-    }
-
-    /// Quoted or not: a job that is still held for its check will be in the queue too.
-    fn tops_many_unproved_jobs(&self, id: JobId) -> bool {
-        let line = std::iter::successors(self.best_parent(id), |id| self.best_parent(*id));
-        let mut unproved = line.filter(|id| self.table[*id].proof().is_none());
-        !self.table[id].is_promised() && unproved.nth(FEW_JOBS).is_some()
     }
 
     fn tell_of_lift(&self, out: &mut Outbox<C>, id: JobId) {
@@ -225,9 +210,9 @@ impl<C: Caller> Jobs<C> {
 
     fn set_footing(&mut self, chain: &Chain, now: Instant, id: JobId, parents: Footing) {
         let is_contested = self.is_contested(now, &self.table[id]);
-        let timing = self.timing(chain, now, id);
+        let is_in_time = self.is_in_time(chain, now, id);
         let job = &mut self.table[id];
-        let footing = job.footing_on(parents, is_contested, timing);
+        let footing = job.footing_on(parents, is_contested, is_in_time);
         if std::mem::replace(&mut job.footing, footing) != footing {
             (self.marked).extend(self.table.children(&self.table[id].intent));
         }

@@ -91,8 +91,9 @@ fn a_job_that_later_ones_may_pass_is_accepted_only_if_its_longest_wait_fits() {
 }
 
 #[test]
-fn a_payment_is_accepted_on_claims_that_could_not_be_promised_until_it_lifted_them() {
+fn a_payment_is_accepted_on_claims_that_could_not_be_promised_until_it_took_them_along() {
     let mut world = queue_of(10);
+    world.pool.taken_along = 2;
     world.pool.longest_waits = [Duration::ZERO, Duration::from_secs(100)];
     let first = due_in(&world, &claiming(&world, &world.first(1), 1), 70_000);
     let second = due_in(&world, &claiming(&world, &world.child(&first), 2), 200_000);
@@ -105,10 +106,11 @@ fn a_payment_is_accepted_on_claims_that_could_not_be_promised_until_it_lifted_th
 }
 
 #[test]
-fn a_payment_on_many_claims_is_not_accepted_before_the_pool_has_spaced_them_out() {
-    for (lifted_wait, is_promised) in [(100, false), (10, true)] {
+fn a_payment_on_many_claims_is_accepted_only_if_the_pool_has_taken_them_all_along() {
+    for (taken_along, is_promised) in [(0, false), (4, false), (8, true)] {
         let mut world = queue_of(10);
-        world.pool.lifted_quote = Some(Duration::from_secs(lifted_wait));
+        world.pool.longest_waits = [Duration::ZERO, Duration::from_secs(100)];
+        world.pool.taken_along = taken_along;
         let mut next = world.first(1);
         for note in 1..=8 {
             let claim = due_in(&world, &claiming(&world, &next, note), 200_000);
@@ -119,12 +121,13 @@ fn a_payment_on_many_claims_is_not_accepted_before_the_pool_has_spaced_them_out(
         let payment = due_in(&world, &next, 70_000);
         let phone = world.prove(&payment);
         world.run(2000);
-        still_queued(&phone);
         let again = world.prove(&payment);
         world.run(100);
-        match is_promised {
-            true => assert!(again.is_accepted()),
-            false => _ = still_queued(&again),
+        for phone in [phone, again] {
+            match is_promised {
+                true => assert!(phone.is_accepted()),
+                false => _ = still_queued(&phone),
+            }
         }
     }
 }
@@ -133,7 +136,7 @@ fn a_payment_on_many_claims_is_not_accepted_before_the_pool_has_spaced_them_out(
 fn nor_is_it_if_the_claim_just_below_it_has_no_quote() {
     for top_is_proved in [true, false] {
         let mut world = queue_of(10);
-        world.pool.lifted_quote = Some(Duration::from_secs(100));
+        world.pool.longest_waits = [Duration::ZERO, Duration::from_secs(100)];
         let mut next = world.first(1);
         for note in 1..=8 {
             if top_is_proved && note == 8 {

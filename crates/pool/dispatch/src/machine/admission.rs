@@ -105,7 +105,7 @@ impl Dispatcher {
         let is_checked = entry.check == Check::Passed;
         self.queue_at(key, entry.applicant.class, entry.asked, false);
         match is_checked {
-            true => self.charge_account(now, key),
+            true => return self.charge_account(now, key),
             false => self.plan_check(now, key),
         }
         self.quote(now, key);

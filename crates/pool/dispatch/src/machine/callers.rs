@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tally_pool_link::NEVER_FITS;
 use tally_pool_link::wire::{self, refused, to_gateway::Message};
 
 use super::job::{Check, Need, Stage};
@@ -105,9 +106,6 @@ impl Dispatcher {
         if let Some(due) = entry.due {
             self.make_due_by(twin, due);
         }
-        if self.jobs[&twin].applicant.class == entry.applicant.class {
-            self.backdate(twin, entry.asked);
-        }
         let waits = self.waits_of(now, twin).expect("it has a share");
         for caller in entry.callers {
             self.note_call(caller, twin);
@@ -130,8 +128,9 @@ impl Dispatcher {
     fn waits_of(&self, now: Time, key: JobKey) -> Option<[Duration; 2]> {
         let entry = self.jobs.get(&key)?;
         let (class, rank) = entry.queued_as()?;
-        let longest = self.longest_wait(now, class, rank, entry.deadline);
-        Some([self.expected_wait(now, class, rank.place), longest])
+        let longest = entry.due.map_or(NEVER_FITS, |it| it.saturating_sub(now));
+        let expected = self.expected_wait(now, class, rank.place);
+        Some([expected.min(longest), longest])
     }
 
     pub(super) fn tell_callers(&mut self, key: JobKey, message: impl Fn(u64) -> Message) {

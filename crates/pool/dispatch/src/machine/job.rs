@@ -88,7 +88,7 @@ pub(super) struct Entry {
     pub admitted: Time,
     /// A commit after this is too late.
     pub deadline: Time,
-    /// It was promised, and is favoured from then on.
+    /// It is in the line while it is queued, and is to start by then.
     pub due: Option<Time>,
     /// Never empty.
     pub callers: SmallVec<[Call; 1]>,

@@ -15,8 +15,8 @@ mod checks;
 mod config;
 mod gateways;
 mod job;
+mod line;
 mod patience;
-mod promises;
 mod provers;
 mod queue;
 mod roster;
@@ -41,8 +41,8 @@ pub use self::config::Config;
 use self::gateways::Gateway;
 pub use self::job::{Call, Job, JobKey, Request, key_of};
 use self::job::{Entry, Stage};
+use self::line::Line;
 use self::patience::Patience;
-use self::promises::Promised;
 use self::provers::Provers;
 use self::queue::Queue;
 use self::roster::Echoes;
@@ -84,7 +84,7 @@ pub struct Dispatcher {
     shares: Shares,
     /// The jobs that have not started, by deadline and arrival.
     deadlines: BTreeMap<(Time, u64), JobKey>,
-    promised: Promised,
+    line: Line,
     /// Jobs whose attempt was lost or is slow. They go before the queue.
     retries: VecDeque<JobKey>,
     /// Jobs that wait for a prover known to have been alive after that time.
@@ -177,7 +177,7 @@ impl Dispatcher {
             queue: Queue::default(),
             shares: Shares::default(),
             deadlines: BTreeMap::new(),
-            promised: Promised::default(),
+            line: Line::default(),
             retries: VecDeque::new(),
             suspects: VecDeque::new(),
             unchecked: VecDeque::new(),
@@ -291,7 +291,6 @@ impl Dispatcher {
         }
         self.unpark(now, ..);
         self.check_the_waiting(now);
-        self.order_chains(now);
         self.release_suspects(now);
         self.fill_slots(now);
         self.send_echo(now);
@@ -344,7 +343,7 @@ impl Dispatcher {
             Stage::Queued { class, rank } => {
                 self.queue.remove(class, rank);
                 if let Some(due) = entry.due {
-                    self.promised.remove(class, rank, due);
+                    self.line.remove(due, arrival);
                 }
                 if entry.queued_as().is_none() {
                     self.shares.remove(entry.applicant.account, key);
@@ -361,7 +360,7 @@ impl Dispatcher {
             Stage::Queued { class, rank } => {
                 self.queue.push(class, rank, key, bytes);
                 if let Some(due) = entry.due {
-                    self.promised.insert(class, rank, due, key);
+                    self.line.insert(due, arrival, key);
                 }
             }
             Stage::Passing | Stage::Started(_) => {}

@@ -21,7 +21,7 @@ pub(super) struct Queue {
     census: ByClass<Census>,
     bytes: ByClass<u64>,
     payments_since_claim: u32,
-    payments_since_void: u32,
+    last_was_void: bool,
     last_claim_was_bulk: bool,
 }
 
@@ -70,29 +70,14 @@ impl Queue {
         order.into_iter().find(|&it| self.census[it].total() > 0)
     }
 
-    pub fn payments_since_void(&self) -> u32 {
-        self.payments_since_void
-    }
-
-    pub fn count_heavy(&self, class: Class) -> u64 {
-        let [_, heavy] = &self.jobs[class];
-        heavy.len() as u64
-    }
-
-    pub fn may_take_heavy(&self, class: Class) -> bool {
-        let [light, _] = &self.jobs[class];
-        light.is_empty() || !self.last_was_heavy[class]
-    }
-
-    pub fn first_light(&self, class: Class) -> Option<Rank> {
-        let [light, _] = &self.jobs[class];
-        light.keys().next().copied()
+    pub fn last_was_void(&self) -> bool {
+        self.last_was_void
     }
 
     /// The job of this class whose turn it is.
     pub fn next(&self, class: Class) -> Option<JobKey> {
         let [light, heavy] = self.jobs[class].each_ref().map(BTreeMap::first_key_value);
-        let heavy = heavy.filter(|_| self.may_take_heavy(class));
+        let heavy = heavy.filter(|_| light.is_none() || !self.last_was_heavy[class]);
         let (_, (key, _)) = light
             .into_iter()
             .chain(heavy)
@@ -103,12 +88,8 @@ impl Queue {
     /// A job of this class got a slot.
     pub fn count_turn(&mut self, class: Class, rank: Rank) {
         self.last_was_heavy[class] = rank.is_heavy;
-        match class {
-            Class::Payment => self.payments_since_void = self.payments_since_void.saturating_add(1),
-            Class::Void => self.payments_since_void = 0,
-            Class::Claim | Class::BulkClaim => {}
-        }
         if matches!(class, Class::Payment | Class::Void) {
+            self.last_was_void = class == Class::Void;
             self.payments_since_claim = self.payments_since_claim.saturating_add(1);
         } else {
             self.payments_since_claim = 0;

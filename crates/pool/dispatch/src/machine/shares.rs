@@ -1,40 +1,41 @@
 //! Each account's share of a short pool, and the order among its own jobs.
 //!
-//! An account's checked jobs get places that are spaced out on a clock of its own, so one that asks
-//! for much sorts behind those who ask later for little. A place is only a rank: a slot that would
-//! otherwise idle takes a job whose place is still to come.
+//! An account with many checked jobs gets places that are spaced out on a clock of its own, so it
+//! sorts behind those who ask later for little. A place is only a rank: a slot that would otherwise
+//! idle takes a job whose place is still to come.
 //!
-//! The places go by nonce, whatever the order of the checks, since no job commits before its parent.
+//! The places are the account's. Whichever comes up goes to its lowest nonce, since no job commits
+//! before its parent, and among rivals to the newest, which is the one that their owner wants.
 
-use std::collections::{BTreeSet, hash_map::Entry as MapEntry};
+use std::cmp::Reverse;
+use std::collections::hash_map::Entry as MapEntry;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use super::admission::MAX_SENIORITY;
-use super::job::Stage;
+use super::job::{Check, Stage};
 use super::queue::Rank;
-use super::{Applicant, ByClass, Class, Dispatcher, JobKey, Time};
+use super::{Applicant, ByClass, Class, Dispatcher, JobKey, LinkId, Time};
 
 /// While others wait, one account gets at most one part in this many of its class's proofs.
 const PARTS: u32 = 16;
-/// An account with more jobs in the queue is heavy, until it has none there.
+/// An account with more jobs in the queue, or one as costly, is heavy, until it has none there.
 const LIGHT_JOBS: usize = 4;
 /// This many bytes count as much as a proof.
 const BYTES_PER_PROOF: f64 = 65_536.0;
 
-#[derive(Clone, Copy)]
 struct Queued {
     key: JobKey,
-    nonce: u64,
+    /// Its nonce, and when it asked.
+    order: (u64, Reverse<Time>),
     class: Class,
-    /// The least time from its place to that of the account's next job.
-    gap: Duration,
 }
 
+#[derive(Default)]
 struct Account {
-    /// By nonce.
+    /// In their order.
     jobs: SmallVec<[Queued; 1]>,
     next_place: ByClass<Time>,
     is_heavy: bool,
@@ -42,30 +43,25 @@ struct Account {
 
 /// The accounts that have checked jobs in the queue. Proofs from a time of plenty leave no debt.
 #[derive(Default)]
-pub(super) struct Shares {
-    accounts: HashMap<u64, Box<Account>>,
-    /// Those with a job that was checked after its descendants, which have yet to make way for it.
-    disordered: BTreeSet<u64>,
-}
+pub(super) struct Shares(HashMap<u64, Box<Account>>);
 
 impl Shares {
     pub fn remove(&mut self, account: u64, key: JobKey) {
-        if let MapEntry::Occupied(mut account) = self.accounts.entry(account)
+        if let MapEntry::Occupied(mut account) = self.0.entry(account)
             && let Some(index) = account.get().jobs.iter().position(|job| job.key == key)
         {
-            let jobs = &mut account.get_mut().jobs;
-            jobs.remove(index);
-
-            if jobs.is_empty() {
+            account.get_mut().jobs.remove(index);
+            if account.get().jobs.is_empty() {
                 account.remove();
             }
         }
     }
 
-    /// The account's first job, if that has a lower nonce.
-    pub fn first_below(&self, applicant: Applicant) -> Option<JobKey> {
-        let first = self.jobs_of(applicant.account).first()?;
-        (first.nonce < applicant.nonce).then_some(first.key)
+    /// The account's jobs with lower nonces, the nearest first.
+    pub fn below(&self, applicant: Applicant) -> impl Iterator<Item = JobKey> {
+        let jobs = self.jobs_of(applicant.account);
+        let count = jobs.partition_point(|it| it.order.0 < applicant.nonce);
+        jobs[..count].iter().rev().map(|it| it.key)
     }
 
     pub fn keys_of(&self, account: u64) -> impl Iterator<Item = JobKey> {
@@ -73,44 +69,7 @@ impl Shares {
     }
 
     fn jobs_of(&self, account: u64) -> &[Queued] {
-        self.accounts.get(&account).map_or(&[], |it| &it.jobs)
-    }
-
-    /// Returns the job's place, and whether it is heavy. `place_of` gives another job's.
-    fn add(
-        &mut self,
-        digest: u64,
-        job: Queued,
-        earliest: Time,
-        place_of: impl Fn(JobKey) -> Option<Time>,
-    ) -> (Time, bool) {
-        let account = self.accounts.entry(digest).or_insert_with(|| {
-            Box::new(Account {
-                jobs: SmallVec::new(),
-                next_place: ByClass::default(),
-                is_heavy: false,
-            })
-        });
-        let index = account.jobs.partition_point(|it| it.nonce <= job.nonce);
-        account.jobs.insert(index, job);
-        account.is_heavy |= account.jobs.len() > LIGHT_JOBS;
-        let is_of_its_class = |it: &&Queued| it.class == job.class;
-        let (before, after) = (&account.jobs[..index], &account.jobs[index + 1..]);
-        if after.iter().any(|it| is_of_its_class(&it)) {
-            self.disordered.insert(digest);
-            // Of rivals, only the first in line holds back the next nonce.
-            let earlier = || before.iter().filter(is_of_its_class).rev();
-            let parent = earlier().map(|it| it.nonce).find(|it| *it < job.nonce);
-            let parents = (earlier().skip_while(|it| it.nonce == job.nonce))
-                .take_while(|it| Some(it.nonce) == parent);
-            let free = parents
-                .filter_map(|it| Some(place_of(it.key)? + it.gap))
-                .min();
-            return (earliest.max(free.unwrap_or_default()), account.is_heavy);
-        }
-        let place = earliest.max(account.next_place[job.class]);
-        account.next_place[job.class] = place + job.gap;
-        (place, account.is_heavy)
+        self.0.get(&account).map_or(&[], |it| &it.jobs)
     }
 }
 
@@ -118,96 +77,60 @@ impl Dispatcher {
     /// Gives a queued job that has passed its check the place that its account can afford.
     pub(super) fn charge_account(&mut self, now: Time, key: JobKey) {
         let entry = &self.jobs[&key];
-        let Applicant { account, nonce, .. } = entry.applicant;
-        let (class, asked) = (entry.applicant.class, entry.asked);
-        let others = self.shares.jobs_of(account);
-        let mut rivals = others.iter().filter(|other| other.nonce == nonce);
-        if let Some(twin) = rivals.find(|other| self.can_stand_for(other.key, key)) {
+        let (applicant, asked) = (entry.applicant, entry.asked);
+        let (class, order) = (applicant.class, (applicant.nonce, Reverse(asked)));
+        let proofs = 1.0 + entry.job.bytes as f64 / BYTES_PER_PROOF;
+        let gap = Duration::from_secs_f64(proofs / self.service_rate(class)) * PARTS;
+        let others = self.shares.jobs_of(applicant.account);
+        let mut rivals = others.iter().filter(|it| it.order.0 == order.0);
+        if let Some(twin) = rivals.clone().find(|it| self.can_stand_for(it.key, key)) {
             return self.join_twin(now, key, twin.key);
         }
+        let replaced = rivals.find(|it| it.order > order && it.class != Class::Payment);
+        let replaced = replaced.map(|it| (it.key, it.class));
         match others.get(self.config.max_queued_per_account - 1) {
-            Some(last) if last.nonce > nonce => self.evict(now, last.key),
+            Some(last) if last.order > order => self.evict(now, last.key),
             Some(_) => return self.evict(now, key),
-            None => {}
+            // A claim that a payment takes along goes to the back. Its place is no payment's.
+            None => (replaced.into_iter()).for_each(|(key, it)| self.queue_at(key, it, now, false)),
         }
-        let rivals = (self.shares.jobs_of(account).iter()).filter(|other| other.nonce == nonce);
-        let rival = rivals
-            .map(|other| other.key)
-            .max_by_key(|key| self.recency(*key));
-        self.take_place(now, key, class, asked);
-        if let Some(rival) = rival {
-            self.settle_rivals([key, rival]);
+        let account = self.shares.0.entry(applicant.account).or_default();
+        let index = account.jobs.partition_point(|it| it.order < order);
+        account.jobs.insert(index, Queued { key, order, class });
+        account.is_heavy |= account.jobs.len() > LIGHT_JOBS || proofs > LIGHT_JOBS as f64;
+        if account.is_heavy {
+            let place = asked.max(account.next_place[class]);
+            account.next_place[class] = place + gap;
+            self.queue_at(key, class, place.min(now + MAX_SENIORITY), true);
         }
-        self.quote_if_put_back(now, key, asked);
+        self.try_to_join_line(now, key);
+        self.quote(now, key);
     }
 
-    /// Gives a job that has a share the place of an earlier twin, unless that share has put it back.
-    pub(super) fn backdate(&mut self, key: JobKey, asked: Time) {
-        let rank = self.rank_of(key);
-        let entry = &self.jobs[&key];
-        if asked < entry.asked && rank.place <= entry.asked {
-            let Applicant { account, class, .. } = entry.applicant;
-            self.shares.disordered.insert(account);
-            self.queue_at(key, class, asked.min(rank.place), rank.is_heavy);
-        }
-    }
-
-    /// A light account owes nothing for the places that its payments have left for earlier ones.
-    pub(super) fn wind_back(&mut self, account: u64) {
-        let Some(light) = self
-            .shares
-            .accounts
-            .get_mut(&account)
-            .filter(|it| !it.is_heavy)
-        else {
-            return;
+    /// Gives the prover the job whose turn it is. False if the queue is empty.
+    pub(super) fn start_next_queued(&mut self, now: Time, prover: LinkId) -> bool {
+        let class = self.queue.next_class(self.config.claim_every);
+        let void = || self.next_void(now).filter(|_| class == Class::Payment);
+        let in_line = self.next_in_line(now);
+        let Some(key) = in_line.or_else(void).or_else(|| self.queue.next(class)) else {
+            return false;
         };
-        let payments = light.jobs.iter().filter(|it| it.class == Class::Payment);
-        let ends = payments.filter_map(|it| Some(self.jobs[&it.key].queued_as()?.1.place + it.gap));
-        let next = &mut light.next_place[Class::Payment];
-        *next = ends.max().map_or(*next, |it| it.min(*next));
-    }
-
-    fn quote_if_put_back(&mut self, now: Time, key: JobKey, from: Time) {
-        if self.rank_of(key).place > from + self.config.min_come_back {
-            self.quote(now, key);
+        let entry = &self.jobs[&key];
+        let (class, rank) = entry.queued_as().expect("it is queued");
+        // An unchecked job may be a stranger's, whose place the account has no part in.
+        let first = (self.shares.jobs_of(entry.applicant.account).iter())
+            .find(|it| it.class == class)
+            .filter(|_| entry.check == Check::Passed)
+            // The line's turns are counted, so only its own jobs get them.
+            .filter(|it| in_line.is_none() || self.jobs[&it.key].due.is_some())
+            .map_or(key, |it| it.key);
+        if first != key {
+            let (_, later) = self.jobs[&first].queued_as().expect("it has a share");
+            self.queue_at(key, class, later.place, later.is_heavy);
+            self.queue_at(first, class, rank.place, rank.is_heavy);
         }
-    }
-
-    fn rank_of(&self, key: JobKey) -> Rank {
-        self.jobs[&key].queued_as().expect("it has a share").1
-    }
-
-    /// Puts each job behind its ancestors. A backlog is checked newest first, so doing this at each
-    /// check would move a whole chain once for each of its jobs.
-    pub(super) fn order_chains(&mut self, now: Time) {
-        for account in std::mem::take(&mut self.shares.disordered) {
-            let mut jobs = self.shares.jobs_of(account).to_vec();
-            jobs.sort_by_cached_key(|job| (job.nonce, self.rank_of(job.key)));
-            let mut next_place = ByClass::<Time>::default();
-            let mut last_nonce = ByClass::<Option<u64>>::default();
-            let mut last_place = Time::ZERO;
-            for (index, job) in jobs.into_iter().enumerate() {
-                let rank = self.rank_of(job.key);
-                let place = (rank.place.max(next_place[job.class])).min(now + MAX_SENIORITY);
-                let is_heavy = rank.is_heavy || index >= LIGHT_JOBS;
-                self.queue_at(job.key, job.class, place, is_heavy);
-                self.let_none_pass(rank.place.max(last_place).min(now), job.key);
-                if job.class == Class::Payment {
-                    last_place = self.rank_of(job.key).place;
-                }
-                self.quote_if_put_back(now, job.key, rank.place);
-                // A rival that was put back costs its share, and holds back no later nonce.
-                if last_nonce[job.class].replace(job.nonce) != Some(job.nonce) {
-                    next_place[job.class] = place;
-                }
-                next_place[job.class] += job.gap;
-            }
-            if let Some(account) = self.shares.accounts.get_mut(&account) {
-                account.next_place =
-                    ByClass::from_fn(|class| next_place[class].max(account.next_place[class]));
-            }
-        }
+        self.start_if_in_time(now, prover, first);
+        true
     }
 
     /// A payment cannot commit before the claims below it in its chain, so they wait as payments.
@@ -225,57 +148,12 @@ impl Dispatcher {
         }
     }
 
-    fn take_place(&mut self, now: Time, key: JobKey, class: Class, earliest: Time) {
-        let entry = &self.jobs[&key];
-        let Applicant { account, nonce, .. } = entry.applicant;
-        let proofs = 1.0 + entry.job.bytes as f64 / BYTES_PER_PROOF;
-        let job = Queued {
-            key,
-            nonce,
-            class,
-            gap: Duration::from_secs_f64(proofs / self.service_rate(class)) * PARTS,
-        };
-        let place_of = |key| Some(self.jobs[&key].queued_as()?.1.place);
-        let (place, is_heavy) = self.shares.add(account, job, earliest, place_of);
-        self.queue_at(key, class, place.min(now + MAX_SENIORITY), is_heavy);
-        // One that has moved here was promised before its check.
-        self.let_none_pass(earliest, key);
-    }
-
-    /// Only one job of a nonce can commit, and its owner wants the newest: a cancel, or a payment
-    /// that takes a claim along. That one gets the earlier place and the other the later. A claim's
-    /// place is not passed to a payment, or a cheap claim would reserve one ahead of other payers.
-    /// Nor does a claim put a payment back: it yields to it, or is lifted and then settles as one.
-    fn settle_rivals(&mut self, mut rivals: [JobKey; 2]) {
-        rivals.sort_by_key(|key| self.recency(*key));
-        let [older, newer] = rivals;
-        let [(older_class, a), (newer_class, b)] =
-            rivals.map(|key| self.jobs[&key].queued_as().expect("it has a share"));
-        if older_class == Class::Payment && newer_class != Class::Payment {
-            return;
-        }
-        let (earlier, later) = (a.min(b), a.max(b));
-        if newer_class == older_class {
-            self.queue_at(newer, newer_class, earlier.place, earlier.is_heavy);
-        }
-        let place = later.place + self.proof_time;
-        self.queue_at(older, older_class, place, later.is_heavy);
-    }
-
-    fn recency(&self, key: JobKey) -> (Time, u64) {
-        let entry = &self.jobs[&key];
-        (entry.asked, entry.arrival)
-    }
-
     pub(super) fn queue_at(&mut self, key: JobKey, class: Class, place: Time, is_heavy: bool) {
-        let entry = &self.jobs[&key];
         let rank = Rank {
             place,
-            arrival: entry.arrival,
+            arrival: self.jobs[&key].arrival,
             is_heavy,
         };
-        if entry.queued_as() != Some((class, rank)) {
-            self.set_stage(key, Stage::Queued { class, rank });
-        }
+        self.set_stage(key, Stage::Queued { class, rank });
     }
 }

@@ -64,12 +64,6 @@ impl Dispatcher {
         let at_every_other_turn =
             Duration::from_secs_f64(2.0 * queued.voids as f64 / self.capacity());
         let is_due = now + at_every_other_turn >= self.jobs[&key].asked + VOIDS_PROVED_WITHIN;
-        // No payment's quote counts the voids, so beside promised ones they get no more than claims do.
-        let payments_between = match self.can_spare_a_turn(now) {
-            true => 1,
-            false => self.config.claim_every,
-        };
-        let has_waited = self.queue.payments_since_void() >= payments_between;
-        (queued.payments == 0 || (is_due && has_waited)).then_some(key)
+        (queued.payments == 0 || (is_due && !self.queue.last_was_void())).then_some(key)
     }
 }

@@ -76,11 +76,18 @@ fn a_promised_job_takes_its_more_patient_parent_along() {
     assert!(pool.turn_of(1).is_some() && pool.turn_of(1) < pool.turn_of(2));
 }
 
-/// Half a minute of work, which has 70 s and is promised while no payment waits.
-fn pool_with_backlog(job: fn(u64) -> Request) -> Pool {
-    let mut pool = Pool::new(1, 1);
-    (0..150).for_each(|number| promise_for(&mut pool, secs(70), job(number)));
-    pool
+/// As a gateway does: only if the quote after its check fits.
+fn offer(pool: &mut Pool, time_left: Duration, request: Request) -> Vec<u64> {
+    let number = request.caller.job;
+    pool.ask(checked(time_left, request));
+    pool.run(STEP);
+    promise_what_fits(pool, time_left, &[number])
+}
+
+fn assert_proved(pool: &Pool, promised: &[u64]) {
+    let is_proved = |it: &&u64| pool.answer(**it) == Some(Answer::Proved(**it));
+    let dropped = promised.len() - promised.iter().filter(is_proved).count();
+    assert!(dropped == 0, "{dropped} of {}", promised.len());
 }
 
 fn of_one_chain(number: u64) -> Request {
@@ -105,45 +112,72 @@ fn keep_paying(pool: &mut Pool, phones: usize, pay: impl Fn(&mut Pool, Request))
     }
 }
 
+/// Jobs that were promised at a lost dispatcher join the line whatever it holds.
 #[test]
-fn claims_that_fall_due_cost_no_promised_payment_its_deadline() {
-    for phones in [12, 30] {
-        let mut pool = pool_with_backlog(claim);
-        keep_paying(&mut pool, phones, |pool, it| {
-            promise_for(pool, secs(10), it)
-        });
+fn promises_that_have_moved_here_are_kept_and_cost_no_later_one_its_deadline() {
+    for job in [claim, of_one_chain] {
+        for taps_a_second in [3, 10] {
+            let (mut pool, mut promised) = (Pool::new(1, 1), Vec::from_iter(0..150));
+            (0..150).for_each(|it| promise_for(&mut pool, secs(70), job(it)));
+            for number in 1000..1000 + 70 * taps_a_second {
+                promised.extend(offer(&mut pool, secs(10), payment(number)));
+                pool.run(secs(1) / taps_a_second as u32 - STEP);
+            }
+            pool.run(secs(10));
+            assert!(promised.len() > 150 + 20, "{}", promised.len());
+            assert_proved(&pool, &promised);
+        }
     }
 }
 
 #[test]
-fn a_chain_that_falls_due_costs_no_promised_payment_its_deadline() {
-    for phones in [12, 30] {
-        let mut pool = pool_with_backlog(of_one_chain);
-        keep_paying(&mut pool, phones, |pool, it| {
-            promise_for(pool, secs(10), it)
-        });
+fn a_job_on_many_that_are_due_later_is_not_promised_and_one_on_a_few_takes_them_along() {
+    for (below, is_promised) in [(150, false), (4, true)] {
+        let mut pool = Pool::new(1, 1);
+        (500..520).for_each(|number| pool.ask(payment(number)));
+        (0..below).for_each(|it| _ = offer(&mut pool, LIFE, link(claim(it), 7, it)));
+        let promised = offer(&mut pool, secs(12), link(payment(below), 7, below));
+        assert_eq!(!promised.is_empty(), is_promised);
+        overtake(&mut pool);
+        pool.run(secs(10));
+        assert!(!is_promised || (0..=below).all(|it| pool.turn_of(it).is_some()));
     }
 }
 
 #[test]
-fn a_claim_that_falls_due_gives_the_chain_below_it_only_its_own_turns() {
+fn promises_outlast_the_loss_of_a_third_of_the_provers_at_any_time_in_an_overload() {
+    for lost_at in [5, 15, 30, 60] {
+        let (mut pool, mut promised) = (Pool::new(6, 1), Vec::new());
+        for number in 0..9000 {
+            promised.extend(offer(&mut pool, secs(30), payment(number)));
+            if number == lost_at * 100 {
+                (0..2).for_each(|prover| pool.kill(prover));
+            }
+        }
+        pool.run(secs(30));
+        assert!(promised.len() > 450, "{}", promised.len());
+        assert_proved(&pool, &promised);
+    }
+}
+
+#[test]
+fn rivals_of_a_promised_job_take_no_turn_from_the_line() {
     let mut pool = Pool::new(1, 1);
-    (0..150).for_each(|number| pool.ask(of_one_chain(number)));
-    (150..160).for_each(|number| pool.ask(claim(number)));
-    promise_for(&mut pool, secs(60), link(claim(160), 7, 151));
-    keep_paying(&mut pool, 12, |pool, it| promise_for(pool, secs(10), it));
+    let promised = Vec::from_iter((0..30).flat_map(|it| offer(&mut pool, secs(12), payment(it))));
+    overtake(&mut pool);
+    (2000..2100).for_each(|it| pool.ask(checked(secs(12), link(payment(it), 20, 1))));
+    pool.run(secs(12));
+    assert!(promised.contains(&25));
+    assert_proved(&pool, &promised);
 }
 
 #[test]
-fn jobs_that_fall_due_get_a_larger_share_and_leave_the_rest_to_other_payments() {
-    for (job, turns) in [(claim as fn(u64) -> Request, 8), (of_one_chain, 32)] {
-        let mut pool = pool_with_backlog(job);
-        keep_paying(&mut pool, 12, Pool::ask);
-        // They are due from 54.4 s, and these are the turns from 56 s to 68.8 s.
-        let started = &pool.started()[280..344];
-        let theirs = started.iter().filter(|it| **it < 150).count();
-        assert_eq!(theirs, turns);
-    }
+fn a_short_patience_is_no_way_past_the_queue() {
+    let mut pool = Pool::new(1, 1);
+    (0..100).for_each(|number| pool.ask(payment(number)));
+    assert!(offer(&mut pool, secs(12), payment(100)).is_empty());
+    pool.run(secs(21));
+    assert_eq!(pool.turn_of(100), None);
 }
 
 #[test]
@@ -172,24 +206,11 @@ fn every_job_whose_longest_wait_can_be_promised_outlasts_a_busy_spell() {
     ];
     for (job, fewest) in cases {
         let (mut pool, time_left) = (Pool::new(1, 1), secs(70));
-        for number in 0..150 {
-            pool.ask(Request {
-                time_left,
-                check: true,
-                ..job(number)
-            });
-        }
-        pool.run(PROOF);
+        let promised = (0..150).flat_map(|it| offer(&mut pool, time_left, job(it)));
+        let promised = Vec::from_iter(promised);
         assert_eq!(pool.checked.len(), 150);
-        let fits = |(_, wait): &(&u64, &Duration)| **wait <= longest_promise(time_left);
-        let promised = Vec::from_iter(pool.longest_waits.iter().filter(fits).map(|it| *it.0));
-        for &number in &promised {
-            pool.input(|machine, now| machine.handle_promise(now, number.into()));
-        }
-        keep_paying(&mut pool, 12, |pool, it| promise_for(pool, secs(10), it));
-        let is_proved = |number: &u64| pool.answer(*number) == Some(Answer::Proved(*number));
-        let dropped = Vec::from_iter(promised.iter().filter(|it| !is_proved(it)));
-        assert!(dropped.is_empty(), "{dropped:?} of {promised:?}");
+        keep_paying(&mut pool, 12, Pool::ask);
+        assert_proved(&pool, &promised);
         assert!(promised.len() >= fewest, "{promised:?}");
     }
 }
@@ -222,7 +243,7 @@ fn a_burst_of_short_chains_is_promised_no_more_than_the_pool_can_prove() {
         let is_dropped = |number: &&u64| pool.answer(**number) != Some(Answer::Proved(**number));
         let dropped = promised.iter().filter(is_dropped).count();
         assert!(dropped == 0, "{dropped} of {}", promised.len());
-        assert!(promised.len() >= 200, "{}", promised.len());
+        assert!(promised.len() >= 150, "{}", promised.len());
     }
 }
 
@@ -252,8 +273,9 @@ fn payments_that_were_promised_leave_no_debt_to_their_accounts_next() {
     }
     pool.ask(checked(secs(120), link(payment(51), 1, 51)));
     pool.run(ms(20));
-    let longest = pool.longest_waits.get(&51).copied();
-    assert!(longest < Some(secs(8)), "{longest:?}");
+    assert_eq!(promise_what_fits(&mut pool, secs(120), &[51]), [51]);
+    let (_, wait) = *pool.quotes.iter().rfind(|it| it.0 == 51).unwrap();
+    assert!(wait < secs(8), "{wait:?}");
 }
 
 /// They come with their promises, and are checked afterwards.
@@ -396,7 +418,7 @@ fn no_promise_counts_on_more_jobs_running_out_of_time() {
     pool.run(secs(9));
     assert!(pool.figures().counters.out_of_time > 400);
     let mut promised = offer_chains(&mut pool, secs(8), 600..1200, 1, 5);
-    assert!(promised.len() >= 90, "{}", promised.len());
+    assert!(promised.len() >= 67, "{}", promised.len());
     pool.run(secs(8));
     promised.retain(|it| pool.answer(*it) != Some(Answer::Proved(*it)));
     assert!(promised.is_empty(), "{} were dropped", promised.len());
@@ -426,7 +448,7 @@ fn no_promise_is_made_on_an_old_quote_that_later_jobs_have_passed() {
         }
     }
     pool.run(secs(3));
-    assert!(promised.len() >= 220, "{}", promised.len());
+    assert!(promised.len() >= 165, "{}", promised.len());
     promised.retain(|it| pool.answer(*it) != Some(Answer::Proved(*it)));
     assert!(promised.is_empty(), "{} were dropped", promised.len());
 }
@@ -435,7 +457,7 @@ fn no_promise_is_made_on_an_old_quote_that_later_jobs_have_passed() {
 fn long_chains_take_no_turn_from_payments_that_were_promised_before_they_came() {
     let mut pool = Pool::new(10, 1);
     let mut promised = offer_chains(&mut pool, secs(20), 1..681, 1, 680);
-    assert!(promised.len() >= 600, "{}", promised.len());
+    assert!(promised.len() >= 450, "{}", promised.len());
     pool.run(ms(700));
     promised.extend(offer_chains(&mut pool, secs(60), 700..760, 10, 1));
     promised.extend(offer_chains(&mut pool, secs(120), 800..820, 60, 1));

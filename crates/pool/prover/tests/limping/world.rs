@@ -94,13 +94,13 @@ pub struct World {
     pub resets: Vec<Time>,
     /// Whether a job may be refused for want of room.
     pub may_shed: bool,
-    /// New jobs have this long to live. Each is promised if its first quote fits, or else withdrawn.
+    /// New jobs have this long to live. Each is promised at its check if its quote fits, or else withdrawn.
     pub patience: Option<Duration>,
     /// The jobs that were promised, and how many of them ran out of time.
     pub promised: Vec<u64>,
     pub expired: usize,
-    /// The deadlines of the jobs that wait for that quote.
-    unquoted: BTreeMap<u64, Time>,
+    /// The deadlines of the jobs that wait for that, and when each is to have its proof at the latest.
+    unchecked: BTreeMap<u64, (Time, Option<Time>)>,
     /// Gateways from this one on are silent, and the others get their jobs.
     pub live_gateways: usize,
     /// Proofs that were started.
@@ -157,7 +157,7 @@ impl World {
             patience: None,
             promised: Vec::new(),
             expired: 0,
-            unquoted: BTreeMap::new(),
+            unchecked: BTreeMap::new(),
             live_gateways: GATEWAYS,
             proofs: 0,
             checks: 0,
@@ -305,7 +305,7 @@ impl World {
             fields.nullifiers.push(Nullifier { era: 0, digest });
         }
         if let Some(patience) = self.patience {
-            self.unquoted.insert(id, self.now + patience);
+            self.unchecked.insert(id, (self.now + patience, None));
         }
         let job = Job {
             ticket,
@@ -329,12 +329,12 @@ impl World {
         }
     }
 
-    fn handle_quote(&mut self, gateway: usize, job: u64, longest_wait: Duration) {
-        let Some(deadline) = self.unquoted.remove(&job) else {
+    fn handle_checked(&mut self, gateway: usize, job: u64) {
+        let Some((deadline, Some(ready_by))) = self.unchecked.remove(&job) else {
             return;
         };
         let time_left = deadline.saturating_sub(self.now);
-        let command = if longest_wait <= link::longest_promise(time_left) {
+        let command = if ready_by <= self.now + link::longest_promise(time_left) {
             self.promised.push(job);
             Command::Promise { job, time_left }
         } else {
@@ -493,14 +493,18 @@ impl World {
                     if self.may_shed && refusal.cause == link::Cause::Full => {}
                 link::Output::Event(Event::Queued {
                     job, longest_wait, ..
-                }) => self.handle_quote(gateway, job, longest_wait),
+                }) => {
+                    (self.unchecked.entry(job))
+                        .and_modify(|it| it.1 = Some(self.now + longest_wait));
+                }
+                link::Output::Event(Event::Checked { job }) => self.handle_checked(gateway, job),
                 link::Output::Event(Event::Refused { job, refusal })
                     if refusal.cause == link::Cause::OutOfTime && self.promised.contains(&job) =>
                 {
                     self.expired += 1
                 }
                 link::Output::Event(Event::Refused { job, refusal })
-                    if refusal.cause == link::Cause::Full && self.unquoted.contains_key(&job) => {}
+                    if refusal.cause == link::Cause::Full && self.unchecked.contains_key(&job) => {}
                 link::Output::Event(Event::Refused { refusal, .. }) => panic!("{refusal:?}"),
                 link::Output::Event(_) | link::Output::Dial(_) => {}
             }

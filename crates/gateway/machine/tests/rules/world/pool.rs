@@ -22,8 +22,8 @@ pub struct Pool {
     pub quote: Option<Duration>,
     /// What it says of the longest wait of a payment, and of a claim.
     pub longest_waits: [Duration; 2],
-    /// What it says of a lifted claim's wait, once it has spaced out the chain.
-    pub lifted_quote: Option<Duration>,
+    /// So many of a payment's ancestors join the line with it, and are quoted again.
+    pub taken_along: u64,
     pub is_unreachable: bool,
     pub is_full: bool,
     /// A dispatcher answers, and has no prover.
@@ -78,14 +78,6 @@ impl World {
             Command::Lift { job, waited } => {
                 let nonce = self.pool.jobs.get(&job).map(|it| it.intent.nonce());
                 self.pool.lifted.extend(nonce.map(|it| (it, waited)));
-                if let Some(wait) = self.pool.lifted_quote {
-                    let quote = Event::Queued {
-                        job,
-                        wait,
-                        longest_wait: wait,
-                    };
-                    self.after(50 * MS, move |it| it.tell(quote));
-                }
             }
             Command::Promise { job, time_left } => {
                 self.pool.promised += usize::from(self.pool.jobs.contains_key(&job));
@@ -143,7 +135,27 @@ impl World {
         self.tell(Event::Refused { job, refusal });
     }
 
+    fn take_along(&mut self, payment: JobId) {
+        let Some(top) = self.pool.jobs.get(&payment).map(|it| it.intent.clone()) else {
+            return;
+        };
+        let nonces = top.nonce().saturating_sub(self.pool.taken_along)..top.nonce();
+        let is_below = |it: &&Job| {
+            !top.is_claim()
+                && it.intent.account() == top.account()
+                && nonces.contains(&it.intent.nonce())
+        };
+        for job in Vec::from_iter(self.pool.jobs.values().filter(is_below).map(|it| it.id)) {
+            self.tell(Event::Queued {
+                job,
+                wait: self.pool.wait,
+                longest_wait: self.pool.longest_waits[0],
+            });
+        }
+    }
+
     fn queue(&mut self, job: JobId) {
+        self.take_along(job);
         let wait = self.pool.wait;
         if !wait.is_zero() {
             let is_claim = (self.pool.jobs.get(&job)).is_some_and(|it| it.intent.is_claim());
