@@ -80,10 +80,11 @@ impl Catalog {
         replace().map_err(files::naming(&self.held_path))
     }
 
-    /// Forgets the blocks from `end` on, and lists all earlier ones as held.
-    pub fn cut_back(&self, end: u64) -> io::Result<()> {
+    /// Forgets the blocks from `end` on, and lists the earlier ones of `held`.
+    pub fn cut_back(&self, end: u64, mut held: RangeSet<u64>) -> io::Result<()> {
         self.listings.truncate(end)?;
-        self.save_held(&(end > 0).then_some(0..end).into_iter().collect())
+        held.remove(end..u64::MAX);
+        self.save_held(&held)
     }
 
     fn read_held(&self) -> io::Result<RangeSet<u64>> {

@@ -50,7 +50,18 @@ pub fn finished_files(dir: &Path) -> io::Result<Vec<PathBuf>> {
 /// Makes a copy hold the blocks below `end`, which the original had synced, and no trace of a
 /// later one: the chain may go another way from there.
 pub fn cut_back(dir: &Path, end: u64) -> io::Result<()> {
-    Catalog::open(dir)?.cut_back(end)?;
+    Catalog::open(dir)?.cut_back(end, std::iter::once(0..u64::MAX).collect())?;
+    cut_back_indexes(dir, end)
+}
+
+/// The same for an archive's own folder, whose gaps stay gaps. No replica may have it open.
+pub fn forget_from(dir: &Path, end: u64) -> io::Result<()> {
+    let catalog = Catalog::open(dir)?;
+    catalog.cut_back(end, catalog.load_held()?)?;
+    cut_back_indexes(dir, end)
+}
+
+fn cut_back_indexes(dir: &Path, end: u64) -> io::Result<()> {
     ChainTree::open(&dir.join(chain::FILE))?.cut_back(end)?;
     delete_runs(dir, end..u64::MAX)
 }

@@ -22,7 +22,9 @@ mod upkeep;
 
 pub use archive::{Archive, Limits};
 pub use block::{NewBlock, StoredBlock, Turns};
-pub use copy::{Blocks, IN_PLACE_FILES, blocks_lost_in, cut_back, finished_files, forget_blocks};
+pub use copy::{
+    Blocks, IN_PLACE_FILES, blocks_lost_in, cut_back, finished_files, forget_blocks, forget_from,
+};
 pub use ids::{Candidates, IdStart};
 pub use mailbox::LANDMARK_NONCES;
 pub use store::ReadError;

@@ -48,7 +48,9 @@ pub struct Config {
     /// as the machine's checkpoints.
     pub folder: PathBuf,
     /// The most log to keep before the checkpoint, so that a follower that was briefly away needs
-    /// no checkpoint. The default is over two minutes at 15,000 transactions a second.
+    /// no checkpoint. No more is kept than the checkpoint's own size. The default is that of 200
+    /// million accounts, and lasts four minutes at 170,000 transactions a second, which outlasts a
+    /// restart or a transfer of so many.
     pub retained_bytes: u64,
     pub stash: Stash,
     /// An entry that was committed, by the word of something that outlives every disk. The gate stays
@@ -64,7 +66,7 @@ impl Config {
             present_members: Arc::new(move || members),
             folder: folder.into(),
             stash: Stash::default(),
-            retained_bytes: 1 << 30,
+            retained_bytes: 16 << 30,
             floor: None,
         }
     }
@@ -72,11 +74,7 @@ impl Config {
     /// How much log to keep before `checkpoint`. A longer log than the checkpoint itself would take
     /// a follower longer to fetch, and several times longer to apply.
     pub(crate) fn retained_before(&self, checkpoint: &Checkpoint) -> u64 {
-        let sizes = checkpoint
-            .files
-            .iter()
-            .map(|it| Some(it.metadata().ok()?.len()));
-        let bytes = sizes.sum::<Option<u64>>().unwrap_or(u64::MAX);
+        let bytes = checkpoint.bytes().unwrap_or(u64::MAX);
         bytes.max(QUICKLY_APPLIED_BYTES).min(self.retained_bytes)
     }
 
@@ -103,11 +101,11 @@ mod tests {
             files: vec![file.path().to_owned(); 2],
         };
         let config = Config::new(0, ReplicaSet::default(), "");
-        let retained_mib = [1, 100, 1000].map(|mib| {
+        let retained_mib = [1, 100, 10_000].map(|mib| {
             file.as_file().set_len(mib << 20).unwrap();
             config.retained_before(&checkpoint) >> 20
         });
-        assert_eq!(retained_mib, [64, 200, 1024]);
+        assert_eq!(retained_mib, [64, 200, 16 << 10]);
         drop(file);
         assert_eq!(config.retained_before(&checkpoint), config.retained_bytes);
     }

@@ -48,6 +48,16 @@ pub struct Checkpoint {
     pub files: Vec<PathBuf>,
 }
 
+impl Checkpoint {
+    /// `None` if a file is gone.
+    pub(crate) fn bytes(&self) -> Option<u64> {
+        self.files
+            .iter()
+            .map(|it| Some(it.metadata().ok()?.len()))
+            .sum()
+    }
+}
+
 /// The application behind the log. Calls come one at a time, and an error stops the replica.
 pub trait Machine: Send + 'static {
     /// Takes the next entry. Waiting here slows proposals, never heartbeats or elections.

@@ -30,7 +30,7 @@ pub use backups::{Backup, Manifest, SavedFile, open_sealed};
 pub use keeper::{Host, Keeper};
 pub use marks::{MARK, MARK_COPY, forget_mark, read_mark, write_mark};
 pub use notary::NotaryStore;
-pub use pieces::PIECE_BYTES;
+pub use pieces::{PIECE_BYTES, pieces_at_once, side_by_side};
 pub use prune::Writer;
 pub use reader::{Reader, UNLISTED};
 pub use save::OUTGOING;

@@ -1,6 +1,8 @@
 //! Cuts a file into the pieces in which it is stored.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File, io, ops::Range, os::unix::fs::FileExt, panic::resume_unwind, path::Path, thread,
+};
 
 use bytes::Bytes;
 use tally_files::{confirming_damage, is_damage, naming};
@@ -13,6 +15,27 @@ const SECTOR_BYTES: usize = 512;
 pub fn pieces(bytes: u64) -> impl Iterator<Item = (u64, Range<u64>)> {
     let range = move |number| number * PIECE_BYTES..bytes.min((number + 1) * PIECE_BYTES);
     (0..bytes.div_ceil(PIECE_BYTES)).map(move |number| (number, range(number)))
+}
+
+/// How many pieces of a file of this length travel at once. One at a time, a bucket takes minutes
+/// over the accounts of a country. Smaller files are many, and can travel side by side themselves.
+pub fn pieces_at_once(bytes: u64) -> usize {
+    if bytes > 32 * PIECE_BYTES { 8 } else { 1 }
+}
+
+/// Does `work` on all of `items` at once, and returns the results in their order.
+pub fn side_by_side<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    let Some((first, others)) = items.split_first() else {
+        return Vec::new();
+    };
+    thread::scope(|scope| {
+        let others = Vec::from_iter(others.iter().map(|item| scope.spawn(|| work(item))));
+        let first = work(first);
+        let others = others
+            .into_iter()
+            .map(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)));
+        [first].into_iter().chain(others).collect()
+    })
 }
 
 pub struct Piece {

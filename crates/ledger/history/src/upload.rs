@@ -8,14 +8,16 @@ use std::{
 };
 
 use anyhow::Result;
+use bytes::Bytes;
 use parking_lot::Mutex;
+use tally_node::progress::{Job, Unit};
 use tally_protocol::Hash;
 use tally_timing::unix_ms;
 
 use crate::{
     Listed, Manifest, PIECE_BYTES, SavedFile, Store, Writer,
     backups::{digest, read_hashed},
-    pieces::{Piece, pieces, read_piece},
+    pieces::{pieces, pieces_at_once, read_piece, side_by_side},
 };
 
 pub struct Upload<'a> {
@@ -25,6 +27,7 @@ pub struct Upload<'a> {
     stored: Mutex<HashMap<String, u64>>,
     listed: Listed,
     pub new_bytes: AtomicU64,
+    pub job: Job,
 }
 
 pub struct Uploaded {
@@ -45,6 +48,7 @@ impl<'a> Upload<'a> {
             folder,
             listed,
             new_bytes: 0.into(),
+            job: Job::begin("saving a backup", Unit::Bytes, 0),
         })
     }
 
@@ -63,34 +67,48 @@ impl<'a> Upload<'a> {
         earlier: Option<(&SavedFile, u64)>,
         mut inspect: impl FnMut(u64, &[u8]),
     ) -> Result<Uploaded> {
-        let (earlier, mut all_holes) =
-            (earlier.filter(|_| self.listed == Listed::Trust), Vec::new());
-        let save = |(number, range): (u64, Range<u64>)| {
+        let earlier = earlier.filter(|_| self.listed == Listed::Trust);
+        let save = |(number, range): &(u64, Range<u64>)| {
             let same = earlier.filter(|(_, unchanged)| range.end <= *unchanged);
-            let same = same.and_then(|(earlier, _)| earlier.pieces.get(number as usize));
-            if let Some(hash) = same.filter(|hash| self.is_listed(hash, &range)) {
-                return Ok(*hash);
+            let same = same.and_then(|(earlier, _)| earlier.pieces.get(*number as usize));
+            if let Some(hash) = same.filter(|hash| self.is_listed(hash, range)) {
+                return Ok((*hash, None));
             }
-            let Piece { bytes, holes } = read_piece(path, range.clone())?;
-            all_holes.extend(holes);
-            inspect(range.start, &bytes);
-            let (hash, length) = (digest(&bytes), bytes.len() as u64);
-            let name = format!("{}/{hash}", self.folder);
-            let is_there = self.is_listed(&hash, &range)
-                && (self.listed == Listed::Trust
-                    || read_hashed(self.store, &name, &hash)?.is_some());
-            if !is_there {
-                self.store.put(&name, bytes)?;
-                self.stored.lock().insert(hash.to_string(), length);
-                self.new_bytes.fetch_add(length, Relaxed);
-            }
-            Ok(hash)
+            let piece = read_piece(path, range.clone())?;
+            anyhow::Ok((self.save_piece(&piece.bytes, range)?, Some(piece)))
         };
-        let pieces = pieces(bytes).map(save).collect::<Result<_>>()?;
-        Ok(Uploaded {
-            file: SavedFile::new(bytes, pieces),
-            holes: all_holes,
-        })
+        // On the replica's own disk, a writer rests after each piece to leave the log its share.
+        let at_once = match pieces_at_once(bytes) {
+            many @ 2.. if self.store.room_on_shared_disk()?.is_none() => many,
+            _ => 1,
+        };
+        let (mut hashes, mut holes) = (Vec::new(), Vec::new());
+        for some in Vec::from_iter(pieces(bytes)).chunks(at_once) {
+            for (saved, (_, range)) in side_by_side(some, save).into_iter().zip(some) {
+                let (hash, read) = saved?;
+                hashes.push(hash);
+                if let Some(piece) = read {
+                    inspect(range.start, &piece.bytes);
+                    holes.extend(piece.holes);
+                }
+                self.job.add(range.end - range.start);
+            }
+        }
+        let file = SavedFile::new(bytes, hashes);
+        Ok(Uploaded { file, holes })
+    }
+
+    fn save_piece(&self, bytes: &Bytes, range: &Range<u64>) -> Result<Hash> {
+        let (hash, length) = (digest(bytes), bytes.len() as u64);
+        let name = format!("{}/{hash}", self.folder);
+        let is_there = self.is_listed(&hash, range)
+            && (self.listed == Listed::Trust || read_hashed(self.store, &name, &hash)?.is_some());
+        if !is_there {
+            self.store.put(&name, bytes.clone())?;
+            self.stored.lock().insert(hash.to_string(), length);
+            self.new_bytes.fetch_add(length, Relaxed);
+        }
+        Ok(hash)
     }
 
     pub(crate) fn whole_file(

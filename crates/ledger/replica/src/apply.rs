@@ -108,7 +108,8 @@ impl Applier {
     }
 
     fn install(&mut self, staging: &Path) -> Result<Checkpoint> {
-        let restored = (self.checkpoints).install(&self.driver.keyring, staging)?;
+        let restored =
+            (self.checkpoints).install(&self.driver.serving, &mut self.ledger, staging)?;
         let tip = restored.tip(&self.driver.keyring);
         self.ledger = restored.ledger;
         (self.driver).tell_progress(|machine, now| machine.handle_installed(now, &tip.view));

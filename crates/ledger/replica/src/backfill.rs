@@ -13,7 +13,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tally_archive::{Archive, NewBlock};
-use tally_node::metrics;
+use tally_node::{
+    metrics,
+    progress::{Job, Unit},
+};
 use tally_proof::Verifier;
 use tally_protocol::{
     Block, CheckedHeader, Hash, Header, JudgedEntry, MAX_BATCH_BYTES, SignedHeader, decode,
@@ -171,6 +174,7 @@ impl Backfill {
         let mut parts = opened.into_inner();
         let (mut whole, mut bytes, mut heard) = (Vec::new(), 0, false);
         let mut stored_at = Instant::now();
+        let job = Job::begin("fetching old blocks", Unit::Blocks, gap.end - gap.start);
         let ended = loop {
             let part = match next_part(&mut parts).await {
                 Ok(Some(part)) => part,
@@ -191,6 +195,7 @@ impl Backfill {
                     unfinished.entries.push(entry);
                 }
                 Part::End(end) => {
+                    job.add(1);
                     whole.push((mem::take(&mut unfinished.entries), end));
                     unfinished.height = unfinished.height.saturating_sub(1);
                     if bytes >= STORED_BYTES || stored_at.elapsed() >= STORED_AFTER {

@@ -194,6 +194,7 @@ impl Driver {
         let store_alarm = self.store.get().and_then(|store| store.alarm());
         let alarms = [alarm, archive.latest_damage(), store_alarm];
         let alarms = alarms.into_iter().flatten().collect();
+        self.tell(|machine, now| machine.handle_read(now, tally_ledger::bytes_read()));
         let mut status = self.tell(|machine, now| machine.status(now, missing, alarms));
         status.details["copies_used"] = self.stash.taken().into();
         status.details["mailbox_runs"] = serde_json::json!(archive.mailbox_runs());

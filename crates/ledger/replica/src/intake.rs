@@ -8,7 +8,7 @@ use tally_ledger::StorageError;
 use tally_proof::Verifier;
 use tokio::sync::oneshot;
 
-use crate::{apply::Step, driver::Driver, machine::Replica};
+use crate::{apply::Step, driver::Driver, machine::Replica, storage::reading};
 
 pub struct Intake {
     pub verifier: Arc<Verifier>,
@@ -48,7 +48,11 @@ impl Machine for Intake {
 }
 
 pub fn check_checkpoint(staging: &Path) -> Result<()> {
-    match tally_ledger::Checkpoint::staged(staging).and_then(|it| it.verify()) {
+    let verify = |checkpoint: tally_ledger::Checkpoint| {
+        let _job = reading("checking a peer's checkpoint", checkpoint.bytes());
+        checkpoint.verify()
+    };
+    match tally_ledger::Checkpoint::staged(staging).and_then(verify) {
         // The fault is this program's, which `install` then stops, saying so.
         Err(StorageError::UnknownVersion { .. }) => Ok(()),
         checked => Ok(checked?),

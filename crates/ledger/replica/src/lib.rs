@@ -55,4 +55,4 @@ pub use restore::{StartOver, mark_restored, read_record};
 pub use run::run;
 pub use service::accounts_page;
 pub use settings::Settings;
-pub use storage::{ARCHIVE, BODIES, Bookmark, LEDGER, LOG};
+pub use storage::{ARCHIVE, BODIES, Bookmark, LEDGER, LOG, reading};

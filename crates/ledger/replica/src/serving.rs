@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::RwLock;
-use tally_api::Refusal;
+use tally_api::{Cause, Refusal};
 use tally_protocol::Keyring;
 use tokio::sync::watch;
 
@@ -56,6 +56,17 @@ impl Serving {
     pub fn lease(&self) -> Result<(Arc<Tip>, Duration), Refusal> {
         let permit = *self.permit.read();
         let (tip, now) = (self.tip.borrow().clone(), self.now());
+        if tip.is_emptied {
+            return Err(Refusal::new(
+                Cause::Behind,
+                "this node is loading a peer's checkpoint",
+            ));
+        }
         Ok((tip, permit.time_left(now)?))
+    }
+
+    /// Lets go of the tip's accounts and spent notes. Nothing is answered until the next tip.
+    pub fn empty_tip(&self) {
+        self.tip.send_modify(|tip| *tip = tip.emptied());
     }
 }

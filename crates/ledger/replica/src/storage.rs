@@ -14,7 +14,10 @@ use tally_files::read_twice_if;
 pub use tally_files::{ARCHIVE, BODIES, LEDGER, is_there};
 use tally_history::{NotaryStore, Store};
 use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError, View};
-use tally_node::NodeFolder;
+use tally_node::{
+    NodeFolder,
+    progress::{Job, Unit},
+};
 use tally_protocol::{Attestation, CheckedHeader, Keyring, SignedHeader, decode};
 use tally_recovery::Notary;
 
@@ -76,6 +79,7 @@ impl Restored {
         check: impl FnOnce(SignedHeader, &View) -> Result<CheckedHeader>,
     ) -> Result<Self> {
         let bookmark: Bookmark = decode("checkpoint's bookmark", checkpoint.position())?;
+        let _job = reading("loading the ledger", checkpoint.resident_bytes());
         let ledger = Ledger::from_checkpoint(keyring.genesis().clone(), checkpoint)?;
         adopt_charter_of(ledger.view(), keyring);
         let signed = SignedHeader {
@@ -91,6 +95,11 @@ impl Restored {
             }),
         })
     }
+}
+
+/// Shows the progress of a job that reads this much of a checkpoint.
+pub fn reading(doing: &'static str, bytes: u64) -> Job {
+    Job::counted_by(doing, Unit::Bytes, bytes, tally_ledger::bytes_read)
 }
 
 pub struct Storage {

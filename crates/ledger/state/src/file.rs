@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -97,6 +98,17 @@ pub struct FileInfo {
     pub bytes: u64,
     /// CRC-32 of the whole file.
     pub checksum: u32,
+}
+
+static BYTES_READ: AtomicU64 = AtomicU64::new(0);
+
+/// How much this process has read of checkpoints, which shows how far a check or a load has come.
+pub fn bytes_read() -> u64 {
+    BYTES_READ.load(Relaxed)
+}
+
+pub(crate) fn count_read(bytes: usize) {
+    BYTES_READ.fetch_add(bytes as u64, Relaxed);
 }
 
 pub(crate) struct FileWriter {
@@ -240,6 +252,7 @@ impl FileReader {
         self.file
             .read_exact(&mut bytes)
             .map_err(StorageError::reading(&self.path))?;
+        count_read(bytes.len());
         self.checksum.update(&bytes);
         self.remaining -= bytes.len() as u64;
         Ok(bytes)

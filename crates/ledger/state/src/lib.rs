@@ -17,7 +17,7 @@ mod view;
 mod workers;
 
 pub use checkpoint::{Checkpoints, DEFAULT_RESIDENT_ERAS};
-pub use file::StorageError;
+pub use file::{StorageError, bytes_read};
 pub use judge::Verdict;
 pub use ledger::{Applied, ApplyError, FundingError, Ledger, funding};
 pub use manifest::{Checkpoint, Verified};

@@ -12,7 +12,7 @@ use tally_protocol::Header;
 use crate::StorageError;
 use crate::file::{FileInfo, FileReader, FileWriter, WITH_REGISTER, sync_dir};
 use crate::leaves::Spent;
-use crate::tree::{Run, SavedPages, Tree};
+use crate::tree::{RUN_EXTENSION, Run, SavedPages, Tree};
 use crate::view::Summary;
 
 pub(crate) const EXTENSION: &str = "manifest";
@@ -91,6 +91,19 @@ impl Checkpoint {
         self.file_infos()
             .map(|info| self.dir.join(&info.name))
             .collect()
+    }
+
+    /// The size of all its files.
+    pub fn bytes(&self) -> u64 {
+        self.file_infos().map(|info| info.bytes).sum()
+    }
+
+    /// The size of those that a start reads into memory.
+    pub fn resident_bytes(&self) -> u64 {
+        let runs = self
+            .file_infos()
+            .filter(|it| it.name.ends_with(RUN_EXTENSION));
+        runs.map(|info| info.bytes).sum()
     }
 
     /// Checks every file against its checksum, and every page on disk against its parent's hash.

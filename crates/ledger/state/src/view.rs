@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::list_tree::Frontier;
@@ -75,6 +77,30 @@ impl View {
 
     pub fn header_hash(&self) -> Hash {
         self.0.summary.recent[0]
+    }
+
+    /// The same block and register, with no account and no spent note. It takes this view's place
+    /// while a later state is loaded, and must answer no question.
+    pub fn without_trees(&self) -> Self {
+        Self(Arc::new(State {
+            genesis: self.0.genesis.clone(),
+            summary: self.0.summary.clone(),
+            accounts: Tree::default(),
+            eras: Vec::new(),
+            era_roots: era_roots(&[]),
+        }))
+    }
+
+    /// Gives the trees' memory back before it returns, if its clones go within `patience`.
+    pub fn free(mut self, patience: Duration) {
+        const LOOKS: u32 = 100;
+        for _ in 0..LOOKS {
+            if let Some(state) = Arc::get_mut(&mut self.0) {
+                mem::take(&mut state.accounts).free();
+                return state.eras.drain(..).for_each(Tree::free);
+            }
+            thread::sleep(patience / LOOKS);
+        }
     }
 
     /// The list of header hashes 0 to this height, whose root is the next header's `chain_root`.

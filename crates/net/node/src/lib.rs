@@ -15,6 +15,7 @@ pub mod logs;
 pub mod metrics;
 pub mod monitor;
 mod places;
+pub mod progress;
 pub mod reload;
 mod role;
 pub mod roster;

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tally_protocol::NetworkId;
 
+use crate::progress::{self, Progress};
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct NodeStatus {
@@ -24,6 +26,9 @@ pub struct NodeStatus {
     pub waiting_for: Vec<u32>,
     /// Why an operator must look at this node.
     pub alarm: Option<String>,
+    /// The long jobs that it is at, such as loading a checkpoint.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub progress: Vec<Progress>,
     /// The newest protocol version that the program knows.
     pub protocol: u8,
     /// The commands of release 0.4.0 refuse a node that reports fewer than 6.
@@ -83,13 +88,14 @@ pub fn current() -> NodeStatus {
         protocol: tally_protocol::VERSION,
         release: tally_protocol::RELEASE,
         run: *RUN,
+        progress: progress::current(),
         ..status
     }
 }
 
 /// Logs each change of state, for ever, so that a node's log tells what `tally status` would have.
 pub async fn log_changes() {
-    let mut last = None;
+    let (mut last, mut logged_at) = (None, Instant::now());
     loop {
         let NodeStatus {
             ready,
@@ -97,8 +103,13 @@ pub async fn log_changes() {
             waiting_for,
             alarm,
             height,
+            progress,
             ..
         } = current();
+        if logged_at.elapsed() >= progress::LOGGED_EVERY {
+            logged_at = Instant::now();
+            progress.iter().for_each(|job| tracing::info!("{job}"));
+        }
         let now = (ready, state, waiting_for, alarm);
         if last.as_ref() != Some(&now) {
             let (ready, state, waiting_for, alarm) = &now;

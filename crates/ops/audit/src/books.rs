@@ -3,21 +3,20 @@
 use std::collections::VecDeque;
 use std::io;
 
-use foldhash::HashMap;
 use tally_protocol::{
-    AccountId, Block, EMPTY_COMMITMENT, Entry, FIRST_VERSION, FundedAccount, Hash, Header, Intent,
-    Keyring, LIFETIME_BLOCKS, PublicKey, Reference, Supply,
+    AccountId, Block, Entry, FIRST_VERSION, FundedAccount, Hash, Header, Intent, Keyring,
+    LIFETIME_BLOCKS, PublicKey, Reference, Supply,
 };
 
 use crate::Report;
+use crate::accounts::Accounts;
 use crate::directives::Directives;
 use crate::spent::Spent;
 
 pub(crate) struct Books {
     keyring: Keyring,
     issuer: AccountId,
-    /// Each account's nonce and commitment.
-    accounts: HashMap<AccountId, (u64, Hash)>,
+    accounts: Accounts,
     spent: Spent,
     directives: Directives,
     /// The heights and hashes of the blocks that a transaction may refer to, newest first.
@@ -29,25 +28,23 @@ pub(crate) struct Books {
 impl Books {
     /// The first block to be entered is the one after `header`.
     pub fn new(keyring: &Keyring, funded: &[FundedAccount], header: &Header) -> Self {
-        let (accounts, supply) = (funded.len() as u64, header.supply);
+        let (mut accounts, supply) = (Accounts::new(), header.supply);
+        accounts.fund(funded);
         Self {
             keyring: keyring.clone(),
             issuer: Directives::new(keyring).issuer(keyring),
-            accounts: funded
-                .iter()
-                .map(|row| (row.account, (0, row.commitment)))
-                .collect(),
             spent: Spent::default(),
             directives: Directives::new(keyring),
             recent: [(header.height, header.hash())].into(),
             parent: header.clone(),
             report: Report {
                 height: header.height,
-                accounts,
+                accounts: accounts.count(),
                 supply,
                 funded: supply,
                 ..Report::default()
             },
+            accounts,
         }
     }
 
@@ -104,7 +101,7 @@ impl Books {
         }
         self.parent = header.clone();
         self.report.supply = header.supply;
-        self.report.accounts = self.accounts.len() as u64;
+        self.report.accounts = self.accounts.count();
         self.recent.truncate(LIFETIME_BLOCKS as usize - 1);
         self.recent.push_front((header.height, header.hash()));
         Ok(())
@@ -144,16 +141,15 @@ impl Books {
                 format_args!("{id} rests on a revoked key, or one that is not registered"),
             );
         }
-        let new = (intent.nonce(), intent.new_commitment());
-        let (nonce, commitment) = self
-            .accounts
-            .insert(intent.account(), new)
-            .unwrap_or((0, EMPTY_COMMITMENT));
-        if nonce.checked_add(1) != Some(new.0) || commitment != intent.old_commitment() {
+        let accounts = &mut self.accounts;
+        let new = accounts.state(intent.nonce(), &intent.new_commitment());
+        let old = accounts.replace(&intent.account(), new);
+        let follows = |nonce| old == accounts.state(nonce, &intent.old_commitment());
+        if !intent.nonce().checked_sub(1).is_some_and(follows) {
             let what = format_args!("{id} does not follow the state of {}", intent.account());
             report.flag(|it| &mut it.broken_chains, what);
         }
-        let opens = (nonce, commitment) == (0, EMPTY_COMMITMENT) && intent.account() != self.issuer;
+        let opens = old == accounts.unopened && intent.account() != self.issuer;
         if let Some(why) = self.directives.forbids(intent, supply, opens) {
             report.flag(|it| &mut it.forbidden_committed, format_args!("{id} {why}"));
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tally_client::CheckedReader;
+use tally_node::progress::{Job, Unit};
 use tally_protocol::{Block, FundedAccount, Header, Intent};
 use tokio::sync::mpsc;
 
@@ -39,9 +40,11 @@ pub async fn audit(
     let keyring = reader.headers().keyring().clone();
     let (sender, mut receiver) = mpsc::channel(1);
     let checking = tokio::task::spawn_blocking(move || {
+        let job = Job::begin("auditing", Unit::Blocks, last);
         let mut auditor = Auditor::new(keyring, funded)?;
         while let Some(block) = receiver.blocking_recv() {
             auditor.check(&block)?;
+            job.add(1);
         }
         Ok(auditor.report().clone())
     });

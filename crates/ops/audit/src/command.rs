@@ -1,12 +1,12 @@
 //! `tally audit`.
 
-use std::io::{IsTerminal, Write};
+use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tally_client::CheckedReader;
-use tally_node::{ClientFile, funded};
+use tally_node::{ClientFile, funded, progress};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,14 +32,8 @@ pub async fn run(args: Args) -> Result<()> {
         .context("could not read the chain's tip")?
         .height;
 
-    let (on_terminal, mut shown) = (std::io::stderr().is_terminal(), None);
-    let report = crate::audit(reader, funded, tip, |header, _| {
-        let percent = header.height * 100 / tip;
-        if on_terminal && shown.replace(percent) != Some(percent) {
-            eprint!("{percent}%\r");
-        }
-    })
-    .await?;
+    progress::show_on_stderr();
+    let report = crate::audit(reader, funded, tip, |_, _| {}).await?;
     let text = if args.json {
         serde_json::to_string(&report)?
     } else {

@@ -4,9 +4,7 @@
 //! the same header. The books use plain hash tables and none of that code, so a fault that all
 //! replicas share is found too.
 
-#[macro_use]
-extern crate anstream;
-
+mod accounts;
 mod auditor;
 mod books;
 mod chain;

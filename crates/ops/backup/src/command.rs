@@ -97,6 +97,7 @@ enum Command {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    tally_node::progress::show_on_stderr();
     match args.command {
         Command::Save {
             dir,

@@ -9,7 +9,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail};
 use rayon::prelude::*;
-use tally_history::{Backup, SavedFile};
+use tally_history::{Backup, SavedFile, pieces_at_once, side_by_side};
+use tally_node::progress::{Job, Unit};
 use tally_protocol::Hash;
 use tempfile::TempDir;
 
@@ -47,9 +48,13 @@ impl OpenBackup {
                     .filter(|it| it.exists())
                     .try_for_each(fs::remove_file)?;
             }
-            let results: Vec<_> = (files.par_iter())
-                .filter(|(name, _)| !fetched.contains_key(*name))
-                .map(|(name, file)| (name, file, self.fetch_file(file, place(name).as_deref())))
+            let lacking = Vec::from_iter(files.iter().filter(|it| !fetched.contains_key(it.0)));
+            let bytes = lacking.iter().map(|(_, file)| file.bytes).sum();
+            let job = Job::begin("reading the backup's files", Unit::Bytes, bytes);
+            let fetch =
+                |name, file| self.fetch_file(file, place(name).as_deref(), |it| job.add(it));
+            let results: Vec<_> = (lacking.into_par_iter())
+                .map(|(name, file)| (name, file, fetch(name, file)))
                 .collect();
             let mut failure = None;
             for (name, file, result) in results {
@@ -63,21 +68,28 @@ impl OpenBackup {
         }
     }
 
-    pub fn fetch_file(&self, saved: &SavedFile, to: Option<&Path>) -> Result<()> {
+    pub fn fetch_file(
+        &self,
+        saved: &SavedFile,
+        to: Option<&Path>,
+        on_read: impl Fn(u64),
+    ) -> Result<()> {
         let create = |path: &Path| {
             tally_files::create_folder(path.parent().unwrap_or(path))?;
             File::create_new(path)
         };
         let mut file = to.map(create).transpose()?;
-        for hash in &saved.pieces {
-            let piece = self.manifest.piece(&self.store, hash)?;
-            let piece = piece.ok_or_else(|| {
-                tally_files::damaged(format!(
-                    "{} is damaged or gone",
-                    self.manifest.piece_name(hash)
-                ))
-            })?;
-            file.iter_mut().try_for_each(|it| it.write_all(&piece))?;
+        let read = |hash: &Hash| {
+            let name = self.manifest.piece_name(hash);
+            (self.manifest.piece(&self.store, hash)?)
+                .ok_or_else(|| tally_files::damaged(format!("{name} is damaged or gone")))
+        };
+        for some in saved.pieces.chunks(pieces_at_once(saved.bytes)) {
+            for piece in side_by_side(some, read) {
+                let piece = piece?;
+                file.iter_mut().try_for_each(|it| it.write_all(&piece))?;
+                on_read(piece.len() as u64);
+            }
         }
         if let Some((file, folder)) = file.zip(to.and_then(Path::parent)) {
             file.sync_all()?;

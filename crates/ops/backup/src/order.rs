@@ -60,7 +60,7 @@ impl OpenBackup {
         let fetch_and_read = || {
             self.manifest.check_paths()?;
             for (name, file) in self.manifest.files.iter().filter(|it| is_needed(it.0)) {
-                self.fetch_file(file, Some(&scratch.path().join(name)))?;
+                self.fetch_file(file, Some(&scratch.path().join(name)), drop)?;
             }
             read(scratch.path())
         };

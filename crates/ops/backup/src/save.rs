@@ -217,6 +217,8 @@ fn copy(
             false => names.push(name),
         }
     }
+    let bytes = |name: &String| fs::metadata(data.join(name)).map_or(0, |it| it.len());
+    upload.job.set_total(names.iter().map(bytes).sum());
     let copy = |name: String| {
         let earlier = earlier.as_ref().and_then(|it| it.files.get(&name));
         match copy_file(&upload, &data, &name, earlier) {

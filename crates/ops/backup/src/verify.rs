@@ -14,9 +14,10 @@ use tally_archive::Blocks;
 use tally_files::{ARCHIVE, BODIES, Bodies, LEDGER, Remote, damaged, is_damage, with_remote_reads};
 use tally_history::{MARK, MARK_COPY, Reader, SEGMENT_LIST, stored_segments};
 use tally_ledger::{Checkpoint, Checkpoints, Ledger, StorageError};
+use tally_node::progress::{Job, Unit};
 use tally_proof::Verifier;
 use tally_protocol::{FundedAccount, Genesis, Header, Register};
-use tally_replica::LoggedBlocks;
+use tally_replica::{LoggedBlocks, reading};
 use tempfile::TempDir;
 
 use crate::{fetch::scratch_folder, source::OpenBackup};
@@ -187,7 +188,10 @@ impl OpenBackup {
 fn sound_checkpoint(data: &Path) -> Result<Option<Checkpoint>> {
     let read = || {
         let latest = Checkpoints::open(data.join(LEDGER))?.latest().cloned();
-        latest.iter().try_for_each(Checkpoint::verify)?;
+        if let Some(checkpoint) = &latest {
+            let _job = reading("checking the backup's checkpoint", checkpoint.bytes());
+            checkpoint.verify()?;
+        }
         Ok(latest)
     };
     tally_files::read_twice_if(StorageError::is_damage, read).map_err(|error| {
@@ -229,7 +233,10 @@ fn read_blocks(
         }
         read
     };
-    let began = Instant::now();
+    let (began, job) = (
+        Instant::now(),
+        Job::begin("reading the backup's blocks", Unit::Blocks, end),
+    );
     let read_stretch = |start: u64| {
         let (stop, mut parent) = (end.min(start + STRETCH_BLOCKS), None);
         if start >= end || limit.is_some_and(|limit| began.elapsed() > limit) {
@@ -243,6 +250,7 @@ fn read_blocks(
                 false => format!("cannot read block {height} for now"),
             })?);
         }
+        job.add(stop - start);
         anyhow::Ok(stop - start)
     };
     // With their numbers' bits reversed, any first few are spread evenly.

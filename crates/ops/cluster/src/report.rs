@@ -64,6 +64,7 @@ fn remarks(status: &NodeStatus) -> String {
     alarm
         .into_iter()
         .chain(waiting)
+        .chain(status.progress.iter().map(ToString::to_string))
         .collect::<Vec<_>>()
         .join("; ")
 }

@@ -231,3 +231,16 @@ fn a_copy_that_is_cut_back_keeps_no_trace_of_the_blocks_after() {
         assert_eq!(archive.damage_count(), 0);
     }
 }
+
+#[test]
+fn forgetting_the_newest_blocks_leaves_a_gap_a_gap_and_finds_no_damage() {
+    let (dir, chain) = (tempdir().unwrap(), Chain::new(3, [5; 8]));
+    store(&chain, dir.path(), 4..chain.end());
+    tally_archive::forget_from(&dir.path().join("archive"), 7).unwrap();
+    let archive = chain.open(dir.path(), ON_DISK);
+    assert_eq!(archive.gaps(chain.end()), [1..4, 7..chain.end()]);
+    chain.restore(&archive, 1..4);
+    chain.append(dir.path(), &archive, 7..chain.end());
+    chain.repair_and_compare(&archive);
+    assert_eq!(archive.damage_count(), 0);
+}

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use tally_node::progress::{Job, Unit};
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -75,8 +76,12 @@ impl Staging {
     ) -> anyhow::Result<Staged> {
         // The lock travels with the blocking work, which outlives this future if that is dropped.
         let folder = self.folder.lock_owned().await;
+        let path = folder.clone();
         let (held, folder) = spawn_blocking(move || (prepare(&folder, &own), folder)).await?;
-        let request = client.fetch_checkpoint(CheckpointRequest { held: held? });
+        let held = held?;
+        let job = Job::begin("fetching a checkpoint", Unit::Bytes, 0);
+        let held_bytes = |name: &str| fs::metadata(path.join(name)).map_or(0, |it| it.len());
+        let request = client.fetch_checkpoint(CheckpointRequest { held });
         let mut incoming = timeout(PART_TIMEOUT, request)
             .await?
             .map_err(brief)?
@@ -101,6 +106,12 @@ impl Staging {
                 _ => whole.store(fetched, Relaxed),
             }
             most.fetch_max(fetched, Relaxed);
+            job.set_total(part.total_bytes);
+            job.add(match &part.kind {
+                Some(Kind::Data(data)) => data.len() as u64,
+                Some(Kind::Keep(name) | Kind::Resume(name)) => held_bytes(name),
+                _ => 0,
+            });
             if parts
                 .send(part.kind.context("an empty part")?)
                 .await
@@ -111,6 +122,7 @@ impl Staging {
         }
         drop(parts);
         let (position, folder) = writer.await?;
+        drop(job);
         let (position, check) = (position?, self.check);
         let (checked, folder) = spawn_blocking(move || (check(&folder), folder)).await?;
         if let Err(error) = checked {

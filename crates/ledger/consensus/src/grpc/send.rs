@@ -35,8 +35,10 @@ pub fn parts(
 ) -> impl Stream<Item = anyhow::Result<CheckpointPart>> {
     let (parts, mut queued) = mpsc::channel(QUEUED_PARTS);
     tokio::task::spawn_blocking(move || {
+        let total_bytes = checkpoint.bytes().unwrap_or(0);
         let emit = |kind| {
-            let part = Ok(CheckpointPart { kind: Some(kind) });
+            let kind = Some(kind);
+            let part = Ok(CheckpointPart { kind, total_bytes });
             parts
                 .blocking_send(part)
                 .map_err(|_| anyhow!("the receiver has gone"))

@@ -16,9 +16,10 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tally_archive::Archive;
 use tally_consensus::{Consensus, Position};
-use tally_ledger::{Checkpoint, Checkpoints, StorageError};
+use tally_ledger::{Checkpoint, Checkpoints, Ledger, StorageError};
 use tally_node::metrics;
-use tally_protocol::{Keyring, decode, encode};
+use tally_protocol::{decode, encode};
+use tally_timing::HICCUP;
 use tokio::{runtime::Handle, sync::watch};
 
 use self::mend::Mender;
@@ -26,6 +27,7 @@ use crate::{
     Settings,
     cadence::Cadence,
     machine::Tip,
+    serving::Serving,
     storage::{Bookmark, Restored},
 };
 
@@ -103,9 +105,20 @@ impl CheckpointStore {
         self.fresh.lock().take().as_ref().map_or(Ok(()), adopt)
     }
 
-    pub fn install(&self, keyring: &Keyring, staging: &Path) -> Result<Restored> {
+    /// Empties `ledger` and the tip before it loads their successor, so that there is room for it.
+    pub fn install(
+        &self,
+        serving: &Serving,
+        ledger: &mut Ledger,
+        staging: &Path,
+    ) -> Result<Restored> {
         let mut checkpoints = self.checkpoints.lock();
-        Restored::from_checkpoint(keyring, &checkpoints.install(staging)?)
+        let checkpoint = checkpoints.install(staging)?;
+        serving.empty_tip();
+        let outdated = ledger.view().clone();
+        *ledger = Ledger::from_view(outdated.without_trees());
+        outdated.free(HICCUP);
+        Restored::from_checkpoint(&serving.keyring, &checkpoint)
     }
 
     pub fn write_all(
@@ -208,6 +221,7 @@ fn next_order(
         let tip = tip.borrow().clone();
         if let Some(position) = tip.position
             && tip.header.height == height
+            && !tip.is_emptied
             && mender.has_damage()
         {
             return Some((tip, position));

@@ -49,6 +49,8 @@ pub struct Tip {
     pub view: View,
     /// Of its close. `None` at genesis.
     pub position: Option<Position>,
+    /// `view` has given up its trees, to make room for a peer's checkpoint.
+    pub(crate) is_emptied: bool,
 }
 
 /// Lets `keyring` check the headers that follow `view`.
@@ -126,6 +128,17 @@ impl Tip {
             header,
             view,
             position,
+            is_emptied: false,
+        })
+    }
+
+    pub(crate) fn emptied(&self) -> Arc<Self> {
+        Arc::new(Self {
+            keyring: self.keyring.clone(),
+            header: self.header.clone(),
+            view: self.view.without_trees(),
+            position: self.position,
+            is_emptied: true,
         })
     }
 }

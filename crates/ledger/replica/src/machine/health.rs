@@ -203,6 +203,11 @@ impl Replica {
         self.health.permit.height
     }
 
+    /// The process has read this much of checkpoints by now.
+    pub fn handle_read(&mut self, now: Duration, bytes: u64) {
+        self.health.stalls[0].handle_read(now, bytes);
+    }
+
     /// What `tally status` shows. The archive lacks `missing` blocks, and the stores have `alarms`.
     pub fn status(&mut self, now: Duration, missing: u64, alarms: Vec<String>) -> NodeStatus {
         let doubt = self.lead.awaits_upgrade.then(|| AWAITS_UPGRADE.to_owned());

@@ -49,7 +49,7 @@ impl Data {
         let open_archive = || {
             // Only the ledger's tip is compared with the replicas' chain, so no later block may stay.
             tally_files::create_folder(&path.join(ARCHIVE))?;
-            tally_archive::cut_back(&path.join(ARCHIVE), restored.header.height + 1)?;
+            tally_archive::forget_from(&path.join(ARCHIVE), restored.header.height + 1)?;
             let bodies =
                 Bodies::with_segments_of(&path.join(BODIES), settings.store.segment_bytes())?;
             let limits = Limits {

@@ -126,7 +126,7 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<()> {
     let (events, unpublished) = std::sync::mpsc::sync_channel(QUEUED_BLOCKS);
     let replayer = replay::Replayer {
         ledger: data.restored.ledger,
-        keyring: folder.keyring().clone(),
+        serving: serving.clone(),
         checkpoints: checkpoints.clone(),
     };
     stages.thread("apply", move || replayer.run(unapplied, &events));
@@ -244,7 +244,9 @@ impl Driver {
             height,
             fetched_bytes,
         });
-        let has_stalled = self.stall.lock().handle_look(self.serving.now(), behind);
+        let (mut stall, now) = (self.stall.lock(), self.serving.now());
+        stall.handle_read(now, tally_ledger::bytes_read());
+        let has_stalled = stall.handle_look(now, behind);
         let stall = has_stalled.then(|| {
             format!(
                 "this mirror is not serving, and has made no progress for over {STALLED_AFTER:?}: \

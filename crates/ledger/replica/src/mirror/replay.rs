@@ -21,6 +21,7 @@ use crate::{
     checkpoint::{CheckpointStore, Schedule},
     machine::{AttestedBlock, ClosedBlock, Tip},
     publish::{Event, refuse},
+    serving::Serving,
 };
 
 /// A mirror has no log.
@@ -62,7 +63,7 @@ pub fn replay(
 
 pub struct Replayer {
     pub ledger: Ledger,
-    pub keyring: Keyring,
+    pub serving: Arc<Serving>,
     pub checkpoints: Arc<CheckpointStore>,
 }
 
@@ -77,13 +78,17 @@ impl Replayer {
             let event = match step {
                 Step::Apply(header, entries) => {
                     let start = Instant::now();
-                    let block = replay(&mut self.ledger, &self.keyring, &header, entries)?;
+                    let block = replay(&mut self.ledger, &self.serving.keyring, &header, entries)?;
                     apply_seconds.observe(start.elapsed().as_secs_f64());
                     Event::Attested(block.into())
                 }
                 Step::Install(staged) => {
-                    let restored = self.checkpoints.install(&self.keyring, &staged.folder)?;
-                    let tip = restored.tip(&self.keyring);
+                    let restored = self.checkpoints.install(
+                        &self.serving,
+                        &mut self.ledger,
+                        &staged.folder,
+                    )?;
+                    let tip = restored.tip(&self.serving.keyring);
                     self.ledger = restored.ledger;
                     Event::Installed(tip)
                 }

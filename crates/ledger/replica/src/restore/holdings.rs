@@ -1,6 +1,6 @@
 //! Tells a resume of every block on this disk. A killed replica's last ones are only in its log.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tally_api::pb::{GetBlocksRequest, HeldBlocks, ListedBlock};
 use tally_consensus::{Position, read_served};
 use tally_files::is_damage;
@@ -82,6 +82,7 @@ impl Restore {
         if logged.height <= self.blocks.height() && !logged.has_charter {
             return Ok(replayed);
         }
+        ensure!(!tip.is_emptied, "it is loading a peer's checkpoint");
         let verifier = Verifier::new(self.folder.genesis().clone());
         let mut ledger = Ledger::from_view(tip.view.clone());
         logged.replay(bodies, &mut ledger, &verifier, |made| {

@@ -1,16 +1,20 @@
 //! Notices a replica that is behind and getting no nearer.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 /// Longer than the slowest working link takes for one message, and than an ordinary restart.
 pub const STALLED_AFTER: Duration = tally_timing::RESTART.saturating_mul(3);
 const KEPT_LOOKS: u32 = 30;
+/// Any disk reads a checkpoint faster than this.
+const READ_BYTES_PER_MS: u128 = 4000;
 
 /// Watches one job of catching up.
 #[derive(Debug, Default)]
 pub struct Stall {
     /// Oldest first. Only the first is older than [`STALLED_AFTER`].
     looks: VecDeque<(Duration, Behind)>,
+    /// When it was last told how much had been read, and that amount.
+    read: (Duration, u64),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +27,16 @@ pub struct Behind {
 }
 
 impl Stall {
+    /// Checking and loading a large checkpoint can take minutes, which do not count. `bytes` is all
+    /// that the process has read of checkpoints.
+    pub fn handle_read(&mut self, now: Duration, bytes: u64) {
+        let (then, before) = mem::replace(&mut self.read, (now, bytes));
+        let spent = now.saturating_sub(then);
+        if u128::from(bytes.saturating_sub(before)) > spent.as_millis() * READ_BYTES_PER_MS {
+            self.looks.iter_mut().for_each(|(at, _)| *at += spent);
+        }
+    }
+
     /// Takes a look at the job, which is `None` if there is nothing to do. True if it has stalled.
     pub fn handle_look(&mut self, now: Duration, behind: Option<Behind>) -> bool {
         let Some(behind) = behind else {
@@ -50,6 +64,25 @@ impl Stall {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_time_in_which_a_checkpoint_is_read_does_not_count() {
+        let mut stall = Stall::default();
+        let is_stalled = |second: &u64| {
+            let now = Duration::from_secs(*second);
+            stall.handle_read(now, 100.min(*second) * 50_000_000 + second * 1000);
+            let behind = Behind {
+                blocks: second * 8,
+                height: 0,
+                fetched_bytes: 0,
+            };
+            stall.handle_look(now, Some(behind))
+        };
+        assert_eq!(
+            (0..200).find(is_stalled),
+            Some(100 + STALLED_AFTER.as_secs())
+        );
+    }
 
     /// The seconds, of 100, in which the job counts as stalled. The chain makes 8 blocks in each.
     fn stalled(height_and_bytes: impl Fn(u64) -> Option<(u64, u64)>) -> Vec<u64> {

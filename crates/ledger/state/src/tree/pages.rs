@@ -240,6 +240,7 @@ impl PageRef {
             .open()
             .and_then(|file| file.read_exact_at(&mut page, u64::from_le_bytes(self.offset))))
         .map_err(StorageError::reading(path))?;
+        crate::file::count_read(page.len());
         decode(&page, depth)
             .and_then(|subtree| (subtree.hash == *hash).then_some(subtree.node))
             .ok_or_else(|| StorageError::damaged(path, "a page fails its checksum or its hash"))
