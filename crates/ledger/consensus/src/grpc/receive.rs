@@ -124,12 +124,14 @@ impl Staging {
         let (position, folder) = writer.await?;
         drop(job);
         let (position, check) = (position?, self.check);
+        tracing::info!(%position, "fetched a peer's checkpoint");
         let (checked, folder) = spawn_blocking(move || (check(&folder), folder)).await?;
         if let Err(error) = checked {
             // The files stay, so that only those that the peer has mended come again.
             _ = timeout(CALL_TIMEOUT, client.doubt_checkpoint(Empty {})).await;
             return Err(error.context("the peer's checkpoint fails its check"));
         }
+        tracing::info!(%position, "checked a peer's checkpoint");
         Ok(Staged {
             position,
             folder: folder.clone(),
