@@ -92,6 +92,17 @@ tests:
           - { labels: '{alertname="TallyPoolOverloaded"}', value: 1 }
           - { labels: '{alertname="TallyBackupOld"}', value: 1 }
 
+  - name: a mirror is down if it does not answer, and not while it catches up
+    interval: 15s
+    input_series:
+      - { series: 'up{role="mirror",instance="dead"}', values: 0x20 }
+      - { series: 'tally_ready{role="mirror",instance="behind"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing",alertname="TallyNodeDown"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{instance="dead"}', value: 1 }
+
   - name: a mirror that does not serve is reported only while a replica does
     interval: 15s
     input_series:

@@ -66,7 +66,7 @@ groups:
     interval: 15s
     rules:
       - alert: TallyNodeDown
-        expr: up{role=~"replica|gateway|dispatcher|scaler"} == 0 or tally_ready{role!="prover"} == 0
+        expr: up{role=~"replica|mirror|gateway|dispatcher|scaler"} == 0 or tally_ready{role!~"prover|mirror"} == 0
         for: 2m
         labels: { severity: ticket }
         annotations:
