@@ -34,6 +34,12 @@ pub(crate) fn time_to_send(bytes: usize) -> Duration {
     Duration::from_secs(bytes as u64 / SLOWEST_BYTES_PER_SECOND)
 }
 
+/// A longer log before `checkpoint` than the checkpoint itself would take a follower longer to fetch,
+/// and several times longer to apply.
+pub(crate) fn log_worth_keeping(checkpoint: &Checkpoint) -> u64 {
+    (checkpoint.bytes().unwrap_or(u64::MAX)).max(QUICKLY_APPLIED_BYTES)
+}
+
 #[derive(Clone)]
 pub struct Config {
     /// Which replica this is.
@@ -50,7 +56,7 @@ pub struct Config {
     /// The most log to keep before the checkpoint, so that a follower that was briefly away needs
     /// no checkpoint. No more is kept than the checkpoint's own size. The default is that of 200
     /// million accounts, and lasts four minutes at 170,000 transactions a second, which outlasts a
-    /// restart or a transfer of so many.
+    /// restart. It does not apply while a follower takes a checkpoint.
     pub retained_bytes: u64,
     pub stash: Stash,
     /// An entry that was committed, by the word of something that outlives every disk. The gate stays
@@ -69,13 +75,6 @@ impl Config {
             retained_bytes: 16 << 30,
             floor: None,
         }
-    }
-
-    /// How much log to keep before `checkpoint`. A longer log than the checkpoint itself would take
-    /// a follower longer to fetch, and several times longer to apply.
-    pub(crate) fn retained_before(&self, checkpoint: &Checkpoint) -> u64 {
-        let bytes = checkpoint.bytes().unwrap_or(u64::MAX);
-        bytes.max(QUICKLY_APPLIED_BYTES).min(self.retained_bytes)
     }
 
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
@@ -100,13 +99,12 @@ mod tests {
             position: Position { term: 1, index: 1 },
             files: vec![file.path().to_owned(); 2],
         };
-        let config = Config::new(0, ReplicaSet::default(), "");
-        let retained_mib = [1, 100, 10_000].map(|mib| {
+        let retained_mib = [1, 100, 1000].map(|mib| {
             file.as_file().set_len(mib << 20).unwrap();
-            config.retained_before(&checkpoint) >> 20
+            log_worth_keeping(&checkpoint) >> 20
         });
-        assert_eq!(retained_mib, [64, 200, 16 << 10]);
+        assert_eq!(retained_mib, [64, 200, 2000]);
         drop(file);
-        assert_eq!(config.retained_before(&checkpoint), config.retained_bytes);
+        assert_eq!(log_worth_keeping(&checkpoint), u64::MAX);
     }
 }

@@ -64,6 +64,8 @@ pub struct Member {
     pub handing_over: bool,
     /// The last term whose lead it gave up.
     pub passed_term: Option<u64>,
+    /// Until then a follower may need the log from a checkpoint that was long on its way.
+    pub holds_log_until: Option<Instant>,
 }
 
 impl Member {

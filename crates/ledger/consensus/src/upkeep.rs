@@ -1,15 +1,16 @@
 //! A replica's small background loops.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
-use tally_timing::RETRY_PAUSE;
-use tokio::time::{sleep, timeout};
+use tally_timing::{RESTART, RETRY_PAUSE};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::config::{CALL_TIMEOUT, HEARTBEAT};
+use crate::config::{CALL_TIMEOUT, HEARTBEAT, log_worth_keeping};
 use crate::log::LogState;
 use crate::node::Node;
 use crate::raft::convert;
@@ -95,9 +96,25 @@ pub async fn settle_when_elected(node: Arc<Node>) -> anyhow::Result<()> {
     }
 }
 
+/// Runs while a follower takes a checkpoint. If the log after that were purged meanwhile, the follower
+/// would need another, and one with terabytes of old eras would never catch up. So once a transfer
+/// outlasts any call to a dead peer, the log is held for it, and for as long again for the replay.
+pub async fn hold_log(node: &Node) -> Infallible {
+    let began = Instant::now();
+    sleep(RESTART).await;
+    loop {
+        let until = Some(Instant::now() + began.elapsed());
+        {
+            let held = &mut node.member.lock().holds_log_until;
+            *held = until.max(*held);
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
 /// Tells Raft of each checkpoint, and then what it may purge.
 pub async fn purge(node: Arc<Node>) -> anyhow::Result<()> {
-    let (mut sized, mut retained) = (None, u64::MAX);
+    let (mut sized, mut worth_keeping) = (None, u64::MAX);
     loop {
         sleep(PURGE_INTERVAL).await;
         node.config.stash.forget_old();
@@ -112,8 +129,12 @@ pub async fn purge(node: Arc<Node>) -> anyhow::Result<()> {
         };
         let checkpointed = Some(checkpoint.position);
         if std::mem::replace(&mut sized, checkpointed) != checkpointed {
-            retained = node.config.retained_before(&checkpoint);
+            worth_keeping = log_worth_keeping(&checkpoint);
         }
+        let retained = match node.member.lock().holds_log_until > Some(Instant::now()) {
+            true => worth_keeping,
+            false => worth_keeping.min(node.config.retained_bytes),
+        };
         let purgeable = node.log.state.get().purgeable(retained);
         // These fail only when Raft has stopped, which is noticed elsewhere.
         if let Some(index) = purgeable {

@@ -31,7 +31,7 @@ use crate::config::{BATCH_TIMEOUT, CALL_TIMEOUT, time_to_send};
 use crate::node::Node;
 use crate::transport::{AppendReplies, Staged, Traffic};
 use crate::wire::{self, reply, request};
-use crate::{Phase, ReplicaIndex};
+use crate::{Phase, ReplicaIndex, upkeep};
 
 /// The receiver gives up on a transfer that stalls. This only bounds one that crawls.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
@@ -207,9 +207,12 @@ impl PeerClient {
         let node = self.node()?;
         let leader = convert::vote(leader);
         let offer = request::Kind::OfferCheckpoint(leader);
-        let reply::Kind::OfferCheckpoint(vote) =
-            node.call(self.peer, offer, CHECKPOINT_TIMEOUT).await?
-        else {
+        let reply = tokio::select! {
+            biased;
+            reply = node.call(self.peer, offer, CHECKPOINT_TIMEOUT) => reply?,
+            never = upkeep::hold_log(&node) => match never {},
+        };
+        let reply::Kind::OfferCheckpoint(vote) = reply else {
             bail!("the follower answered another question");
         };
         let vote = if vote == leader {

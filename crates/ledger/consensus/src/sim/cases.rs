@@ -399,3 +399,34 @@ fn a_replica_pauses_before_it_asks_again_for_a_withheld_checkpoint() {
             .await;
     });
 }
+
+#[test]
+fn a_checkpoint_that_is_long_on_its_way_is_the_only_one_needed() {
+    script(async |world, [leader, _, wiped]| {
+        let commit_and_save = async || {
+            for _ in 0..20 {
+                world.commit().await;
+            }
+            world.checkpoint(leader);
+        };
+        let purged = || world.backup(leader).log.purged;
+        world.crash(wiped);
+        commit_and_save().await;
+        world.until("a purge", || purged().is_some()).await;
+        world.counts.lock().insert("checkpoints sent", 0);
+        *world.transfer_ms.lock() = 40_000;
+        world.roll_back(wiped, Image::default());
+        world.boot(wiped);
+        for _ in 0..3 {
+            world.wait(15_000).await;
+            commit_and_save().await;
+        }
+        assert!(world.status(wiped).caught_up);
+        assert_eq!(world.counts.lock()["checkpoints sent"], 1);
+
+        let held = purged();
+        world.wait(40_000).await;
+        assert!(purged() > held, "the log is held for good");
+        *world.transfer_ms.lock() = 0;
+    });
+}

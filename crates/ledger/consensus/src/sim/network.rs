@@ -252,7 +252,9 @@ impl Transport for SimTransport {
                 .get()
                 .checkpointed()
                 .context("no checkpoint")?;
-            sleep_ms(draw(1..400)).await;
+            world.count("checkpoints sent");
+            let transfer_ms = *world.transfer_ms.lock();
+            sleep_ms(draw(1..400) + transfer_ms).await;
             if !carry(&world, message.reply()).await {
                 return silence().await;
             }

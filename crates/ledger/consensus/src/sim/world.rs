@@ -91,6 +91,8 @@ pub struct World {
     pub conditions: Mutex<Conditions>,
     pub rules: Watched<Rules>,
     pub machines_paused: Watched<ReplicaSet>,
+    /// Added to the time in which a checkpoint is fetched.
+    pub transfer_ms: Mutex<u64>,
     pub bodies: Mutex<Vec<Bytes>>,
     pub history: Mutex<History>,
     /// How often the rarer things happened.
@@ -117,6 +119,7 @@ impl World {
             conditions: Mutex::new(Conditions::calm()),
             rules: Watched::default(),
             machines_paused: Watched::default(),
+            transfer_ms: Mutex::default(),
             bodies: Mutex::default(),
             history: Mutex::default(),
             counts: Mutex::default(),
