@@ -1,0 +1,65 @@
+"""A fleet file: the machines of a load test, and what each of them runs."""
+
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+SERVERS = ("replica", "mirror", "dispatcher", "gateway")
+ROLES = (*SERVERS, "prover", "load")
+
+
+@dataclass(frozen=True)
+class Machine:
+    index: int
+    host: str
+    zone: str
+    roles: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Fleet:
+    """Machine 0 is the operator's. It makes the network, and merges the records."""
+
+    machines: list[Machine]
+    workload: Path
+    accounts: int
+    options: list[str]
+    provers: int
+    settings: dict[str, str]
+    spike: dict[str, int] | None
+
+    @staticmethod
+    def read(path: Path, hosts: list[str]) -> "Fleet":
+        file = tomllib.loads(path.read_text())
+        places = [place for group in file["machines"] for place in places_of(group)]
+        if len(hosts) != len(places):
+            raise SystemExit(f"{path} has {len(places)} machines, and --hosts names {len(hosts)}")
+        machines = [Machine(index, hosts[index], *place) for index, place in enumerate(places)]
+        workload = (path.parent / file["workload"]).resolve()
+        settings, spike = file.get("settings", {}), file.get("spike")
+        return Fleet(
+            machines, workload, file["accounts"], file["options"], file["provers"], settings, spike
+        )
+
+    @property
+    def operator(self) -> Machine:
+        return self.machines[0]
+
+    def of(self, role: str) -> list[Machine]:
+        """In the order of the nodes' indexes."""
+        return [machine for machine in self.machines if role in machine.roles]
+
+    def servers_on(self, machine: Machine) -> list[str]:
+        return [
+            f"{role}-{self.of(role).index(machine)}" for role in SERVERS if role in machine.roles
+        ]
+
+
+def places_of(group: dict[str, Any]) -> list[tuple[str, tuple[str, ...]]]:
+    roles = tuple(group["runs"])
+    if unknown := set(roles) - set(ROLES):
+        raise SystemExit(
+            f"a machine cannot run {', '.join(unknown)}: choose from {', '.join(ROLES)}"
+        )
+    return [(zone, roles) for zone, count in group["count"].items() for _ in range(count)]

@@ -1,0 +1,91 @@
+"""Once a second, records what a machine and its servers are doing."""
+
+import contextlib
+import gzip
+import http.client
+import json
+import ssl
+import time
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+COUNTERS = {
+    "Udp": ("InDatagrams", "RcvbufErrors"),
+    "Tcp": ("RetransSegs", "PassiveOpens", "CurrEstab"),
+}
+
+
+def record(operator: Path, servers: list[str], to: Path) -> None:
+    tls = ssl.create_default_context(cafile=operator / "ca.pem")
+    tls.load_cert_chain(operator / "cert.pem", operator / "secrets/tls.key")
+    tls.check_hostname = False
+    places = [place for place in nodes(operator) if place["node"] in servers]
+    with gzip.open(to, "wt") as lines:
+        while True:
+            time.sleep(1 - time.time() % 1)
+            sample = {"at": time.time(), **machine(), "threads": thread_ticks()}
+            sample["metrics"] = {place["node"]: metrics(place, tls) for place in places}
+            print(json.dumps(sample), file=lines, flush=True)
+
+
+def nodes(operator: Path) -> list[dict[str, Any]]:
+    return list(json.loads((operator / "nodes.json").read_text()))
+
+
+def machine() -> dict[str, Any]:
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    rows = [
+        line.replace(":", "").split() for line in Path("/proc/net/snmp").read_text().splitlines()
+    ]
+    tables = {
+        names[0]: dict(zip(names, values, strict=True))
+        for names, values in zip(rows[::2], rows[1::2], strict=True)
+    }
+    network = {
+        name: int(tables[table][name]) for table, names in COUNTERS.items() for name in names
+    }
+    free_mb = int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) >> 10
+    idle, stolen = ticks[3] + ticks[4], ticks[7]
+    return {
+        "busy": sum(ticks) - idle - stolen,
+        "idle": idle,
+        "stolen": stolen,
+        "free_mb": free_mb,
+        **network,
+    }
+
+
+def thread_ticks() -> Counter[str]:
+    """The CPU time of Tally's threads, by their command and name."""
+    ticks: Counter[str] = Counter()
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (process / "comm").read_text() != "tally\n":
+                continue
+            command = (process / "cmdline").read_text().partition("\0")[2].partition("\0")[0]
+            for task in (process / "task").iterdir():
+                name, _, fields = (task / "stat").read_text().partition("(")[2].rpartition(")")
+                ticks[f"{command}/{name}"] += sum(map(int, fields.split()[11:13]))
+    return ticks
+
+
+def metrics(place: dict[str, Any], tls: ssl.SSLContext) -> dict[str, float]:
+    """Empty if the server does not answer in time. Histograms keep only their sums and counts."""
+    host, port = place["host"], place["metrics_port"]
+    if host.startswith("127."):
+        link = http.client.HTTPConnection(host, port, timeout=0.8)
+    else:
+        link = http.client.HTTPSConnection(host, port, timeout=0.8, context=tls)
+    try:
+        with contextlib.closing(link):
+            link.request("GET", "/metrics")
+            lines = link.getresponse().read().decode().splitlines()
+    except (OSError, http.client.HTTPException):
+        return {}
+    pairs = (
+        line.rpartition(" ")
+        for line in lines
+        if line.startswith("tally_") and "_bucket{" not in line
+    )
+    return {name.removeprefix("tally_"): float(value) for name, _, value in pairs}
