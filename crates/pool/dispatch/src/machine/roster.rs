@@ -270,8 +270,14 @@ impl Dispatcher {
         *bar = (*bar).max((until, why));
     }
 
+    /// Only the provers of its own zone are asked, if it has any. The others may be a region away, and
+    /// a dispatcher that was judged by them would be left for good, though its own are close.
     pub(super) fn send_echo(&mut self, now: Time) {
-        let present = self.provers.select(|it| it.present_since.is_some());
+        let mut present =
+            (self.provers).select(|it| it.present_since.is_some() && it.offer.is_near);
+        if present.is_empty() {
+            present = self.provers.select(|it| it.present_since.is_some());
+        }
         match self.echoes.ask_one_of(now, &present) {
             Some(link) => self.tell_prover(link, to_prover::Message::Echo(now.as_micros() as u64)),
             None => self.echoes = Echoes::default(),
