@@ -188,7 +188,7 @@ impl Args {
             let helpers = generator.pids.clone();
             let (mut record, (seconds, usage), faults, ()) = tokio::try_join!(
                 generator.run(clock),
-                watch(operator, Some(&servers), &helpers, clock, end),
+                watch(operator, Part::WHOLE, Some(&servers), &helpers, clock, end),
                 inflict(servers.clone(), &workload, clock),
                 servers.start_scaler(&workload, clock),
             )?;
@@ -265,7 +265,7 @@ impl Args {
         let helpers = generator.pids.clone();
         let (mut record, seen) = tokio::try_join!(
             generator.run(clock),
-            watch(operator, None, &helpers, clock, workload.run_end())
+            watch(operator, part, None, &helpers, clock, workload.run_end())
         )?;
         (record.servers, record.usage) = seen;
         Ok(record)

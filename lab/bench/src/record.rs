@@ -275,8 +275,11 @@ fn read_rows(input: &mut impl io::Read) -> io::Result<Vec<Row>> {
 }
 
 impl Merge for Record {
-    /// Only the first part's view of the servers is kept.
+    /// Only part 0 has asked the servers.
     fn merge(&mut self, other: Self) {
+        if other.servers.iter().any(|it| !it.heights.is_empty()) {
+            self.servers = other.servers;
+        }
         for (ours, theirs) in self.rows.iter_mut().zip(other.rows) {
             ours.merge(theirs);
         }

@@ -14,6 +14,7 @@ use super::Servers;
 use crate::{
     clock::Clock,
     meter::{GENERATOR, Meter},
+    plan::Part,
     record::{GatewayLoad, ServerSecond, Usage},
     workload::Ms,
 };
@@ -23,9 +24,10 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(800);
 const PROGRESS_S: u32 = 60;
 
 /// `servers` are those that this process runs, if it does. `helpers` are the generator's other
-/// processes.
+/// processes. Only the first part asks the servers, since a merge keeps no other's view of them.
 pub async fn watch(
     operator: &Operator,
+    part: Part,
     servers: Option<&Servers>,
     helpers: &[u32],
     clock: Clock,
@@ -45,8 +47,10 @@ pub async fn watch(
         if second > 0 && second % PROGRESS_S == 0 {
             eprintln!("{second} s of {}", run_end.div_ceil(1000));
         }
-        // A silent server must not hold up the next look.
-        asked.push(tokio::spawn(ask(operator.clone(), admin.clone())));
+        if part.index == 0 {
+            // A silent server must not hold up the next look.
+            asked.push(tokio::spawn(ask(operator.clone(), admin.clone())));
+        }
         own.push(look(&mut meter, servers, helpers, pool, &mut proofs));
         if second == 0 {
             meter.usage.clear();
