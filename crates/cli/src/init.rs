@@ -40,6 +40,15 @@ pub struct Args {
     #[cfg(feature = "lab")]
     #[arg(long, value_name = "COUNT", conflicts_with = "fund")]
     bench_wallets: Option<u32>,
+    /// Also fund this many accounts that nobody owns, which are quick to make.
+    #[cfg(feature = "lab")]
+    #[arg(
+        long,
+        value_name = "COUNT",
+        default_value_t = 0,
+        requires = "bench_wallets"
+    )]
+    idle_accounts: u32,
     #[command(flatten)]
     network: NetworkArgs,
 }
@@ -129,7 +138,7 @@ pub fn run(args: Args) -> Result<()> {
     #[cfg(feature = "lab")]
     let spec = match &bench {
         Some((accounts, count)) => NetworkSpec {
-            funded: Some(accounts.funded((*count).into())),
+            funded: Some(accounts.funded_with_idle((*count).into(), args.idle_accounts.into())),
             ..spec
         },
         None => spec,

@@ -41,7 +41,7 @@ impl Accounts {
     }
 
     /// The idle accounts have no owner, which spares working out their keys.
-    pub(crate) fn funded_with_idle(&self, count: u64, idle: u64) -> Funded {
+    pub fn funded_with_idle(&self, count: u64, idle: u64) -> Funded {
         let accounts = self.clone();
         Funded::new(count + idle, OPENING_BALANCE, move |account| {
             let bytes = accounts.derive("bench wallet", account);

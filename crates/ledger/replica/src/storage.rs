@@ -15,7 +15,7 @@ pub use tally_files::{ARCHIVE, BODIES, LEDGER, is_there};
 use tally_history::{NotaryStore, Store};
 use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError, View};
 use tally_node::{
-    NodeFolder,
+    NodeFolder, funded,
     progress::{Job, Unit},
 };
 use tally_protocol::{Attestation, CheckedHeader, Keyring, SignedHeader, decode};
@@ -201,13 +201,23 @@ pub fn open_ledger(folder: &NodeFolder, settings: &Settings) -> Result<(Checkpoi
     let restored = match checkpoints.latest() {
         Some(checkpoint) => Restored::from_own_checkpoint(keyring, checkpoint)?,
         None => Restored {
-            ledger: Ledger::from_genesis(keyring.genesis().clone(), folder.funded_accounts()?)?,
+            ledger: ledger_at_genesis(folder)?,
             header: CheckedHeader::genesis(keyring),
             checkpoint: None,
         },
     };
     checkpoints.prune()?;
     Ok((checkpoints, restored))
+}
+
+fn ledger_at_genesis(folder: &NodeFolder) -> Result<Ledger> {
+    let (genesis, path) = (folder.genesis(), folder.path().join(funded::FILE_NAME));
+    let loaded = Ledger::from_sorted_funding(genesis.clone(), funded::in_parts(&path));
+    loaded.or_else(|error| {
+        // This says best what is wrong with the file.
+        funded::check(&path, genesis)?;
+        Err(error.into())
+    })
 }
 
 /// Undoes the last repair if nothing has taken the ledger's place, and its fault has passed. Returns

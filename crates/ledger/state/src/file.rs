@@ -2,9 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -160,6 +162,11 @@ impl FileWriter {
         Ok(offset)
     }
 
+    pub fn append_all(&mut self, bytes: &[u8]) -> Result<(), StorageError> {
+        let append = |piece| self.append(|out| out.extend_from_slice(piece)).map(drop);
+        bytes.chunks(SYNC_BYTES).try_for_each(append)
+    }
+
     /// Syncs the file and names it by its hash. The name is durable after `sync_dir`.
     pub fn finish(mut self, extension: &str) -> Result<FileInfo, StorageError> {
         let hash = self.hash.clone().update(&self.pending).finalize().to_hex();
@@ -268,6 +275,63 @@ impl FileReader {
     }
 }
 
+/// Reads the body of a file in parts, in any order and on many threads. What it returns is known to
+/// be sound only after `finish`.
+pub(crate) struct PartReader {
+    whole: FileReader,
+    /// Where each part that was read lies, and its checksum.
+    parts: Mutex<Vec<(Range<u64>, crc32fast::Hasher)>>,
+}
+
+impl PartReader {
+    pub fn open(dir: &Path, info: &FileInfo) -> Result<Self, StorageError> {
+        Ok(Self {
+            whole: FileReader::open(dir, info)?,
+            parts: Mutex::default(),
+        })
+    }
+
+    pub fn path(&self) -> &Path {
+        self.whole.path()
+    }
+
+    pub fn body_bytes(&self) -> u64 {
+        self.whole.remaining
+    }
+
+    /// Bytes that `finish` does not vouch for.
+    pub fn peek<const N: usize>(&self, at: u64) -> Result<[u8; N], StorageError> {
+        let mut bytes = [0; N];
+        self.read(at, &mut bytes).map(|()| bytes)
+    }
+
+    pub fn part(&self, place: Range<u64>) -> Result<Vec<u8>, StorageError> {
+        let mut bytes = vec![0; (place.end - place.start) as usize];
+        self.read(place.start, &mut bytes)?;
+        count_read(bytes.len());
+        let mut checksum = crc32fast::Hasher::new();
+        checksum.update(&bytes);
+        self.parts.lock().expect("no panic").push((place, checksum));
+        Ok(bytes)
+    }
+
+    /// Checks the checksum of the parts, which must make up the whole body.
+    pub fn finish(mut self) -> Result<(), StorageError> {
+        let mut parts = self.parts.into_inner().expect("no panic");
+        parts.sort_by_key(|(place, _)| place.start);
+        for (_, checksum) in &parts {
+            self.whole.checksum.combine(checksum);
+        }
+        self.whole.remaining = 0;
+        self.whole.finish()
+    }
+
+    fn read(&self, at: u64, bytes: &mut [u8]) -> Result<(), StorageError> {
+        let read = (self.whole.file).read_exact_at(bytes, PREAMBLE_BYTES as u64 + at);
+        read.map_err(StorageError::reading(self.path()))
+    }
+}
+
 pub(crate) fn sync_dir(dir: &Path) -> Result<(), StorageError> {
     File::open(dir)
         .and_then(|dir| dir.sync_all())
@@ -281,7 +345,7 @@ pub(crate) fn files_to_keep(sizes: &[u64], mut new_bytes: u64) -> usize {
     let mut keep = sizes.len();
     while keep > 0 && sizes[keep - 1] <= new_bytes.saturating_mul(2) {
         keep -= 1;
-        new_bytes += sizes[keep];
+        new_bytes = new_bytes.saturating_add(sizes[keep]);
     }
     keep
 }

@@ -21,28 +21,10 @@ pub(crate) struct Spent {
     pub height: u64,
 }
 
-impl Account {
-    fn bytes(&self) -> [u8; Self::BYTES] {
-        let mut bytes = [0; Self::BYTES];
-        bytes[..32].copy_from_slice(&self.id);
-        bytes[32..64].copy_from_slice(&self.state.commitment.0);
-        bytes[64..72].copy_from_slice(&self.state.nonce.to_le_bytes());
-        bytes[72..].copy_from_slice(&self.state.height.to_le_bytes());
-        bytes
-    }
-}
-
-impl Spent {
-    fn bytes(&self) -> [u8; Self::BYTES] {
-        let mut bytes = [0; Self::BYTES];
-        bytes[..32].copy_from_slice(&self.digest);
-        bytes[32..].copy_from_slice(&self.height.to_le_bytes());
-        bytes
-    }
-}
-
 impl Leaf for Account {
-    const BYTES: usize = 80;
+    type Bytes = [u8; 80];
+    /// Few accounts have made 65,536 transactions.
+    const USUAL_BYTES: usize = 66;
 
     fn key(&self) -> &Key {
         &self.id
@@ -56,8 +38,14 @@ impl Leaf for Account {
         self.state.leaf_hash(&self.id)
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(&self.bytes());
+    #[inline]
+    fn bytes(&self) -> Self::Bytes {
+        let mut bytes = [0; Self::BYTES];
+        bytes[..32].copy_from_slice(&self.id);
+        bytes[32..64].copy_from_slice(&self.state.commitment.0);
+        bytes[64..72].copy_from_slice(&self.state.nonce.to_le_bytes());
+        bytes[72..].copy_from_slice(&self.state.height.to_le_bytes());
+        bytes
     }
 
     fn hash_each(leaves: &[Self], hashes: &mut [Hash]) {
@@ -74,6 +62,7 @@ impl Leaf for Account {
         &SPARES
     }
 
+    #[inline]
     fn decode(bytes: &[u8]) -> Self {
         let state = AccountLeaf {
             commitment: Hash(array(bytes, 32)),
@@ -88,7 +77,8 @@ impl Leaf for Account {
 }
 
 impl Leaf for Spent {
-    const BYTES: usize = 40;
+    type Bytes = [u8; 40];
+    const USUAL_BYTES: usize = 32;
 
     fn key(&self) -> &Key {
         &self.digest
@@ -102,8 +92,12 @@ impl Leaf for Spent {
         spent_leaf(&self.digest, self.height)
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(&self.bytes());
+    #[inline]
+    fn bytes(&self) -> Self::Bytes {
+        let mut bytes = [0; Self::BYTES];
+        bytes[..32].copy_from_slice(&self.digest);
+        bytes[32..].copy_from_slice(&self.height.to_le_bytes());
+        bytes
     }
 
     fn hash_each(leaves: &[Self], hashes: &mut [Hash]) {
@@ -120,6 +114,7 @@ impl Leaf for Spent {
         &SPARES
     }
 
+    #[inline]
     fn decode(bytes: &[u8]) -> Self {
         Self {
             digest: array(bytes, 0),

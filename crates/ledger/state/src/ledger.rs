@@ -1,19 +1,21 @@
 //! The state machine: from genesis or a checkpoint, one block at a time.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
-use std::{mem, slice};
+use std::{io, mem, slice};
 
 use rayon::prelude::*;
 use tally_protocol::{
-    AccountLeaf, ChainTime, Close, Entry, FIRST_VERSION, FundedAccount, Funding, Genesis, Header,
-    ListTree, RELEASE, VERSION, entries_hash,
+    ChainTime, Close, Entry, FIRST_VERSION, FundedAccount, Genesis, Header, ListTree, RELEASE,
+    VERSION, entries_hash,
 };
 
+use crate::funding::{FundingError, Rows};
 use crate::judge::{Judge, Verdict};
 use crate::leaves::{Account, Spent};
 use crate::manifest::SavedEra;
-use crate::tree::{LEAVES_PER_LOAD, Tree};
+use crate::tree::Tree;
 use crate::view::{State, Summary, era_roots};
 use crate::{Checkpoint, StorageError, View, workers};
 
@@ -63,25 +65,6 @@ pub enum ApplyError {
     Storage(#[from] StorageError),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum FundingError {
-    #[error("an account is funded twice")]
-    Repeated,
-    #[error("the funded accounts are not the ones that genesis names")]
-    Mismatch,
-}
-
-/// What genesis must say of these accounts, which may come in any order.
-pub fn funding(funded: Vec<FundedAccount>, opening_balance: u64) -> Result<Funding, FundingError> {
-    let accounts = funded.len() as u64;
-    let account_root = funded_tree(funded)?.root();
-    Ok(Funding {
-        accounts,
-        opening_balance,
-        account_root,
-    })
-}
-
 impl State {
     fn new(
         genesis: Genesis,
@@ -103,14 +86,23 @@ impl Ledger {
     /// The state at block 0. The funded accounts may come in any order.
     pub fn from_genesis(
         genesis: Genesis,
-        funded: Vec<FundedAccount>,
+        mut funded: Vec<FundedAccount>,
     ) -> Result<Self, FundingError> {
-        let count = funded.len() as u64;
-        let accounts = funded_tree(funded)?;
-        if (count, accounts.root()) != (genesis.funding().accounts, genesis.funding().account_root)
-        {
-            return Err(FundingError::Mismatch);
-        }
+        Self::from_rows(genesis, Rows::sorting(&mut funded))
+    }
+
+    /// The same, with few of the accounts in memory twice. `read` gives those at some places in
+    /// the order of ids, and is called from many threads.
+    pub fn from_sorted_funding(
+        genesis: Genesis,
+        read: impl Fn(Range<u64>) -> io::Result<Vec<FundedAccount>> + Send + Sync,
+    ) -> Result<Self, FundingError> {
+        let (count, read) = (genesis.funding().accounts, Box::new(read));
+        Self::from_rows(genesis, Rows { count, read })
+    }
+
+    fn from_rows(genesis: Genesis, rows: Rows) -> Result<Self, FundingError> {
+        let accounts = rows.tree(genesis.funding())?;
         let eras = vec![Tree::default()];
         let summary = Summary::genesis(&genesis);
         Ok(Self::new(State::new(genesis, summary, accounts, eras)))
@@ -349,30 +341,4 @@ fn list_trees(entries: &[Entry], verdicts: &[Vec<Verdict>]) -> (ListTree, ListTr
         notes.extend(intent.outputs().map(|output| output.commitment));
     }
     rayon::join(|| ListTree::new(ids), || ListTree::new(notes))
-}
-
-fn funded_tree(mut funded: Vec<FundedAccount>) -> Result<Tree<Account>, FundingError> {
-    workers::run(|| {
-        funded.par_sort_unstable_by(|a, b| a.account.cmp(&b.account));
-        if !funded.is_sorted_by(|a, b| a.account < b.account) {
-            return Err(FundingError::Repeated);
-        }
-        let opening = |&FundedAccount {
-                           account,
-                           commitment,
-                       }| Account {
-            id: account.0,
-            state: AccountLeaf {
-                commitment,
-                nonce: 0,
-                height: 0,
-            },
-        };
-        let mut tree = Tree::default();
-        for rows in funded.chunks(LEAVES_PER_LOAD) {
-            let leaves: Vec<_> = rows.iter().map(opening).collect();
-            tree.insert(&leaves, []);
-        }
-        Ok(tree)
-    })
 }

@@ -7,6 +7,7 @@
 mod checkpoint;
 mod directives;
 mod file;
+mod funding;
 mod judge;
 mod leaves;
 mod ledger;
@@ -16,9 +17,10 @@ mod tree;
 mod view;
 mod workers;
 
-pub use checkpoint::{Checkpoints, DEFAULT_RESIDENT_ERAS};
+pub use checkpoint::{Checkpoints, DEFAULT_RESIDENT_ERAS, Draft};
 pub use file::{StorageError, bytes_read};
+pub use funding::{FundingError, funding};
 pub use judge::Verdict;
-pub use ledger::{Applied, ApplyError, FundingError, Ledger, funding};
+pub use ledger::{Applied, ApplyError, Ledger};
 pub use manifest::{Checkpoint, Verified};
 pub use view::{Outlook, View};

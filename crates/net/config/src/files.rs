@@ -55,12 +55,17 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 pub fn write_public(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
-    replace(path, contents.as_ref(), 0o644)
+    write_public_parts(path, &[contents.as_ref()])
+}
+
+/// The same, for contents that are too large to join.
+pub fn write_public_parts(path: &Path, parts: &[&[u8]]) -> Result<()> {
+    replace(path, parts, 0o644)
 }
 
 /// Writes a file that only its owner can read.
 pub fn write_secret(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
-    replace(path, contents.as_ref(), 0o600)
+    replace(path, &[contents.as_ref()], 0o600)
 }
 
 /// Makes a folder, and any missing parents, that only its owner can enter, durably.
@@ -90,11 +95,11 @@ pub fn beside(path: &Path, suffix: &str) -> PathBuf {
     name.into()
 }
 
-fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
+fn replace(path: &Path, parts: &[&[u8]], mode: u32) -> Result<()> {
     let dir = folder_of(path);
     let write = || {
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
-        file.write_all(contents)?;
+        parts.iter().try_for_each(|part| file.write_all(part))?;
         file.as_file()
             .set_permissions(Permissions::from_mode(mode))?;
         file.as_file().sync_all()?;

@@ -39,8 +39,7 @@ impl Funded {
         );
         let row = |i| AccountState::genesis_row(network, (self.owner)(i), self.opening_balance);
         let mut rows: Vec<FundedAccount> = (0..self.count).into_par_iter().map(row).collect();
-        rows.par_sort_unstable_by_key(|row| row.account);
-        let funding = tally_ledger::funding(rows.clone(), self.opening_balance)?;
+        let funding = tally_ledger::funding(&mut rows, self.opening_balance)?;
         Ok((funding, rows))
     }
 }

@@ -16,8 +16,11 @@ pub(crate) struct SeededAccounts {
 }
 
 impl SeededAccounts {
-    pub fn in_genesis(self) -> Funded {
-        Funded::new(self.count, OPENING_BALANCE, move |index| self.owner(index))
+    /// With `idle` more, which never pay.
+    pub fn in_genesis(self, idle: u64) -> Funded {
+        Funded::new(self.count + idle, OPENING_BALANCE, move |index| {
+            self.owner(index)
+        })
     }
 
     pub fn first_state(&self, network: &NetworkId, index: u64) -> FundedAccount {

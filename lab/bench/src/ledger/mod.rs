@@ -57,6 +57,14 @@ const EXPECTED_RATE_PER_CORE: u64 = 20_000;
 pub struct Args {
     #[arg(long, default_value_t = 3_000_000, value_parser = clap::value_parser!(u64).range(1..=1 << 31))]
     accounts: u64,
+    /// Fund this many more accounts, which never pay.
+    #[arg(
+        long,
+        value_name = "COUNT",
+        default_value_t = 0,
+        conflicts_with = "cluster"
+    )]
+    idle_accounts: u32,
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     seconds: u64,
     /// Where to write summary.json.
@@ -122,7 +130,7 @@ async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
     };
     let spec = NetworkSpec {
         allow_timer_proofs: true,
-        funded: Some(accounts.in_genesis()),
+        funded: Some(accounts.in_genesis(args.idle_accounts.into())),
         ..args.settings.spec()
     };
     let cluster = LocalCluster::create(

@@ -15,7 +15,7 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 use tally_archive::Archive;
-use tally_consensus::{Consensus, Position};
+use tally_consensus::Consensus;
 use tally_ledger::{Checkpoint, Checkpoints, Ledger, StorageError};
 use tally_node::metrics;
 use tally_protocol::{decode, encode};
@@ -39,21 +39,20 @@ const PAUSE: Duration = Duration::from_millis(10);
 /// Outlasts an election, and spaces the tries to mend what cannot be mended.
 const STILL_FOR: Duration = Duration::from_secs(5);
 
-/// A tip to save, and the position of its close.
-pub type Order = (Arc<Tip>, Position);
+type Tips = watch::Receiver<Arc<Tip>>;
 
-/// Passes on the tips that are due to be saved.
+/// Says when the tip is due to be saved.
 pub struct Schedule {
     cadence: Cadence,
     /// Holds nothing, so an order goes through only while the writer is idle.
-    orders: mpsc::SyncSender<Order>,
+    orders: mpsc::SyncSender<()>,
     last_write: watch::Receiver<Duration>,
     start: Instant,
 }
 
 /// The writer's end of a [`Schedule`].
 pub struct Orders {
-    orders: mpsc::Receiver<Order>,
+    orders: mpsc::Receiver<()>,
     last_write: watch::Sender<Duration>,
 }
 
@@ -70,10 +69,10 @@ impl Schedule {
         (schedule, Orders { orders, last_write })
     }
 
-    pub fn handle_block(&mut self, tip: Arc<Tip>, position: Position, transactions: u64) {
+    pub fn handle_block(&mut self, transactions: u64) {
         let (now, last_write) = (self.start.elapsed(), *self.last_write.borrow());
         if self.cadence.is_due_after(now, transactions, last_write)
-            && self.orders.try_send((tip, position)).is_ok()
+            && self.orders.try_send(()).is_ok()
         {
             self.cadence.handle_saved(now);
         }
@@ -124,7 +123,7 @@ impl CheckpointStore {
     pub fn write_all(
         self: Arc<Self>,
         Orders { orders, last_write }: Orders,
-        tip: watch::Receiver<Arc<Tip>>,
+        tip: Tips,
         archive: &Archive,
         consensus: &Consensus,
     ) -> Result<()> {
@@ -135,18 +134,18 @@ impl CheckpointStore {
             pauses.for_each(|_| thread::sleep(PAUSE));
         });
         let mender = Mender::start(self.clone(), consensus.clone())?;
-        while let Some(order) = next_order(&orders, &tip, &mender) {
+        while next_order(&orders, &tip, &mender).is_some() {
             let start = Instant::now();
-            // The log before a checkpoint may go, and is then no way to get its blocks back.
-            archive.sync()?;
             let is_mending = mender.has_damage();
             if is_mending {
-                if mender.take_a_peers(archive, order.0.header.height) {
+                let height = tip.borrow().header.height;
+                archive.sync()?;
+                if mender.take_a_peers(archive, height) {
                     continue;
                 }
                 self.checkpoints.lock().forget_runs();
             }
-            if let Err(error) = self.write(order, Some(consensus)) {
+            if let Err(error) = self.write(&tip, archive, Some(consensus)) {
                 match error.downcast_ref::<StorageError>() {
                     Some(error) if error.is_damage() => mender.handle_damage(error),
                     _ => return Err(error.context("cannot write a checkpoint")),
@@ -165,28 +164,43 @@ impl CheckpointStore {
     pub fn write_without_log(
         &self,
         Orders { orders, last_write }: Orders,
+        tip: Tips,
         archive: &Archive,
     ) -> Result<()> {
-        for order in orders {
+        for () in orders {
             let start = Instant::now();
-            archive.sync()?;
-            self.write(order, None)?;
+            self.write(&tip, archive, None)?;
             last_write.send_replace(start.elapsed());
         }
         Ok(())
     }
 
-    fn write(&self, (tip, position): Order, consensus: Option<&Consensus>) -> Result<()> {
-        let bookmark = Bookmark {
-            position,
-            block_proof: tip.header.signed().attestations.clone(),
+    /// Saves a tip from near the end of the writing, since one that is held pins much memory.
+    fn write(&self, tip: &Tips, archive: &Archive, consensus: Option<&Consensus>) -> Result<()> {
+        let newest = || {
+            let tip = tip.borrow().clone();
+            (tip.view.clone(), (tip.position, tip.header.clone()))
         };
         let mut checkpoints = self.checkpoints.lock();
-        let checkpoint = match checkpoints.write(&tip.view, encode(&bookmark)) {
+        // A tip is emptied only under this lock.
+        if tip.borrow().is_emptied {
+            return Ok(());
+        }
+        let (draft, (position, header)) = match checkpoints.draft(newest) {
             Err(StorageError::Superseded { .. }) => return Ok(()),
-            written => written?,
+            drafted => drafted?,
         };
-        tracing::debug!(height = tip.header.height, "wrote a checkpoint");
+        let Some(position) = position else {
+            return Ok(());
+        };
+        let bookmark = Bookmark {
+            position,
+            block_proof: header.signed().attestations.clone(),
+        };
+        // The log before a checkpoint may go, and is then no way to get its blocks back.
+        archive.sync()?;
+        let checkpoint = checkpoints.commit(draft, encode(&bookmark))?;
+        tracing::debug!(height = header.height, "wrote a checkpoint");
         self.put_to_use(&mut checkpoints, checkpoint, consensus)
     }
 
@@ -207,11 +221,7 @@ impl CheckpointStore {
 
 /// Damage does not wait for the next checkpoint while the tip stands still, since blocks may be
 /// waiting for a follower that needs this one. `None` once the replica stops.
-fn next_order(
-    orders: &mpsc::Receiver<Order>,
-    tip: &watch::Receiver<Arc<Tip>>,
-    mender: &Mender,
-) -> Option<Order> {
+fn next_order(orders: &mpsc::Receiver<()>, tip: &Tips, mender: &Mender) -> Option<()> {
     loop {
         let height = tip.borrow().header.height;
         match orders.recv_timeout(STILL_FOR) {
@@ -219,12 +229,9 @@ fn next_order(
             order => return order.ok(),
         }
         let tip = tip.borrow().clone();
-        if let Some(position) = tip.position
-            && tip.header.height == height
-            && !tip.is_emptied
-            && mender.has_damage()
-        {
-            return Some((tip, position));
+        let stands_still = tip.position.is_some() && tip.header.height == height;
+        if stands_still && !tip.is_emptied && mender.has_damage() {
+            return Some(());
         }
     }
 }

@@ -139,9 +139,9 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<()> {
         tls: folder.tls.clone(),
     };
     stages.thread("publish", move || publisher.run(&unpublished));
-    let synced = archive.clone();
+    let (tip, synced) = (driver.serving.tip.subscribe(), archive.clone());
     stages.thread("checkpoint", move || {
-        checkpoints.write_without_log(orders, &synced)
+        checkpoints.write_without_log(orders, tip, &synced)
     });
 
     let backfill = Backfill {

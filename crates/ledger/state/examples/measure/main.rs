@@ -35,6 +35,12 @@ type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 struct Args {
     #[arg(long, default_value_t = 3_000_000)]
     accounts: usize,
+    /// How many of them pay. All do by default.
+    #[arg(long)]
+    active: Option<usize>,
+    /// Begins a timed block this often, if it can keep up. By default each follows the last at once.
+    #[arg(long, default_value_t = 0)]
+    interval_ms: u64,
     /// Notes to spend before the timed blocks.
     #[arg(long, default_value_t = 0)]
     spent: u64,
@@ -76,7 +82,7 @@ fn main() -> Result {
     let checkpoints = checkpoints.map(|open| open.with_resident_eras(args.resident_eras));
     let ledger = start(&args, checkpoints.as_ref().and_then(Checkpoints::latest))?;
     let mut bench = Bench {
-        traffic: Traffic::new(ledger.view()),
+        traffic: Traffic::new(ledger.view(), args.active.unwrap_or(args.accounts)),
         ledger,
         checkpoints,
     };
@@ -100,13 +106,12 @@ fn main() -> Result {
 
 fn start(args: &Args, checkpoint: Option<&Checkpoint>) -> Result<Ledger> {
     let accounts = args.accounts;
-    let funding = funding(traffic::funded(accounts), 1000)?;
+    let mut funded = traffic::funded(accounts);
+    let funding = funding(&mut funded, 1000)?;
     let genesis = TestNetwork::new(3, |it| it.era_size = args.era_size, |_| funding).genesis;
-    let funded = if checkpoint.is_some() {
-        Vec::new()
-    } else {
-        traffic::funded(accounts)
-    };
+    if checkpoint.is_some() {
+        funded = Vec::new();
+    }
     let started = Instant::now();
     let ledger = match checkpoint {
         Some(checkpoint) => Ledger::from_checkpoint(genesis, checkpoint)?,
@@ -117,6 +122,10 @@ fn start(args: &Args, checkpoint: Option<&Checkpoint>) -> Result<Ledger> {
         "started at block {height} with {accounts} accounts in {took:.2?}, {}",
         memory()
     );
+    // The peak starts afresh once the allocator has given back the list of funded accounts.
+    thread::sleep(Duration::from_secs(2));
+    drop(std::hint::black_box(vec![1u8; 64 << 20]));
+    fs::write("/proc/self/clear_refs", "5")?;
     Ok(ledger)
 }
 
@@ -155,22 +164,30 @@ impl Bench {
             }
             waits
         };
-        let cpu_before = ledger_cpu();
+        let (cpu_before, began, mut rate) = (ledger_cpu(), Instant::now(), 0.0);
         let (mut times, mut decodings, mut reads) = (Vec::new(), Vec::new(), Vec::new());
         thread::scope(|scope| {
             let readers: Vec<_> = (0..args.readers).map(|_| scope.spawn(read)).collect();
-            let (orders, ordered) = mpsc::sync_channel::<View>(0);
+            let (orders, ordered) = mpsc::sync_channel(0);
             let (finished, written) = mpsc::channel();
             let saved = self.checkpoints.as_ref().and_then(Checkpoints::latest);
             let saved = saved.map(Checkpoint::files).unwrap_or_default();
             if let Some(checkpoints) = &mut self.checkpoints {
+                let newest = || (published.read().expect("no panic").clone(), ());
                 scope.spawn(move || {
-                    for view in ordered {
-                        _ = finished.send(checkpoints.write(&view, Vec::new()).expect(SOUND));
+                    for () in ordered {
+                        let started = Instant::now();
+                        let (draft, ()) = checkpoints.draft(newest).expect(SOUND);
+                        _ = finished.send(checkpoints.commit(draft, Vec::new()).expect(SOUND));
+                        checkpoints.prune().expect(SOUND);
+                        println!("  checkpoint in {:.1?}, {}", started.elapsed(), memory());
                     }
                 });
             }
+            let mut is_due = false;
             for block in 1..=args.blocks {
+                let due = began + Duration::from_millis(args.interval_ms) * (block as u32 - 1);
+                thread::sleep(due.saturating_duration_since(Instant::now()));
                 let entries = self.traffic.block(self.ledger.view(), shape);
                 decodings.push(time_decoding(self.ledger.view(), &entries));
                 if args.cold {
@@ -187,10 +204,10 @@ impl Bench {
                     applied.header.transaction_count as usize,
                     shape.transactions
                 );
-                if args.checkpoint_blocks.is_some_and(|it| block % it == 0) {
-                    _ = orders.send(self.ledger.view().clone());
-                }
+                is_due |= args.checkpoint_blocks.is_some_and(|it| block % it == 0);
+                is_due = is_due && orders.try_send(()).is_err();
             }
+            rate = (args.blocks * shape.transactions) as f64 / began.elapsed().as_secs_f64();
             done.store(true, Ordering::Relaxed);
             reads.extend(
                 readers
@@ -211,7 +228,7 @@ impl Bench {
             memory()
         );
         println!(
-            "  the slowest 8 in a row: {:.1?}",
+            "  {rate:.0} transactions a second; the slowest 8 in a row: {:.1?}",
             slowest.unwrap_or_default()
         );
         println!("  decoding one on one thread: {}", spread(decodings));

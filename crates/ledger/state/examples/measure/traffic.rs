@@ -42,8 +42,8 @@ pub fn funded(accounts: usize) -> Vec<FundedAccount> {
 }
 
 impl Traffic {
-    pub fn new(view: &View) -> Self {
-        let accounts = view.genesis().funding().accounts as usize;
+    /// The first `accounts` pay, and their ids are spread among the others'.
+    pub fn new(view: &View, accounts: usize) -> Self {
         let nonce = |index| {
             view.account(&account(index))
                 .map_or(0, |leaf| leaf.nonce as u32)

@@ -6,7 +6,7 @@ use prefetch_index::prefetch_index;
 use tally_protocol::{Hash, hash_pair};
 use triomphe::Arc;
 
-use super::{CACHE_LINE, Key, Leaf, left_count, order, prefix, side};
+use super::{CACHE_LINE, Key, Leaf, even_place, left_count, order, side};
 
 /// Larger buckets save forks, but a changed bucket is copied whole. Page files depend on this.
 pub(super) const CAPACITY: usize = 16;
@@ -45,7 +45,7 @@ impl<L: Leaf> Bucket<L> {
 
     /// The bucket's top is at `depth`.
     pub fn get(&self, key: &Key, depth: usize) -> Option<&L> {
-        let mut at = self.guess(key, depth);
+        let mut at = even_place(key, depth, self.0.len());
         let toward = order(key, self.0[at].leaf.key());
         loop {
             let leaf = &self.0.get(at)?.leaf;
@@ -57,15 +57,9 @@ impl<L: Leaf> Bucket<L> {
         }
     }
 
-    /// Where `key` would be if the keys were evenly spread, as hashes nearly are.
-    fn guess(&self, key: &Key, depth: usize) -> usize {
-        let next_bits = prefix(key).checked_shl(depth as u32).unwrap_or(0) >> 56;
-        (next_bits as usize * self.0.len()) >> 8
-    }
-
     /// Fetches the keys that `get` is likely to read.
     pub fn prefetch_near(&self, key: &Key, depth: usize) {
-        let at = self.guess(key, depth);
+        let at = even_place(key, depth, self.0.len());
         for slot in self.0.iter().take(at + 3).skip(at.saturating_sub(2)) {
             prefetch_index(slot.leaf.key(), 0);
         }

@@ -6,6 +6,7 @@ use tally_protocol::Hash;
 use triomphe::Arc;
 
 use super::bucket::{CAPACITY, Slot};
+use super::pack::{self, Pack, Packed, Packer, Span};
 use super::plan::{Cell, Plan};
 use super::spares::Spares;
 use super::{
@@ -53,7 +54,7 @@ impl<L: Leaf> Node<L> {
             _ => {
                 return L::spares().near(leaves[0].key(), |spares| {
                     spares.reclaim(dead);
-                    L::plan().with_borrow_mut(|plan| self.write(leaves, depth, plan, spares))
+                    self.write(leaves, depth, pack::FROM_DEPTH, spares)
                 });
             }
         };
@@ -68,11 +69,28 @@ impl<L: Leaf> Node<L> {
         Subtree::fork(rayon::join(left, right).into())
     }
 
+    /// A pack at `depth`, as forks and buckets.
+    pub(super) fn unpacked(pack: &Pack<L>, depth: usize) -> Self {
+        let leaves: Vec<_> = pack.open().leaves().collect();
+        (Self::Empty.write(&leaves, depth, usize::MAX, &mut Spares::default())).node
+    }
+
     fn write(
         &self,
         leaves: &[L],
         depth: usize,
+        packs_from: usize,
+        spares: &mut Spares<L>,
+    ) -> Subtree<L> {
+        L::plan().with_borrow_mut(|plan| self.write_by(plan, leaves, depth, packs_from, spares))
+    }
+
+    fn write_by(
+        &self,
         plan: &mut Plan<L>,
+        leaves: &[L],
+        depth: usize,
+        packs_from: usize,
         spares: &mut Spares<L>,
     ) -> Subtree<L> {
         let (mut node, cell) = (Node::Empty, plan.begin(depth));
@@ -83,6 +101,10 @@ impl<L: Leaf> Node<L> {
             buckets: Vec::with_capacity(2 * leaves.len()),
             partings: Vec::with_capacity(6 * leaves.len()),
             later: Vec::new(),
+            packs_from,
+            packer: Packer::default(),
+            packs: Vec::new(),
+            groups: Vec::new(),
         };
         let ends = batch.copy_forks(Change {
             old: self,
@@ -115,6 +137,13 @@ struct Batch<'a, L> {
     partings: Vec<(u32, u32, Cell)>,
     /// The nodes of one bucket that are yet to be planned.
     later: Vec<(u32, Cell)>,
+    /// The depth from which new nodes are packs.
+    packs_from: usize,
+    packer: Packer,
+    /// The hashes of each new pack's groups.
+    packs: Vec<&'a mut [Hash]>,
+    /// An index into `packs`, and a group there.
+    groups: Vec<(usize, usize, Cell)>,
 }
 
 /// What the hashes inside one bucket depend on. A set of its slots is a number with a bit for each.
@@ -182,11 +211,7 @@ impl<'a, L: Leaf> Batch<'a, L> {
     }
 
     fn copy_buckets(&mut self, ends: Vec<Change<'a, L>>) {
-        let prefetch = |change: &Change<L>| {
-            if let Node::Bucket(bucket) = change.old {
-                bucket.prefetch_all();
-            }
-        };
+        let prefetch = |change: &Change<L>| change.old.prefetch_leaves();
         ends.iter().take(BUCKETS_AHEAD).for_each(prefetch);
         let (mut ends, mut slots, mut changed) = (ends.into_iter(), Vec::new(), Vec::new());
         while let Some(Change {
@@ -197,9 +222,21 @@ impl<'a, L: Leaf> Batch<'a, L> {
         }) = ends.next()
         {
             ends.as_slice().get(BUCKETS_AHEAD - 1).map(prefetch);
+            let unpacked: Vec<_>;
             let mut old = match old {
                 Node::Empty => &[],
                 Node::Bucket(bucket) => bucket.slots(),
+                Node::Pack(pack) => {
+                    let pack = pack.open();
+                    if let Some((pack, changed)) = self.packer.amend(&pack, cell.depth(), leaves) {
+                        self.place_pack(new, pack, changed, cell);
+                        continue;
+                    }
+                    // These lack their partings, but they only go into packs again.
+                    let parting = Hash::ZERO;
+                    unpacked = pack.leaves().map(|leaf| Slot { leaf, parting }).collect();
+                    &unpacked[..]
+                }
                 Node::Fork(_) | Node::Stored(..) => panic!("{NOT_FETCHED}"),
             };
             slots.clear();
@@ -227,7 +264,10 @@ impl<'a, L: Leaf> Batch<'a, L> {
         changed: &[usize],
         cell: Cell,
     ) {
-        if slots.len() > CAPACITY {
+        if cell.depth() >= self.packs_from && (1..=pack::CAPACITY).contains(&slots.len()) {
+            let pack = self.packer.pack(slots.iter().map(|slot| slot.leaf));
+            self.place_pack(new, pack, u64::MAX, cell);
+        } else if slots.len() > CAPACITY {
             let fork = self.spares.fork(new);
             fork.newest = newest(slots.iter().map(|slot| &slot.leaf));
             let middle = left_count(slots, cell.depth(), |slot| slot.leaf.key());
@@ -289,6 +329,33 @@ impl<'a, L: Leaf> Batch<'a, L> {
         self.later = later;
     }
 
+    /// `changed` has a bit for each leaf whose group needs its hash.
+    fn place_pack(&mut self, new: &'a mut Node<L>, pack: Pack<L>, changed: u64, cell: Cell) {
+        let opened = pack.open();
+        self.plan_span(&opened, opened.whole(), changed, cell);
+        new.fill(Node::Pack(pack));
+        let Node::Pack(pack) = new else {
+            unreachable!()
+        };
+        self.packs.push(pack.hashes_mut());
+    }
+
+    fn plan_span(&mut self, pack: &Packed<L>, span: Span, changed: u64, cell: Cell) {
+        match (span.len(), pack.group(span)) {
+            (0, _) => return,
+            (1, _) => return self.plan.leaf(cell, &pack.leaf(span.start)),
+            (_, Some(group)) if !span.holds_any(changed) => {
+                return self.plan.known(cell, &pack.hashes[group]);
+            }
+            (_, Some(group)) => self.groups.push((self.packs.len(), group, cell)),
+            (_, None) => {}
+        }
+        let [left, right] = pack.halves(span, cell.depth());
+        let children = self.plan.fork(cell, &NO_CHILDREN);
+        self.plan_span(pack, left, changed, children);
+        self.plan_span(pack, right, changed, children.on(1));
+    }
+
     fn fill_in_hashes(mut self) {
         self.plan.run();
         for (hashes, cell) in self.forks {
@@ -296,6 +363,9 @@ impl<'a, L: Leaf> Batch<'a, L> {
         }
         for (bucket, slot, cell) in self.partings {
             self.buckets[bucket as usize][slot as usize].parting = self.plan.hash(cell);
+        }
+        for (pack, group, cell) in self.groups {
+            self.packs[pack][group] = self.plan.hash(cell);
         }
     }
 }

@@ -27,7 +27,7 @@ impl<L: Leaf> Tree<L> {
     }
 
     /// The leaves in memory whose keys are `first` or higher, in order.
-    pub fn leaves_from(&self, first: Key) -> impl Iterator<Item = &L> {
+    pub fn leaves_from(&self, first: Key) -> impl Iterator<Item = L> {
         let (mut at, mut later) = (&self.root.node, Vec::new());
         for depth in 0.. {
             let Node::Fork(fork) = at else {
@@ -42,7 +42,8 @@ impl<L: Leaf> Tree<L> {
             loop {
                 match later.pop()? {
                     Node::Fork(fork) => later.extend(fork.nodes.iter().rev()),
-                    Node::Bucket(bucket) => return Some(bucket.leaves()),
+                    Node::Bucket(bucket) => return Some(Vec::from_iter(bucket.leaves().copied())),
+                    Node::Pack(pack) => return Some(pack.open().leaves().collect()),
                     Node::Empty | Node::Stored(..) => {}
                 }
             }
@@ -57,11 +58,7 @@ impl<L: Leaf> Tree<L> {
         let (at, depth) = (&self.root.node, 0);
         let mut walks: Vec<_> = keys.map(|key| Walk { key, at, depth }).collect();
         descend(&mut walks, Node::prefetch_fork);
-        for walk in walks {
-            if let Node::Bucket(bucket) = walk.at {
-                bucket.prefetch_all();
-            }
-        }
+        walks.iter().for_each(|walk| walk.at.prefetch_leaves());
     }
 
     /// Looks up sorted keys whose paths are in memory.
@@ -78,14 +75,17 @@ impl<L: Leaf> Tree<L> {
             let mut walks: Vec<_> = keys.iter().map(|key| Walk { key, at, depth }).collect();
             descend(&mut walks, Node::prefetch_start);
             for Walk { key, at, depth } in &walks {
-                if let Node::Bucket(bucket) = at {
-                    bucket.prefetch_near(key, *depth);
+                match at {
+                    Node::Bucket(bucket) => bucket.prefetch_near(key, *depth),
+                    Node::Pack(pack) => pack.open().prefetch_near(key, *depth),
+                    _ => {}
                 }
             }
             for (Walk { key, at, depth }, found) in walks.into_iter().zip(found) {
                 *found = match at {
                     Node::Empty => None,
                     Node::Bucket(bucket) => bucket.get(key, depth).copied(),
+                    Node::Pack(pack) => pack.open().get(key, depth),
                     Node::Fork(_) | Node::Stored(..) => panic!("{NOT_FETCHED}"),
                 };
             }
@@ -104,6 +104,7 @@ impl<L: Leaf> Node<L> {
         match self {
             Self::Empty => Ok(None),
             Self::Bucket(bucket) => Ok(bucket.get(key, depth).copied()),
+            Self::Pack(pack) => Ok(pack.open().get(key, depth)),
             Self::Fork(fork) => {
                 let taken = side(key, depth);
                 fork.nodes[taken].get(&fork.hashes[taken], key, depth + 1, files)
@@ -125,6 +126,7 @@ impl<L: Leaf> Node<L> {
         match self {
             Self::Empty => Ok(None),
             Self::Bucket(bucket) => Ok(bucket.prove(key, siblings)),
+            Self::Pack(pack) => Ok(pack.open().prove(key, siblings)),
             Self::Fork(fork) => {
                 let taken = side(key, depth);
                 siblings.push(fork.hashes[1 - taken]);

@@ -1,13 +1,16 @@
 //! A sparse Merkle tree whose clones share structure, so that freezing it costs nothing.
 //!
 //! The root depends on the contents alone. The layout is ours: binary forks above, small sorted
-//! buckets below, and any subtree may stay on disk until a key in it is needed.
+//! buckets below, or denser packs if the tree is large. Any subtree may stay on disk until a key in
+//! it is needed.
 
 mod bucket;
 mod fetch;
 mod insert;
+mod load;
 mod lookup;
 mod overlap;
+mod pack;
 mod pages;
 mod plan;
 mod runs;
@@ -23,14 +26,13 @@ use tally_protocol::{Hash, hash_pair};
 use triomphe::Arc;
 
 use bucket::Bucket;
+pub(crate) use load::Sorted;
+use pack::Pack;
 use pages::{Files, PageRef};
 pub(crate) use pages::{PAGES_EXTENSION, SavedPages};
 pub(crate) use plan::Plan;
-pub(crate) use runs::{RUN_EXTENSION, Run};
+pub(crate) use runs::{Lacking, RUN_EXTENSION, Run, Stack};
 pub(crate) use spares::SparesByKey;
-
-/// Leaves inserted at a time while loading: enough to keep the workers busy, in about 20 MB.
-pub(crate) const LEAVES_PER_LOAD: usize = 1 << 18;
 
 const CACHE_LINE: usize = 64;
 
@@ -38,15 +40,21 @@ const NOT_FETCHED: &str = "the caller has fetched the paths of its keys";
 
 /// What a tree holds under one key.
 pub(crate) trait Leaf: Copy + Send + Sync + 'static {
-    /// The length of what `encode` appends.
-    const BYTES: usize;
+    /// They begin with the key, and end with the height in little-endian.
+    type Bytes: AsRef<[u8]>;
+    const BYTES: usize = size_of::<Self::Bytes>();
+    /// In most leaves, those from here to the height are 0.
+    const USUAL_BYTES: usize;
 
     fn key(&self) -> &Key;
     /// The height of the block that wrote it.
     fn height(&self) -> u64;
     fn hash(&self) -> Hash;
     fn hash_each(leaves: &[Self], hashes: &mut [Hash]);
-    fn encode(&self, out: &mut Vec<u8>);
+    fn bytes(&self) -> Self::Bytes;
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.bytes().as_ref());
+    }
     /// `bytes` is `BYTES` long.
     fn decode(bytes: &[u8]) -> Self;
     /// Each thread keeps its plan's memory for the next batch.
@@ -67,12 +75,13 @@ struct Subtree<L> {
     node: Node<L>,
 }
 
-/// Invariant: a node is a fork exactly when it has more than `bucket::CAPACITY` leaves.
+/// Invariant: a fork has more than `bucket::CAPACITY` leaves, and only a pack has more otherwise.
 #[derive(Clone)]
 enum Node<L> {
     Empty,
     Fork(Arc<Fork<L>>),
     Bucket(Bucket<L>),
+    Pack(Pack<L>),
     /// With the greatest height among its leaves.
     Stored(PageRef, u64),
 }
@@ -152,6 +161,7 @@ impl<L: Leaf> Node<L> {
             Self::Empty => 0,
             Self::Fork(fork) => fork.newest,
             Self::Bucket(bucket) => newest(bucket.leaves()),
+            Self::Pack(pack) => pack.newest(),
             Self::Stored(_, newest) => *newest,
         }
     }
@@ -170,6 +180,14 @@ fn side(key: &Key, depth: usize) -> usize {
 /// How many of `items`, sorted and all below one node at `depth`, belong to its left child.
 fn left_count<T>(items: &[T], depth: usize, key: impl Fn(&T) -> &Key) -> usize {
     items.partition_point(|item| side(key(item), depth) == 0)
+}
+
+/// Where `key` would be among the `count` leaves of a node at `depth` if they were evenly spread, as
+/// hashes nearly are.
+#[inline]
+fn even_place(key: &Key, depth: usize, count: usize) -> usize {
+    let next_bits = prefix(key).unbounded_shl(depth as u32) >> 56;
+    (next_bits as usize * count) >> 8
 }
 
 /// The depth of the node at which two different keys part.

@@ -7,7 +7,6 @@ use std::slice;
 
 use prefetch_index::prefetch_index;
 
-use super::bucket::Bucket;
 use super::spares::Spares;
 use super::{CACHE_LINE, Fork, Key, Leaf, Node, Tree, side};
 
@@ -48,21 +47,45 @@ pub(super) fn visit_since<L: Leaf, E>(
                     fork.nodes.iter().for_each(Node::prefetch_start);
                     below.extend(&fork.nodes);
                 }
-                Node::Bucket(_) => below.push(node),
+                Node::Bucket(_) | Node::Pack(_) => below.push(node),
                 Node::Empty | Node::Fork(_) | Node::Stored(..) => {}
             }
         }
         return (below.chunks(WALKS)).try_for_each(|nodes| visit_since(nodes, height, visit));
     }
-    let buckets = nodes.iter().filter_map(|node| match node {
-        Node::Bucket(bucket) => Some(bucket),
-        _ => None,
-    });
-    buckets.clone().for_each(Bucket::prefetch_all);
-    let leaves = buckets.flat_map(Bucket::leaves);
-    leaves
-        .filter(|leaf| leaf.height() >= height)
-        .try_for_each(visit)
+    for node in nodes {
+        match node {
+            Node::Bucket(bucket) => bucket.prefetch_all(),
+            Node::Pack(pack) if pack.newest() >= height => pack.prefetch_heights(),
+            _ => {}
+        }
+    }
+    // A pack's heights show which of its rows to fetch, as a bit for each.
+    let fetch_recent = |node: &&Node<L>| match node {
+        Node::Pack(pack) if pack.newest() >= height => {
+            let pack = pack.open();
+            let recent = pack.since(height).inspect(|at| pack.prefetch_leaf(*at));
+            recent.fold(0u64, |bits, at| bits | 1 << at)
+        }
+        _ => 0,
+    };
+    let recent: Vec<_> = nodes.iter().map(fetch_recent).collect();
+    for (node, mut recent) in nodes.iter().zip(recent) {
+        match node {
+            Node::Bucket(bucket) => {
+                let mut leaves = bucket.leaves().filter(|leaf| leaf.height() >= height);
+                leaves.try_for_each(&mut *visit)?;
+            }
+            Node::Pack(pack) => {
+                while recent != 0 {
+                    visit(&pack.open().leaf(recent.trailing_zeros() as usize))?;
+                    recent &= recent - 1;
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 impl<L: Leaf> Node<L> {
@@ -72,7 +95,17 @@ impl<L: Leaf> Node<L> {
         match self {
             Self::Fork(fork) => prefetch_index(slice::from_ref(&**fork), 0),
             Self::Bucket(bucket) => bucket.prefetch_start(),
+            Self::Pack(pack) => pack.prefetch_start(),
             Self::Empty | Self::Stored(..) => {}
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_leaves(&self) {
+        match self {
+            Self::Bucket(bucket) => bucket.prefetch_all(),
+            Self::Pack(pack) => pack.prefetch_all(),
+            _ => {}
         }
     }
 

@@ -11,7 +11,7 @@ use tally_files::{LazyFile, read_twice_if};
 use tally_protocol::Hash;
 use triomphe::Arc;
 
-use super::{Fork, Leaf, Node, Subtree, Tree};
+use super::{Fork, Leaf, Node, Subtree, Tree, bucket};
 use crate::file::{FileInfo, FileReader, FileWriter, StorageError, files_to_keep};
 
 pub(crate) const PAGES_EXTENSION: &str = "pages";
@@ -145,13 +145,14 @@ impl<L: Leaf> Node<L> {
             Self::Empty => 0,
             Self::Stored(..) => pointer,
             Self::Bucket(bucket) => pointer + (bucket.leaves().len() * L::BYTES) as u64,
+            Self::Pack(pack) => pointer + (pack.open().len() * L::BYTES) as u64,
             Self::Fork(fork) => fork.nodes.iter().map(Self::bytes_in_memory).sum(),
         }
     }
 
     fn verify_pages(&self, hash: &Hash, depth: usize, files: &Files) -> Result<(), StorageError> {
         match self {
-            Self::Empty | Self::Bucket(_) => Ok(()),
+            Self::Empty | Self::Bucket(_) | Self::Pack(_) => Ok(()),
             Self::Stored(page, _) => {
                 (page.load::<L>(hash, depth, files)?).verify_pages(hash, depth, files)
             }
@@ -299,6 +300,11 @@ impl PageWriter<'_> {
             Node::Bucket(bucket) => self.append(BUCKET_PAGE, |out| {
                 bucket.leaves().for_each(|leaf| leaf.encode(out))
             })?,
+            Node::Pack(pack) if pack.open().len() <= bucket::CAPACITY => self
+                .append(BUCKET_PAGE, |out| {
+                    pack.open().leaves().for_each(|leaf| leaf.encode(out))
+                })?,
+            Node::Pack(pack) => return self.page(&Node::unpacked(pack, depth), hash, depth),
             Node::Fork(fork) => {
                 let fork = self.fork(fork, depth)?;
                 self.append(FORK_PAGE, |out| {
@@ -315,14 +321,26 @@ impl PageWriter<'_> {
 
     fn fork<L: Leaf>(&mut self, fork: &Fork<L>, depth: usize) -> Result<Branch, StorageError> {
         let depth = depth + 1;
-        let mut branch = |side: usize| match &fork.nodes[side] {
-            Node::Empty => Ok(Branch::Empty),
-            Node::Fork(child) if !depth.is_multiple_of(FORK_LEVELS_PER_PAGE) => {
-                self.fork(child, depth)
-            }
-            child => (self.page(child, &fork.hashes[side], depth)).map(Branch::Elsewhere),
-        };
+        let mut branch = |side: usize| self.branch(&fork.nodes[side], &fork.hashes[side], depth);
         Ok(Branch::Fork(Box::new([branch(0)?, branch(1)?])))
+    }
+
+    fn branch<L: Leaf>(
+        &mut self,
+        node: &Node<L>,
+        hash: &Hash,
+        depth: usize,
+    ) -> Result<Branch, StorageError> {
+        match node {
+            Node::Empty => Ok(Branch::Empty),
+            Node::Fork(fork) if !depth.is_multiple_of(FORK_LEVELS_PER_PAGE) => {
+                self.fork(fork, depth)
+            }
+            Node::Pack(pack) if pack.open().len() > bucket::CAPACITY => {
+                self.branch(&Node::unpacked(pack, depth), hash, depth)
+            }
+            _ => self.page(node, hash, depth).map(Branch::Elsewhere),
+        }
     }
 
     fn append(

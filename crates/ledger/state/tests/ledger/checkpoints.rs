@@ -1,5 +1,6 @@
 //! Checkpoints through crashes, damage and transfer.
 
+use std::cell::{Cell, RefCell};
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -162,6 +163,34 @@ fn a_checkpoint_writes_little_more_than_what_changed_and_its_files_stay_few() {
         written / 40 < whole / 20,
         "{written} bytes in 40 checkpoints of {whole}"
     );
+}
+
+#[test]
+fn a_long_checkpoint_that_is_drafted_while_blocks_go_on_holds_a_late_state_whole() {
+    const ACCOUNTS: u64 = 250_000;
+    let (chain, dir) = (RefCell::new(Chain::new(ACCOUNTS, ERA)), tempdir().unwrap());
+    let calls = Cell::new(0);
+    let newest = || {
+        let (chain, call) = (&mut *chain.borrow_mut(), calls.replace(calls.get() + 1));
+        if call % 16 == 0 {
+            // One account pays in every block, and the others once.
+            let spend = chain.spend(0, &[nullifier(0, call)]);
+            let verdicts = chain.commit(&[&spend, &chain.next(account(1 + call))]);
+            assert_eq!(verdicts, [Ok(()), Ok(())]);
+        }
+        (chain.view().clone(), chain.view().height())
+    };
+    let mut checkpoints = Checkpoints::open(dir.path()).unwrap();
+    let (draft, height) = checkpoints.draft(newest).unwrap();
+    let checkpoint = checkpoints.commit(draft, Vec::new()).unwrap();
+    checkpoints.prune().unwrap();
+
+    let view = chain.into_inner().view().clone();
+    assert!(height > 100);
+    assert_eq!(height, view.height());
+    let restarted = Ledger::from_checkpoint(view.genesis().clone(), &checkpoint).unwrap();
+    assert_eq!(restarted.view().header(), view.header());
+    assert!(bytes(&checkpoint.files()) < ACCOUNTS * 81);
 }
 
 #[test]
