@@ -51,6 +51,7 @@ impl Run<'_> {
             )?;
             tables::write_payments(&dir.join("payments.csv"), self, &taps)?;
             tables::write_unresolved(&dir.join("unresolved.csv"), self, &taps)?;
+            tables::write_lapsed(&dir.join("lapsed.csv"), self, &taps)?;
             tables::write_rows(&dir.join("seconds.csv"), &seconds)?;
             tables::write_rows(&dir.join("generator.csv"), &tables::generator(self))?;
             tables::write_rows(&dir.join("gateways.csv"), &tables::gateways(self))?;

@@ -1,4 +1,4 @@
-//! `payments.csv`, `unresolved.csv`, `seconds.csv`, `generator.csv` and `gateways.csv`.
+//! `payments.csv`, `unresolved.csv`, `lapsed.csv`, `seconds.csv`, `generator.csv` and `gateways.csv`.
 
 use std::path::Path;
 
@@ -70,34 +70,48 @@ pub(super) fn write_payments(path: &Path, run: &Run, taps: &[Tap]) -> Result<()>
 }
 
 #[derive(Serialize)]
-struct Unresolved {
+struct Mishap {
     payer: WalletId,
     flags: String,
     tap_ms: Ms,
     attempts: u32,
     accepted: bool,
     height: Option<u64>,
-    due_ms: i64,
+    due_ms: Option<i64>,
     learned_ms: Option<Ms>,
     expired_ms: Option<Ms>,
 }
 
-/// The file is empty if the audit found none.
+/// Payments whose wallets learnt the outcome late.
 pub(super) fn write_unresolved(path: &Path, run: &Run, taps: &[Tap]) -> Result<()> {
+    let is_late = |tap: &&Tap| run.findings.overdue.contains_key(&tap.id);
+    write_mishaps(path, run, taps.iter().filter(is_late))
+}
+
+/// Payments that were accepted, and did not commit.
+pub(super) fn write_lapsed(path: &Path, run: &Run, taps: &[Tap]) -> Result<()> {
+    let has_lapsed =
+        |tap: &&Tap| tap.row.accepted && run.findings.fates[tap.id as usize].commits == 0;
+    write_mishaps(path, run, taps.iter().filter(has_lapsed))
+}
+
+/// The file is empty if there are none.
+fn write_mishaps<'a>(
+    path: &Path,
+    run: &Run,
+    taps: impl Iterator<Item = &'a Tap<'a>>,
+) -> Result<()> {
     let mut file = csv::Writer::from_path(path)?;
     for tap @ Tap { payment, row, .. } in taps {
-        let Some(&due_ms) = run.findings.overdue.get(&tap.id) else {
-            continue;
-        };
         let fate = run.findings.fates[tap.id as usize];
-        file.serialize(Unresolved {
+        file.serialize(Mishap {
             payer: payment.payer,
             flags: join(&tap.flags()),
             tap_ms: tap.at,
             attempts: row.attempts,
             accepted: row.accepted,
             height: (fate.commits > 0).then_some(fate.height),
-            due_ms,
+            due_ms: run.findings.overdue.get(&tap.id).copied(),
             learned_ms: row.receipt.or(row.failed),
             expired_ms: row.expired,
         })?;
