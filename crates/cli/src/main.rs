@@ -92,7 +92,7 @@ enum Command {
     /// Holds phones' connections for `tally bench`.
     #[cfg(feature = "lab")]
     #[command(hide = true)]
-    BenchPhones,
+    BenchPhones { pace_ms: u32 },
     /// Show what every node of a network is doing.
     Status(status::Args),
     /// Move a running network to this program's version of the protocol.
@@ -172,7 +172,7 @@ async fn run(command: Command) -> Result<()> {
             tally_bench::gateway::run(args, process::shutdown_token()?).await
         }
         #[cfg(feature = "lab")]
-        Command::BenchPhones => tally_bench::phones::run().await,
+        Command::BenchPhones { pace_ms } => tally_bench::phones::run(pace_ms).await,
         Command::Status(args) => status::run(args).await,
         Command::Replicas(args) => replicas::run(args).await,
         Command::Control(args) => control::run(args).await,

@@ -21,7 +21,7 @@ use crate::{
 
 /// The name in every gateway's certificate.
 pub const GATEWAY_NAME: &str = "gateway.tally.internal";
-/// How a handshake fails if its hello names a spare, and the gateway has no room for those.
+/// How a handshake fails if its hello names a spare or the background, and the gateway has no room for it.
 pub(crate) const NO_ROOM: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 
 #[derive(Clone)]
@@ -33,7 +33,7 @@ pub struct Dialer {
     pub(crate) packets: PacketSizes,
     /// Its client has no other address to turn to.
     pub(crate) is_alone: bool,
-    name: ServerName<'static>,
+    name: Arc<ServerName<'static>>,
     tls: Arc<ClientConfig>,
 }
 
@@ -46,7 +46,7 @@ impl Dialer {
         Ok(Self {
             address: address.into(),
             sockets: Arc::new(System),
-            name: ServerName::try_from(name)?.to_owned(),
+            name: ServerName::try_from(name)?.to_owned().into(),
             tls,
             packets: PacketSizes::SERVER,
             is_alone: false,
@@ -83,7 +83,7 @@ impl Dialer {
         let connector = TlsConnector::from(self.tls.clone());
         let handshake = connector
             .with_alpn(names)
-            .connect(self.name.clone(), Socket::new(stream));
+            .connect(ServerName::clone(&self.name), Socket::new(stream));
         Ok(Wire::new(handshake.await.map_err(explain)?, filler).while_trusted_by(&self.trust))
     }
 }

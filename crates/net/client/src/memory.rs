@@ -1,6 +1,6 @@
 //! What a client knows of its own network and of the gateways, and the part that a phone stores.
 
-use std::{collections::BTreeMap, mem, net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tally_api::{
@@ -57,6 +57,17 @@ impl Learned {
     pub fn charter(&self) -> Option<&SignedCharter> {
         self.charter.as_ref()
     }
+
+    /// What another phone would have stored after the same visit, for benchmarks.
+    #[must_use]
+    pub fn of_another(&self, seed: u64, round_trip_ms: u32, clock_offset_ms: i64) -> Self {
+        Self {
+            seed: Some(seed),
+            round_trip_ms: Some(round_trip_ms),
+            clock_offset_ms,
+            ..self.clone()
+        }
+    }
 }
 
 /// What a phone's links share, or what one link of a server knows.
@@ -65,6 +76,7 @@ pub(crate) struct Memory {
     changed: bool,
     /// A phone's.
     gateways: Option<Gateways>,
+    zones: Arc<[usize]>,
     /// When a gateway was first late, if none has been heard since.
     pub silent_since: Option<Instant>,
     pub black_hole: BlackHole,
@@ -85,7 +97,8 @@ impl Memory {
         for (address, earlier) in &learned.hosts {
             names::remember(address, earlier);
         }
-        Self {
+        let mut memory = Self {
+            zones: Arc::default(),
             learned,
             changed: false,
             gateways,
@@ -95,7 +108,9 @@ impl Memory {
             shared_delay: None,
             least_round_trip: None,
             round_trip: RoundTrip::guess(round_trip),
-        }
+        };
+        memory.number_zones();
+        memory
     }
 
     fn set<T: PartialEq>(&mut self, field: fn(&mut Learned) -> &mut T, value: T) {
@@ -187,6 +202,7 @@ impl Memory {
         let zones: BTreeMap<_, _> = self.addresses().enumerate().filter_map(zone).collect();
         if !zones.is_empty() {
             self.set(|it| &mut it.zones, zones);
+            self.number_zones();
         }
         if self.wants_directory() {
             self.set(|it| &mut it.zones_at, unix_time().as_secs());
@@ -194,11 +210,15 @@ impl Memory {
     }
 
     /// Each gateway's zone, named by its first gateway. One with no known zone has its own.
-    pub fn zones(&self) -> Vec<usize> {
-        let zone_of = |address| self.learned.zones.get(address);
-        let first_in = |zone| self.addresses().position(|it| zone_of(it) == Some(zone));
-        let number = |(index, address)| zone_of(address).and_then(first_in).unwrap_or(index);
-        self.addresses().enumerate().map(number).collect()
+    pub fn zones(&self) -> Arc<[usize]> {
+        self.zones.clone()
+    }
+
+    fn number_zones(&mut self) {
+        let names = Vec::from_iter(self.addresses().map(|it| self.learned.zones.get(it)));
+        let first_in = |name: &Option<_>| name.and(names.iter().position(|it| it == name));
+        let number = |(index, name)| first_in(name).unwrap_or(index);
+        self.zones = names.iter().enumerate().map(number).collect();
     }
 
     pub fn knows_zones(&self) -> bool {

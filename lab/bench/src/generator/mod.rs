@@ -53,6 +53,9 @@ pub struct Options {
     /// A cold phone makes each extra read with a new client of its own, and not on a shared connection.
     #[arg(long)]
     cold_reads: bool,
+    /// The generator's threads wake at most once in this time. More makes them cheaper, and adds to the waits that they measure.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(Ms).range(..=20))]
+    pace_ms: Ms,
     /// The cluster will meet faults that the workload does not list.
     #[arg(skip)]
     pub(crate) meets_other_faults: bool,
@@ -189,7 +192,8 @@ impl Generator {
                 };
                 Some(shard.run(clock.ok()?).await)
             };
-            let finished = crate::setup::on_own_thread(format!("shard-{index}"), play)?;
+            let name = format!("shard-{index}");
+            let finished = crate::setup::on_paced_thread(name, options.pace_ms, play)?;
             shards.push((start, finished));
             connecting.push(connected);
         }

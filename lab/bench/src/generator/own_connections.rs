@@ -63,7 +63,13 @@ impl OwnConnections {
         let inbox = world.inboxes[shard as usize].clone();
         let hear = move |news| _ = inbox.send((None, Task::Hear(news)));
         Ok(Self {
-            phones: Phones::start(&world.network, world.options.block_udp, processes, hear)?,
+            phones: Phones::start(
+                &world.network,
+                world.options.block_udp,
+                world.options.pace_ms,
+                processes,
+                hear,
+            )?,
             askers: HashMap::default(),
         })
     }

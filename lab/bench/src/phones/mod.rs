@@ -73,13 +73,14 @@ impl Phones {
     pub fn start(
         network: &ClientFile,
         block_udp: bool,
+        pace_ms: Ms,
         processes: usize,
         hear: impl Fn(Option<News>) + Send + Sync + 'static,
     ) -> Result<Self> {
         let hear = Arc::new(hear);
         let start = |_| {
             let mut child = Command::new(std::env::current_exe()?)
-                .arg("bench-phones")
+                .args(["bench-phones", &pace_ms.to_string()])
                 .env("TOKIO_WORKER_THREADS", "1")
                 .stdin(Stdio::piped())
                 .stdout(Stdio::piped())

@@ -27,14 +27,13 @@ use crate::workload::Ms;
 const LATENESS_PROBE: Duration = Duration::from_millis(10);
 
 /// Returns when the standard input ends.
-pub async fn run() -> Result<()> {
-    let orders = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
-    let news = pipe::Sender::from_owned_fd(io::stdout().as_fd().try_clone_to_owned()?)?;
-    // As a task, it shares a thread with the clients and wakes no other.
-    tokio::spawn(obey(orders, news)).await?
+pub async fn run(pace_ms: Ms) -> Result<()> {
+    crate::setup::on_paced_thread("phones".to_owned(), pace_ms, obey)?.await?
 }
 
-async fn obey(orders: pipe::Receiver, news: pipe::Sender) -> Result<()> {
+async fn obey() -> Result<()> {
+    let orders = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
+    let news = pipe::Sender::from_owned_fd(io::stdout().as_fd().try_clone_to_owned()?)?;
     let mut orders = read_from(orders);
     let Some(PhoneCommand::Join { network, block_udp }) = orders.next().await else {
         bail!("only `tally bench` starts this command");
