@@ -9,6 +9,7 @@ macro_rules! eprintln {
     ($($line:tt)+) => { tally_node::logs::say(format_args!($($line)+)) };
 }
 
+mod balancers;
 mod control;
 mod credential;
 mod demo;
@@ -113,6 +114,8 @@ enum Command {
     Credential(credential::Args),
     /// Add, remove or move replicas of a running network.
     Replicas(replicas::Args),
+    /// Give each zone's gateways a new shared key, for phones that reach them through one load balancer.
+    Balancers(balancers::Args),
     /// Freeze an account, cap the supply, or ask for a permit to open an account.
     Control(control::Args),
     /// Set caps on balances and on daily spending, and fees.
@@ -175,6 +178,7 @@ async fn run(command: Command) -> Result<()> {
         Command::BenchPhones { pace_ms } => tally_bench::phones::run(pace_ms).await,
         Command::Status(args) => status::run(args).await,
         Command::Replicas(args) => replicas::run(args).await,
+        Command::Balancers(args) => balancers::run(&args),
         Command::Control(args) => control::run(args).await,
         Command::Tier(args) => tier::run(args).await,
         Command::Upgrade(args) => upgrade::run(args).await,

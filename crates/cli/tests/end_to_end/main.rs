@@ -1,6 +1,7 @@
 //! Tests that run the real program, as real processes on loopback.
 
 mod bad_input;
+mod balancers;
 #[cfg(feature = "lab")]
 mod bench;
 mod credentials;

@@ -16,6 +16,7 @@ pub enum SecretName {
     Ticket,
     Authority,
     Issuer,
+    Balancer,
 }
 
 impl SecretName {
@@ -26,6 +27,7 @@ impl SecretName {
             SecretName::Ticket => "ticket.key",
             SecretName::Authority => "authority.key",
             SecretName::Issuer => "issuer.key",
+            SecretName::Balancer => "balancer.key",
         }
     }
 }

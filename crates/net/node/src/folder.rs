@@ -281,6 +281,13 @@ impl NodeFolder {
         Ok(Self::datagram_secret_of(&self.secret(SecretName::Signing)?))
     }
 
+    /// What all the gateways behind one load balancer use instead, if this is one of them.
+    pub fn balancer_secret(&self) -> Result<Option<SealingSecret>> {
+        let path = self.secret_path(SecretName::Balancer.file_name());
+        let secret = is_there(&path)?.then(|| Secret::read(&path)).transpose()?;
+        Ok(secret.map(|it| SealingSecret::new(&it)))
+    }
+
     pub fn datagram_secret_of(signing: &Secret) -> SealingSecret {
         let signing = hmac::Key::new(hmac::HMAC_SHA256, &**signing);
         let secret = hmac::sign(&signing, b"tally datagram key");

@@ -157,7 +157,7 @@ pub async fn serve_gateway<H: Handler>(
     listener: TcpListener,
     shutdown: CancellationToken,
 ) -> Result<()> {
-    let secret = folder.datagram_secret()?;
+    let secret = (folder.balancer_secret()?).map_or_else(|| folder.datagram_secret(), Ok)?;
     // Until then it answers no datagram, since its last process may have answered the same one.
     crate::status::not_ready_for(MAX_LEAD + HICCUP);
     serve_public(&folder.tls, secret, handler, other, listener, shutdown).await

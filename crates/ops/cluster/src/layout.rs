@@ -150,7 +150,7 @@ fn is_name(text: &str) -> bool {
 }
 
 /// `HOST@ZONE` as its two parts. The zone of a plain `HOST` is empty.
-fn split_zone(text: &str) -> Result<(&str, &str)> {
+pub(crate) fn split_zone(text: &str) -> Result<(&str, &str)> {
     let Some((host, zone)) = text.split_once('@') else {
         return Ok((text, ""));
     };
@@ -161,7 +161,7 @@ fn split_zone(text: &str) -> Result<(&str, &str)> {
     Ok((host, zone))
 }
 
-fn check_host(host: &str) -> Result<()> {
+pub(crate) fn check_host(host: &str) -> Result<()> {
     let valid = host.parse::<IpAddr>().is_ok() || is_name(host);
     ensure!(valid, "{host:?} is not a host name or an IP address");
     Ok(())

@@ -1,6 +1,7 @@
 //! Makes a network's keys and folders ([`init`]), and runs one as real processes on this machine
 //! ([`LocalCluster`]).
 
+mod balancers;
 mod charters;
 mod controls;
 mod credentials;
@@ -36,6 +37,7 @@ mod turn;
 mod upgrade;
 mod zones;
 
+pub use balancers::{Balanced, Balancer};
 pub use controls::accounts_in;
 pub use funding::Funded;
 pub use init::{NetworkSpec, Route, init};
