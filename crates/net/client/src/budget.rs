@@ -20,8 +20,10 @@ const LIMIT_IN_SECONDS_OF_CALLS: f64 = 0.75;
 /// Millions of phones each start with this, so it is what trouble can multiply their calls by.
 pub(crate) const PHONE_RESERVE: u8 = 2;
 pub(crate) const BACK_END_RESERVE: u8 = 40;
-/// Beyond what its calls earn, so that a quiet back end's subscriptions soon leave a dead server.
+/// Beyond what its calls earn, so that a quiet back end's calls soon leave a dead server.
 const MOVES_A_SECOND: f64 = 500.0;
+/// A tenth of the calls that a gateway takes from one connection.
+const RESUBSCRIPTIONS_A_SECOND: f64 = 5000.0;
 
 /// Why a call is sent once more.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,14 +34,17 @@ pub(crate) enum Extra {
     Retry,
     /// Its server seems gone for good. Every call must leave in the end, so these are only paced.
     Move,
+    /// The same for a subscription. Other calls pile up in an outage, but a wallet has only one of these.
+    Resubscribe,
 }
 
 pub(crate) struct Budget {
     reserve: f64,
     debt: f64,
-    /// In these two, each one fades in about a second.
+    /// In these three, each one fades in about a second.
     recent_calls: f64,
     recent_moves: f64,
+    recent_resubscriptions: f64,
     as_of: Duration,
 }
 
@@ -50,6 +55,7 @@ impl Budget {
             debt: 0.0,
             recent_calls: 0.0,
             recent_moves: 0.0,
+            recent_resubscriptions: 0.0,
             as_of: now,
         }
     }
@@ -68,6 +74,7 @@ impl Budget {
             Extra::Hedge => (&mut self.debt, limit / 2.0),
             Extra::Retry => (&mut self.debt, limit),
             Extra::Move => (&mut self.recent_moves, limit / 2.0 + MOVES_A_SECOND),
+            Extra::Resubscribe => (&mut self.recent_resubscriptions, RESUBSCRIPTIONS_A_SECOND),
         };
         let has_room = *used + 1.0 <= limit;
         *used += f64::from(has_room);
@@ -85,6 +92,7 @@ impl Budget {
         let kept = (-passed.div_duration_f64(READING_LIFE)).exp();
         self.recent_calls *= kept;
         self.recent_moves *= kept;
+        self.recent_resubscriptions *= kept;
         self.pay_off(passed.div_duration_f64(TRY_EVERY));
     }
 

@@ -354,7 +354,11 @@ impl Delivery {
             self.go_on(servers, progress, Charge::Free)
         } else if progress.may_move && progress.copies.iter().any(is_gone) {
             let copies = progress.copies.len();
-            let next = self.go_on(servers, progress, Charge::Budget(Extra::Move));
+            let extra = match self.wait {
+                Wait::Subscription => Extra::Resubscribe,
+                _ => Extra::Move,
+            };
+            let next = self.go_on(servers, progress, Charge::Budget(extra));
             progress.may_move = progress.copies.len() == copies;
             next
         } else {

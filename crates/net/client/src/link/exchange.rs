@@ -92,6 +92,7 @@ async fn ask(link: &Shared, call: &NewDatagram) -> io::Result<Option<ReplyBody>>
     if call.probes_first {
         link.probe(&mut *socket).await?;
         link.greet();
+        link.spare_the_session(call);
     }
     let (mut packets, mut was_lost, mut waits) = (1, false, 0);
     while link.state.lock().begin_sending(call.id) {
@@ -163,6 +164,13 @@ impl Shared {
         timeout_at(until, probing).await.unwrap_or(Ok(()))
     }
 
+    /// Datagrams get through, so the call needs no handshake.
+    fn spare_the_session(&self, call: &NewDatagram) {
+        if !self.memory.lock().doubts_datagrams() {
+            self.change(|state| state.unwritten.remove(&call.id));
+        }
+    }
+
     /// The gateway has answered a packet.
     fn greet(&self) {
         self.state.lock().liveness.is_greeted = true;
@@ -232,7 +240,7 @@ impl Exchange<'_> {
             match packet.kind {
                 Kind::Received if unanswered > 0 && sent.is_some() => {
                     (unanswered, has_arrived, is_spent) = (0, true, false);
-                    self.spare_the_session();
+                    self.link.spare_the_session(self.call);
                     let sent = sent_at[sent_at.len() - 1];
                     let is_delayed = packet
                         .condition()
@@ -257,7 +265,7 @@ impl Exchange<'_> {
                 }
                 Kind::Pad => return Ok(Outcome::Pad(packet.count)),
                 Kind::Wait if let Some(pause) = packet.pause() => {
-                    self.spare_the_session();
+                    self.link.spare_the_session(self.call);
                     return Ok(Outcome::Wait(pause));
                 }
                 Kind::UseSession if copy > 0 => return Ok(Outcome::Lost),
@@ -273,13 +281,6 @@ impl Exchange<'_> {
             Wait::SmallPayment => false,
             Wait::Read => is_delayed,
             Wait::Outcome | Wait::Subscription => true,
-        }
-    }
-
-    /// Datagrams get through, so the call needs no handshake.
-    fn spare_the_session(&self) {
-        if !self.link.memory.lock().doubts_datagrams() {
-            (self.link).change(|state| state.unwritten.remove(&self.call.id));
         }
     }
 

@@ -95,8 +95,9 @@ async fn open(link: &Shared) -> io::Result<Wire> {
     loop {
         link.state.lock().connected_in = None;
         link.until(|state| is_needed(state).then_some(())).await;
+        link.state.lock().is_crowded = false;
         resolve(link).await?;
-        let packets = match link.state.lock().has_met_silence {
+        let packets = match link.state.lock().suspects_large_packets() {
             true => link.dialer.packets.after_silence,
             false => link.dialer.packets.usual,
         };

@@ -331,6 +331,19 @@ impl State {
         self.flights.values().any(|it| it.carrier == carrier)
     }
 
+    /// A call that flees another gateway's silence may be fleeing its own path. Small packets cost
+    /// it little if not, and no further connection has to find out.
+    pub fn suspects_large_packets(&self) -> bool {
+        let is_fleeing = |it: &Flight| matches!(it.caller, Caller::Delivery(_, true));
+        self.has_met_silence || self.flights.values().any(is_fleeing)
+    }
+
+    /// It holds only subscriptions, and nobody is waiting for money.
+    pub fn is_in_background(&self) -> bool {
+        let subscriptions = self.waiting[Wait::Subscription as usize];
+        subscriptions > 0 && subscriptions == self.flights.len() && !self.expects_money
+    }
+
     pub fn has_only_held_datagrams(&self) -> bool {
         !self.is_open && (self.flights.values()).all(|it| it.carrier == Carrier::HeldDatagram)
     }

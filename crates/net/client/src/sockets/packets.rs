@@ -16,7 +16,7 @@ pub enum PacketSize {
     Smallest,
 }
 
-/// What a link asks for at first, and once a connection of its own has ended in silence.
+/// What a link asks for at first, and once a connection or a call has met silence.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct PacketSizes {
     pub usual: PacketSize,

@@ -86,7 +86,7 @@ async fn a_stutter_copies_few_of_the_calls_that_wait_and_a_long_silence_moves_th
         client.links()[1].calls_in_flight() == WAITING
     })
     .await;
-    assert!(late.elapsed() < Duration::from_secs(4));
+    assert!(late.elapsed() < Duration::from_secs(2));
 }
 
 #[tokio::test]

@@ -156,8 +156,7 @@ async fn a_phone_dials_a_hung_balancer_only_as_often_as_its_budget_allows() {
 
 #[tokio::test]
 async fn a_phone_gets_through_a_path_that_carries_only_the_smallest_packets() {
-    // With several addresses, no link dials again until it has given its connection up.
-    for (addresses, limit_ms) in [(1, 1000), (2, 11_000)] {
+    for (addresses, limit_ms) in [(1, 1000), (2, 3000)] {
         let fits = |_, packets| usize::from(packets == PacketSize::Smallest);
         let (phone, path, _network) = phone_before_a_fork(addresses, Script::Pays(9), fits).await;
         path.ways[0].vanish();
