@@ -197,6 +197,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The independent check on one machine](independent-check-6.md)
 - [The independent check of the notary, the register and the leaps](independent-check-7.md)
 - [The check on one machine, after those changes](independent-check-8.md)
+- [The bugs of 675d7b9a, before and after](bugs-before-and-after.md)
 - [After an outage](after-an-outage.md)
 - [The live page](live-page.md)
 - [The load generator](load-generator.md)

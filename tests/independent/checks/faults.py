@@ -62,6 +62,12 @@ class Faults:
     def gateways_hit(self, start: float, end: float) -> set[str]:
         return {node for node in self._hit(start, end, *UNWELL) if role(node) == "gateway"}
 
+    def gateways_back(self, start: float, end: float) -> float:
+        """When the last of those was well again."""
+        hit = (each for each in self._faults if each.start <= end and start <= each.end)
+        ends = (x.end for x in hit if x.effect in UNWELL and role(x.nodes[0]) == "gateway")
+        return max(ends, default=-math.inf)
+
     def spare_a_standby(self, gateways: set[str]) -> bool:
         """Whether these are at most one gateway, or of one zone, and not all that there are."""
         zones = {self._nodes[node] or node for node in gateways}

@@ -108,7 +108,13 @@ def check_jobs_go_on(
         return not done or seen[done.height] > due
 
     well = faults.enough_well()
-    counts = dict.fromkeys(["accepted", "accepted_at_a_lost_gateway", "unanswered", "lost"], 0)
+
+    def due_after(since: float) -> float:
+        dues = ((max(start, since) + PROMPT_SECONDS, end) for start, end in well)
+        return next((due for due, end in dues if due <= end), math.inf)
+
+    kinds = "accepted", "accepted_at_a_lost_gateway", "accepted_on_disk", "unanswered", "lost"
+    counts = dict.fromkeys(kinds, 0)
     for job, *later in filter(None, jobs.values()):
         sent, ended = job.exchange.sent, job.exchange.ended
         if job.asked != "prove" or job.answered == "refusal":
@@ -116,13 +122,20 @@ def check_jobs_go_on(
         alone = [job, *takewhile(lambda each: each.asked == "get_outcome", later)]
         if accepted := [each for each in alone if each.reply.outcome.HasField("accepted")]:
             since = accepted[0].exchange.ended
-            dues = ((max(start, since) + PROMPT_SECONDS, end) for start, end in well)
-            due = next((due for due, end in dues if due <= end), math.inf)
-            # It is held in two gateways' memory, so losing two zones may lose it.
+            due = due_after(since)
             hit = faults.gateways_hit(sent, due)
-            if due <= sent + ACCEPTED_ALONE_SECONDS and faults.spare_a_standby(hit):
-                bereft = job.exchange.server in hit
-                counts["accepted_at_a_lost_gateway" if bereft else "accepted"] += 1
+            bereft = job.exchange.server in hit
+            kind = "accepted_at_a_lost_gateway" if bereft else "accepted"
+            if not faults.spare_a_standby(hit):
+                # Its standby may have failed too, so it waits for its gateway's journal.
+                kind, due = (
+                    "accepted_on_disk",
+                    due_after(max(since, faults.gateways_back(sent, due))),
+                )
+                if not faults.spare_a_standby(faults.gateways_hit(due - PROMPT_SECONDS + 0.1, due)):
+                    continue
+            if due <= sent + ACCEPTED_ALONE_SECONDS:
+                counts[kind] += 1
                 if late(job, due):
                     findings.add(Check.ACCEPTED_OUTLIVES if bereft else Check.JOB_GOES_ON, str(job))
         elif not job.answered and faults.calm(sent, ended + PROMPT_SECONDS):

@@ -4,6 +4,7 @@ import fcntl
 import os
 import random
 import struct
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -28,7 +29,10 @@ class Disk:
         shell("mount", "-o", "loop,discard,noinit_itable", self._image, self.folder)
 
     def unmount(self) -> None:
+        """An `ip -n` holds a copy of each mount while it runs, and a new mount would share that."""
         shell("umount", self.folder)
+        while subprocess.check_output(["losetup", "--associated", self._image]):
+            time.sleep(0.05)
 
     def _must_be_ours(self) -> None:
         """Stopping or filling whatever lies under a lost mount would hit the real machine."""

@@ -8,15 +8,14 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import product
+from itertools import combinations, product
 from pathlib import Path
 
+from one_machine.shapes import ZONES
 from one_machine.tools import compiled, shell
 
 MOST_MACHINES = 32
 """As in switch.c."""
-BETWEEN_ZONES_MS = 5
-"""Each way."""
 LARGE_PACKETS = 9000
 TUNSETIFF, TUN_WITHOUT_HEADERS = 0x400454CA, 0x1001
 
@@ -32,8 +31,9 @@ class Damage:
 
 
 class Links:
-    def __init__(self, zones: dict[str, str], folder: Path) -> None:
+    def __init__(self, zones: dict[str, str], one_way_ms: tuple[int, ...], folder: Path) -> None:
         self._zones = zones
+        self._one_way_ms = dict(zip(combinations(ZONES, 2), one_way_ms, strict=True))
         self.machines = [*zones]
         self._table = os.open(folder / "links", os.O_CREAT | os.O_RDWR)
         self._damage: list[Damage] = []
@@ -81,9 +81,10 @@ class Links:
             paths = [0] * (2 * MOST_MACHINES**2)
             for (row, sender), (column, receiver) in product(enumerate(self.machines), repeat=2):
                 met = [x for x in self._damage if sender in x.senders and receiver in x.receivers]
-                apart = self._zones[sender] != self._zones[receiver]
+                one, other = sorted((self._zones[sender], self._zones[receiver]))
+                distance = self._one_way_ms.get((one, other), 0)
                 at = 2 * (row * MOST_MACHINES + column)
-                paths[at] = 1000 * (apart * BETWEEN_ZONES_MS + sum(x.delay_ms for x in met))
+                paths[at] = 1000 * (distance + sum(x.delay_ms for x in met))
                 paths[at + 1] = max((x.loss_percent for x in met), default=0)
             table = paths + [self._megabits.get(machine, 0) for machine in self.machines]
             os.pwrite(self._table, struct.pack(f"{len(table)}I", *table), 0)

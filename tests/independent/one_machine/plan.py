@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from random import Random
 
 from one_machine import faults as f
+from one_machine import wide_faults as wide
 from one_machine.cluster import Cluster
 from one_machine.shapes import Shape
 
@@ -66,6 +67,32 @@ MACHINES = Set(
     ],
     alone=[(f.cut_off, f.zone)],
 )
+MIRROR, REPLICAS = f.one("mirror"), f.every("replica")
+ON_MIRRORS: list[list[Kind]] = [
+    [(f.copy_disk, lambda *_: ["mirror-0"]), (f.power_loss, lambda *_: ["mirror-1"])],
+    [(wide.cut_from_replicas, f.every("mirror"))],
+    [(f.pause, MIRROR), (f.kill, f.leader)],
+    [(f.empty_disk, MIRROR), (f.kill, f.one("dispatcher"))],
+    [(f.old_disk, lambda *_: ["mirror-0"]), (f.pause, f.leader)],
+]
+ON_REGIONS: list[list[Kind]] = [
+    [(wide.power_loss_with_a_backlog, f.every("gateway"))],
+    [(f.power_loss, wide.leaders_zone)],
+    [(f.cut_off, wide.leaders_zone)],
+    [(wide.half_fail, wide.leaders_zone)],
+    [(f.cut_one_way, wide.leaders_zone)],
+    [(f.pause, f.zone)],
+    [(f.kill, REPLICAS)],
+    [(f.outage, REPLICAS)],
+    [(f.empty_disk, REPLICA), (f.cut_from_gateways, POOL)],
+    [(wide.kill_with_no_notary, f.leader)],
+    [(wide.kill_with_no_notary, REPLICAS)],
+    [(wide.hang_notary, lambda *_: []), (f.kill, f.leader)],
+    [(wide.copy_disks, REPLICAS)],
+    [(wide.power_loss_with_a_backlog, f.every("gateway"))],
+    [(wide.roll_back, REPLICAS)],
+]
+SCRIPTS = {"mirrors": ON_MIRRORS, "regions": ON_MIRRORS + ON_REGIONS}
 
 
 def steps(kinds: Set, rng: Random, changes: list[Kind]) -> list[list[Kind]]:
@@ -91,6 +118,8 @@ def spread(drawn: list[list[Kind]], start: float, end: float) -> Iterator[tuple[
 
 
 def draw(shape: Shape) -> list[tuple[float, list[Kind]]]:
+    if shape.plan in SCRIPTS:
+        return [*spread(SCRIPTS[shape.plan], shape.first_fault, shape.last_fault)]
     rng = Random(shape.seed)
     processes = steps(PROCESSES, rng, CHANGES if shape.is_upgraded else [])
     machines = steps(MACHINES, rng, [])
@@ -107,7 +136,7 @@ def sleep_until(moment: float) -> None:
     time.sleep(max(moment - time.time(), 0))
 
 
-def upgrade(cluster: Cluster, tally: str) -> None:
+def roll(cluster: Cluster, tally: str) -> None:
     cluster.tally, nodes = tally, cluster.nodes()
     Random(cluster.shape.seed).shuffle(nodes)
     for node in nodes:
@@ -117,6 +146,25 @@ def upgrade(cluster: Cluster, tally: str) -> None:
                 cluster.limit_disks(node)
             cluster.start(node)
         cluster.insist("status", "--wait=120")
+
+
+def upgrade(cluster: Cluster, tally: str) -> None:
+    """With mirrors to come, it takes every step of docs/maintenance.md, and once goes back."""
+    old = cluster.tally
+    roll(cluster, tally)
+    if not cluster.planned_mirrors:
+        return
+    roll(cluster, old)
+    roll(cluster, tally)
+    cluster.insist("upgrade")
+    time.sleep(10)
+    cluster.insist("upgrade", "--finish")
+    for mirror in cluster.planned_mirrors:
+        cluster.insist("credential issue mirror", f"--host={cluster.hosts([mirror])}")
+        cluster.install(mirror)
+        cluster.start(mirror)
+    cluster.mirrors = cluster.planned_mirrors
+    cluster.insist("status", "--wait=120")
 
 
 def inflict(cluster: Cluster, start: float) -> None:

@@ -8,10 +8,13 @@ import subprocess
 import sys
 import threading
 import time
+import tomllib
 from pathlib import Path
 from typing import Any
 
+from checks.faults import role
 from one_machine.cluster import BENCH, CLIENT, Cluster
+from one_machine.lapses import UNEXPLAINED, is_outage, trace
 from one_machine.links import LARGE_PACKETS
 from one_machine.plan import UPGRADE_FROM, inflict, sleep_until, upgrade
 from one_machine.shapes import Shape
@@ -44,11 +47,11 @@ def use_small_packets(cluster: Cluster, start: float) -> None:
 def save_faults(cluster: Cluster, end: float) -> None:
     lines = [json.dumps(vars(fault)) + "\n" for _, fault in cluster.faults]
     (cluster.folder / "record" / FAULTS).write_text("".join(lines))
+    # A mirror's fault excuses nothing.
     tables = [
-        f"[[fault]]\nhit = {each.nodes}\naction = '{action}'\n"
-        f"from = {each.start}\nuntil = {each.end}\n"
+        f"[[fault]]\nhit = {hit}\naction = '{action}'\nfrom = {each.start}\nuntil = {each.end}\n"
         for action, each in cluster.faults
-        if action and each.start < end
+        if action and each.start < end and (hit := [x for x in each.nodes if role(x) != "mirror"])
     ]
     (cluster.folder / "faults.toml").write_text("".join(tables))
 
@@ -70,6 +73,20 @@ def start_bench(cluster: Cluster, tally: str, start: int, seconds: int) -> subpr
     )
 
 
+def start_client(cluster: Cluster, tally: str, seconds: int) -> subprocess.Popen[bytes]:
+    shape, folder = cluster.shape, cluster.folder
+    words = [str(MAIN), "record", f"--households={shape.households}"]
+    if shape.stories:
+        words = ["-m", "wallets", *shape.stories, f"--verdict={folder / 'judged.json'}"]
+        words += [f"--program={cluster.tally}", f"--newest={tally}"]
+    return spawn(
+        cluster,
+        CLIENT,
+        *(sys.executable, *words, f"--network={cluster.network}"),
+        *(f"--out={folder / 'record'}", f"--seconds={seconds}", "--seed=1"),
+    )
+
+
 def start_judge(folder: Path) -> subprocess.Popen[bytes]:
     """It replays blocks during the run, on whatever the nodes leave of the cores."""
     line = ["nice", "-19", sys.executable, str(MAIN), "judge", "--follow", str(folder / "record")]
@@ -87,16 +104,11 @@ def suffer(
     (cluster.folder / "faults.toml").touch()
     bench = start_bench(cluster, tally, start, seconds)
     sleep_until(start)
-    client = spawn(
-        cluster,
-        CLIENT,
-        *(sys.executable, MAIN, "record", f"--network={cluster.network}"),
-        *(f"--out={cluster.folder / 'record'}", f"--seconds={seconds}", "--seed=1"),
-    )
+    client = start_client(cluster, tally, seconds)
     threading.Thread(target=watch_this_machine, args=(start, stalls), daemon=True).start()
     threading.Thread(target=use_small_packets, args=(cluster, start), daemon=True).start()
     sleep_until(start + UPGRADE_FROM)
-    judge = start_judge(cluster.folder)
+    judge = client if shape.stories else start_judge(cluster.folder)
     if shape.is_upgraded:
         upgrade(cluster, tally)
         print(f"{UPGRADE_FROM:5.1f} to {time.time() - start:5.1f} s: upgrade", flush=True)
@@ -109,7 +121,7 @@ def suffer(
         save_faults(cluster, start + seconds)
     if time.time() > start + seconds:
         raise SystemExit("The faults ran past the end of the load.")
-    if client.wait():
+    if client.wait() and not read(cluster.folder / "judged.json"):
         raise SystemExit("The client failed: see logs/client.log")
     bench.wait()
     return start, judge
@@ -139,6 +151,11 @@ def check_network(shape: Shape, tally: str, old: str, folder: Path) -> bool:
     if not judged or not audit:
         raise SystemExit("The judge or `tally bench` gave no result: see logs/bench.log")
     audited = {name: count for name, count in audit["violations"].items() if count}
+    outages = [
+        fault for action, fault in cluster.faults if action and is_outage(fault, cluster.nodes())
+    ]
+    give_up = tomllib.loads(WORKLOAD.read_text())["give_up_s"]
+    lapsed = trace(folder / "bench/lapsed.csv", start, give_up, outages)
     verdict = {
         "start": start,
         "scale": shape.scale,
@@ -148,6 +165,7 @@ def check_network(shape: Shape, tally: str, old: str, folder: Path) -> bool:
         "crashed": cluster.crashed,
         "violations": judged["violations"],
         "bench_violations": audited,
+        "accepted_but_not_committed": lapsed,
     }
     (folder / "verdict.json").write_text(json.dumps(verdict, indent=1) + "\n")
-    return not (cluster.crashed or judged["violations"] or audited)
+    return not (cluster.crashed or judged["violations"] or audited or lapsed[UNEXPLAINED])

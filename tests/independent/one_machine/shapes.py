@@ -1,4 +1,4 @@
-"""The three networks of journal/independent-check-5.md."""
+"""The networks that the check can run."""
 
 from dataclasses import dataclass, replace
 from typing import Self
@@ -28,7 +28,19 @@ class Shape:
 
     replicas: int
     is_upgraded: bool = False
-    """It starts on the old program, with no zones named, and its replicas then change."""
+    """It starts on the old program."""
+    names_zones: bool = True
+    plan: str = "everything"
+    """Which faults of plan.py it meets."""
+    stories: tuple[str, ...] = ()
+    """The program's own wallets play these, in place of the Python client."""
+    households: int = 100
+    one_way_ms: tuple[int, int, int] = 5, 5, 5
+    """From a to b, from a to c and from b to c."""
+    mirrors_in_a_zone: int = 0
+    has_notary: bool = False
+    on_disks: tuple[str, ...] = ("replica",)
+    """The roles that lose their unsynced writes with their power."""
     replica_settings: str = ""
     gateways_in_a_zone: int = 2
     provers_in_a_zone: int = 330
@@ -41,10 +53,6 @@ class Shape:
     last_fault: int = 699
     small_packets: tuple[int, int] = 175, 320
 
-    @property
-    def names_zones(self) -> bool:
-        return not self.is_upgraded
-
     def at_scale(self, scale: float) -> Self:
         share = scale / self.scale
         provers = max(round(self.provers_in_a_zone * share), 1)
@@ -52,9 +60,25 @@ class Shape:
         return replace(self, scale=scale, provers_in_a_zone=provers, wallets=wallets)
 
 
+REGIONS = Shape(
+    replicas=5,
+    plan="regions",
+    households=20,
+    one_way_ms=(15, 35, 25),
+    mirrors_in_a_zone=2,
+    has_notary=True,
+    on_disks=("replica", "gateway", "mirror"),
+    provers_in_a_zone=33,
+    scale=0.03,
+    seed=3141,
+    first_fault=25,
+    last_fault=500,
+)
 SHAPES = {
     "five": Shape(replicas=5),
-    "changing": Shape(replicas=3, is_upgraded=True, replica_settings=SMALL_DISKS),
+    "changing": Shape(
+        replicas=3, is_upgraded=True, names_zones=False, replica_settings=SMALL_DISKS
+    ),
     "peak": Shape(
         replicas=3,
         replica_settings=PEAK_DISKS,
@@ -67,5 +91,24 @@ SHAPES = {
         machines_fail_from=None,
         last_fault=583,
         small_packets=(178, 343),
+    ),
+    "regions": REGIONS,
+    "wallets": replace(
+        REGIONS,
+        stories=("payments", "holds", "policies", "recoveries", "tiers", "pairs"),
+        gateways_in_a_zone=1,
+        seed=1618,
+    ),
+    "upgrade": replace(
+        REGIONS,
+        replicas=3,
+        is_upgraded=True,
+        plan="mirrors",
+        stories=("payments",) * 3,
+        one_way_ms=(5, 5, 5),
+        gateways_in_a_zone=1,
+        first_fault=200,
+        last_fault=310,
+        small_packets=(100, 200),
     ),
 }

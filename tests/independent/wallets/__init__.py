@@ -1,0 +1,1 @@
+"""The program's own wallets, used as the manual says, and held to their answers."""
