@@ -95,7 +95,6 @@ async fn open(link: &Shared) -> io::Result<Wire> {
     loop {
         link.state.lock().connected_in = None;
         link.until(|state| is_needed(state).then_some(())).await;
-        link.state.lock().is_crowded = false;
         resolve(link).await?;
         let packets = match link.state.lock().suspects_large_packets() {
             true => link.dialer.packets.after_silence,
