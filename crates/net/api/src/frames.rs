@@ -17,6 +17,8 @@ use crate::{Cause, MAX_MESSAGE_BYTES, Refusal, Request, pb};
 pub const SESSION_PROTOCOL: &[u8] = b"tally/2";
 /// A further ALPN name, by which a listener says that another gateway holds its subscription too.
 pub const SPARE_NAME: &[u8] = b"tally/spare";
+/// One by which it says that nobody is waiting for its notes, so that its handshake can wait.
+pub const BACKGROUND_NAME: &[u8] = b"tally/background";
 /// Carries nothing and asks for nothing. It tells the sender of a long message that it is arriving.
 pub const FILLER: &[u8] = &[FILLER_FLAG, 0, 0, 0, 0];
 /// An empty message: a ping from a client, and its answer from a server.

@@ -30,6 +30,8 @@ const SCOUTS_ON_SILENCE: usize = 3;
 const GONE_AFTER: Duration = STALL.checked_div(2).unwrap();
 /// The least that a refused caller is told to wait while the budget is spent.
 const PAUSE_IN_DEBT: Duration = RETRY_PAUSE.checked_div(2).unwrap();
+/// A gateway then meets a tenth of the listeners that it has sent away in each second.
+const LONGEST_PAUSE_IN_A_CROWD: Duration = RETRY_PAUSE.saturating_mul(6);
 
 pub(crate) struct Delivery {
     /// Weak, or a call in flight would keep its own link alive.
@@ -186,11 +188,20 @@ impl Delivery {
     pub fn failed_on(self: &Arc<Self>, server: usize, refusal: Refusal) {
         self.step(|servers, progress| {
             progress.copies.retain(|it| it.server != server);
+            if self.is_in_background(servers) && servers.link(server).is_crowded() {
+                // A crowd is connecting, and most likely to every gateway.
+                let pause = rand::random_range(RETRY_PAUSE..LONGEST_PAUSE_IN_A_CROWD);
+                return Next::Answer(refusal.with_retry_after(pause).into());
+            }
             progress.failed.push(server);
             progress.refusal = Some(refusal);
             self.doubt_twins(servers, progress);
             self.go_on(servers, progress, Charge::Free)
         });
+    }
+
+    fn is_in_background(&self, servers: &Servers) -> bool {
+        self.wait == Wait::Subscription && !servers.expects_money()
     }
 
     /// Whether a link may send this call again, after a refusal.

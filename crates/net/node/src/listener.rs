@@ -19,7 +19,7 @@ use rustls::{
 use socket2::{Domain, Type};
 use tally_api::{
     datagram,
-    frames::{FILLER, SESSION_PROTOCOL, SPARE_NAME},
+    frames::{BACKGROUND_NAME, FILLER, SESSION_PROTOCOL, SPARE_NAME},
     serve::{self, Port},
 };
 use tally_client::{
@@ -65,6 +65,8 @@ const IDLE_SILENCE: Duration = IDLE_CONNECTION.saturating_mul(2);
 const NODE_SILENCE: Duration = SLOWEST_ANSWER.saturating_mul(2);
 /// Well inside a client's patience, or a long line would serve only those who are about to hang up.
 const TURN_TIMEOUT: Duration = SLOWEST_ANSWER.saturating_mul(2);
+/// The same for a listener in the background, which is then told to come back later.
+const BACKGROUND_TURN_TIMEOUT: Duration = SLOWEST_ANSWER;
 /// A busy thread comes round only a few times a second, and a pool's provers all dial at once. So it
 /// makes this many nodes' handshakes in one round, which takes about 10 ms.
 const NODE_TURNS: usize = 32;
@@ -153,6 +155,7 @@ pub(crate) fn accept(
         places: Places::new(capacity, port),
         room_wanted: Arc::default(),
         turns: Semaphore::new(workers * if mutual { NODE_TURNS } else { 1 }),
+        background_turn: Semaphore::new(1),
         head_starts,
         admit,
         tls: tls.clone(),
@@ -195,6 +198,9 @@ struct Entrance {
     room_wanted: Arc<Notify>,
     /// For the costly step of a handshake. Nobody holds one while waiting for the network.
     turns: Semaphore,
+    /// Listeners in the background wait for a turn one at a time. So the crowd that a lost gateway
+    /// leaves takes one core at most, and no payer's handshake waits behind it.
+    background_turn: Semaphore,
     head_starts: HeadStarts,
     admit: Admit,
     tls: Tls,
@@ -286,11 +292,19 @@ impl Entrance {
                 _ = taker.try_send(packet);
             }
         }
-        let names = hello.client_hello().alpn();
-        let is_spare = names.is_some_and(|mut names| names.any(|it| it == SPARE_NAME));
-        if is_spare && self.places.free() < self.places.capacity / ROOM_PART {
+        let [is_spare, is_in_background] = [SPARE_NAME, BACKGROUND_NAME].map(|name| {
+            let names = hello.client_hello().alpn();
+            names.is_some_and(|mut names| names.any(|it| it == name))
+        });
+        let background_turn = match is_in_background {
+            true => Some(timeout(BACKGROUND_TURN_TIMEOUT, self.background_turn.acquire()).await),
+            false => None,
+        };
+        if matches!(background_turn, Some(Err(_)))
+            || (is_spare && self.places.free() < self.places.capacity / ROOM_PART)
+        {
             _ = hello.into_stream(self.for_no_one.clone()).await;
-            return Err(io::Error::other("there is no room for a spare"));
+            return Err(io::Error::other("there is no room for this listener"));
         }
         let turn = timeout(TURN_TIMEOUT, self.turns.acquire()).await?;
         tokio::task::yield_now().await;
@@ -301,7 +315,7 @@ impl Entrance {
             &self.config
         };
         let rest = hello.into_stream(config.clone());
-        drop(turn);
+        drop((turn, background_turn));
         Ok((rest.await?, is_spare))
     }
 

@@ -103,6 +103,7 @@ impl Shard<'_> {
             if !ahead {
                 shard.world.row(id).claim_dropped |= device.offline_until.is_some();
                 shard.claims.begun.insert(id);
+                shard.bring_to_front(device);
                 device.wallet.claim_note(note);
                 let found = || {
                     device

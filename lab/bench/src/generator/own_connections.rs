@@ -187,6 +187,14 @@ impl Shard<'_> {
         self.own.phones.send(slot, PhoneCommand::Cancel { on, id });
     }
 
+    /// Its owner opens an app that was listening in the background.
+    pub fn bring_to_front(&mut self, device: &Device) {
+        if device.traits.presence == Presence::Listening && !device.traits.expects_money {
+            let slot = self.world.placement.of(device.owner).1;
+            (self.own.phones).send(slot, PhoneCommand::Woke(device.own_connection()));
+        }
+    }
+
     pub fn hear(&mut self, news: Option<News>) {
         match news.expect("a process that holds phones' connections has ended") {
             News::Late(_) | News::Sent { .. } if self.now == 0 => {}

@@ -49,6 +49,8 @@ pub(crate) enum PhoneCommand {
     Call { on: Connection, call: Bytes },
     /// Withdraws the call with this id.
     Cancel { on: Connection, id: u64 },
+    /// The app has come to the front.
+    Woke(Connection),
     /// Drops the client and its calls.
     Close(Connection),
 }

@@ -56,6 +56,7 @@ async fn obey() -> Result<()> {
                     stored.extend(client.take_learned().map(|it| (connection.device, it)));
                 }
             }
+            PhoneCommand::Woke(on) => open.get(&on).into_iter().for_each(|it| it.0.woke()),
             PhoneCommand::Cancel { on, id } => {
                 if let Some((_, calls)) = open.get_mut(&on) {
                     calls

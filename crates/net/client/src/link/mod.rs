@@ -227,6 +227,11 @@ impl Shared {
         state.is_open || state.spare_at <= Some(Instant::now())
     }
 
+    /// The gateway had no room for the last connection.
+    pub fn is_crowded(&self) -> bool {
+        self.state.lock().is_crowded
+    }
+
     /// It has answered a datagram during this call, or only just before, and takes payments.
     pub fn has_just_answered(&self) -> bool {
         let time = HEDGE.limit(self.memory.lock().round_trip().smoothed()) + READING_LIFE;

@@ -16,10 +16,13 @@ pub(crate) type Scout = AbortOnDropHandle<io::Result<()>>;
 impl Shared {
     pub fn scout(self: &Arc<Self>) -> Scout {
         let link = self.clone();
-        Scout::new(self.runtime.spawn(async move {
-            let mut socket = link.dialer.sockets.datagrams(&link.dialer.address).await?;
-            link.probe(&mut *socket).await
-        }))
+        Scout::new(self.runtime.spawn(async move { link.probe_anew().await }))
+    }
+
+    /// The same as [`probe`](Self::probe), on a socket of its own.
+    pub(super) async fn probe_anew(&self) -> io::Result<()> {
+        let mut socket = self.dialer.sockets.datagrams(&self.dialer.address).await?;
+        self.probe(&mut *socket).await
     }
 
     /// Returns once the gateway has answered, which may be never.

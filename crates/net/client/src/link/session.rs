@@ -13,7 +13,9 @@ use std::{
 use prost::Message;
 use tally_api::{
     Refusal, ReplyBody, datagram,
-    frames::{FILLER, Frame, Item, Items, PING, Reader, SPARE_NAME, decode_reply_and},
+    frames::{
+        BACKGROUND_NAME, FILLER, Frame, Item, Items, PING, Reader, SPARE_NAME, decode_reply_and,
+    },
     pb,
 };
 use tally_timing::{HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, SLOWEST_ANSWER, backoff};
@@ -63,7 +65,8 @@ async fn run_one(link: &Shared, opened: Option<Box<Wire>>) -> io::Error {
         Err(error) => {
             if error.kind() == NO_ROOM {
                 let pause = backoff(SPARE_PAUSE, SPARE_PAUSE, 1, rand::random());
-                link.state.lock().spare_at = Some(Instant::now() + pause);
+                let mut state = link.state.lock();
+                (state.spare_at, state.is_crowded) = (Some(Instant::now() + pause), true);
             }
             // A gateway with no room for a connection still answers the datagrams that it has.
             if (link.state.lock().datagram_heard_at).is_some_and(|at| at.elapsed() < LINGER) {
@@ -95,6 +98,7 @@ async fn open(link: &Shared) -> io::Result<Wire> {
     loop {
         link.state.lock().connected_in = None;
         link.until(|state| is_needed(state).then_some(())).await;
+        link.state.lock().is_crowded = false;
         resolve(link).await?;
         let packets = match link.state.lock().suspects_large_packets() {
             true => link.dialer.packets.after_silence,
@@ -159,10 +163,12 @@ fn mark_open(link: &Shared) {
 fn hello(link: &Shared) -> Vec<Vec<u8>> {
     let state = link.state.lock();
     let (calls, subscriptions) = (state.flights.len(), state.subscriptions());
+    let is_in_background = link.on_demand && state.is_in_background();
     drop(state);
     let spares = subscriptions.iter().filter(|it| it.0.is_spare_on(it.1));
     match link.on_demand && calls > 0 && spares.count() == calls {
         true => vec![SPARE_NAME.into()],
+        false if is_in_background => vec![BACKGROUND_NAME.into()],
         false => datagram::to_hello(&head_start(link).unwrap_or_default()).collect(),
     }
 }

@@ -29,6 +29,8 @@ pub(super) const LINGER: Duration = SLOWEST_ROUND_TRIP.saturating_mul(10);
 pub(super) const EXPECTING_PING: Duration = Duration::from_millis(3500);
 /// The same while it waits for a payment's outcome, which it does at one gateway only.
 const OUTCOME_PING: Duration = STALL.checked_div(2).unwrap();
+/// After so many, the network is taken to drop them, and each would only bring a ping forward.
+const MOST_MISSED_PROBES: u8 = 3;
 /// Beyond this round trip, the three that open a session may outlast the pool's queue, so a phone
 /// waits for its outcome by datagram. Others spare the room that all datagrams share.
 const FAR: Duration = PHONE_ROUND_TRIP.saturating_mul(2);
@@ -127,6 +129,8 @@ pub(super) struct Idling {
     pub time: Duration,
     /// The phone expects money, so after that time its two connections are pinged in turn.
     pub takes_turns: bool,
+    /// Probes by datagram may take turns with its pings.
+    pub probes: bool,
 }
 
 pub(super) struct State {
@@ -150,6 +154,8 @@ pub(super) struct State {
     pub retry_at: Instant,
     /// No connection is opened for a spare subscription before then.
     pub spare_at: Option<Instant>,
+    /// The gateway had no room for the last connection.
+    pub is_crowded: bool,
     /// When a gateway that answered datagrams last refused a session.
     pub was_full_at: Option<Instant>,
 
@@ -179,6 +185,8 @@ pub(super) struct State {
     pub has_datagrams: bool,
     datagrams_in_a_row: u32,
     pub datagram_heard_at: Option<Instant>,
+    /// In a row, between pings.
+    pub missed_probes: u8,
     /// As its last datagram said.
     pub is_turning_away: bool,
     /// How long the TCP connection that is being opened took, if that was a round trip to the server.
@@ -203,6 +211,7 @@ impl State {
             failures: 0,
             retry_at: Instant::now(),
             spare_at: None,
+            is_crowded: false,
             was_full_at: None,
             last_id: 0,
             flights: BTreeMap::new(),
@@ -222,6 +231,7 @@ impl State {
             has_datagrams: false,
             datagrams_in_a_row: 0,
             datagram_heard_at: None,
+            missed_probes: 0,
             is_turning_away: false,
             connected_in: None,
         }
@@ -532,6 +542,8 @@ impl State {
             None
         } else if on_demand && (has(Wait::SmallPayment) || (has_call && !self.is_open)) {
             Some(Urgency::Payer)
+        } else if on_demand && !self.is_open && !is_watched && self.is_in_background() {
+            Some(Urgency::Background)
         } else if !on_demand || has_call || !self.is_open || self.liveness.is_in_transfer() {
             Some(Urgency::Usual)
         } else if is_watched {
@@ -560,7 +572,12 @@ impl State {
         } else {
             (self.idle_ping, false)
         };
-        Idling { time, takes_turns }
+        let probes = on_demand && time == self.patience.idle_ping;
+        Idling {
+            time,
+            takes_turns,
+            probes: probes && self.missed_probes < MOST_MISSED_PROBES,
+        }
     }
 
     /// `None` to hang up.

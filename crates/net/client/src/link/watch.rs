@@ -5,8 +5,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use tally_timing::READING_LIFE;
-use tokio::time::{Instant, sleep, sleep_until};
+use tally_timing::{READING_LIFE, SLOWEST_ROUND_TRIP};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{
     SILENT, Shared, fail,
@@ -17,6 +17,9 @@ use super::{
 /// The monotonic clock stops while a phone is suspended, so a long sleep looks at the wall clock
 /// this often. That wakes neither the radio nor a suspended phone.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// The least that keeps a day in the background under 200 KB. Twice this is inside the four minutes
+/// for which a common load balancer remembers a connection.
+const PROBE_AFTER: Duration = Duration::from_secs(115);
 
 impl Shared {
     pub fn expect_money(&self, expects: bool) {
@@ -28,7 +31,7 @@ impl Shared {
     pub fn woke(&self) {
         self.change(|state| {
             (state.heard_at, state.datagram_heard_at) = (None, None);
-            state.has_met_silence = false;
+            (state.has_met_silence, state.missed_probes) = (false, 0);
             if self.on_demand && !state.is_open {
                 (state.failure, state.failures, state.retry_at) = (None, 0, Instant::now());
             }
@@ -102,7 +105,11 @@ impl Shared {
                 (is_owed || plan(state) != idling).then_some(is_owed)
             });
             let due = async {
-                sleep_through_suspend(idling.time, SystemTime::now).await;
+                if idling.probes && !self.memory.lock().is_udp_blocked() {
+                    Box::pin(self.rest_with_a_probe()).await;
+                } else {
+                    sleep_through_suspend(idling.time, SystemTime::now).await;
+                }
                 if idling.takes_turns {
                     sleep_through_suspend(self.time_to_its_turn(), SystemTime::now).await;
                 }
@@ -115,6 +122,19 @@ impl Shared {
                     self.review_subscriptions();
                 }
             }
+        }
+    }
+
+    /// Returns when a ping is due, which is at once if the gateway does not answer. A probe takes half
+    /// a ping's bytes, but keeps no router from forgetting the connection.
+    async fn rest_with_a_probe(&self) {
+        sleep_through_suspend(PROBE_AFTER, SystemTime::now).await;
+        let patience = self.memory.lock().round_trip().late_after() + SLOWEST_ROUND_TRIP;
+        if let Ok(Ok(())) = timeout(patience, self.probe_anew()).await {
+            self.state.lock().missed_probes = 0;
+            sleep_through_suspend(PROBE_AFTER, SystemTime::now).await;
+        } else {
+            self.state.lock().missed_probes += 1;
         }
     }
 

@@ -259,7 +259,7 @@ async fn a_phone_calls_one_gateway_only() {
 
 /// The clock jumps only between exchanges, so that the network always has time to answer.
 #[tokio::test]
-async fn a_subscribed_phone_is_silent_for_minutes_and_needs_under_200_kb_a_day() {
+async fn a_subscribed_phone_is_silent_for_100_s_at_a_time_and_needs_under_200_kb_a_day() {
     let network = Network::serve([Script::Holds]).await;
     let proxy = Proxy::to(&network.addresses[0], Conditions::default());
     let phone = network.phone(std::slice::from_ref(&proxy.address), None);
@@ -275,13 +275,16 @@ async fn a_subscribed_phone_is_silent_for_minutes_and_needs_under_200_kb_a_day()
     })
     .await;
     let start = skip(0).await;
-    assert_eq!(skip(160).await, start);
-    let ping = skip(20).await - start;
+    assert_eq!(skip(100).await, start);
+    let probe = skip(8).await - start;
+    assert_eq!(skip(100).await, start + probe);
+    let ping = skip(10).await - start - probe;
 
     // A ping, its answer and an acknowledgement, each with IPv6 and TCP headers. Every hour brings
     // an empty page and a new call.
-    let day = (24 * 20) * (ping + 3 * 72) + 24 * 2000;
-    assert!(ping > 0 && day < 200_000, "a ping takes {ping} bytes");
+    let day = (24 * 3600 / 230) * (ping + 3 * 72 + probe + 2 * 48) + 24 * 2000;
+    assert!(ping > 0 && probe > 0, "{ping} and {probe} bytes");
+    assert!(day < 200_000, "a day takes {day} bytes");
 }
 
 #[tokio::test]

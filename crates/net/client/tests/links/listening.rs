@@ -15,6 +15,8 @@ const STEP: Duration = Duration::from_secs(30);
 const PING_BYTES: usize = 27;
 /// A message, its answer and an acknowledgement, each with IPv6 and TCP headers.
 const HEADER_BYTES: usize = 3 * 72;
+/// IPv6 and UDP.
+const DATAGRAM_HEADER_BYTES: usize = 48;
 
 fn empty_page() -> Response {
     let network = TestNetwork::default();
@@ -45,7 +47,12 @@ async fn a_whole_day_of_listening_takes_under_200_kb() {
             for _ in 0..hour.div_duration_f32(STEP) as u32 {
                 let before = proxy.traffic().tcp_bytes;
                 advance(STEP).await;
-                sleep(Duration::from_millis(1)).await;
+                sleep(Duration::from_millis(2)).await;
+                let is_answered = || {
+                    let traffic = proxy.traffic();
+                    traffic.datagrams_down.len() == traffic.datagrams_up.len()
+                };
+                eventually("any probe is answered", is_answered).await;
                 if proxy.traffic().tcp_bytes > before {
                     let is_answered = || proxy.traffic().tcp_bytes >= before + 2 * PING_BYTES;
                     eventually("the ping is answered", is_answered).await;
@@ -58,8 +65,10 @@ async fn a_whole_day_of_listening_takes_under_200_kb() {
         };
         tokio::join!(phone.call(subscription()), wait).0.unwrap();
     }
-    let day = proxy.traffic().bytes() + exchanges * HEADER_BYTES;
-    println!("{day} bytes in {exchanges} exchanges");
+    let probes = proxy.traffic().datagrams_up.len();
+    let headers = exchanges * HEADER_BYTES + 2 * probes * DATAGRAM_HEADER_BYTES;
+    let day = proxy.traffic().bytes() + headers;
+    println!("{day} bytes in {exchanges} exchanges and {probes} probes");
     assert!(day < 200_000);
     assert_eq!(network.servers[0].calls.lock().len(), 24);
 }

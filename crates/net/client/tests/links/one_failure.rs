@@ -246,6 +246,35 @@ async fn a_listener_whose_router_forgets_it_subscribes_again() {
 }
 
 #[tokio::test]
+async fn a_read_that_leaves_a_vanished_gateway_shakes_no_hands_with_the_next() {
+    let zones = Zones::of([(); 3].map(|()| Script::At(1)), Conditions::default()).await;
+    zones.proxies[0].vanish();
+    zones.phone().call(Call::TIP.at_least(0)).await.unwrap();
+    assert_eq!(
+        [1, 2].map(|it| zones.proxies[it].traffic().tcp_bytes),
+        [0, 0]
+    );
+}
+
+#[tokio::test]
+async fn a_listener_in_the_background_leaves_a_vanished_gateway_within_130_seconds() {
+    let zones = Zones::holding(2).await;
+    let phone = zones.phone();
+    phone.send(subscription().into(), |reply| panic!("{reply:?}"));
+    eventually("it listens", || zones.holders() == [0]).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    zones.proxies[0].vanish();
+    let start = Instant::now();
+    tokio::time::advance(Duration::from_secs(110)).await;
+    eventually("it has left", || zones.holders().contains(&1)).await;
+    assert!(
+        start.elapsed() < Duration::from_secs(130),
+        "{:?}",
+        start.elapsed()
+    );
+}
+
+#[tokio::test]
 async fn a_phone_says_so_when_no_gateway_answers() {
     let zones = Zones::holding(2).await;
     zones.proxies.iter().for_each(Proxy::vanish);
