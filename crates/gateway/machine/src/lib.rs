@@ -6,6 +6,7 @@
 //! [`Decoded::new`], [`Block::check`], [`Verification::run`] and [`Receipts::into_replies`].
 
 mod accounts;
+mod backlog;
 mod block;
 mod budget;
 mod chain;

@@ -93,6 +93,10 @@ pub const LONGEST_UNASKED_PAUSE: Duration = part(RETRY_PAUSE, 3, 2);
 /// A transaction that was shed is known for at least this long, which outlasts a payment's usual deadline.
 pub const SHED_MEMORY: Duration = part(LONGEST_SHED_PAUSE, 3, 1);
 pub const SHED_REMEMBERED: usize = 1 << 20;
+/// After an outage, wallets spread their claims and voids over this long for each call that was waiting.
+pub const DEFER_FOR_A_CALL: Duration = Duration::from_millis(1);
+/// By then the backlog's payers have their answers, and most of its payees have looked for their notes.
+pub const DEFER_IS_TOLD_FOR: Duration = part(STALL, 4, 1);
 
 // Standing by for other gateways.
 

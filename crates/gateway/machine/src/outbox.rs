@@ -7,6 +7,7 @@ use tally_pool_link::Command;
 
 use crate::{
     Caller, Client, Output, StreamId,
+    backlog::Backlog,
     budget::Budget,
     jobs::JobId,
     limits::{HELD_REFUSALS, POOL_FULL_COST, REFUSAL_COST, REFUSAL_HOLD},
@@ -62,6 +63,7 @@ pub(crate) struct Outbox<C> {
     pub reads: Reads<Purpose<C>>,
     pub relayed: RelayedTip,
     pub lost_races: LostRaces,
+    pub backlog: Backlog,
     refusals: Budget,
     held: VecDeque<(Instant, C, Refusal)>,
     last_stream: StreamId,
@@ -76,6 +78,7 @@ impl<C: Caller> Outbox<C> {
             reads: Reads::default(),
             relayed: RelayedTip::default(),
             lost_races: LostRaces::default(),
+            backlog: Backlog::default(),
             refusals: Budget::default(),
             held: VecDeque::new(),
             last_stream: 0,
@@ -87,7 +90,8 @@ impl<C: Caller> Outbox<C> {
         self.last_stream
     }
 
-    pub fn reply(&mut self, caller: C, reply: ReplyBody) {
+    pub fn reply(&mut self, caller: C, mut reply: ReplyBody) {
+        self.backlog.mark(self.now, &mut reply);
         self.outputs.push_back(Output::Reply(caller, reply));
     }
 

@@ -19,8 +19,8 @@ pub use pb::{
 };
 pub use request::{Call, Request};
 pub use response::{
-    AccountAnswer, Answer, BlockPage, BlockPathAnswer, CommittedTransaction, LedgerNote, NotesPage,
-    NullifiersAnswer, PositionsPage, Response, TransactionsPage,
+    AccountAnswer, Answer, BlockPage, BlockPathAnswer, CommittedTransaction, LedgerNote, MAX_DEFER,
+    NotesPage, NullifiersAnswer, PositionsPage, Response, TransactionsPage,
 };
 pub use summary::{AccountRow, BlockSummary, adopt_charter, charter_bytes};
 

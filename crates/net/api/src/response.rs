@@ -1,5 +1,7 @@
 //! Answers with their fields decoded. No signature or path in them has been checked.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tally_protocol::{
     AccountProof, BlockPath, DecodeError, Hash, Keyring, NeverReason, NotePath, NullifierProof,
@@ -13,6 +15,9 @@ use crate::{
     pb::{self, never::Reason, outcome_response::Outcome as WireOutcome},
 };
 
+/// It leaves a void 20 s to commit, if a failure is to be final within a minute.
+pub const MAX_DEFER: Duration = Duration::from_secs(40);
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Response {
     /// The committed height at which the answer holds.
@@ -20,6 +25,8 @@ pub struct Response {
     pub answer: Answer,
     /// Only with a receipt.
     pub lost_races: Vec<LostRace>,
+    /// Only with an account or notes: claims and voids that can wait should be spread over this long.
+    pub defer: Duration,
 }
 
 impl Response {
@@ -28,6 +35,7 @@ impl Response {
             height,
             answer,
             lost_races: Vec::new(),
+            defer: Duration::ZERO,
         }
     }
 }
@@ -74,10 +82,8 @@ pub struct AccountAnswer {
 
 impl AccountAnswer {
     /// A server that does not say is taken to be as far behind as it may be.
-    pub fn age(&self) -> std::time::Duration {
-        let said = self
-            .age_ms
-            .map(|it| std::time::Duration::from_millis(it.into()));
+    pub fn age(&self) -> Duration {
+        let said = self.age_ms.map(|it| Duration::from_millis(it.into()));
         said.unwrap_or(OLDEST_ANSWER).min(OLDEST_ANSWER)
     }
 }
@@ -177,12 +183,12 @@ parts! {
     CommittedTransaction { intent, receipt, first_note }
 }
 
-/// The same for a whole answer, whose message has a `height` too.
+/// The same for a whole answer, whose message has a `height` too, and perhaps a hint.
 macro_rules! answers {
-    ($($message:ident = $answer:ident { $($field:ident),* })*) => {$(
+    ($($message:ident = $answer:ident { $($field:ident),* } $(+ $hint:ident)?)*) => {$(
         impl $answer {
-            fn at(self, height: u64) -> pb::$message {
-                pb::$message { height, $($field: self.$field.to_wire()),* }
+            fn at(self, height: u64 $(, $hint: u32)?) -> pb::$message {
+                pb::$message { height, $($hint,)? $($field: self.$field.to_wire()),* }
             }
         }
 
@@ -199,9 +205,9 @@ macro_rules! answers {
 answers! {
     GetBlockPathResponse = BlockPathAnswer { tip, path }
     GetBlockResponse = BlockPage { header, entries, entry_count }
-    GetAccountResponse = AccountAnswer { tip, proof, control, age_ms }
+    GetAccountResponse = AccountAnswer { tip, proof, control, age_ms } + defer_ms
     GetNullifiersResponse = NullifiersAnswer { tip, proofs }
-    NotesResponse = NotesPage { tip, notes, blocks, next_position, more }
+    NotesResponse = NotesPage { tip, notes, blocks, next_position, more } + defer_ms
     GetNotePositionsResponse = PositionsPage { positions, next_position, more }
     GetTransactionsResponse = TransactionsPage { transactions, more, earlier_block }
 }
@@ -212,8 +218,10 @@ impl From<Response> for ReplyBody {
             height,
             answer,
             lost_races,
+            defer,
         }: Response,
     ) -> Self {
+        let defer_ms = defer.as_millis().try_into().unwrap_or(u32::MAX);
         match answer {
             Answer::Genesis(keyring) => {
                 let json = serde_json::to_string(keyring.genesis()).expect("genesis is plain data");
@@ -230,9 +238,9 @@ impl From<Response> for ReplyBody {
             }),
             Answer::BlockPath(it) => Self::BlockPath(it.at(height)),
             Answer::Block(it) => Self::Block(it.at(height)),
-            Answer::Account(it) => Self::Account(it.at(height)),
+            Answer::Account(it) => Self::Account(it.at(height, defer_ms)),
             Answer::Nullifiers(it) => Self::Nullifiers(it.at(height)),
-            Answer::Notes(it) => Self::Notes(it.at(height)),
+            Answer::Notes(it) => Self::Notes(it.at(height, defer_ms)),
             Answer::NotePositions(it) => Self::NotePositions(it.at(height)),
             Answer::Transactions(it) => Self::Transactions(it.at(height)),
             Answer::Outcome(outcome) => Self::Outcome(pb::OutcomeResponse {
@@ -258,6 +266,11 @@ impl ReplyBody {
         let lost_races = match &mut self {
             Self::Outcome(it) => Field::from_wire(std::mem::take(&mut it.lost_races))?,
             _ => Vec::new(),
+        };
+        let defer_ms = match &self {
+            Self::Account(it) => it.defer_ms,
+            Self::Notes(it) => it.defer_ms,
+            _ => 0,
         };
         let (height, answer) = match self {
             Self::Refusal(refusal) => return Ok(Err(refusal)),
@@ -285,6 +298,7 @@ impl ReplyBody {
             height,
             answer,
             lost_races,
+            defer: Duration::from_millis(defer_ms.into()),
         }))
     }
 }

@@ -85,6 +85,8 @@ impl<C: Caller> Gateway<C> {
                 return chain.revoked.extend(block.revoked);
             }
             Some(chain) if header.parent == chain.tip().hash() => {
+                let waiting = self.jobs.figures(now).jobs + self.out.reads.len();
+                (self.out.backlog).block_came(now, chain.tip(), &header, waiting);
                 chain.push(now, header, signed, block.notes.take());
                 chain
             }

@@ -211,3 +211,31 @@ fn a_payer_who_asks_just_after_an_outage_is_not_shed_with_the_other_reads() {
     world.run(10);
     assert!(payer.reply().is_ok() && other.cause() == Cause::Overloaded);
 }
+
+#[test]
+fn only_an_outage_that_held_a_crowd_has_wallets_defer_and_only_for_a_while() {
+    for (outage_ms, crowd, expected_s) in [
+        (4000, 20_000, 7..10),
+        (4000, 100, 0..1),
+        (1000, 20_000, 0..1),
+    ] {
+        let mut world = World::new();
+        let read = Call::Account(world.first(1).account());
+        set_ledger_up(&mut world, false);
+        world.run(outage_ms);
+        let phones = Vec::from_iter((0..crowd).map(|_| world.call(read.clone())));
+        set_ledger_up(&mut world, true);
+        let mut defer_after = |ms| {
+            world.run(ms);
+            let phone = world.call(read.clone());
+            world.run(500);
+            phone.reply().unwrap().defer
+        };
+        assert!(
+            expected_s.contains(&defer_after(2000).as_secs()),
+            "{outage_ms} ms, {crowd}"
+        );
+        assert_eq!(defer_after(8000), Duration::ZERO);
+        assert!(phones.iter().all(|it| it.reply().is_ok()));
+    }
+}

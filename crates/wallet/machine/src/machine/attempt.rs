@@ -20,6 +20,8 @@ use super::{
 /// Gateways drop a claim once a payment for its nonce is accepted. One that had left for the log just
 /// before shows within so many blocks.
 const CLAIM_SHOWS_WITHIN: u32 = 3;
+/// A wrong clock looks like an outage too, and then delays the news of a queue by this much at most.
+const LONGEST_OUTAGE_WAIT: Duration = RETRY_PAUSE.saturating_mul(10);
 
 impl Step<'_> {
     pub fn send_to_pool(&mut self, serial: Serial) {
@@ -185,6 +187,9 @@ impl Step<'_> {
         // An older gateway accepts one that may miss its deadline or an ancestor's.
         let is_in_time = (self.line(serial)).all(|it| done_by_ms < it.signed.intent.deadline());
         let rivals_last = self.rivals_last_for(serial, tip);
+        // A tip that is old by this device's clock shows an outage, and asking again would show no more.
+        let tip_age = Duration::from_millis(self.core.tip_set_back_ms);
+        let outage = (4 * tip_age.saturating_sub(DEADLINE_SLACK)).min(LONGEST_OUTAGE_WAIT);
         let is_sure = is_promised && is_in_time && rivals_last.is_zero();
         let Some(attempt) = self.fit_to_wait(serial, expected) else {
             return;
@@ -204,7 +209,7 @@ impl Step<'_> {
         }
         let wait = match attempt.promise_at.filter(|at| tip.height < *at) {
             Some(_) => (doubt * Duration::from_millis(tip.interval_ms.into())).max(waited),
-            None => (2 * expected).max(waited).min(longest) + SLOWEST_ANSWER,
+            None => (2 * expected).max(waited).max(outage).min(longest) + SLOWEST_ANSWER,
         };
         let call = Call::Outcome {
             intent: attempt.signed.intent.bytes().clone(),

@@ -145,7 +145,10 @@ impl Step<'_> {
         // While the pool is behind, small claims gather.
         let queued = self.work.chain.attempts.iter().any(Attempt::is_queued);
         let least = if queued { BULK_CLAIM_NOTES } else { 1 };
-        if notes.len() < least || !self.is_time_for(true, notes.len()) {
+        if notes.len() < least
+            || self.defers_claim_of(&notes)
+            || !self.is_time_for(true, notes.len())
+        {
             return None;
         }
         let inputs = self.with_paths(notes)?;

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use rand::{CryptoRng, RngExt};
+use tally_api::MAX_DEFER;
 use tally_timing::SLOWEST_ANSWER;
 
 use super::{
@@ -17,8 +18,6 @@ use super::{
 };
 use crate::{Key, Time};
 
-/// It leaves a void 20 s to commit, if `Failed` is to follow within a minute.
-const LONGEST_SPREAD: Duration = Duration::from_secs(40);
 /// Voids are spread over so many times the wait that made them pile up.
 const SPREAD_FACTOR: u32 = 4;
 
@@ -61,7 +60,7 @@ impl Step<'_> {
         let window = waited
             .saturating_sub(SLOWEST_ANSWER)
             .saturating_mul(SPREAD_FACTOR);
-        spread.window = Some(window.min(LONGEST_SPREAD));
+        spread.window = Some(window.min(MAX_DEFER));
         for key in keys {
             self.work.orders.update(&key, |it| {
                 it.void_time = VoidTime::Spread;
@@ -86,7 +85,8 @@ impl Step<'_> {
             spread.void_at = None;
             return;
         }
-        let draw = || self.now + rng.random_range(Duration::ZERO..=window);
+        let told = self.work.deferral.until().filter(|at| *at > self.now);
+        let draw = || told.unwrap_or_else(|| self.now + rng.random_range(Duration::ZERO..=window));
         let void_at = *spread.void_at.get_or_insert_with(draw);
         if self.has_reached(void_at) {
             self.work.spread.void_at = None;

@@ -23,6 +23,7 @@ mod chain;
 mod claims;
 mod clock;
 mod currency;
+mod deferral;
 mod device;
 mod doubts;
 mod expiry;

@@ -13,6 +13,7 @@ use super::{
     calls::{Calls, Lane, Question, millis},
     chain::Chain,
     claims::Contests,
+    deferral::Deferral,
     expiry::Spread,
     losses::Checks,
     mailbox::Mailbox,
@@ -40,6 +41,7 @@ pub(super) struct Work {
     pub turn: Turns,
     pub sweeps: Sweeps,
     pub spread: Spread,
+    pub deferral: Deferral,
     pub chain: Chain,
     pub checks: Checks,
     pub round_trip: Option<RoundTrip>,
@@ -106,6 +108,7 @@ impl<'a> Step<'a> {
         }
         self.save_orders();
         self.give_up();
+        self.draw_deferral(rng);
         self.release_voids(rng);
         self.plan(rng);
         self.tend_device();
@@ -160,6 +163,9 @@ impl<'a> Step<'a> {
         let mut lost_races = Vec::new();
         let handled = reply.and_then(|response| {
             lost_races = response.lost_races;
+            if !self.work.mailbox.claiming {
+                self.work.deferral.hear(self.now, response.defer);
+            }
             self.answer(&question, response.answer)
         });
         if handled.is_ok() {

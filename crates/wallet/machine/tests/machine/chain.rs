@@ -42,6 +42,8 @@ pub struct Chain {
     /// Each with the chain clock at which it was told so.
     pub lost_races: std::cell::RefCell<Vec<(u64, Intent)>>,
     pub interval: Duration,
+    /// What every answer asks for.
+    pub defer: Duration,
     /// The most notes or transactions in one answer.
     pub page_size: usize,
     pub rulebook: tally_protocol::Rulebook,
@@ -90,6 +92,7 @@ impl Chain {
             pool_wait: None,
             held: Vec::new(),
             lost_races: Default::default(),
+            defer: Duration::ZERO,
             page_size: usize::MAX,
             rulebook: tally_protocol::Rulebook::FIRST,
             refused: Vec::new(),

@@ -32,6 +32,7 @@ fn through(world: &mut World, outage: Outage, taps: u32, give_up: Duration) -> D
         (_, Call::Prove { .. }) => Fate::Reply(Box::new(Ok(Response {
             height: tip.header.height,
             lost_races: Vec::new(),
+            defer: Duration::ZERO,
             answer: Answer::Outcome(Outcome::Pending {
                 tip: tip.clone().into(),
             }),
@@ -185,4 +186,62 @@ fn an_outage_costs_few_calls_however_many_payments_wait() {
             assert!(time_until(&mut world, &mut phone, is_answered) <= 3 * SECOND);
         }
     }
+}
+
+fn has_claimed(phone: &Device) -> bool {
+    phone.count(|it| matches!(it, Event::NoteConsumed { .. })) > 0
+}
+
+/// It has yet to find its note, and every answer asks it to defer for an hour.
+fn paid_in_a_backlog(world: &mut World) -> Device {
+    world.pay(&mut world.device(0), "0", world.keys(1).address(), 5);
+    world.chain.defer = 3600 * SECOND;
+    let mut phone = world.device(1);
+    phone.set_watching(true);
+    phone
+}
+
+#[test]
+fn watchers_tell_of_a_note_at_once_and_spread_their_claims_over_40_s_at_most() {
+    let mut claims_in = [0; 9];
+    for seed in 0..100 {
+        let mut world = World::seeded(seed);
+        let mut phone = paid_in_a_backlog(&mut world);
+        world.run(1, &mut [&mut phone]);
+        assert_eq!(phone.count(|it| matches!(it, Event::NoteFound(_))), 1);
+        claims_in[time_until(&mut world, &mut phone, has_claimed).as_secs() as usize / 5] += 1;
+    }
+    assert!(
+        claims_in[0] == 0 && claims_in.iter().all(|it| *it <= 30),
+        "{claims_in:?}"
+    );
+}
+
+#[test]
+fn neither_a_payment_nor_a_claim_that_the_user_asks_for_is_deferred() {
+    for pays in [true, false] {
+        let mut world = World::new();
+        let mut phone = paid_in_a_backlog(&mut world);
+        world.run(8, &mut [&mut phone]);
+        assert!(!has_claimed(&phone));
+        match pays {
+            true => world.tap(&mut phone, "back", world.keys(0).address(), 1),
+            false => phone.claim(),
+        }
+        let is_done = |it: &Device| match pays {
+            true => it.outcome("back").is_some_and(|it| it.is_ok()),
+            false => has_claimed(it),
+        };
+        assert!(time_until(&mut world, &mut phone, is_done) < SECOND);
+    }
+}
+
+#[test]
+fn an_order_that_expires_as_the_outage_ends_defers_its_void_too() {
+    let mut world = World::new();
+    let mut phone = through(&mut world, Outage::Refusals, 1, 59 * SECOND);
+    world.chain.defer = 40 * SECOND;
+    let told = time_until(&mut world, &mut phone, has_expired);
+    let failed = time_until(&mut world, &mut phone, |it| it.outcome("0").is_some());
+    assert!(told <= 3 * SECOND && (5 * SECOND..41 * SECOND).contains(&failed));
 }

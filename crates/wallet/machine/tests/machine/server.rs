@@ -165,6 +165,7 @@ impl Chain {
         Some(Response {
             height: self.tip().height,
             lost_races: self.lost_races_with(call, &answer),
+            defer: self.defer,
             answer,
         })
     }
