@@ -31,8 +31,10 @@ pub(super) const EXPECTING_PING: Duration = Duration::from_millis(3500);
 const OUTCOME_PING: Duration = STALL.checked_div(2).unwrap();
 /// After so many, the network is taken to drop them, and each would only bring a ping forward.
 const MOST_MISSED_PROBES: u8 = 3;
-/// Beyond this round trip, the three that open a session may outlast the pool's queue, so a phone
-/// waits for its outcome by datagram. Others spare the room that all datagrams share.
+/// A phone waits this long for an outcome by datagram, or a short stall would have every payer shake
+/// hands. A longer wait is cheaper on a session, and spares the room that all datagrams share.
+const DATAGRAM_WAIT_MS: u32 = 3 * datagram::MAX_OUTCOME_WAIT_MS;
+/// Beyond this round trip, the three that open a session may outlast the pool's queue.
 const FAR: Duration = PHONE_ROUND_TRIP.saturating_mul(2);
 /// A larger payment is not worth sending twice.
 const SMALL_PAYMENT_BYTES: usize = 8 << 10;
@@ -300,13 +302,12 @@ impl State {
         let shuns_session =
             outlook.round_trip > FAR || self.was_full_at.is_some_and(|at| now - at < LINGER);
         if let CallBody::GetOutcome(call) = &mut body
-            && shuns_session
+            && (shuns_session || call.wait_ms <= DATAGRAM_WAIT_MS)
             && !self.is_open
         {
             call.wait_ms = call.wait_ms.min(datagram::MAX_OUTCOME_WAIT_MS);
         }
         let by_datagram = !self.is_open
-            && (wait != Wait::Outcome || shuns_session)
             && self.key.is_some()
             && self.datagrams_in_a_row < MAX_DATAGRAMS_IN_A_ROW
             && self.flights.len() <= MAX_DATAGRAMS_AT_ONCE

@@ -298,3 +298,15 @@ async fn a_distant_phone_waits_for_an_outcome_without_opening_a_session() {
     phone.call(call.at_least(0)).await.unwrap();
     assert_eq!(network.servers[0].by_datagram(), [true]);
 }
+
+#[tokio::test]
+async fn a_near_phone_opens_a_session_only_for_an_outcome_that_is_far_off() {
+    for (wait_ms, by_datagram) in [(3000, true), (25_000, true), (60_000, false)] {
+        let network = Network::serve([Script::AnswersAfter(Duration::from_secs(2))]).await;
+        let phone = network.phone(&network.addresses, Some(400));
+        let intent = vec![1; 400].into();
+        let call = Call::Outcome { intent, wait_ms };
+        phone.call(call.at_least(0)).await.unwrap();
+        assert_eq!(network.servers[0].by_datagram()[0], by_datagram);
+    }
+}
