@@ -93,6 +93,7 @@ fn controller(workload: &Workload, policies: &Policies) -> Controller {
                 max_nodes: limits.max,
                 join_time: Duration::from_secs_f64(workload.join_delay_s.hi),
                 headroom: policies.headroom,
+                zones: 1,
                 surge: policies.surge,
                 forecast: !policies.no_forecast,
             };

@@ -1,5 +1,6 @@
 //! The `[settings]` table of a scaler's `node.toml`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -10,6 +11,7 @@ use crate::machine::{Policy, Spike};
 
 const MAX_NODES: u32 = 100_000;
 const MAX_JOIN_TIME_S: f64 = 24.0 * 3600.0;
+const MAX_ZONES: usize = 64;
 const MAX_SURGE: f64 = 100.0;
 const MAX_HEADROOM: f64 = 10.0;
 
@@ -22,6 +24,8 @@ pub struct Settings {
     pub headroom: f64,
     pub surge: f64,
     pub forecast: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub zones: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub spikes: Vec<SpikeEntry>,
     /// Where a [`LocalPool`](crate::LocalPool) listens. It writes this itself.
@@ -60,6 +64,7 @@ impl Default for Settings {
             headroom: policy.headroom,
             surge: policy.surge,
             forecast: policy.forecast,
+            zones: Vec::new(),
             spikes: Vec::new(),
             local_socket: None,
             commands: None,
@@ -108,12 +113,18 @@ impl Settings {
             (1.0..=MAX_SURGE).contains(&self.surge),
             "surge must be from 1 to {MAX_SURGE}: it is a multiple of the load"
         );
+        let names = BTreeSet::from_iter(self.zones.iter().filter(|it| !it.is_empty()));
+        ensure!(
+            names.len() == self.zones.len() && names.len() <= MAX_ZONES,
+            "zones must be up to {MAX_ZONES} different names"
+        );
 
         Ok(Policy {
             min_nodes,
             max_nodes,
             join_time: Duration::from_secs_f64(self.join_time_s),
             headroom: self.headroom,
+            zones: self.zones.len().max(1) as u32,
             surge: self.surge,
             forecast: self.forecast,
         })

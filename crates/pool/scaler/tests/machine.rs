@@ -355,3 +355,49 @@ fn a_larger_surge_to_ride_out_keeps_a_larger_pool_unless_nodes_join_quickly() {
         rig.assert_size(nodes..=nodes + 1);
     }
 }
+
+fn in_three_zones() -> Rig {
+    let policy = Policy {
+        zones: 3,
+        ..Policy::default()
+    };
+    let mut rig = Rig::with(0, policy, History::default());
+    rig.run(600, 1600);
+    rig
+}
+
+/// The load keeps 80 nodes busy.
+#[test]
+fn any_two_of_three_zones_carry_the_load_and_a_lost_one_is_made_up_for_until_it_is_back() {
+    let mut rig = in_three_zones();
+    assert_eq!(rig.serving_by_zone(), [40; 3]);
+    rig.lost_zone = Some(1);
+    rig.run(170, 1600);
+    assert_eq!(rig.serving_by_zone(), [60, 0, 60]);
+    rig.run(1000, 2000);
+    assert_eq!(rig.serving_by_zone(), [75, 0, 75]);
+    rig.assert_size(150..=152);
+    rig.lost_zone = None;
+    for _ in 0..600 {
+        rig.step(2000);
+        assert!(rig.serving_by_zone().iter().sum::<usize>() >= 150);
+    }
+    let serving = rig.serving_by_zone();
+    assert!(serving.iter().all(|it| (50..=51).contains(it)), "{serving:?}");
+    for action in &rig.actions {
+        if let Action::Start(nodes) | Action::Stop(nodes) = action {
+            assert!(nodes.iter().all(|it| it.zone(3) == nodes[0].zone(3)));
+        }
+    }
+}
+
+#[test]
+fn a_zone_that_is_lost_with_a_dispatcher_is_ordered_for_once() {
+    let mut rig = in_three_zones();
+    (rig.lost_zone, rig.answering) = (Some(1), [true, false]);
+    rig.run(400, 3200);
+    let ordered = rig.ordered();
+    rig.run(20, 3200);
+    assert!(ordered < 400 && rig.ordered() == ordered, "{ordered}");
+    assert!(rig.serving_by_zone().iter().sum::<usize>() >= 80);
+}

@@ -45,17 +45,37 @@ pub struct Counts {
 }
 
 impl Counts {
+    fn of<'a>(nodes: impl Iterator<Item = &'a Node>) -> Self {
+        let mut counts = Self::default();
+        for node in nodes {
+            *match node.stage {
+                Stage::Ordering | Stage::Joining => &mut counts.joining,
+                Stage::Serving => &mut counts.serving,
+                Stage::Missing => &mut counts.missing,
+                Stage::Draining | Stage::Stopping => &mut counts.leaving,
+            } += 1;
+        }
+        counts
+    }
+
     pub fn staying(&self) -> u32 {
         self.serving + self.joining + self.missing
     }
+}
+
+#[derive(Clone, Default)]
+struct Zone {
+    /// Its nodes went missing or never joined, and none has served since.
+    is_lost: bool,
+    /// The nodes that may be drained now. It builds up while the zone has too many.
+    shrink_allowance: f64,
 }
 
 pub struct Fleet {
     nodes: BTreeMap<NodeId, Node>,
     /// Names are not used again, so a late command cannot hit a newer node.
     next_id: u32,
-    /// The nodes that may be drained now. It builds up while the pool is too large.
-    shrink_allowance: f64,
+    zones: Vec<Zone>,
     /// When a dispatcher last failed to answer.
     doubted: Time,
     to_drain: Vec<NodeId>,
@@ -67,7 +87,7 @@ pub struct Fleet {
 
 impl Fleet {
     /// An order that was under way counts as placed until the provider has had time to list it.
-    pub fn new(now: Time, roster: Roster) -> Self {
+    pub fn new(now: Time, roster: Roster, zones: u32) -> Self {
         let restore = |&(id, stage): &(NodeId, Stage)| {
             let stage = if stage == Stage::Ordering {
                 Stage::Joining
@@ -81,7 +101,7 @@ impl Fleet {
         let mut fleet = Self {
             nodes: roster.nodes.iter().map(restore).collect(),
             next_id: roster.next_id,
-            shrink_allowance: 0.0,
+            zones: vec![Zone::default(); zones.max(1) as usize],
             doubted: Time::ZERO,
             to_drain: Vec::new(),
             commands_running: [0; 2],
@@ -120,8 +140,11 @@ impl Fleet {
         if *running == MAX_COMMANDS_AT_ONCE {
             return None;
         }
-        let nodes = self.nodes.iter_mut();
+        let (nodes, zones) = (self.nodes.iter_mut(), self.zones.len() as u32);
         let due = nodes.filter(|(_, node)| node.due == Some(verb) && node.running.is_none());
+        // A command's nodes are all of one zone.
+        let mut zone = None;
+        let due = due.filter(|(id, _)| *zone.get_or_insert(id.zone(zones)) == id.zone(zones));
         let mut ids = Vec::new();
         for (&id, node) in due.take(MAX_NODES_A_COMMAND) {
             node.running = node.due.take();
@@ -140,16 +163,7 @@ impl Fleet {
     }
 
     pub fn counts(&self) -> Counts {
-        let mut counts = Counts::default();
-        for node in self.nodes.values() {
-            *match node.stage {
-                Stage::Ordering | Stage::Joining => &mut counts.joining,
-                Stage::Serving => &mut counts.serving,
-                Stage::Missing => &mut counts.missing,
-                Stage::Draining | Stage::Stopping => &mut counts.leaving,
-            } += 1;
-        }
-        counts
+        Counts::of(self.nodes.values())
     }
 
     /// The nodes that the provider had, joining ones included, when it was asked at `asked`.
@@ -239,33 +253,68 @@ impl Fleet {
 
     /// Call once a [`TICK`](super::TICK). Of the `wanted` nodes, so many must be `in_sight`: at a
     /// dispatcher that answers, or soon to be.
-    pub fn resize(&mut self, now: Time, policy: &Policy, wanted: u32, in_sight: u32) {
+    pub(super) fn resize(&mut self, now: Time, policy: &Policy, sizes: [u32; 2], may_shrink: bool) {
+        let shares = self.share_out(now, policy, sizes);
         let overdue = self.select(|node| match node.is_absent() {
             true => node.is_overdue(now, node.since.max(self.doubted), policy),
             false => node.is_overdue(now, node.since, policy),
         });
         self.give_up(now, overdue);
-
         let counts = self.counts();
-        if counts.serving >= wanted {
+        if counts.serving >= sizes[0].max(counts.staying() * u32::from(!may_shrink)) {
             self.never_joined = 0;
         }
+        for (zone, [wanted, in_sight]) in (0..).zip(shares) {
+            let at_hand = self.make_up(now, policy, zone, [wanted, in_sight]);
+            let kept = match may_shrink {
+                true => (f64::from(wanted) * (1.0 + TOLERATED_EXCESS)) as u32,
+                false => u32::MAX,
+            };
+            let limit = wanted + policy.max_nodes.saturating_sub(sizes[0]);
+            // A zone keeps its surplus until the nodes that another lacks have joined.
+            let spare = self.counts().serving.saturating_sub(sizes[0]);
+            self.shrink(now, zone, at_hand.saturating_sub(kept.min(limit)), spare);
+        }
+    }
+
+    /// Each zone's part of these sizes. A lost one gets a single node, which shows when it is back.
+    fn share_out(&mut self, now: Time, policy: &Policy, sizes: [u32; 2]) -> Vec<[u32; 2]> {
+        let has_failed = |it: &Node| match it.stage {
+            Stage::Missing => now >= it.since + REPLACE_AFTER,
+            _ => it.is_absent() && it.is_overdue(now, it.since, policy),
+        };
+        for zone in 0..self.zones.len() {
+            let has = |test: &dyn Fn(&Node) -> bool| self.of_zone(zone as u32).any(|it| test(it.1));
+            self.zones[zone].is_lost = !has(&|it| it.stage == Stage::Serving)
+                && (self.zones[zone].is_lost || has(&has_failed));
+        }
+        let all_are_lost = self.zones.iter().all(|it| it.is_lost);
+        let is_used = |it: &&Zone| !it.is_lost || all_are_lost;
+        let (used, mut turns) = (self.zones.iter().filter(is_used).count() as u32, 0..);
+        let share = |zone| match is_used(&zone).then(|| turns.next()).flatten() {
+            Some(turn) => sizes.map(|size| (size + turn) / used),
+            None => [1; 2],
+        };
+        self.zones.iter().map(share).collect()
+    }
+
+    /// Orders what a zone lacks. Returns how many nodes it had serving, or soon to be.
+    fn make_up(&mut self, now: Time, policy: &Policy, zone: u32, sizes: [u32; 2]) -> u32 {
+        let ([wanted, in_sight], counts) = (sizes, Counts::of(self.of_zone(zone).map(|it| it.1)));
         // These are kept only for the doubt.
-        let mut lost = self.select(|it| it.is_absent() && it.is_overdue(now, it.since, policy));
-        let never_joined = (lost.iter()).filter(|id| self.nodes[id].stage == Stage::Joining);
-        let at_hand = counts.serving + counts.joining - never_joined.count() as u32;
-        let away = self.select(|n| n.stage == Stage::Missing && now < n.since + REPLACE_AFTER);
-        let lacking = (in_sight.saturating_sub(at_hand + away.len() as u32))
+        let is_lost = |it: &Node| it.is_absent() && it.is_overdue(now, it.since, policy);
+        let never_joined = self.select_in(zone, |it| it.stage == Stage::Joining && is_lost(it));
+        let at_hand = counts.serving + counts.joining - never_joined.len() as u32;
+        let is_away = |it: &Node| it.stage == Stage::Missing && now < it.since + REPLACE_AFTER;
+        let lacking = (in_sight.saturating_sub(at_hand + self.select_in(zone, is_away).len() as u32))
             .max(wanted.saturating_sub(counts.staying()));
         let room = policy.max_nodes.saturating_sub(self.nodes.len() as u32);
-        self.grow(now, lacking.min(room));
+        let (mut lost, leaving) = (self.select(is_lost), self.counts().leaving);
+        self.grow(now, zone, lacking.min(room));
         // With no room for their replacements, the doubt would keep the pool short for good.
-        lost.truncate(lacking.saturating_sub(room + counts.leaving) as usize);
+        lost.truncate(lacking.saturating_sub(room + leaving) as usize);
         self.give_up(now, lost);
-
-        let kept = (f64::from(wanted) * (1.0 + TOLERATED_EXCESS)) as u32;
-        let excess = at_hand.saturating_sub(kept.min(policy.max_nodes));
-        self.shrink(now, counts.serving, excess);
+        at_hand
     }
 
     fn give_up(&mut self, now: Time, ids: Vec<NodeId>) {
@@ -276,27 +325,27 @@ impl Fleet {
         self.order(now, Stage::Stopping, ids);
     }
 
-    fn grow(&mut self, now: Time, count: u32) {
+    fn grow(&mut self, now: Time, zone: u32, count: u32) {
         let mut ids = Vec::new();
         while ids.len() < count as usize {
             let id = NodeId(self.next_id);
             self.next_id = self.next_id.wrapping_add(1);
-            self.nodes.entry(id).or_insert_with(|| {
+            if id.zone(self.zones.len() as u32) == zone && !self.nodes.contains_key(&id) {
+                self.nodes.insert(id, Node::new(now, Stage::Ordering));
                 ids.push(id);
-                Node::new(now, Stage::Ordering)
-            });
+            }
         }
         self.order(now, Stage::Ordering, ids);
     }
 
-    /// Cancels the latest orders at once, and drains serving nodes slowly.
-    fn shrink(&mut self, now: Time, serving: u32, excess: u32) {
+    /// Cancels the latest orders at once, and drains serving nodes slowly, and no more than are `spare`.
+    fn shrink(&mut self, now: Time, zone: u32, excess: u32, spare: u32) {
         let newest = |fleet: &Self, count: u32, stages: &[Stage]| {
-            let mut ids = fleet.select(|node| stages.contains(&node.stage));
+            let mut ids = fleet.select_in(zone, |node| stages.contains(&node.stage));
             ids.split_off(ids.len().saturating_sub(count as usize))
         };
         if excess == 0 {
-            self.shrink_allowance = 0.0;
+            self.zones[zone as usize].shrink_allowance = 0.0;
             return;
         }
         let cancelled = newest(self, excess, &[Stage::Ordering, Stage::Joining]);
@@ -305,10 +354,22 @@ impl Fleet {
         self.order(now, Stage::Draining, cancelled);
 
         let kept_a_tick = (1.0 - policy::SHRINK_PER_MINUTE).powf(super::TICK.as_secs_f64() / 60.0);
-        self.shrink_allowance += f64::from(serving) * (1.0 - kept_a_tick);
-        let count = excess.min(self.shrink_allowance as u32);
-        self.shrink_allowance = self.shrink_allowance.fract();
+        let serving = Counts::of(self.of_zone(zone).map(|it| it.1)).serving;
+        let allowance = &mut self.zones[zone as usize].shrink_allowance;
+        *allowance += f64::from(serving) * (1.0 - kept_a_tick);
+        let count = excess.min(spare).min(*allowance as u32);
+        *allowance = allowance.fract();
         self.order(now, Stage::Draining, newest(self, count, &[Stage::Serving]));
+    }
+
+    fn of_zone(&self, zone: u32) -> impl Iterator<Item = (&NodeId, &Node)> {
+        let zones = self.zones.len() as u32;
+        self.nodes.iter().filter(move |it| it.0.zone(zones) == zone)
+    }
+
+    fn select_in(&self, zone: u32, wanted: impl Fn(&Node) -> bool) -> Vec<NodeId> {
+        let nodes = self.of_zone(zone).filter(|(_, node)| wanted(node));
+        nodes.map(|(&id, _)| id).collect()
     }
 
     fn select(&self, wanted: impl Fn(&Node) -> bool) -> Vec<NodeId> {

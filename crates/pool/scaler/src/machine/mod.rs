@@ -52,6 +52,13 @@ const MAX_BLIND_TIME: Duration = Duration::from_secs(10);
 #[display("node-{_0}")]
 pub struct NodeId(pub u32);
 
+impl NodeId {
+    /// Its number gives its zone, so that nothing has to remember that.
+    pub fn zone(self, zones: u32) -> u32 {
+        self.0 % zones.max(1)
+    }
+}
+
 impl FromStr for NodeId {
     type Err = anyhow::Error;
 
@@ -113,9 +120,9 @@ impl Scaler {
     /// `now` is the time since the Unix epoch, which ties the history to the time of day.
     pub fn new(now: Time, policy: Policy, history: History, roster: Roster) -> Self {
         Self {
-            policy,
             sizer: Sizer::new(history),
-            fleet: Fleet::new(now, roster),
+            fleet: Fleet::new(now, roster, policy.zones),
+            policy,
             wanted: None,
             holding: Some(Holding::NoFigures),
             last_listing: None,
@@ -208,17 +215,17 @@ impl Scaler {
             self.wanted = None;
             return;
         };
-        let floor = if complete { 0 } else { size };
         let within_limits =
             |nodes: u32| nodes.max(self.policy.min_nodes).min(self.policy.max_nodes);
-        let wanted = within_limits(needed.saturating_sub(others).max(floor));
+        let wanted = within_limits(needed.saturating_sub(others));
         // The dispatchers that answer must have the nodes for their load, which is all of it if the
         // others have died.
         let in_sight = match complete {
             true => wanted,
             false => within_limits(self.sizer.reasons.present().saturating_sub(others)),
         };
-        (self.wanted, self.last_decision) = (Some(wanted), Some(now));
-        self.fleet.resize(now, &self.policy, wanted, in_sight);
+        let floor = if complete { 0 } else { within_limits(size) };
+        (self.wanted, self.last_decision) = (Some(wanted.max(floor)), Some(now));
+        self.fleet.resize(now, &self.policy, [wanted, in_sight], complete);
     }
 }

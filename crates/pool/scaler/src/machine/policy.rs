@@ -35,6 +35,9 @@ pub struct Policy {
     /// Spare capacity, as a share of the load.
     #[default(0.25)]
     pub headroom: f64,
+    /// The nodes are spread over so many zones, with room for the loss of one.
+    #[default(1)]
+    pub zones: u32,
     /// The multiple of the present payments that may come with no warning, and all be paid.
     #[default(3.0)]
     pub surge: f64,
@@ -52,6 +55,14 @@ pub struct Spike {
 }
 
 impl Policy {
+    /// Spare capacity as a share of the load: the headroom, or what a lost zone takes if that is more.
+    pub(super) fn spare(&self) -> f64 {
+        match self.zones {
+            0 | 1 => self.headroom,
+            zones => self.headroom.max(1.0 / f64::from(zones - 1)),
+        }
+    }
+
     /// The multiple of the present payments that the pool must prove to ride out the surge. The longest
     /// wait is that of the payment which is proved just as the new nodes join.
     pub(super) fn surge_cover(&self) -> f64 {

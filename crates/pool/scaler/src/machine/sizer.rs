@@ -138,7 +138,7 @@ impl Sizer {
         let to_nodes = |slots: f64| (slots / self.slots_per_node).ceil() as u32;
         // A small pool needs more than its share to absorb chance bunching: the square-root rule.
         let with_headroom =
-            |slots: f64| to_nodes(slots + (slots * policy.headroom).max(2.0 * slots.sqrt()));
+            |slots: f64| to_nodes(slots + (slots * policy.spare()).max(2.0 * slots.sqrt()));
         let mut reasons = Reasons {
             load: with_headroom(load),
             trend: with_headroom(projected.unwrap_or(0.0) * per_payment),

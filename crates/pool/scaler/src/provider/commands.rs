@@ -18,6 +18,7 @@ const ERROR_TAIL_BYTES: usize = 500;
 pub(super) async fn call(
     commands: &Commands,
     dir: &Path,
+    zones: &[String],
     request: &Request,
 ) -> Result<Vec<NodeId>> {
     let (verb, command, nodes) = match request {
@@ -26,7 +27,8 @@ pub(super) async fn call(
         Request::List => ("list", &commands.list, &[][..]),
     };
     let may_leave_processes = matches!(request, Request::Start(_));
-    let output = run(command, dir, nodes, may_leave_processes).await;
+    let zone = (nodes.first()).and_then(|it| zones.get(it.zone(zones.len() as u32) as usize));
+    let output = run(command, dir, nodes, zone, may_leave_processes).await;
     let output = output.with_context(|| format!("the {verb} command failed"))?;
     Ok(match request {
         Request::List => node_names(&String::from_utf8_lossy(&output)),
@@ -56,6 +58,7 @@ async fn run(
     command: &[String],
     dir: &Path,
     nodes: &[NodeId],
+    zone: Option<&String>,
     may_leave_processes: bool,
 ) -> Result<Vec<u8>> {
     let (program, arguments) = command.split_first().context("it names no program")?;
@@ -68,6 +71,7 @@ async fn run(
     let mut child = Command::new(path)
         .args(arguments)
         .args(nodes.iter().map(NodeId::to_string))
+        .envs(zone.map(|it| ("TALLY_ZONE", it)))
         .current_dir(dir)
         .stdin(Stdio::null())
         .stdout(Stdio::piped())
@@ -128,7 +132,7 @@ mod tests {
             list: shell("ls"),
             stop: shell("rm \"$@\""),
         };
-        let call = async |request| call(&commands, dir.path(), &request).await;
+        let call = async |request| call(&commands, dir.path(), &[], &request).await;
         call(Request::Start(vec![NodeId(1), NodeId(2)]))
             .await
             .unwrap();
@@ -137,14 +141,27 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_command_is_told_the_zone_of_its_nodes() {
+        let dir = tempfile::tempdir().unwrap();
+        let commands = Commands {
+            start: shell("touch \"$TALLY_ZONE-$1\""),
+            list: shell("true"),
+            stop: shell("true"),
+        };
+        let (zones, start) = (["east", "west"].map(String::from), Request::Start(vec![NodeId(7)]));
+        call(&commands, dir.path(), &zones, &start).await.unwrap();
+        assert!(dir.path().join("west-node-7").exists());
+    }
+
+    #[tokio::test]
     async fn a_command_that_is_given_up_leaves_no_process() {
         let dir = tempfile::tempdir().unwrap();
-        run(&shell("mkfifo pipe"), dir.path(), &[], false)
+        run(&shell("mkfifo pipe"), dir.path(), &[], None, false)
             .await
             .unwrap();
         let hangs = shell("(sleep 90; true) > pipe; true");
         let mut pipe = tokio::select! {
-            ended = run(&hangs, dir.path(), &[], false) => panic!("{ended:?}"),
+            ended = run(&hangs, dir.path(), &[], None, false) => panic!("{ended:?}"),
             pipe = tokio::fs::File::open(dir.path().join("pipe")) => pipe.unwrap(),
         };
         let closed = tokio::time::timeout(std::time::Duration::from_secs(60), pipe.read_u8());
@@ -162,7 +179,7 @@ mod tests {
             stop: list.clone(),
             list,
         };
-        let error = call(&commands, Path::new("."), &Request::List)
+        let error = call(&commands, Path::new("."), &[], &Request::List)
             .await
             .unwrap_err();
         let message = format!("{error:#}");

@@ -27,7 +27,7 @@ pub(crate) enum Request {
 #[derive(Clone)]
 pub(crate) enum Provider {
     Local { socket: PathBuf },
-    Commands { commands: Commands, dir: PathBuf },
+    Commands { commands: Commands, dir: PathBuf, zones: Vec<String> },
 }
 
 impl Provider {
@@ -42,6 +42,7 @@ impl Provider {
                 Ok(Self::Commands {
                     commands,
                     dir: dir.to_owned(),
+zones: settings.zones.clone(),
                 })
             }
             (None, None) => bail!(
@@ -65,7 +66,7 @@ impl Provider {
         let call = async {
             match self {
                 Self::Local { socket } => socket::call(socket, &request).await,
-                Self::Commands { commands, dir } => commands::call(commands, dir, &request).await,
+                Self::Commands { commands, dir, zones } => commands::call(commands, dir, zones, &request).await,
             }
         };
         let answer = tokio::time::timeout(TIMEOUT, call).await;

@@ -18,6 +18,8 @@ pub struct Rig {
     pub figures: Figures,
     pub dispatcher_started: Time,
     pub answering: [bool; 2],
+    /// No node of this zone of three reaches a dispatcher.
+    pub lost_zone: Option<u32>,
     pub listing: bool,
     pub obeying: bool,
     pub draining: bool,
@@ -41,6 +43,7 @@ impl Rig {
             },
             dispatcher_started: START,
             answering: [true; 2],
+            lost_zone: None,
             listing: true,
             obeying: true,
             draining: true,
@@ -90,6 +93,7 @@ impl Rig {
             .cloud
             .iter()
             .filter(|(id, at)| id.0 % 2 == dispatcher && **at <= self.now);
+        let here = here.filter(|(id, _)| Some(id.zone(3)) != self.lost_zone);
         let nodes: Vec<_> = here.map(|(id, _)| *id).collect();
         let other_provers = self.other_provers / 2;
         let provers_serving = nodes.len() as u32 + other_provers;
@@ -109,6 +113,11 @@ impl Rig {
     pub fn restart(&mut self) {
         let (history, roster) = (self.scaler.history().clone(), self.scaler.fleet().roster());
         self.scaler = Scaler::new(self.now, Policy::default(), history, roster);
+    }
+
+    pub fn serving_by_zone(&self) -> [usize; 3] {
+        let serving = [0, 1].map(|it| self.reading(it).nodes).concat();
+        [0, 1, 2].map(|zone| serving.iter().filter(|it| it.zone(3) == zone).count())
     }
 
     /// How many different names were ever ordered.
