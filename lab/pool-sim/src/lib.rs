@@ -2,6 +2,7 @@
 
 mod agenda;
 mod kubernetes;
+mod mailboxes;
 mod policies;
 mod promises;
 mod queues;
@@ -16,6 +17,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tally_bench::workload::{Action, FIRST_PHONE, Ms, Target, Workload};
 
+use mailboxes::Mailboxes;
 pub use policies::{Policies, QueueKind, ScalerKind};
 pub use record::{Record, Second, Waits};
 pub use world::simulate;
@@ -28,11 +30,11 @@ pub struct Args {
     /// A workload file, as for `tally bench`.
     #[arg(required_unless_present = "week")]
     file: Option<PathBuf>,
-    /// Run a week with daily peaks of 15,000 transactions a second, instead of a file.
-    #[arg(long, conflicts_with = "file")]
+    /// Run a week whose daily peaks reach the file's last rate, or 9,500 payments a second with no file.
+    #[arg(long)]
     week: bool,
     /// Cut the week into this many parts, which run in parallel.
-    #[arg(long, default_value_t = 56, conflicts_with = "file", value_parser = clap::value_parser!(u32).range(1..=168))]
+    #[arg(long, default_value_t = 56, requires = "week", value_parser = clap::value_parser!(u32).range(1..=168))]
     parts: u32,
     /// Replace a key of the workload, as in --set give_up_s=15.
     #[arg(long = "set", value_name = "KEY=VALUE")]
@@ -53,11 +55,20 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     args.policies.check()?;
     let parts = args.parts()?;
+    let mut waiting = vec![Mailboxes::empty(&parts[0].0)];
+    for (workload, warm_up) in &parts[..parts.len() - 1] {
+        let mut next = waiting[waiting.len() - 1].clone();
+        let measured = 1.0 - f64::from(*warm_up) / f64::from(workload.schedule_end());
+        if args.policies.late_claims {
+            next.skip(workload, (workload.rate.total() * measured) as u64);
+        }
+        waiting.push(next);
+    }
     let run = |policies: &Policies| {
-        let records = parts
-            .par_iter()
-            .with_max_len(1)
-            .map(|(workload, warm_up)| simulate(workload, policies, *warm_up));
+        let parts = parts.par_iter().zip(&waiting).with_max_len(1);
+        let records = parts.map(|((workload, warm_up), waiting)| {
+            world::simulate_from(waiting, workload, policies, *warm_up)
+        });
         records
             .reduce_with(Record::append)
             .expect("there is at least one part")
@@ -101,9 +112,13 @@ impl Args {
             self.scale > 0.0 && self.scale <= MAX_SCALE,
             "--scale must be above 0 and at most {MAX_SCALE}"
         );
-        let mut parts = match &self.file {
-            Some(file) => vec![(Workload::read(file, &self.overrides)?, 0)],
-            None => week::parts(&Workload::parse(week::KEYS, &self.overrides)?, self.parts),
+        let workload = match &self.file {
+            Some(file) => Workload::read(file, &self.overrides)?,
+            None => Workload::parse(week::KEYS, &self.overrides)?,
+        };
+        let mut parts = match self.week {
+            true => week::parts(&workload, self.parts),
+            false => vec![(workload, 0)],
         };
         let ignored = unmodelled(&parts[0].0);
         if !ignored.is_empty() {
@@ -122,6 +137,15 @@ pub fn scale(workload: &mut Workload, factor: f64) {
     let phones = (workload.phones().len() as f64 * factor).ceil() as u32;
     if phones > 0 {
         workload.wallets.0 = FIRST_PHONE.saturating_add(phones);
+    }
+    // So is each server, or its claims would take a larger part of a smaller pool.
+    let groups = workload
+        .payer_skew
+        .iter_mut()
+        .chain(&mut workload.payee_skew);
+    for ids in groups.map(|it| &mut it.ids).filter(|_| factor < 1.0) {
+        let end = ids.start + (ids.len() as f64 * factor).ceil() as u32;
+        *ids = ids.start.min(workload.wallets.0 - 1)..end.min(workload.wallets.0);
     }
 }
 
@@ -172,6 +196,14 @@ fn figures(record: &Record) -> Figures {
         ("waste", format!("{:.2}%", record.waste() * 100.0)),
         ("provers serving", format!("{:.0}", record.mean_serving())),
         ("cost", format!("{:.2}x", record.cost())),
+        (
+            "proofs a payment",
+            format!("{:.3}", record.proofs_per_payment()),
+        ),
+        (
+            "slot-seconds a payment",
+            format!("{:.3}", record.slot_seconds_per_payment()),
+        ),
     ]
 }
 

@@ -47,6 +47,9 @@ pub struct Policies {
     /// Make the shipped scaler ignore earlier days.
     #[arg(long)]
     pub no_forecast: bool,
+    /// Have phones leave their notes to their next payment, as `set_claiming_late` does.
+    #[arg(long)]
+    pub late_claims: bool,
     /// Kubernetes' target, in jobs for each slot.
     #[arg(long, default_value_t = Self::default().jobs_per_slot)]
     #[default(0.8)]

@@ -87,6 +87,8 @@ pub struct Record {
     /// Of payments, repeats included.
     pub submissions: u64,
     pub promises: PromiseCounts,
+    /// Wallets that still had notes waiting at the end.
+    pub claims_put_off: u64,
 }
 
 impl Record {
@@ -106,6 +108,7 @@ impl Record {
             impatient: Waits::new(3),
             claims: Waits::new(3),
             submissions: 0,
+            claims_put_off: 0,
             promises: PromiseCounts::default(),
         }
     }
@@ -158,6 +161,7 @@ impl Record {
         self.impatient.merge(&next.impatient);
         self.claims.merge(&next.claims);
         self.submissions += next.submissions;
+        self.claims_put_off = next.claims_put_off;
         self.promises.payments += next.promises.payments;
         self.promises.claims += next.promises.claims;
         self.promises.broken += next.promises.broken;
@@ -206,10 +210,22 @@ impl Record {
 
     /// Prover-seconds paid for, joining included, over those that the committed proofs took.
     pub fn cost(&self) -> f64 {
-        let paid = sum(self.seconds(), |second| {
-            second.provers_serving + second.provers_joining
-        });
-        self.capacity(paid) / sum(self.seconds(), |second| second.pool_committed)
+        self.capacity(self.prover_seconds()) / sum(self.seconds(), |second| second.pool_committed)
+    }
+
+    fn prover_seconds(&self) -> f64 {
+        sum(self.seconds(), |it| it.provers_serving + it.provers_joining)
+    }
+
+    /// Wasted ones count, and so does a claim for each wallet that has put one off.
+    pub fn proofs_per_payment(&self) -> f64 {
+        let made = sum(self.seconds(), |second| second.pool_proofs);
+        (made + self.claims_put_off as f64) / self.all.count().max(1) as f64
+    }
+
+    /// Paid for, joining included.
+    pub fn slot_seconds_per_payment(&self) -> f64 {
+        self.prover_seconds() * f64::from(self.slots_per_prover) / self.all.count().max(1) as f64
     }
 
     /// Over the whole run, so that no proof is cut off from its commit.

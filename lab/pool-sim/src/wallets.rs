@@ -16,6 +16,7 @@ use tally_pool_link::{Cause, Refusal, wire};
 use tally_protocol::{BULK_CLAIM_NOTES, Parameters};
 
 use crate::agenda::{Agenda, Event};
+use crate::mailboxes::Mailboxes;
 use crate::record::Record;
 
 const SHORTEST_BLOCK_MS: Ms = Parameters::DEFAULT_BLOCK_INTERVAL_MS;
@@ -101,6 +102,8 @@ pub struct Wallets<'a> {
     /// Set if wallets back off by themselves, for a pool that gives no time to come back.
     max_back_off: Option<Ms>,
     active: HashMap<WalletId, Wallet>,
+    /// Set if phones claim late.
+    mailboxes: Option<Mailboxes>,
     turns: u64,
     block_ms: Ms,
     /// When blocks may shorten.
@@ -111,11 +114,16 @@ pub struct Wallets<'a> {
 }
 
 impl<'a> Wallets<'a> {
-    pub fn new(workload: &'a Workload, max_back_off: Option<Ms>) -> Self {
+    pub fn new(
+        workload: &'a Workload,
+        max_back_off: Option<Ms>,
+        mailboxes: Option<Mailboxes>,
+    ) -> Self {
         Self {
             workload,
             max_back_off,
             active: HashMap::default(),
+            mailboxes,
             turns: 0,
             block_ms: SHORTEST_BLOCK_MS,
             stretched_until: 0,
@@ -139,6 +147,7 @@ impl<'a> Wallets<'a> {
     }
 
     pub fn tap(&mut self, id: WalletId, agenda: &mut Agenda) {
+        self.mailboxes.iter_mut().for_each(|it| it.pay(id));
         let wallet = self.wake(id);
         if let Some(last) = wallet.chain.last_mut() {
             if last.stage == Stage::Unsent {
@@ -154,8 +163,12 @@ impl<'a> Wallets<'a> {
     }
 
     pub fn claim_due(&mut self, id: WalletId, agenda: &mut Agenda) {
+        let notes = self.mailboxes.as_mut().map_or(1, |it| it.receive(id));
+        if notes == 0 {
+            return;
+        }
         let wallet = self.wake(id);
-        wallet.due.push(agenda.now);
+        wallet.due.extend(std::iter::repeat_n(agenda.now, notes));
         // A small claim that is queued makes way for a bulk claim.
         if let [only] = &mut wallet.chain[..]
             && (only.stage, only.payments.len()) == (Stage::Queued, 0)
@@ -303,10 +316,11 @@ impl<'a> Wallets<'a> {
         self.go_on(answer, id, Times::new(), agenda);
         for _ in 0..payments {
             let payee = (self.workload).draw_wallet(&self.workload.payee_skew, &mut self.rng);
-            let due = self
-                .workload
-                .draw_claim_delay(payee, &mut self.rng)
-                .map(|delay| answer + delay);
+            let due = match self.mailboxes {
+                Some(_) => Some(0),
+                None => self.workload.draw_claim_delay(payee, &mut self.rng),
+            };
+            let due = due.map(|delay| answer + delay);
             if let Some(due) = due.filter(|due| now + due <= self.workload.schedule_end()) {
                 agenda.after(due, Event::ClaimDue(payee));
             }
@@ -314,6 +328,7 @@ impl<'a> Wallets<'a> {
     }
 
     pub fn record_unfinished(self, record: &mut Record) {
+        record.claims_put_off = self.mailboxes.map_or(0, |it| it.claims_put_off());
         for (id, wallet) in self.active {
             let payments = wallet.chain.iter().flat_map(|step| &step.payments);
             payments.for_each(|&tap| record.payment(tap, id, wallet.traits, None));

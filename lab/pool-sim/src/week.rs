@@ -1,4 +1,4 @@
-//! A made-up week at Tallyway's size, with a lunch hour and an evening peak, and no two days alike.
+//! A made-up week, with a lunch hour and an evening peak, and no two days alike.
 
 use rand::RngExt;
 use tally_bench::draws::{Purpose, stream};
@@ -6,7 +6,6 @@ use tally_bench::workload::{Curve, Ms, Workload, ms};
 
 const DAY_S: f64 = 24.0 * 3600.0;
 const DAYS: usize = 7;
-const PEAK_PAYMENTS: f64 = 9500.0;
 /// Hours of a usual day, and their share of the peak. The evening's load doubles in half an hour.
 const DAY: [(f64, f64); 13] = [
     (0.0, 0.12),
@@ -34,10 +33,10 @@ const WARM_UP_S: f64 = 900.0;
 /// Transactions for each payment, with headroom, over the proofs that a node makes a second.
 const NODES_PER_PAYMENT: f64 = 1.6 * 1.25 / 20.0;
 
-/// The wallets and the pool. The rate is replaced.
+/// Tallyway's wallets and pool.
 pub const KEYS: &str = "
 wallets = 3000000
-rate = [[0, 1], [1, 1]]
+rate = [[0, 9500], [1, 9500]]
 payee_skew = [[0, 20, 0.2]]
 claim = [[0.7, 0, 3]]
 rtt_ms = [50, 200]
@@ -47,10 +46,10 @@ slots_per_prover = 4
 join_delay_s = [120, 180]
 ";
 
-/// Cuts the week into `count` runs that can go in parallel, each with its warm-up. A part's
+/// The week peaks at the last rate of `keys`. This cuts it into `count` runs that can go in parallel, each with its warm-up. A part's
 /// history is the curve of the days before it, which is what the scaler would have recorded.
 pub fn parts(keys: &Workload, count: u32) -> Vec<(Workload, Ms)> {
-    let week = curve(keys.seed);
+    let week = curve(keys.seed, keys.rate.at(keys.rate.last_s()));
     let boundary =
         |part: u32| (week.last_s() * f64::from(part) / f64::from(count) / 60.0).round() * 60.0;
     let part = |index: u32| {
@@ -77,7 +76,7 @@ pub fn parts(keys: &Workload, count: u32) -> Vec<(Workload, Ms)> {
     (0..count).map(part).collect()
 }
 
-fn curve(seed: i64) -> Curve {
+fn curve(seed: i64, peak: f64) -> Curve {
     let (usual, mut rng) = (Curve(DAY.to_vec()), stream(seed, Purpose::Burst, 0));
     let mut points = Vec::new();
     for (day, level) in DAY_LEVELS.into_iter().enumerate() {
@@ -90,10 +89,7 @@ fn curve(seed: i64) -> Curve {
             let share = usual.at((hour + shift).rem_euclid(24.0))
                 * level
                 * (1.0 + rng.random_range(-WOBBLE..=WOBBLE));
-            points.push((
-                day as f64 * DAY_S + f64::from(minute) * 60.0,
-                share * PEAK_PAYMENTS,
-            ));
+            points.push((day as f64 * DAY_S + f64::from(minute) * 60.0, share * peak));
         }
     }
     Curve(points)

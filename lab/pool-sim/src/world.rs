@@ -14,6 +14,7 @@ use tally_scaler::machine::{
 
 use crate::agenda::{Agenda, EPOCH, Event, time};
 use crate::kubernetes::{self, Kubernetes};
+use crate::mailboxes::Mailboxes;
 use crate::policies::{Policies, QueueKind, ScalerKind};
 use crate::promises::Promises;
 use crate::queues::{Order, Outcome, PlainQueue, Queue};
@@ -61,13 +62,23 @@ struct World<'a, Q> {
 
 /// Only what falls from `warm_up` on is measured.
 pub fn simulate(workload: &Workload, policies: &Policies, warm_up: Ms) -> Record {
+    simulate_from(&Mailboxes::empty(workload), workload, policies, warm_up)
+}
+
+/// The same, with these notes waiting if phones claim late.
+pub fn simulate_from(
+    waiting: &Mailboxes,
+    workload: &Workload,
+    policies: &Policies,
+    warm_up: Ms,
+) -> Record {
     let plain = |order| {
         let limit = Duration::from_secs_f64(policies.queue_limit_s);
         let queue = || PlainQueue::new(order, limit, Duration::from_millis(SLOT_MS.into()));
-        World::new(workload, policies, warm_up, queue).run()
+        World::new(waiting, workload, policies, warm_up, queue).run()
     };
     match policies.queue {
-        QueueKind::Tally => World::new(workload, policies, warm_up, || {
+        QueueKind::Tally => World::new(waiting, workload, policies, warm_up, || {
             dispatch::testing::dispatcher(0, dispatch::Config::default())
         })
         .run(),
@@ -115,6 +126,7 @@ fn controller(workload: &Workload, policies: &Policies) -> Controller {
 
 impl<'a, Q: Queue> World<'a, Q> {
     fn new(
+        waiting: &Mailboxes,
         workload: &'a Workload,
         policies: &Policies,
         warm_up: Ms,
@@ -125,7 +137,11 @@ impl<'a, Q: Queue> World<'a, Q> {
         Self {
             workload,
             agenda: Agenda::new(workload.run_end()),
-            wallets: Wallets::new(workload, max_back_off),
+            wallets: Wallets::new(
+                workload,
+                max_back_off,
+                policies.late_claims.then(|| waiting.clone()),
+            ),
             queues: std::array::from_fn(|_| queue()),
             controller: controller(workload, policies),
             nodes: BTreeMap::new(),

@@ -11,8 +11,6 @@ fn workload(name: &str, overrides: &[&str]) -> Workload {
         .join(name);
     let overrides: Vec<_> = overrides.iter().map(|line| line.to_string()).collect();
     let mut workload = Workload::read(&path, &overrides).unwrap();
-    // Two servers in place of twenty, each of which keeps a slot busy with its claims.
-    workload.payee_skew[0].ids = 0..2;
     scale(&mut workload, 0.1);
     workload
 }
@@ -91,4 +89,21 @@ fn a_seed_replays_exactly() {
     };
     assert_eq!(run("seed = 1"), run("seed = 1"));
     assert_ne!(run("seed = 1"), run("seed = 2"));
+}
+
+#[test]
+fn late_claims_save_most_of_the_phones_proofs_and_those_put_off_still_count() {
+    let keys = ["rate = [[0, 1900], [600, 1900]]", "wallets = 11000"];
+    let late = Policies {
+        late_claims: true,
+        ..Policies::default()
+    };
+    let record = simulate(&workload("surge.toml", &keys), &late, 0);
+    assert!(
+        (400..600).contains(&record.claims_put_off),
+        "{}",
+        record.claims_put_off
+    );
+    assert!(record.proofs_per_payment() < 1.1 && record.all.unfinished == 0);
+    assert!(shipped("surge.toml", &keys).proofs_per_payment() > 1.4);
 }

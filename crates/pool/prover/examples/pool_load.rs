@@ -115,28 +115,26 @@ async fn main() -> Result<()> {
         sleep(Duration::from_millis(100)).await;
     }
 
+    let pids = || dispatchers.iter().filter_map(|it| cluster.pid(*it));
+    // The first may be killed.
+    let skipped = usize::from(matches!(args.fault, Some(Fault::Kill)));
     let processes = [
-        ("the first prover host", hosts[0].pid()),
-        (
-            "the last dispatcher",
-            cluster
-                .pid(dispatchers[dispatchers.len() - 1])
-                .context("a dispatcher has exited")?,
-        ),
-        ("this client", std::process::id()),
+        ("provers", Vec::from_iter(hosts.iter().map(Host::pid))),
+        ("this client", vec![std::process::id()]),
+        ("dispatchers", pids().skip(skipped).collect()),
     ];
-    let before = processes.map(|(_, pid)| usage(pid));
+    let before = processes.each_ref().map(|(_, pids)| usage(pids));
     let ((), injected) = tokio::join!(
         offer(&args, &links, &heard, &jobs),
         inject(&args, &cluster, &hosts)
     );
     injected?;
     let total = args.rate * args.seconds;
-    for ((label, pid), before) in processes.into_iter().zip(before) {
-        let (after, before) = (usage(pid)?, before?);
+    for ((label, pids), before) in processes.into_iter().zip(before) {
+        let (after, before) = (usage(&pids)?, before?);
         let (cpu, wakings) = (
-            (after.0 - before.0) / total,
-            (after.1 - before.1) as f64 / f64::from(total),
+            after.0.saturating_sub(before.0) / total,
+            after.1.saturating_sub(before.1) as f64 / f64::from(total),
         );
         println!("{label}: {cpu:?} of CPU and {wakings:.2} wake-ups for each job offered");
     }
@@ -284,15 +282,24 @@ async fn inject(args: &Args, cluster: &LocalCluster, hosts: &[Host]) -> Result<(
     Ok(())
 }
 
-/// The CPU time of a process's threads, and how often they have gone to sleep.
-fn usage(pid: u32) -> Result<(Duration, u64)> {
+/// The CPU time of these processes' threads, and how often they have gone to sleep.
+fn usage(pids: &[u32]) -> Result<(Duration, u64)> {
     let (mut cpu, mut sleeps) = (Duration::ZERO, 0);
-    for thread in std::fs::read_dir(format!("/proc/{pid}/task"))? {
+    let folders = pids
+        .iter()
+        .map(|it| std::fs::read_dir(format!("/proc/{it}/task")));
+    for thread in folders
+        .collect::<Result<Vec<_>, _>>()?
+        .into_iter()
+        .flatten()
+    {
         let thread = thread?.path();
-        let [times, status] =
-            ["schedstat", "status"].map(|it| std::fs::read_to_string(thread.join(it)));
-        cpu += Duration::from_nanos(times?.split(' ').next().unwrap_or_default().parse()?);
-        let status = status?;
+        let files = ["schedstat", "status"].map(|it| std::fs::read_to_string(thread.join(it)));
+        // A thread of a blocking pool may have just ended.
+        let [Ok(times), Ok(status)] = files else {
+            continue;
+        };
+        cpu += Duration::from_nanos(times.split(' ').next().unwrap_or_default().parse()?);
         let count = status
             .lines()
             .find_map(|it| it.strip_prefix("voluntary_ctxt_switches:"));

@@ -306,8 +306,9 @@ impl Fleet {
         let never_joined = self.select_in(zone, |it| it.stage == Stage::Joining && is_lost(it));
         let at_hand = counts.serving + counts.joining - never_joined.len() as u32;
         let is_away = |it: &Node| it.stage == Stage::Missing && now < it.since + REPLACE_AFTER;
-        let lacking = (in_sight.saturating_sub(at_hand + self.select_in(zone, is_away).len() as u32))
-            .max(wanted.saturating_sub(counts.staying()));
+        let lacking = (in_sight
+            .saturating_sub(at_hand + self.select_in(zone, is_away).len() as u32))
+        .max(wanted.saturating_sub(counts.staying()));
         let room = policy.max_nodes.saturating_sub(self.nodes.len() as u32);
         let (mut lost, leaving) = (self.select(is_lost), self.counts().leaving);
         self.grow(now, zone, lacking.min(room));

@@ -226,6 +226,7 @@ impl Scaler {
         };
         let floor = if complete { 0 } else { within_limits(size) };
         (self.wanted, self.last_decision) = (Some(wanted.max(floor)), Some(now));
-        self.fleet.resize(now, &self.policy, [wanted, in_sight], complete);
+        self.fleet
+            .resize(now, &self.policy, [wanted, in_sight], complete);
     }
 }

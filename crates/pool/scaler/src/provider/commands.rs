@@ -148,7 +148,10 @@ mod tests {
             list: shell("true"),
             stop: shell("true"),
         };
-        let (zones, start) = (["east", "west"].map(String::from), Request::Start(vec![NodeId(7)]));
+        let (zones, start) = (
+            ["east", "west"].map(String::from),
+            Request::Start(vec![NodeId(7)]),
+        );
         call(&commands, dir.path(), &zones, &start).await.unwrap();
         assert!(dir.path().join("west-node-7").exists());
     }

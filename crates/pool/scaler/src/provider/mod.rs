@@ -26,8 +26,14 @@ pub(crate) enum Request {
 
 #[derive(Clone)]
 pub(crate) enum Provider {
-    Local { socket: PathBuf },
-    Commands { commands: Commands, dir: PathBuf, zones: Vec<String> },
+    Local {
+        socket: PathBuf,
+    },
+    Commands {
+        commands: Commands,
+        dir: PathBuf,
+        zones: Vec<String>,
+    },
 }
 
 impl Provider {
@@ -42,7 +48,7 @@ impl Provider {
                 Ok(Self::Commands {
                     commands,
                     dir: dir.to_owned(),
-zones: settings.zones.clone(),
+                    zones: settings.zones.clone(),
                 })
             }
             (None, None) => bail!(
@@ -66,7 +72,11 @@ zones: settings.zones.clone(),
         let call = async {
             match self {
                 Self::Local { socket } => socket::call(socket, &request).await,
-                Self::Commands { commands, dir, zones } => commands::call(commands, dir, zones, &request).await,
+                Self::Commands {
+                    commands,
+                    dir,
+                    zones,
+                } => commands::call(commands, dir, zones, &request).await,
             }
         };
         let answer = tokio::time::timeout(TIMEOUT, call).await;

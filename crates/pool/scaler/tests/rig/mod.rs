@@ -18,7 +18,7 @@ pub struct Rig {
     pub figures: Figures,
     pub dispatcher_started: Time,
     pub answering: [bool; 2],
-    /// No node of this zone of three reaches a dispatcher.
+    /// No node of this zone of three reaches a dispatcher, and the first has all the others.
     pub lost_zone: Option<u32>,
     pub listing: bool,
     pub obeying: bool,
@@ -89,10 +89,11 @@ impl Rig {
     }
 
     fn reading(&self, dispatcher: u32) -> Reading {
+        let in_use = if self.lost_zone.is_some() { 1 } else { 2 };
         let here = self
             .cloud
             .iter()
-            .filter(|(id, at)| id.0 % 2 == dispatcher && **at <= self.now);
+            .filter(|(id, at)| id.0 % in_use == dispatcher && **at <= self.now);
         let here = here.filter(|(id, _)| Some(id.zone(3)) != self.lost_zone);
         let nodes: Vec<_> = here.map(|(id, _)| *id).collect();
         let other_provers = self.other_provers / 2;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tally_api::Call;
 use tally_protocol::BULK_CLAIM_NOTES;
 
-use super::{Wallet, calls::Lane, clock::to_ms, notes::Entry, paths::PathCache, work::Step};
+use super::{Wallet, calls::Lane, notes::Entry, paths::PathCache, work::Step};
 
 /// Replicas keep only recent nullifiers in memory, and a listening wallet holds each waiting note's path.
 const LONGEST_WAIT: Duration = Duration::from_hours(7 * 24);
@@ -19,6 +19,11 @@ pub(super) struct Sweeps {
 }
 
 impl Wallet {
+    /// Whether a wallet that claims late leaves so many final notes waiting, when the oldest is of this age.
+    pub fn lets_notes_wait(count: usize, age: Duration) -> bool {
+        count < BULK_CLAIM_NOTES && age < LONGEST_WAIT
+    }
+
     /// While this is on, the wallet listens, and leaves final notes to its next payment. It claims a note
     /// that could be taken back at once, and the others when 32 wait or one has waited for a week.
     pub fn set_claiming_late(&mut self, on: bool) {
@@ -39,11 +44,12 @@ impl Step<'_> {
             return;
         }
         let date_ms = self.core.tip.as_ref().map_or(0, |it| it.time_ms);
-        let cannot_wait = |it: &&Entry| {
-            it.reclaim_ms < u64::MAX || it.held.time_ms + to_ms(LONGEST_WAIT) <= date_ms
-        };
         let waiting = Vec::from_iter(self.core.notes.largest_first().take(BULK_CLAIM_NOTES));
-        if waiting.len() == BULK_CLAIM_NOTES || waiting.iter().any(cannot_wait) {
+        let can_wait = |it: &&Entry| {
+            let age = Duration::from_millis(date_ms.saturating_sub(it.held.time_ms));
+            it.reclaim_ms == u64::MAX && Wallet::lets_notes_wait(waiting.len(), age)
+        };
+        if !waiting.iter().all(can_wait) {
             // The others cost nothing more in the same claim, which their older paths would split.
             if waiting.len() > 1 && !self.core.notes.has_due() {
                 self.work.paths = PathCache::default();
