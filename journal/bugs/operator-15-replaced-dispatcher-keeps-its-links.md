@@ -14,8 +14,10 @@
 `a_prover_leaves_the_thief_of_its_only_dispatcher_for_the_new_one` fails without that. It costs the dispatcher a handshake for each prover's process every 10 s, which was not timed.
 
 **What remains.** That attempt fails if the thief also keeps the address, since a prover's folder names no other node: `a_prover_leaves_a_thief_who_keeps_the_address_of_its_only_dispatcher` is expected to fail.
-A prover that lists several dispatchers makes no such calls. Any honest one tells it at once, and a pool of 20,000 would make 2,000 handshakes a second. So a thief who holds its links to all of them keeps it too: `a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatchers` is expected to fail.
-In both cases it gets no gateway's job, and copying its folder again frees it.
+It gets no gateway's job there, and copying its folder again frees it.
+
+**A prover of several dispatchers** now calls one of them in turn, after 10 s in which it proved nothing, and otherwise every 5 minutes. With about 1,000 provers to a dispatcher, an idle pool costs it 100 handshakes a second, or 4% of a core by the figure below, and a busy one a thirtieth of that.
+`a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatchers` was expected to fail before this.
 
 **Tried for several dispatchers, and not kept.** The prover called every listed address afresh every 10 s.
 
@@ -23,7 +25,7 @@ In both cases it gets no gateway's job, and copying its folder again frees it.
 - It did not mend a thief who keeps both addresses. The prover called each three times and had no charter 30 s after the replacement.
 - 2,000 such calls took a dispatcher 0.82 to 0.89 s of CPU in three runs, in a test build on a busy machine, its idle work included. At that price, 20,000 provers' processes would take most of a core from every dispatcher, with no thief about.
 
-So it mends a part, at a cost that every large pool would pay all the time. Calling less often would cost less and free the prover later. That was not tried, and no large pool was run.
+So it mends a part, at a cost that every large pool would pay all the time.
 
 **Test.** `a_link_to_a_dispatcher_ends_when_its_key_is_replaced` fails without the check.
 

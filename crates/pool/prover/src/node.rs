@@ -1,7 +1,7 @@
 //! One prover node: its connections and its work, around [`Slots`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -36,6 +36,8 @@ use crate::timer::Timer;
 const DRAIN_TIMEOUT: Duration = SILENCE.saturating_mul(4);
 /// A dispatcher that cannot be joined is logged once, after about a second.
 const FAILURES_TO_LOG: u32 = 5;
+/// A prover that keeps proving asks for the charter only after so many pauses, since the jobs may be a thief's own.
+const BUSY_PAUSES: u32 = 30;
 
 /// What all the nodes of one process share.
 pub struct Setup {
@@ -87,14 +89,11 @@ impl Setup {
         self.serving.load(Relaxed)
     }
 
-    /// A thief who has the only dispatcher's key can keep the links open, and pass on no charter.
-    /// A new call reaches whoever has the address by now, and its charter ends them.
+    /// A thief who has its dispatchers' keys can keep the links open, and pass on no charter.
+    /// A new call reaches whoever has an address by now, and its charter ends them.
     pub(crate) async fn keep_asking_for_charters(&self) {
-        let [only] = &self.directory.dispatchers[..] else {
-            return;
-        };
-        let ask = async || {
-            let stream = self.dialer.dial(only.dispatcher, &only.address).await?;
+        let ask = async |to: &Address| {
+            let stream = self.dialer.dial(to.dispatcher, &to.address).await?;
             let (_open, mut nothing) = unbounded_channel::<FromProver>();
             let hear = |messages: &mut Vec<ToProver>| {
                 messages.drain(..).try_for_each(|it| match it.message {
@@ -104,9 +103,18 @@ impl Setup {
             };
             timeout(SLOWEST_ANSWER, exchange(stream, &mut nothing, hear)).await?
         };
-        loop {
-            sleep(RESTART).await;
-            _ = ask().await;
+        let dispatchers = &self.directory.dispatchers;
+        let first = RandomState::new().hash_one(()) as usize % dispatchers.len();
+        for to in dispatchers.iter().cycle().skip(first) {
+            // Gateways give a thief no jobs, so a busy pool need not pay for these handshakes.
+            for _ in 0..BUSY_PAUSES {
+                let proofs = self.engine.proofs_made();
+                sleep(RESTART).await;
+                if self.engine.proofs_made() == proofs {
+                    break;
+                }
+            }
+            _ = ask(to).await;
         }
     }
 }

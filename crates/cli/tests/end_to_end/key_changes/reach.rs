@@ -136,9 +136,7 @@ async fn a_prover_leaves_a_thief_who_keeps_the_address_of_its_only_dispatcher() 
     assert!(status.charter > 0, "it asks only the thief");
 }
 
-/// A known issue, operator-15: a prover that lists several dispatchers calls none of them afresh.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it stays with the thief")]
 async fn a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatchers() {
     // A stall of the machine can break a link, and so free the prover once by chance.
     for _ in 0..5 {
