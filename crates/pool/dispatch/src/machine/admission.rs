@@ -76,6 +76,7 @@ impl Dispatcher {
             asked: place,
             arrival: self.arrivals,
             admitted: now,
+            found_ahead: 0,
             deadline,
             due: None,
             callers: smallvec![caller],
@@ -101,12 +102,13 @@ impl Dispatcher {
         if let Some(prover) = self.provers.next_with_room(now, Task::Prove) {
             return self.start_if_in_time(now, prover, key);
         }
-        let entry = &self.jobs[&key];
-        let is_checked = entry.check == Check::Passed;
-        self.queue_at(key, entry.applicant.class, entry.asked, false);
-        match is_checked {
-            true => return self.charge_account(now, key),
-            false => self.plan_check(now, key),
+        let entry = self.jobs.get_mut(&key).expect("the caller found the job");
+        let (class, place, check) = (entry.applicant.class, entry.asked, entry.check);
+        entry.found_ahead = self.queue.census(class).ahead_of(place);
+        self.queue_at(key, class, place, false);
+        match check {
+            Check::Passed => return self.charge_account(now, key),
+            _ => self.plan_check(now, key),
         }
         self.quote(now, key);
     }

@@ -86,6 +86,8 @@ pub(super) struct Entry {
     pub asked: Time,
     pub arrival: u64,
     pub admitted: Time,
+    /// The jobs before it when it was queued. A later count includes those of its burst that came after it.
+    pub found_ahead: u64,
     /// A commit after this is too late.
     pub deadline: Time,
     /// It is in the line while it is queued, and is to start by then.

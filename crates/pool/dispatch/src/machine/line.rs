@@ -97,6 +97,7 @@ impl Dispatcher {
             _ => self.capacity() / f64::from(2 * self.config.claim_every),
         };
         let ahead = self.queue.census(class).ahead_of(rank.place);
+        let ahead = ahead.min(self.jobs[&key].found_ahead + 1);
         Some(rank.place.saturating_sub(now) + Duration::from_secs_f64(ahead as f64 / rate))
     }
 

@@ -213,6 +213,23 @@ fn every_job_whose_longest_wait_can_be_promised_outlasts_a_busy_spell() {
         assert_proved(&pool, &promised);
         assert!(promised.len() >= fewest, "{promised:?}");
     }
+    // They come at once, and the later payments want places in the line too.
+    for (job, fewest) in cases {
+        let (mut pool, time_left) = (Pool::new(1, 1), secs(70));
+        (0..150).for_each(|it| pool.ask(checked(time_left, job(it))));
+        pool.run(PROOF);
+        assert_eq!(pool.checked.len(), 150);
+        let first = (0..150).flat_map(|it| promise_what_fits(&mut pool, time_left, &[it]));
+        let (first, mut later) = (Vec::from_iter(first), Vec::new());
+        for number in 1000..1700 {
+            later.extend(offer(&mut pool, secs(10), payment(number)));
+            pool.run(PROOF / 2 - STEP);
+        }
+        pool.run(secs(10));
+        assert!(first.len() >= fewest, "{first:?}");
+        assert!(later.len() >= 100, "{}", later.len());
+        assert_proved(&pool, &[first, later].concat());
+    }
 }
 
 #[test]

@@ -205,8 +205,11 @@ fn burst_after(after: Option<Duration>, gateways_with_a_backlog: usize, they_cal
     let is_proved = |job: &u64| world.waits[*job as usize].1.is_some();
     assert!(world.promised.iter().all(is_proved));
     // Only a job that queues for a while is checked, and so promised.
-    let unqueued = if has_a_backlog { 0 } else { 300 };
-    (world.rate, world.patience) = (100 + unqueued, Some(secs(600)));
+    if !has_a_backlog {
+        (world.rate, world.patience) = (3000, None);
+        world.run(PROOF);
+    }
+    (world.rate, world.patience) = (100, Some(secs(600)));
     world.run(secs(1));
     assert!(
         world.promised.len() > promised + 90,
