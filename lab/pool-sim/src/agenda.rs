@@ -18,6 +18,8 @@ pub fn time(now: Ms) -> Time {
 pub enum Event {
     Tap(WalletId),
     ClaimDue(WalletId),
+    /// A server's pace may now let it claim what it has gathered.
+    Gathered(WalletId),
     /// It reaches a gateway, unless the wallet has dropped it.
     Arrives(Attempt),
     ProofDone {

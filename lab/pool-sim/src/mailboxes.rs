@@ -20,7 +20,7 @@ impl Mailboxes {
         self.0[payer as usize] = 0;
     }
 
-    /// A note comes. Returns how many the wallet claims now. Servers claim each at once.
+    /// A note comes. Returns how many the wallet claims now. None waits here for a server.
     pub fn receive(&mut self, payee: WalletId) -> usize {
         let waiting = &mut self.0[payee as usize];
         *waiting += 1;

@@ -221,6 +221,7 @@ impl<'a, Q: Queue> World<'a, Q> {
         match event {
             Event::Tap(wallet) => wallets.tap(wallet, agenda),
             Event::ClaimDue(wallet) => wallets.claim_due(wallet, agenda),
+            Event::Gathered(wallet) => wallets.claim_gathered(wallet, agenda),
             Event::Closed { attempt, from_pool } => {
                 wallets.closed(attempt, from_pool, agenda, record)
             }

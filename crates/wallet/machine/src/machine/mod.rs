@@ -20,6 +20,7 @@ mod attempt;
 mod build;
 mod calls;
 mod chain;
+mod claim_pace;
 mod claims;
 mod clock;
 mod currency;
@@ -65,6 +66,7 @@ use self::{
     work::{Step, Work},
 };
 pub use self::{
+    claim_pace::ClaimPace,
     governing::Evidence,
     lists::List,
     precondition::{CheckedHistory, Precondition},
