@@ -18,7 +18,7 @@ pub fn time(now: Ms) -> Time {
 pub enum Event {
     Tap(WalletId),
     ClaimDue(WalletId),
-    /// A server's pace may now let it claim what it has gathered.
+    /// A server has had all of one block's notes.
     Gathered(WalletId),
     /// It reaches a gateway, unless the wallet has dropped it.
     Arrives(Attempt),

@@ -47,7 +47,7 @@ pub struct Policies {
     /// Make the shipped scaler ignore earlier days.
     #[arg(long)]
     pub no_forecast: bool,
-    /// Have phones leave their notes to their next payment, as `set_claiming_late` does, and servers claim at the wallet's own pace.
+    /// Have phones leave their notes to their next payment, as `set_claiming_late` does, and servers claim each block's.
     #[arg(long)]
     pub late_claims: bool,
     /// Kubernetes' target, in jobs for each slot.

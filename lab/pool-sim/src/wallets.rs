@@ -14,9 +14,8 @@ use tally_bench::workload::{FIRST_PHONE, Ms, WalletId, Workload, ms};
 use tally_dispatch::machine::{Applicant, Call, Class, Job, JobKey, LinkId, Request};
 use tally_pool_link::{Cause, Refusal, wire};
 use tally_protocol::{BULK_CLAIM_NOTES, Parameters};
-use tally_wallet_machine::ClaimPace;
 
-use crate::agenda::{Agenda, Event, time};
+use crate::agenda::{Agenda, Event};
 use crate::mailboxes::Mailboxes;
 use crate::record::Record;
 
@@ -105,8 +104,8 @@ pub struct Wallets<'a> {
     active: HashMap<WalletId, Wallet>,
     /// Set if phones claim late.
     mailboxes: Option<Mailboxes>,
-    /// Servers then claim at the wallet's own pace. Each has the times at which its notes came.
-    gathered: HashMap<WalletId, (ClaimPace, Times)>,
+    /// Servers then claim each block's notes, as a watching wallet does.
+    gathered: HashMap<WalletId, Times>,
     turns: u64,
     block_ms: Ms,
     /// When blocks may shorten.
@@ -167,29 +166,22 @@ impl<'a> Wallets<'a> {
     }
 
     fn gather(&mut self, id: WalletId, agenda: &mut Agenda) {
-        let (pace, notes) = self.gathered.entry(id).or_default();
-        let before = (!notes.is_empty()).then(|| pace.soonest(notes.len()));
-        notes.push(agenda.now);
-        let soonest = pace.soonest(notes.len());
-        if before != Some(soonest) {
+        let notes = self.gathered.entry(id).or_default();
+        if notes.is_empty() {
             // The rest of this block's notes come within the millisecond.
-            let wait = soonest.saturating_sub(time(agenda.now)).as_millis() as Ms;
-            agenda.after(wait.max(1), Event::Gathered(id));
+            agenda.after(1, Event::Gathered(id));
         }
+        notes.push(agenda.now);
     }
 
     /// As the real wallet does, it builds on its claims that are under way.
     pub fn claim_gathered(&mut self, id: WalletId, agenda: &mut Agenda) {
-        let (pace, notes) = self.gathered.entry(id).or_default();
-        if !notes.is_empty() && pace.soonest(notes.len()) <= time(agenda.now) {
-            pace.count(time(agenda.now), notes.len());
-            let notes = std::mem::take(notes);
-            let wallet = self.wake(id);
-            wallet.due.extend(notes);
-            let is_queued = wallet.chain.iter().any(|it| it.stage == Stage::Queued);
-            if !is_queued || wallet.due.len() >= BULK_CLAIM_NOTES {
-                self.build(0, id, Times::new(), agenda);
-            }
+        let notes = self.gathered.remove(&id).unwrap_or_default();
+        let wallet = self.wake(id);
+        wallet.due.extend(notes);
+        let is_queued = wallet.chain.iter().any(|it| it.stage == Stage::Queued);
+        if !is_queued || wallet.due.len() >= BULK_CLAIM_NOTES {
+            self.build(0, id, Times::new(), agenda);
         }
     }
 

@@ -19,9 +19,9 @@ pub use governance::{
 pub use holds::{Authorisation, Capture, MAX_PERIODS, Period, Schedule, hold_id};
 pub use keys::{Generation, Keys, PhraseError, Seed, ViewKey, ViewKeyError, new_phrase};
 pub use machine::{
-    BlockMark, CallId, Change, CheckedHistory, ClaimPace, DeviceJob, Done, Event, Evidence,
-    Exposure, HeldNote, Limit, List, OpenOrder, Output, Precondition, Progress, ProgressV1,
-    Proving, Saved, Settled, SigningRequest, TryId, TryStart, Wallet, is_unsound,
+    BlockMark, CallId, Change, CheckedHistory, DeviceJob, Done, Event, Evidence, Exposure,
+    HeldNote, Limit, List, OpenOrder, Output, Precondition, Progress, ProgressV1, Proving, Saved,
+    Settled, SigningRequest, TryId, TryStart, Wallet, is_unsound,
 };
 pub use order::{
     Action, Failure, Key, MAX_KEY_BYTES, MAX_ORDERS, Order, OrderError, Payment, Time,

@@ -151,23 +151,7 @@ impl Step<'_> {
         {
             return None;
         }
-        let is_final = |at: &u64| {
-            self.core
-                .notes
-                .get(*at)
-                .is_some_and(|it| it.reclaim_ms == u64::MAX)
-        };
-        let (count, may_gather) = (
-            notes.len(),
-            self.work.mailbox.watching && notes.iter().all(is_final),
-        );
-        if may_gather && !self.has_reached(self.work.claim_pace.soonest(count)) {
-            return None;
-        }
         let inputs = self.with_paths(notes)?;
-        if may_gather {
-            self.work.claim_pace.count(self.now, count);
-        }
         let notes = inputs
             .positions
             .iter()

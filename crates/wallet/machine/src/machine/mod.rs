@@ -20,7 +20,6 @@ mod attempt;
 mod build;
 mod calls;
 mod chain;
-mod claim_pace;
 mod claims;
 mod clock;
 mod currency;
@@ -66,7 +65,6 @@ use self::{
     work::{Step, Work},
 };
 pub use self::{
-    claim_pace::ClaimPace,
     governing::Evidence,
     lists::List,
     precondition::{CheckedHistory, Precondition},

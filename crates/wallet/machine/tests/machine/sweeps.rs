@@ -1,4 +1,4 @@
-//! A phone that claims late, and a shop that gathers its claims.
+//! A phone that claims late.
 
 use std::time::Duration;
 
@@ -48,34 +48,4 @@ fn notes_get_a_claim_of_their_own_when_they_are_many_or_old_or_one_could_be_take
         world.run(16, &mut [&mut friend, &mut phone]);
         assert_eq!((phone.submissions(), phone.notes().count()), (1, 0));
     }
-}
-
-/// A shop is paid so many notes in every so many blocks, for 320 blocks. Returns how many claims it
-/// sent, and the most notes that it ever held.
-fn shop_paid(notes: usize, every: usize, is_revocable: bool) -> (usize, usize) {
-    let mut world = World::new();
-    let (mut shop, mut friend, mut most) = (world.device(0), world.device(1), 0);
-    shop.set_watching(true);
-    for round in 0..320 / every {
-        for key in (0..notes).map(|it| format!("{round}-{it}")) {
-            match is_revocable {
-                true => world.tap_reclaimable(&mut friend, &key, shop.address(), 4000),
-                false => world.tap(&mut friend, &key, shop.address(), 1),
-            }
-        }
-        world.run(every, &mut [&mut friend, &mut shop]);
-        most = most.max(shop.notes().count());
-    }
-    world.run(10, &mut [&mut shop]);
-    assert_eq!(shop.notes().count(), 0);
-    (shop.submissions(), most)
-}
-
-#[test]
-fn only_a_shop_that_keeps_making_small_claims_gathers_its_notes() {
-    let (claims, most) = shop_paid(1, 2, false);
-    assert!(claims <= 16 + 320 / 6 + 1 && most <= 4, "{claims}, {most}");
-    assert_eq!(shop_paid(1, 8, false).0, 40);
-    assert_eq!(shop_paid(8, 4, false).0, 80);
-    assert_eq!(shop_paid(1, 4, true).0, 80);
 }
