@@ -95,7 +95,7 @@ fn of_one_chain(number: u64) -> Request {
 }
 
 /// For 70 s each phone pays from a new account as soon as its last payment has its proof.
-fn keep_paying(pool: &mut Pool, phones: usize, pay: impl Fn(&mut Pool, Request)) {
+fn keep_paying(pool: &mut Pool, phones: usize, mut pay: impl FnMut(&mut Pool, Request)) {
     let (mut open, mut numbers) = (Vec::new(), 1000..);
     let end = pool.now + secs(70);
     while pool.now < end {
@@ -221,10 +221,9 @@ fn every_job_whose_longest_wait_can_be_promised_outlasts_a_busy_spell() {
         assert_eq!(pool.checked.len(), 150);
         let first = (0..150).flat_map(|it| promise_what_fits(&mut pool, time_left, &[it]));
         let (first, mut later) = (Vec::from_iter(first), Vec::new());
-        for number in 1000..1700 {
-            later.extend(offer(&mut pool, secs(10), payment(number)));
-            pool.run(PROOF / 2 - STEP);
-        }
+        keep_paying(&mut pool, 12, |pool, it| {
+            later.extend(offer(pool, secs(10), it))
+        });
         pool.run(secs(10));
         assert!(first.len() >= fewest, "{first:?}");
         assert!(later.len() >= 100, "{}", later.len());
