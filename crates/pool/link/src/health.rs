@@ -164,6 +164,14 @@ impl Dispatcher {
         took.get(HICCUP_ROUNDS).copied().unwrap_or_default()
     }
 
+    /// A hiccup makes only one round so slow.
+    fn lacks_room(&self, now: Time) -> bool {
+        let is_slow = |it: &&Round| self.took_under_load(it.number) > Some(PROMPT);
+        now < self.overloaded_until
+            || self.delay() > PROMPT
+            || self.rounds.iter().filter(is_slow).count() > 1
+    }
+
     /// By its last answer, or by the pings that have gone unanswered since.
     fn delay(&self) -> Duration {
         let unanswered = self.rounds.iter().rev().take_while(|it| it.took.is_none());
@@ -390,10 +398,7 @@ impl Dispatchers {
     }
 
     fn others_are_slow(&self, now: Time, index: u32) -> bool {
-        let is_slow = |it: &Dispatcher| {
-            now < it.overloaded_until || it.often_takes().max(it.delay()) > PROMPT
-        };
-        self.peers(index).all(is_slow)
+        self.peers(index).all(|it| it.lacks_room(now))
     }
 
     /// The oldest round that has not counted yet and whether it was late, once that is known.
