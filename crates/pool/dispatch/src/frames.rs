@@ -113,8 +113,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Frames<S> {
             let frame = frame.context("it closed the connection")??;
             taken += size_of::<u32>() + frame.len();
             if !frame.is_empty() {
-                // Decoding from a slice copies, so a queued job keeps no larger buffer alive.
-                into.push(In::decode(&frame[..])?);
+                // Its fields share this one copy, and a queued job keeps no larger buffer alive.
+                into.push(In::decode(Bytes::copy_from_slice(&frame))?);
             }
             if frame.len() > TURN_BYTES {
                 *self.framed.read_buffer_mut() = BytesMut::from(&self.framed.read_buffer()[..]);
