@@ -17,7 +17,7 @@
 It gets no gateway's job there, and copying its folder again frees it.
 
 **A prover of several dispatchers** now calls one of them in turn, after 10 s in which it proved nothing, and otherwise every 5 minutes. With about 1,000 provers to a dispatcher, an idle pool costs it 100 handshakes a second, or 4% of a core by the figure below, and a busy one a thirtieth of that.
-`a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatchers` was expected to fail before this.
+`timed_a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatchers` was expected to fail before this.
 
 **Tried for several dispatchers, and not kept.** The prover called every listed address afresh every 10 s.
 

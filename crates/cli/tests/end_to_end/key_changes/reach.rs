@@ -137,9 +137,9 @@ async fn a_prover_leaves_a_thief_who_keeps_the_address_of_its_only_dispatcher() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatchers() {
+async fn timed_a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatchers() {
     // A stall of the machine can break a link, and so free the prover once by chance.
-    for _ in 0..5 {
+    let round = async |_| {
         let network =
             Network::start_with(|shape, _| (shape.dispatchers, shape.provers) = (2, 1)).await;
         let (dispatchers, copy) = (
@@ -169,7 +169,8 @@ async fn a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatche
         });
         let has_left = timeout(RESTART * 3 / 2, learns).await.is_ok();
         assert!(has_left, "it stays with the thief");
-    }
+    };
+    futures::future::join_all((0..5).map(round)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
