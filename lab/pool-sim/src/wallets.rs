@@ -343,10 +343,12 @@ impl<'a> Wallets<'a> {
         for _ in 0..payments {
             let payee = (self.workload).draw_wallet(&self.workload.payee_skew, &mut self.rng);
             let due = match self.mailboxes {
-                Some(_) => Some(0),
-                None => self.workload.draw_claim_delay(payee, &mut self.rng),
+                // A listener hears of all of a block's notes together.
+                Some(_) => Some(ATTEST_MS),
+                None => {
+                    (self.workload.draw_claim_delay(payee, &mut self.rng)).map(|it| answer + it)
+                }
             };
-            let due = due.map(|delay| answer + delay);
             if let Some(due) = due.filter(|due| now + due <= self.workload.schedule_end()) {
                 agenda.after(due, Event::ClaimDue(payee));
             }
