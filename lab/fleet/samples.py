@@ -4,6 +4,7 @@ import contextlib
 import gzip
 import http.client
 import json
+import shutil
 import ssl
 import time
 from collections import Counter
@@ -24,7 +25,7 @@ def record(operator: Path, servers: list[str], to: Path) -> None:
     with gzip.open(to, "wt") as lines:
         while True:
             time.sleep(1 - time.time() % 1)
-            sample = {"at": time.time(), **machine(), "threads": thread_ticks()}
+            sample = {"at": time.time(), **machine(operator), "threads": thread_ticks()}
             sample["metrics"] = {place["node"]: metrics(place, tls) for place in places}
             print(json.dumps(sample), file=lines, flush=True)
 
@@ -33,7 +34,7 @@ def nodes(operator: Path) -> list[dict[str, Any]]:
     return list(json.loads((operator / "nodes.json").read_text()))
 
 
-def machine() -> dict[str, Any]:
+def machine(disk: Path) -> dict[str, Any]:
     ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
     rows = [
         line.replace(":", "").split() for line in Path("/proc/net/snmp").read_text().splitlines()
@@ -52,18 +53,21 @@ def machine() -> dict[str, Any]:
         "idle": idle,
         "stolen": stolen,
         "free_mb": free_mb,
+        "disk_free_mb": shutil.disk_usage(disk).free >> 20,
         **network,
     }
 
 
 def thread_ticks() -> Counter[str]:
-    """The CPU time of Tally's threads, by their command and name."""
+    """The CPU time of all threads, by their program or Tally's command, and their name."""
     ticks: Counter[str] = Counter()
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
-            if (process / "comm").read_text() != "tally\n":
+            program, *words = (process / "cmdline").read_text(errors="replace").split("\0")
+            if not words:
                 continue
-            command = (process / "cmdline").read_text().partition("\0")[2].partition("\0")[0]
+            program = Path(program).name
+            command = f"tally {words[0]}" if program == "tally" else program
             for task in (process / "task").iterdir():
                 name, _, fields = (task / "stat").read_text().partition("(")[2].rpartition(")")
                 ticks[f"{command}/{name}"] += sum(map(int, fields.split()[11:13]))
