@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::future::ready;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -48,6 +49,7 @@ impl RaftNetworkFactory<Types> for Network {
             node: self.0.clone(),
             peer,
             traffic: Traffic::Entries,
+            is_unanswered: Arc::default(),
         }
     }
 
@@ -56,6 +58,7 @@ impl RaftNetworkFactory<Types> for Network {
             node: self.0.clone(),
             peer,
             traffic: Traffic::Control,
+            is_unanswered: Arc::default(),
         }
     }
 }
@@ -65,6 +68,8 @@ pub struct PeerClient {
     peer: ReplicaIndex,
     /// The kind that its appends are.
     traffic: Traffic,
+    /// Its last stream has brought no reply.
+    is_unanswered: Arc<AtomicBool>,
 }
 
 impl PeerClient {
@@ -163,12 +168,15 @@ impl PeerClient {
                 .extend(request.as_ref().map(Message::encoded_len));
             ready(request)
         });
-        // Entries wait until the stream is open. On a slow link, those of an attempt that timed out
-        // would be in the way of the next attempt, and so on for ever.
+        // After a failure, entries wait until the stream is open. On a slow link, those of an attempt
+        // that timed out would be in the way of the next attempt, and so on for ever. Otherwise they go
+        // at once, since a new leader opens up to three streams in a row before it can commit.
+        let is_unanswered = self.is_unanswered.clone();
+        let has_failed = is_unanswered.swap(true, Relaxed);
         let (opened, open) = oneshot::channel();
-        let requests = match traffic {
-            Traffic::Control => requests.boxed(),
-            _ => (stream::once(open.map(|open| open.ok().map(|()| requests))))
+        let requests = match has_failed && traffic != Traffic::Control {
+            false => requests.boxed(),
+            true => (stream::once(open.map(|open| open.ok().map(|()| requests))))
                 .filter_map(ready)
                 .flatten()
                 .boxed(),
@@ -197,7 +205,8 @@ impl PeerClient {
                 }
             }
         };
-        Ok(stream::try_unfold(replies, next).boxed())
+        let replies = stream::try_unfold(replies, next);
+        Ok((replies.inspect_ok(move |_| is_unanswered.store(false, Relaxed))).boxed())
     }
 
     async fn offer_checkpoint(

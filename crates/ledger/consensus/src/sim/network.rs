@@ -232,7 +232,10 @@ impl Transport for SimTransport {
                 _ = replies.send(Err(error));
             }
         });
-        ready(Ok(stream::poll_fn(move |cx| received.poll_recv(cx)).boxed())).boxed()
+        // A real stream is open once the callee's headers have come.
+        let one_way_ms = self.0.world.conditions.lock().delay_ms(message.from, peer);
+        let replies = stream::poll_fn(move |cx| received.poll_recv(cx)).boxed();
+        sleep_ms(2 * one_way_ms).map(|()| Ok(replies)).boxed()
     }
 
     fn fetch_checkpoint(&self, peer: ReplicaIndex, _: Vec<PathBuf>) -> Answer<Staged> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::network::Topic;
 use super::runtime::run;
 use super::world::World;
 use crate::ReplicaIndex;
@@ -58,6 +59,17 @@ async fn lose_region(world: &Arc<World>, leader: ReplicaIndex) {
 #[test]
 fn the_loss_of_the_leaders_region_takes_one_election() {
     let (longest, terms) = worst_of(lose_region);
+    assert!(longest < Duration::from_millis(700) && terms == 1);
+}
+
+#[test]
+fn so_does_its_loss_while_a_needed_follower_lacks_the_last_entry() {
+    let (longest, terms) = worst_of(async |world, leader| {
+        let behind = (leader + 1) % 3;
+        world.drop_messages(move |it| it.between(leader, behind) && it.topic == Topic::Entries);
+        world.commit().await;
+        lose_region(world, leader).await;
+    });
     assert!(longest < Duration::from_millis(700) && terms == 1);
 }
 
