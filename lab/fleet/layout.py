@@ -24,6 +24,7 @@ class Fleet:
     machines: list[Machine]
     workload: Path
     accounts: int
+    idle_accounts: int
     options: list[str]
     provers: int
     settings: dict[str, str]
@@ -36,10 +37,15 @@ class Fleet:
         if len(hosts) != len(places):
             raise SystemExit(f"{path} has {len(places)} machines, and --hosts names {len(hosts)}")
         machines = [Machine(index, hosts[index], *place) for index, place in enumerate(places)]
-        workload = (path.parent / file["workload"]).resolve()
-        settings, spike = file.get("settings", {}), file.get("spike")
         return Fleet(
-            machines, workload, file["accounts"], file["options"], file["provers"], settings, spike
+            machines,
+            workload=(path.parent / file["workload"]).resolve(),
+            accounts=file["accounts"],
+            idle_accounts=file.get("idle_accounts", 0),
+            options=file.get("options", []),
+            provers=file["provers"],
+            settings=file.get("settings", {}),
+            spike=file.get("spike"),
         )
 
     @property

@@ -47,6 +47,9 @@ def machine(disk: Path) -> dict[str, Any]:
         name: int(tables[table][name]) for table, names in COUNTERS.items() for name in names
     }
     free_mb = int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) >> 10
+    # The busiest interface counts, since a tunnel's bytes pass through two.
+    lines = Path("/proc/net/dev").read_text().splitlines()[2:]
+    links = [line.partition(":")[2].split() for line in lines]
     idle, stolen = ticks[3] + ticks[4], ticks[7]
     return {
         "busy": sum(ticks) - idle - stolen,
@@ -54,6 +57,8 @@ def machine(disk: Path) -> dict[str, Any]:
         "stolen": stolen,
         "free_mb": free_mb,
         "disk_free_mb": shutil.disk_usage(disk).free >> 20,
+        "received_bytes": max(int(link[0]) for link in links),
+        "sent_bytes": max(int(link[8]) for link in links),
         **network,
     }
 
