@@ -123,6 +123,28 @@ impl Step<'_> {
         plan
     }
 
+    /// A till can take nothing back, so it leaves the account's expired holds to a device that may pay.
+    /// Says whether the claim had any, and must be planned again.
+    pub fn drop_forbidden_reclaims(&mut self, claim: &Plan) -> bool {
+        let (account, notes) = (self.core.keys.account(), &self.core.notes);
+        let inputs = claim.inputs.iter().filter(|_| claim.goal.is_claim());
+        let inputs = inputs
+            .flat_map(|it| &it.positions)
+            .filter_map(|at| notes.get(*at));
+        let sent = Vec::from_iter(
+            inputs
+                .filter(|it| it.held.note.recipient != account)
+                .map(position),
+        );
+        if sent.is_empty() || self.core.may_pay() {
+            return false;
+        }
+        for position in sent {
+            self.core.notes.update(position, |entry| entry.due = false);
+        }
+        true
+    }
+
     /// A watcher begins with one small claim, so that even a slow link soon has something to show.
     fn most_notes_in_a_claim(&self) -> usize {
         let is_trial = |it: &Attempt| it.positions().len() >= FIRST_CLAIM_NOTES && !it.is_queued();

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tally_kernel::{Forbidden, Power, Recovery, Refund, Rules, SignerKey};
 use tally_protocol::{Header, NetworkId, Nullifier};
 
-use super::{CallId, Core, Event, Wallet, work::Step};
+use super::{CallId, Core, Event, Wallet, chain::Goal, work::Step};
 use crate::{Action, Approvals, DocumentError, Key, Kit, Proposed, Time};
 
 /// What the kernel must be shown before this device's role may carry out an order.
@@ -23,11 +23,13 @@ pub(super) enum Claims {
     Allowed,
     /// The kernel refused one, perhaps by rules that calls from this one on will show to have changed.
     Doubted(CallId),
-    /// None is planned on the state with this nonce before that time.
+    /// No claim is planned on the state with this nonce before that time.
     Forbidden {
         nonce: u64,
         until: Time,
         why: Forbidden,
+        /// A void was refused. A refused claim, as under a balance cap, must not hold up a cancel.
+        covers_voids: bool,
     },
 }
 
@@ -41,6 +43,14 @@ pub(super) struct Governing {
 }
 
 impl Core {
+    pub fn may_pay(&self) -> bool {
+        self.progress.rules.as_ref().is_none_or(|rules| {
+            let (own, roles) = (self.own_keys(), rules.policy.roles.iter());
+            let paying = roles.filter(|it| matches!(it.power, Power::Pay | Power::Govern));
+            paying.flat_map(|it| &it.keys).any(|it| own.contains(it))
+        })
+    }
+
     pub fn own_keys(&self) -> Vec<SignerKey> {
         let held = self.keys.own_keys(self.progress.generation);
         self.keys
@@ -64,12 +74,7 @@ impl Wallet {
 
     /// Refuses a device of a ruled account that has at most a till's power.
     pub fn check_may_pay(&self) -> Result<(), Forbidden> {
-        let may_pay = self.rules().is_none_or(|rules| {
-            let (own, roles) = (self.own_keys(), rules.policy.roles.iter());
-            let paying = roles.filter(|it| matches!(it.power, Power::Pay | Power::Govern));
-            paying.flat_map(|it| &it.keys).any(|it| own.contains(it))
-        });
-        may_pay.then_some(()).ok_or(Forbidden::NoPower)
+        self.core.may_pay().then_some(()).ok_or(Forbidden::NoPower)
     }
 
     /// Why the notes that are due cannot be claimed now, if they cannot.
@@ -151,10 +156,16 @@ impl Step<'_> {
         }
     }
 
-    pub fn may_claim_on(&mut self, nonce: u64) -> bool {
+    /// False while a refusal of such a transaction stands.
+    pub fn may_try(&mut self, goal: Goal, nonce: u64) -> bool {
         if let Claims::Forbidden {
-            nonce: on, until, ..
+            nonce: on,
+            until,
+            covers_voids,
+            ..
         } = self.work.account.governing.claims
+            && (goal.is_claim()
+                || (goal == Goal::Race && covers_voids && self.work.unvoided().next().is_none()))
         {
             if on == nonce && !self.has_reached(until) {
                 return false;

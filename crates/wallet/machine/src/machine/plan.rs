@@ -45,10 +45,11 @@ impl Step<'_> {
         self.overtake_waiting_voids();
         while let Some(state) = self.state_to_build_on()
             && let Some(plan) = self.next_plan(state)
-            && (!(plan.goal.is_claim() || plan.goal == Goal::Race)
-                || self.may_claim_on(state.nonce))
+            && self.may_try(plan.goal, state.nonce)
         {
-            self.build(state, plan, rng);
+            if !self.drop_forbidden_reclaims(&plan) {
+                self.build(state, plan, rng);
+            }
         }
     }
 

@@ -12,7 +12,7 @@ use super::{
     orders::{Pending, Stage, Voiding},
     work::{Step, Work},
 };
-use crate::{Failure, Key, Order, Time};
+use crate::{Action, Failure, Key, Order, Time};
 
 /// A deadline that is no further off than this is waited for. It is about what a cancel takes on a
 /// bad day, and more than a phone's clock drifts between two payments.
@@ -89,6 +89,28 @@ impl Work {
         };
         let refused = self.orders.waiting().filter(is_refused);
         refused.map(|it| it.order.key.clone()).collect()
+    }
+
+    /// The orders that have no answer until their keys are voided. That leaves out a cancel, which nothing
+    /// else can settle, and an expired payment, which a repeat would make if its key were left unused.
+    pub fn unvoided(&self) -> impl Iterator<Item = &Pending> {
+        self.orders.to_void().filter(|it| {
+            let moves_money = !matches!(it.order.action, Action::Rotate | Action::Govern(_));
+            let must_stay_expired = moves_money && it.stage == Stage::Doomed(Failure::GaveUp);
+            !it.was_stopped() && !must_stay_expired
+        })
+    }
+
+    /// This device may make no void, so those orders are refused instead of failed.
+    pub fn refuse_unvoided(&mut self, core: &Core, why: Forbidden) {
+        for key in Vec::from_iter(self.unvoided().map(|it| it.order.key.clone())) {
+            self.orders.update(&key, |it| {
+                it.stage = Stage::Doomed(Failure::Forbidden(why));
+                (it.voiding, it.since) = (Voiding::Needless, core.next_call);
+            });
+            self.orders.stop(&key, Limit::Withdrawn);
+            self.account.read_by(Time::ZERO);
+        }
     }
 
     pub fn withdraw_alone(&mut self, core: &mut Core, key: &Key) {

@@ -299,6 +299,35 @@ fn a_till_claims_and_refunds_until_its_daily_count_and_pays_nobody_else() {
 }
 
 #[test]
+fn an_overdraft_is_refused_if_the_role_has_no_transaction_left_to_void_it() {
+    let mut world = World::new();
+    let ((mut owner, kit), mut terms) = (world.open_shop(), shop());
+    terms.roles.remove(3);
+    terms.roles[2].daily_transactions = Some(1);
+    world.try_order(&mut owner, "count", set(terms)).unwrap();
+    let mut clerk = world.join(&kit, CLERK);
+    world.try_pay(&mut clerk, "pens", 1).unwrap();
+    assert_eq!(
+        world.try_pay(&mut clerk, "van", OPENING_BALANCE),
+        forbidden(Forbidden::RoleTransactions)
+    );
+}
+
+#[test]
+fn an_heir_whose_last_step_has_expired_can_take_it_again() {
+    let mut world = World::new();
+    let (_, kit) = world.open_shop();
+    let mut heir = world.start_recovery(&kit);
+    world.pass(2 * DELAY);
+    heir.lend_seed(&seed(HEIR)).unwrap();
+    world.order_until(&mut heir, "late", Action::Rotate, Duration::ZERO);
+    world.finish(&mut [&mut heir]);
+    let outcome = heir.outcome("late").unwrap().map(drop);
+    assert_eq!(outcome, forbidden(Forbidden::NoPower));
+    world.try_rotate(&mut heir, HEIR, "finish").unwrap();
+}
+
+#[test]
 fn an_heir_gets_the_account_after_the_delay_and_the_lost_phone_can_no_longer_read_it() {
     let mut world = World::new();
     let (mut lost, kit) = world.open_shop();

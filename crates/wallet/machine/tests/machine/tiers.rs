@@ -117,6 +117,29 @@ fn a_watcher_claims_what_fits_under_its_cap_and_the_rest_once_it_has_paid() {
 }
 
 #[test]
+fn a_claim_that_the_cap_forbids_holds_up_no_void() {
+    let mut world = World::new();
+    let mut shop = world.device(1);
+    world.pay(&mut world.device(0), "sale", shop.address(), 5);
+    let full = Tier {
+        balance_cap: Some(OPENING_BALANCE),
+        ..Tier::default()
+    };
+    world.set_tiers(full, None);
+    shop.set_watching(true);
+    world.run(20, &mut [&mut shop]);
+    assert_eq!(shop.claims_are_forbidden(), Some(Forbidden::BalanceCap));
+    world.tap(
+        &mut shop,
+        "van",
+        world.keys(0).address(),
+        2 * OPENING_BALANCE,
+    );
+    world.run(10, &mut [&mut shop]);
+    assert_eq!(shop.outcome("van"), Some(Err(Failure::Overdraft)));
+}
+
+#[test]
 fn many_small_notes_come_back_a_few_at_a_time_and_none_is_refused() {
     let mut world = World::new();
     let mut payer = world.device(0);

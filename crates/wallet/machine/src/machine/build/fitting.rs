@@ -150,13 +150,21 @@ impl Step<'_> {
         } else if let Some(key) = first.map(|it| it.order.key.clone()) {
             self.work.refuse(self.core, &key, Failure::Forbidden(why));
         } else {
-            self.forbid_claims(nonce, why);
+            self.forbid_claims(goal, nonce, why);
         }
     }
 
-    pub(super) fn forbid_claims(&mut self, nonce: u64, why: Forbidden) {
-        let until = self.now + CLAIM_PAUSE;
-        self.work.account.governing.claims = Claims::Forbidden { nonce, until, why };
+    pub(super) fn forbid_claims(&mut self, goal: Goal, nonce: u64, why: Forbidden) {
+        let (until, covers_voids) = (self.now + CLAIM_PAUSE, goal == Goal::Race);
+        if covers_voids {
+            self.work.refuse_unvoided(self.core, why);
+        }
+        self.work.account.governing.claims = Claims::Forbidden {
+            nonce,
+            until,
+            why,
+            covers_voids,
+        };
         self.tell(Event::ClaimForbidden(why));
     }
 }

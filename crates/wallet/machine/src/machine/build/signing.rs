@@ -119,12 +119,13 @@ impl Step<'_> {
     pub(in crate::machine) fn decline(&mut self, serial: Serial) {
         let attempt = self.work.chain.get(serial).expect("it is in the chain");
         let (mut keys, nonce) = (attempt.keys.clone(), attempt.signed.witness.old.nonce);
+        let goal = attempt.goal;
         let funded = self
             .work
             .orders
             .waiting()
             .next()
-            .filter(|_| attempt.goal == Goal::Funds);
+            .filter(|_| goal == Goal::Funds);
         keys.extend(funded.map(|it| it.order.key.clone()));
         self.drop_attempts(serial);
         for key in &keys {
@@ -132,7 +133,7 @@ impl Step<'_> {
                 .refuse(self.core, key, Failure::Forbidden(Forbidden::Declined));
         }
         if keys.is_empty() {
-            self.forbid_claims(nonce, Forbidden::Declined);
+            self.forbid_claims(goal, nonce, Forbidden::Declined);
         }
         // The orders behind it are planned in the next round.
         self.work.alarm = Some(self.now);

@@ -7,7 +7,7 @@ use tally_wallet_machine::{Event, Failure, Schedule, Wallet};
 use super::{MINUTE, capture, hold, holds_of};
 use crate::{
     chain::OPENING_BALANCE,
-    policies::{set, shop},
+    policies::{TILL, set, shop},
     world::{Device, GIVE_UP, World},
 };
 
@@ -78,6 +78,19 @@ fn a_till_captures_and_the_change_counts_as_nothing_sent() {
         world.balance_after_claim(&mut restored),
         OPENING_BALANCE + 37
     );
+}
+
+#[test]
+fn the_shops_expired_hold_does_not_stop_its_till_from_claiming() {
+    let mut world = World::new();
+    let ((mut owner, kit), mut customer) = (world.open_shop(), world.device(1));
+    let deposit = hold(customer.address(), 5, Schedule::Firm(MINUTE.into()));
+    world.try_order(&mut owner, "deposit", deposit).unwrap();
+    world.pass(2 * MINUTE);
+    world.pay(&mut customer, "sale", owner.address(), 30);
+    let mut till = world.join(&kit, TILL);
+    assert_eq!(world.balance_after_claim(&mut till), OPENING_BALANCE + 25);
+    assert_eq!(world.balance_after_claim(&mut owner), OPENING_BALANCE + 30);
 }
 
 #[test]
