@@ -10,7 +10,7 @@ use tally_api::{Call, Cause, Refusal, Request};
 use tally_proof::{Effort, Prover};
 use tally_protocol::{Grant, Hash, SigningKey};
 use tally_wallet_machine::{
-    Action, CallId, Change, Event, Key, Order, Output, Proving, Saved, Wallet,
+    Action, CallId, Change, Event, Key, Order, Output, Proving, Saved, Seed, Wallet,
 };
 
 use crate::network::{LinkId, Network, Node};
@@ -57,6 +57,7 @@ pub struct Store {
 
 pub struct Device {
     pub account: usize,
+    pub seed: Seed,
     pub wallet: Wallet,
     pub store: Store,
     pub backup: Store,
@@ -68,6 +69,7 @@ pub struct Device {
     pub sent_notes: Vec<Hash>,
     pub proving: Proving,
     pub is_watching: bool,
+    pub is_listening: bool,
     pub has_clock_jumped: bool,
     /// The newest block in which it has found a note.
     pub last_found: u64,
@@ -110,7 +112,7 @@ impl Store {
             Change::Note(held) if saved.notes.contains(&held) => {}
             Change::Note(held) => saved.notes.push(held),
             Change::NoteLost(position) => saved.notes.retain(|it| it.position != position),
-            Change::HoldExpired(_) => bail!("a wallet reports a hold that nobody made"),
+            Change::HoldExpired(_) => {}
             Change::StartOver | Change::Reread => bail!("P1: a wallet says that blocks were lost"),
         }
         saved
@@ -138,6 +140,7 @@ impl Device {
         let key = SigningKey::from_seed(&net.rng.random());
         Self {
             account,
+            seed: setting.seeds[account].clone(),
             prover: setting.prover(Grant::Device(wallet.account()), key),
             store: Store::of(&wallet),
             backup: Store::of(&wallet),
@@ -147,6 +150,7 @@ impl Device {
             sent_notes: Vec::new(),
             proving: pick(&mut net.rng, &provings),
             is_watching: net.chance(0.4),
+            is_listening: false,
             has_clock_jumped: false,
             last_found: 0,
             gateway: account % GATEWAYS,
@@ -168,7 +172,7 @@ impl Device {
     pub fn order(&mut self, setting: &Setting, order: Order) -> Result<()> {
         if !self.store.ended.contains(&order.key) {
             if order.action == Action::Rotate {
-                self.wallet.lend_seed(&setting.seeds[self.account])?;
+                self.wallet.lend_seed(&self.seed)?;
             }
             self.wallet.order(setting.keyring(), order.clone())?;
             self.open.push(order);
@@ -195,6 +199,7 @@ impl World {
         it.wallet = Wallet::load(self.setting.genesis(), saved);
         it.wallet.set_proving(it.proving);
         it.wallet.set_watching(it.is_watching);
+        it.wallet.set_listening(it.is_listening);
         it.calls.clear();
         (std::mem::take(&mut it.open).into_iter())
             .try_for_each(|order| it.order(&self.setting, order))
@@ -202,15 +207,17 @@ impl World {
 
     /// A new phone, with nothing but the recovery phrase.
     pub fn restore_device(&mut self, index: usize) -> Result<()> {
+        let keys = self.keys_from_a_kit(index)?;
         let (it, node) = (&mut self.devices[index], Node::Device(index));
         self.net.note(node, "wallets restored from their phrase");
-        it.store = Store::of(&Wallet::new(self.setting.keys[it.account].clone()));
+        let keys = keys.unwrap_or_else(|| self.setting.keys[it.account].clone());
+        it.store = Store::of(&Wallet::new(keys));
         it.memory += 1;
         self.net.crash(node);
         self.net.machine(node).is_down = false;
         self.start_device(index)?;
         let it = &mut self.devices[index];
-        it.wallet.lend_seed(&self.setting.seeds[it.account])?;
+        it.wallet.lend_seed(&it.seed)?;
         it.wallet.sync();
         Ok(())
     }
@@ -224,7 +231,12 @@ impl World {
         ) {
             let it = &mut self.devices[index];
             match output {
-                Output::Save(change) => it.store.apply(change)?,
+                Output::Save(change) => {
+                    if let Change::Note(held) = &change {
+                        self.plan_to_end_hold(index, held);
+                    }
+                    self.devices[index].store.apply(change)?;
+                }
                 Output::Send { call, request } => self.ask(index, call, request)?,
                 Output::Prove(job) => {
                     let (Proving::Either(takes) | Proving::Device(takes)) = it.proving else {
@@ -345,6 +357,9 @@ impl World {
                     net.note(node, "attempts built on another");
                 }
                 (self.oracle).built(holder, intent, keys, it.has_clock_jumped)?;
+                if let Some(business) = &mut self.business {
+                    business.remember(transaction);
+                }
             }
             Event::Committed {
                 key,

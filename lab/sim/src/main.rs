@@ -21,6 +21,9 @@ struct Args {
     /// Run the troubles of an accepted backlog in place of the storm.
     #[arg(long)]
     backlog: bool,
+    /// Add holds, roles, a recovery, caps and fees to the storm.
+    #[arg(long, conflicts_with_all = ["backlog", "mirrors"])]
+    business: bool,
     /// How many mirrors the gateways have in the storm.
     #[arg(long, default_value_t = 0, conflicts_with = "backlog")]
     mirrors: usize,
@@ -35,6 +38,7 @@ fn main() -> ExitCode {
     let next_seed = || seeds.lock().expect("nothing panics under it").next();
     let play = |seed, trace| match args.backlog {
         true => tally_sim::backlog_in_trouble(seed, trace),
+        false if args.business => tally_sim::business_in_a_storm(seed, trace),
         false => tally_sim::run_with_mirrors(seed, args.mirrors, trace),
     };
     let run = |seed| {

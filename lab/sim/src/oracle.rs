@@ -105,13 +105,21 @@ impl Oracle {
         self.auditor.report()
     }
 
+    pub fn height_of(&self, intent: IntentId) -> Option<u64> {
+        self.committed_at.get(&intent).copied()
+    }
+
+    pub fn next_key(&self) -> Key {
+        Key::from(self.orders.len() as u64)
+    }
+
     pub fn new_order(
         &mut self,
         give_up_at: Time,
         must_commit: bool,
         rotates: Option<usize>,
     ) -> Key {
-        let key = Key::from(self.orders.len() as u64);
+        let key = self.next_key();
         let fate = Fate {
             give_up_at,
             must_commit,

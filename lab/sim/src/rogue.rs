@@ -108,7 +108,7 @@ impl World {
             if let Ok(executed) = execute(
                 genesis,
                 &genesis.first_charter(),
-                &tally_protocol::Rulebook::FIRST,
+                &self.setting.keyring().rulebook(),
                 &intent,
                 &witness,
                 tip,

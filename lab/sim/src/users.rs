@@ -12,7 +12,7 @@ use crate::setting::{ACCOUNTS, FUNDED, ISSUER, OPENING_BALANCE, Setting, millis,
 use crate::world::World;
 
 /// Longer than any run, and than any clock's error.
-const PATIENT: Duration = Duration::from_secs(3600);
+pub const PATIENT: Duration = Duration::from_secs(3600);
 
 /// The account that each device holds. Two accounts have a second device.
 pub const ACCOUNT_OF_DEVICE: [usize; ACCOUNTS + 2] = [0, 1, 2, 3, 4, 5, 1, 4];
@@ -38,6 +38,10 @@ impl World {
     /// Has one running device do one thing.
     pub fn act(&mut self) -> Result<()> {
         let index = self.net.rng.random_range(0..self.devices.len());
+        self.act_on(index)
+    }
+
+    pub fn act_on(&mut self, index: usize) -> Result<()> {
         let (device, node) = (&mut self.devices[index], Node::Device(index));
         if !self.net.is_running(node) {
             return Ok(());
@@ -45,7 +49,7 @@ impl World {
         match self.net.rng.random_range(0..14) {
             0..2 => device.wallet.claim(),
             2 => device.wallet.sync(),
-            3 => device.wallet.reclaim_all(),
+            3 if device.wallet.check_may_pay().is_ok() => device.wallet.reclaim_all(),
             4 => device.backup = device.store.clone(),
             // Most of these notes are final or claimed, and the wallet says so.
             5 => _ = (device.sent_notes.last()).map(|note| device.wallet.reclaim(*note)),
@@ -93,7 +97,7 @@ impl World {
         };
         let on_every_device = rng.random_bool(0.2);
         let holds = |other: &usize| {
-            let is_twin = on_every_device && ACCOUNT_OF_DEVICE[*other] == account;
+            let is_twin = on_every_device && ACCOUNT_OF_DEVICE.get(*other) == Some(&account);
             (is_twin || *other == index) && self.net.is_running(Node::Device(*other))
         };
         let holders = Vec::from_iter((0..self.devices.len()).filter(holds));
@@ -108,7 +112,7 @@ impl World {
         is_sure: bool,
     ) -> Result<()> {
         let account = self.devices[holders[0]].account;
-        let must_commit = is_sure && FUNDED.contains(&account);
+        let must_commit = is_sure && FUNDED.contains(&account) && self.business.is_none();
         let rotates = (action == Action::Rotate).then_some(account);
         let key = (self.oracle).new_order(self.net.now + patience, must_commit, rotates);
         for &index in holders {
@@ -128,7 +132,7 @@ impl World {
 
     fn payment(&mut self, index: usize) -> Payment {
         let rng = &mut self.net.rng;
-        let to = (ACCOUNT_OF_DEVICE[index] + rng.random_range(1..ACCOUNTS)) % ACCOUNTS;
+        let to = (self.devices[index].account + rng.random_range(1..ACCOUNTS)) % ACCOUNTS;
         let holder = &self.devices[to].wallet;
         let address = pick(rng, &[holder.address(), self.setting.keys[to].address()]);
         Payment {

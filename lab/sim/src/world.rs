@@ -9,6 +9,7 @@ use tally_dispatch::machine::Dispatcher;
 use tally_timing::{HICCUP, STALL};
 use tally_wallet_machine::Proving;
 
+use crate::business::Business;
 use crate::device::Device;
 use crate::disk::Disk;
 use crate::gateway::Gateway;
@@ -28,7 +29,7 @@ const LIMP: Duration = Duration::from_secs(12);
 const RECEIPT_WITHIN: Duration = STALL.saturating_add(Duration::from_secs(1));
 const STORM: Duration = Duration::from_secs(45);
 /// Room for a stray message (25 s), a wallet's longest wait for an answer (15 s), and blocks of 1 s.
-const SETTLE_WITHIN: Duration = Duration::from_secs(90);
+pub const SETTLE_WITHIN: Duration = Duration::from_secs(90);
 /// By then every stray message has arrived, and the rogue has used every witness.
 const QUIET: Duration = Duration::from_secs(25);
 const CLAIM_EVERY: Duration = Duration::from_secs(3);
@@ -67,6 +68,7 @@ pub struct World {
     pub provers: Vec<Prover>,
     pub devices: Vec<Device>,
     pub rogue: Rogue,
+    pub business: Option<Business>,
     pub repairs: Vec<(Time, Box<dyn Act>)>,
 }
 
@@ -83,14 +85,10 @@ pub fn run_with_mirrors(seed: u64, mirrors: usize, print_trace: bool) -> Result<
     world.add_mirrors(mirrors)?;
     let outcome = (world.run_until(WARM_UP))
         .and_then(|()| world.pay_while_one_limps(World::limp))
-        .and_then(|()| world.storm())
+        .and_then(|()| world.storm(World::act))
         .and_then(|()| world.settle());
     let settled_after = outcome.with_context(|| format!("at {:.3?}", world.net.now))?;
-    Ok(Summary {
-        fingerprint: world.net.fingerprint(),
-        settled_after,
-        counts: world.net.counts,
-    })
+    Ok(world.summary(settled_after))
 }
 
 /// Only the first limp, with a fault that few seeds draw: a gateway's links are at their slowest.
@@ -143,6 +141,7 @@ impl World {
                 .collect(),
             oracle: Oracle::new(&setting)?,
             rogue: Rogue::new(&setting),
+            business: None,
             log: Log::default(),
             repairs: Vec::new(),
             mirrors: Vec::new(),
@@ -154,6 +153,14 @@ impl World {
         (world.log.members).resize_with(world.replicas.len(), Member::default);
         (world.nodes().into_iter()).try_for_each(|node| world.start(node))?;
         Ok(world)
+    }
+
+    pub fn summary(self, settled_after: Duration) -> Summary {
+        Summary {
+            fingerprint: self.net.fingerprint(),
+            settled_after,
+            counts: self.net.counts,
+        }
     }
 
     fn add_mirrors(&mut self, count: usize) -> Result<()> {
@@ -210,7 +217,7 @@ impl World {
         Ok(())
     }
 
-    fn storm(&mut self) -> Result<()> {
+    pub fn storm(&mut self, act: fn(&mut Self) -> Result<()>) -> Result<()> {
         let (rng, ends) = (&mut self.net.rng, self.net.now + STORM);
         let (faults, actions) = (pick(rng, &[0.02, 0.08, 0.2]), pick(rng, &[0.2, 0.5, 1.0]));
         self.rogue.greed = pick(rng, &[0.0, 0.05, 0.3]);
@@ -218,7 +225,7 @@ impl World {
         while self.net.now < ends {
             self.tick()?;
             if self.net.chance(actions) {
-                self.act()?;
+                act(self)?;
             }
             if self.net.chance(faults) {
                 self.strike();

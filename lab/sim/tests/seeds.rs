@@ -108,3 +108,27 @@ fn payments_go_on_when_the_leaders_region_is_cut_off_and_its_return_brings_no_se
         assert!(otherwise <= Duration::from_millis(1500), "seed {seed}");
     }
 }
+
+#[test]
+fn holds_roles_recovery_caps_and_fees_keep_their_promises_through_a_storm() {
+    let run = |seed| {
+        let outcome = tally_sim::business_in_a_storm(seed, false);
+        outcome.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
+    };
+    let totals = Summary::total_counts(&Vec::from_iter((0..8).map(run)));
+    for reached in [
+        "holds captured",
+        "holds released",
+        "holds taken back after their expiry",
+        "mandates charged",
+        "mandates cancelled",
+        "refunds by the till",
+        "payments with approvals",
+        "thefts within a role",
+        "recoveries vetoed",
+        "accounts inherited",
+        "fees charged",
+    ] {
+        assert!(totals.contains_key(reached), "no seed reached: {reached}");
+    }
+}
