@@ -61,6 +61,17 @@ impl OpenWallet {
                 Err(Error::Refused(OrderError::Forbidden(Forbidden::NoRefund))) if !was_shown => {
                     evidence = Some(self.evidence_of_sale(refund.note, &key).await?);
                 }
+                // A key that has failed as a clerk or an approver may be a till's too.
+                Err(
+                    refusal @ Error::Refused(OrderError::Forbidden(
+                        Forbidden::NeedsApproval
+                        | Forbidden::RoleAmount
+                        | Forbidden::RoleTransactions,
+                    )),
+                ) if !was_shown => {
+                    let sale = self.evidence_of_sale(refund.note, &key).await;
+                    evidence = Some(sale.map_err(|_| refusal)?);
+                }
                 // Another device may have claimed it, or made this part or those before.
                 Err(
                     Error::NoRefund(_)
