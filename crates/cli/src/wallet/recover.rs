@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use serde_json::json;
+use serde_json::{Value, json};
 use tally_kernel::SignerKey;
 use tally_wallet::{
     Action, Governance, Key, OpenWallet, RecoveryRequest, approve_recovery, request_recovery,
@@ -75,10 +75,8 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
             print_request(wallet, request)
         }
         Command::Start { kit, approved, new } => {
-            let mut request: RecoveryRequest = read_document(&approved[0])?;
-            for file in &approved[1..] {
-                request.merge(read_document(file)?)?;
-            }
+            let copies: Result<_> = approved.iter().map(|it| read_document(it)).collect();
+            let request = RecoveryRequest::merged(copies?)?;
             let (kit, (network, seed, options)) = (read_document(&kit)?, new.read(wallet)?);
             let (open, pending) = OpenWallet::start_recovery(
                 &wallet.path,
@@ -122,8 +120,10 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
 fn print_request(wallet: &WalletArgs, request: RecoveryRequest) -> Result<()> {
     let (account, heir) = (request.account, SignerKey::from(request.heir).to_string());
     eprintln!("This asks that the account {account} go to the key {heir}");
-    wallet.print(
-        &json!({"request": request.to_string(), "account": account, "heir": heir}),
-        request,
-    )
+    wallet.print(&request_json(&request), request)
+}
+
+pub fn request_json(request: &RecoveryRequest) -> Value {
+    let heir = SignerKey::from(request.heir).to_string();
+    json!({"request": request.to_string(), "account": request.account, "heir": heir})
 }

@@ -1,47 +1,48 @@
 use tally_wallet::Error;
 
-/// Each carries a message that names the cause.
+/// Each has the `code` that the command line and the HTTP API give, such as "over_limit", and a `reason`
+/// for people.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
-#[uniffi(flat_error)]
 pub enum WalletError {
     /// Bad input, or an account that has never had money. Nothing has changed.
-    #[error("{0}")]
-    Invalid(String),
+    #[error("{reason}")]
+    Invalid { code: String, reason: String },
     /// The payment will never commit, or its payer has taken it back.
-    #[error("{0}")]
-    Failed(String),
+    #[error("{reason}")]
+    Failed { code: String, reason: String },
     /// The payment may yet commit. Repeat it with the same key.
-    #[error("{0}")]
-    Unknown(String),
+    #[error("{reason}")]
+    Unknown { code: String, reason: String },
     /// Some of `pay_many`'s payments are made and the rest never will be. `pay` tells which.
-    #[error("{0}")]
-    Partial(String),
-    #[error("{0}")]
-    Unreachable(String),
+    #[error("{reason}")]
+    Partial { code: String, reason: String },
+    #[error("{reason}")]
+    Unreachable { code: String, reason: String },
     /// The ledger does not hold what the call names, as after a restore that lost blocks.
-    #[error("{0}")]
-    Lost(String),
+    #[error("{reason}")]
+    Lost { code: String, reason: String },
     /// The key was rotated on another device. Restore from the phrase.
-    #[error("{0}")]
-    LockedOut(String),
+    #[error("{reason}")]
+    LockedOut { code: String, reason: String },
     /// The passphrase is missing or wrong.
-    #[error("{0}")]
-    Passphrase(String),
+    #[error("{reason}")]
+    Passphrase { code: String, reason: String },
     /// The wallet's file cannot be used. A payment that was under way has an unknown outcome.
-    #[error("{0}")]
-    Storage(String),
+    #[error("{reason}")]
+    Storage { code: String, reason: String },
     /// Nothing was paid, since an earlier order may stand for this one. Only the user can tell.
-    #[error("{0}")]
-    Uncertain(String),
+    #[error("{reason}")]
+    Uncertain { code: String, reason: String },
 }
 
 pub fn invalid(why: impl ToString) -> WalletError {
-    WalletError::Invalid(why.to_string())
+    Error::Setup(why.to_string()).into()
 }
 
 impl From<Error> for WalletError {
     fn from(error: Error) -> Self {
-        let kind = match error {
+        let (code, reason) = (error.code().to_owned(), error.to_string());
+        match error {
             Error::Refused(_)
             | Error::Request(_)
             | Error::Document(_)
@@ -66,18 +67,20 @@ impl From<Error> for WalletError {
             | Error::Stopped(_)
             | Error::Short { .. }
             | Error::Unfunded
-            | Error::ClaimedBefore => Self::Invalid,
-            Error::Failed(..) | Error::TakenBack(_) | Error::PayerTookItBack => Self::Failed,
-            Error::Partly { .. } => Self::Partial,
-            Error::Unknown(..) | Error::TryExpired(_) => Self::Unknown,
-            Error::Uncertain(..) => Self::Uncertain,
-            Error::Unreachable(_) | Error::NotRead => Self::Unreachable,
+            | Error::ClaimedBefore => Self::Invalid { code, reason },
+            Error::Failed(..) | Error::TakenBack(_) | Error::PayerTookItBack => {
+                Self::Failed { code, reason }
+            }
+            Error::Partly { .. } => Self::Partial { code, reason },
+            Error::Unknown(..) | Error::TryExpired(_) => Self::Unknown { code, reason },
+            Error::Uncertain(..) => Self::Uncertain { code, reason },
+            Error::Unreachable(_) | Error::NotRead => Self::Unreachable { code, reason },
             Error::NotInChain(_)
             | Error::UnknownCursor { .. }
             | Error::UnknownPage
-            | Error::Rereading => Self::Lost,
-            Error::LockedOut => Self::LockedOut,
-            Error::NeedsPassphrase | Error::WrongPassphrase => Self::Passphrase,
+            | Error::Rereading => Self::Lost { code, reason },
+            Error::LockedOut => Self::LockedOut { code, reason },
+            Error::NeedsPassphrase | Error::WrongPassphrase => Self::Passphrase { code, reason },
             Error::Missing(_)
             | Error::Exists(_)
             | Error::InUse(_)
@@ -85,8 +88,7 @@ impl From<Error> for WalletError {
             | Error::UnknownVersion(_)
             | Error::Damaged
             | Error::Storage(_)
-            | Error::Closed => Self::Storage,
-        };
-        kind(error.to_string())
+            | Error::Closed => Self::Storage { code, reason },
+        }
     }
 }

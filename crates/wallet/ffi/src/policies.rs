@@ -210,13 +210,11 @@ impl Wallet {
     ) -> Result<Self> {
         let (network, kit, options) =
             (client_file(network)?, parse(kit)?, types::options(options)?);
-        let (first, others) = approved
-            .split_first()
-            .ok_or_else(|| invalid("give at least one approval"))?;
-        let (mut request, heir): (RecoveryRequest, _) = (parse(first)?, seed(phrase)?);
-        for other in others {
-            request.merge(parse(other)?).map_err(invalid)?;
-        }
+        let copies: Result<_> = approved.iter().map(|it| parse(it)).collect();
+        let (request, heir) = (
+            RecoveryRequest::merged(copies?).map_err(invalid)?,
+            seed(phrase)?,
+        );
         reseed();
         let started =
             OpenWallet::start_recovery(path.as_ref(), &network, (&kit, &request), &heir, options);
@@ -250,7 +248,7 @@ impl Wallet {
         Ok(wait(open.order(key, action))?.into())
     }
 
-    /// What members join with, and what a recovery needs. Get a new one after `set_policy` and `rotate`.
+    /// What members join with, and what a recovery needs. It never changes.
     fn kit(&self) -> Result<String> {
         Ok(wait(self.open()?.kit())?.to_string())
     }

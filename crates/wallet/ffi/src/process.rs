@@ -67,7 +67,7 @@ impl<T> Unforked<T> {
     pub fn get(&self) -> Result<&T, WalletError> {
         let why = "this wallet was opened before a fork: release it there, and load it here";
         let value = self.value.as_ref().filter(|_| self.owner == process::id());
-        value.ok_or_else(|| WalletError::Storage(why.to_owned()))
+        value.ok_or_else(|| tally_wallet::Error::Storage(why.to_owned()).into())
     }
 }
 

@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-import pytest
+from helpers import killing_the_leader, refused
 from tally_wallet import (
     Options,
     Payment,
@@ -13,7 +13,6 @@ from tally_wallet import (
     Signer,
     SigningRequest,
     Wallet,
-    WalletError,
     new_phrase,
 )
 from test_wallet import NETWORK, funded
@@ -47,7 +46,8 @@ def test_a_signer_is_shown_each_payment_and_may_decline_or_raise(tmp_path: Path)
     phone = Wallet.restore_view(str(tmp_path / "phone"), NETWORK, owner.view_key(), options)
     to = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase()).address()
     for amount, memo in [(900, ""), (5, "raise")]:
-        with pytest.raises(WalletError.Invalid, match="declined"):
+        with refused("declined"):
             phone.pay(Payment(key="k", to=to, amount=amount, memo=memo))
-    phone.pay(Payment(key="k", to=to, amount=5))
+    with killing_the_leader():
+        phone.pay(Payment(key="k", to=to, amount=5))
     assert owner.sync().balance == 995

@@ -10,6 +10,7 @@ mod orders;
 mod pair;
 mod policies;
 mod reads;
+mod recoveries;
 mod webhooks;
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
@@ -32,6 +33,7 @@ use self::{
     access::{Tokens, read_secret},
     connections::{Bounded, Place},
     pair::Pair,
+    recoveries::Member,
     webhooks::Webhook,
 };
 use super::{
@@ -73,6 +75,9 @@ pub struct Args {
     /// It is https or on this machine.
     #[arg(long, value_name = "URL")]
     partner: Option<reqwest::Url>,
+    /// Holds a phrase from `member new`. With it, the server can be other accounts' guardian or heir.
+    #[arg(long, value_name = "FILE")]
+    member_phrase_file: Option<PathBuf>,
 }
 
 struct Api {
@@ -80,6 +85,7 @@ struct Api {
     /// Further payments wait for one.
     places: Semaphore,
     pair: Option<Pair>,
+    member: Option<Member>,
     wallet_file: PathBuf,
 }
 
@@ -91,7 +97,9 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         "the API has no TLS, so it listens only on a loopback address: put a proxy in front of it"
     );
     let shutdown = shutdown_token()?;
-    let open = wallet.open(wallet.options(wallet.passphrase()?)?).await?;
+    let options = wallet.options(wallet.passphrase()?)?;
+    let member = (args.member_phrase_file).map(|file| Member::read(&file, options.clone()));
+    let (member, open) = (member.transpose()?, wallet.open(options).await?);
     let file =
         |given: Option<PathBuf>, suffix| given.unwrap_or_else(|| beside(&wallet.path, suffix));
     let token_file = file(args.token_file, "-token");
@@ -119,6 +127,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         wallet_file: wallet.path.clone(),
         places: Semaphore::new(orders::MAX_UNDER_WAY),
         pair,
+        member,
     });
     tokio::spawn(report_losses(api.clone()));
     tokio::spawn(monitoring::watch_account(api.clone()));
@@ -187,6 +196,7 @@ fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
         .route("/v1/history", get(reads::history))
         .route("/v1/statement", get(reads::statement))
         .route_layer(middleware::from_fn_with_state(api.clone(), pair::to_leader))
+        .merge(recoveries::routes())
         .route("/v1/closings", post(orders::close_period))
         .route("/pair/heartbeats", post(pair::hear_heartbeat))
         .route("/pair/requests", post(pair::hear_requests))

@@ -320,6 +320,72 @@ paths:
           description: It needs more approvals, and is not made
           content: {application/json: {schema: {$ref: "#/components/schemas/NeedsApproval"}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/view-keys:
+    post:
+      operationId: makeViewKey
+      summary: Make a key that reads the whole account, and can move nothing
+      responses:
+        "200":
+          description: The key
+          content: {application/json: {schema: {$ref: "#/components/schemas/ViewKey"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/member:
+    get:
+      operationId: getMemberKey
+      summary: The key of `--member-phrase-file`, which every call under `/v1/recoveries` needs
+      responses:
+        "200":
+          description: The key that policies name for this server
+          content: {application/json: {schema: {$ref: "#/components/schemas/Member"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/recoveries/requests:
+    post:
+      operationId: requestRecovery
+      summary: As the heir, ask for the kit's account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/GivenKit"}}}
+      responses:
+        "200":
+          description: The request, for the guardians
+          content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryRequest"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/recoveries/approvals:
+    post:
+      operationId: approveRecovery
+      summary: As a guardian, approve a request
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryApproval"}}}
+      responses:
+        "200":
+          description: The request with this approval, for the heir
+          content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryRequest"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/recoveries:
+    post:
+      operationId: startRecovery
+      summary: As the heir, start the delay. It is safe to repeat
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryStart"}}}
+      responses:
+        "202":
+          description: The delay has begun
+          content: {application/json: {schema: {$ref: "#/components/schemas/StartedRecovery"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/recoveries/completions:
+    post:
+      operationId: finishRecovery
+      summary: As the heir, take the account. It is safe to repeat, and is refused with `too_soon` or `vetoed`
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/GivenKit"}}}
+      responses:
+        "200":
+          description: The account is the heir's
+          content: {application/json: {schema: {$ref: "#/components/schemas/FinishedRecovery"}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/vetoes:
     post:
       operationId: veto
@@ -698,6 +764,38 @@ components:
       required: [heir, ready_time_ms, is_ready]
       properties: {heir: {type: string}, ready_time_ms: {$ref: "#/components/schemas/Whole"}, is_ready: {type: boolean}}
     Kit: {type: object, required: [kit], properties: {kit: {type: string}}}
+    GivenKit: {type: object, additionalProperties: false, required: [kit], properties: {kit: {type: string}}}
+    ViewKey: {type: object, required: [view_key], properties: {view_key: {type: string}}}
+    Member: {type: object, required: [key], properties: {key: {type: string}}}
+    RecoveryRequest:
+      type: object
+      required: [request, account, heir]
+      properties: {request: {type: string}, account: {type: string}, heir: {type: string}}
+    RecoveryApproval:
+      type: object
+      additionalProperties: false
+      required: [request, heir]
+      properties:
+        request: {type: string}
+        heir: {type: string, description: "The new key, as the account's owner has told it to you. Never copy it from the request"}
+    RecoveryStart:
+      type: object
+      additionalProperties: false
+      required: [kit, approved]
+      properties:
+        kit: {type: string}
+        approved: {type: array, minItems: 1, items: {type: string}, description: The request as each guardian has returned it}
+    StartedRecovery:
+      type: object
+      required: [status, recovery]
+      properties: {status: {type: string, enum: [pending]}, recovery: {$ref: "#/components/schemas/PendingRecovery"}}
+    FinishedRecovery:
+      type: object
+      required: [status, kit, wallet_file]
+      properties:
+        status: {type: string, enum: [committed]}
+        kit: {type: string}
+        wallet_file: {type: string, description: "The account's wallet, which lies beside the server's own and has its passphrase"}
     Veto: {type: object, additionalProperties: false, required: [key], properties: {key: {$ref: "#/components/schemas/Key"}}}
     ProposedOrder:
       type: object

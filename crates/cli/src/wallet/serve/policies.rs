@@ -20,6 +20,7 @@ pub fn routes() -> Router<std::sync::Arc<Api>> {
     Router::new()
         .route("/v1/policy", post(set).get(show))
         .route("/v1/kits", post(kit))
+        .route("/v1/view-keys", post(view_key))
         .route("/v1/proposals", post(propose).get(describe))
         .route("/v1/approvals", post(approve))
         .route("/v1/limits", axum::routing::get(limits))
@@ -51,6 +52,12 @@ async fn set(State(api): Shared, Body(given): Body<SetPolicy>) -> JsonResult {
 
 async fn kit(State(api): Shared) -> JsonResult {
     Ok(Json(json!({"kit": api.wallet.kit().await?.to_string()})))
+}
+
+async fn view_key(State(api): Shared) -> JsonResult {
+    Ok(Json(
+        json!({"view_key": *api.wallet.view_key().await?.to_text()}),
+    ))
 }
 
 async fn veto(State(api): Shared, Body(Keyed { key }): Body<Keyed>) -> JsonResult {

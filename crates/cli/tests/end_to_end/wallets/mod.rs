@@ -27,6 +27,7 @@ mod policies;
 mod random;
 mod refunds;
 mod rulebooks;
+mod served_jobs;
 mod serving;
 mod slow_links;
 mod thefts;

@@ -7,14 +7,14 @@ use crate::harness::{eventually, text};
 
 impl Town {
     /// Someone with a phrase and no wallet, and the key that a policy names for them.
-    async fn member(&self, name: &str, of: &Person) -> (Person, Value) {
+    pub(super) async fn member(&self, name: &str, of: &Person) -> (Person, Value) {
         let mut member = self.device(name, of);
         let made = member.json(&["member", "new"]).await;
         member.phrase = made["phrase"].as_str().unwrap().to_owned();
         (member, made["key"].clone())
     }
 
-    fn keep(&self, answer: &Value, field: &str, name: &str) -> String {
+    pub(super) fn keep(&self, answer: &Value, field: &str, name: &str) -> String {
         self.write(
             name,
             answer[field].as_str().unwrap_or_else(|| panic!("{answer}")),
@@ -36,7 +36,7 @@ impl Town {
     }
 
     /// The answer or refusal of a command that reads the person's phrase and needs the network's file.
-    async fn with_phrase(&self, person: &Person, args: &[&str]) -> Value {
+    pub(super) async fn with_phrase(&self, person: &Person, args: &[&str]) -> Value {
         person
             .answer_to_phrase(&[args, &["--network", text(self.network.dir())]].concat())
             .await

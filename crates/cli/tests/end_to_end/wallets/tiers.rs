@@ -92,6 +92,16 @@ async fn caps_bind_everyone_and_a_merchant_with_higher_ones_pays_a_fee() {
         [&json!("fee"), &json!(75), &json!(5125)]
     );
 
+    let capped = [&issue[..3], &["--daily-cap", "10"]].concat();
+    let capped = json!({"key": "capped", "certificate": tier(officer, &capped).await.stdout()});
+    town.once_through_a_kill(&server, "POST /v1/tier", capped)
+        .await;
+    let wages = json!({"key": "wages", "to": ann.address, "amount": 11});
+    assert_eq!(
+        server.refusal_code("POST /v1/payments", wages).await,
+        "over_limit"
+    );
+
     tier(operator, &["base"]).await.success();
     ann.json(&rent).await;
 }

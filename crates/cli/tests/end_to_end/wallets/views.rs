@@ -8,13 +8,15 @@ use crate::harness::{Ran, text};
 
 impl Town {
     pub(super) async fn viewer(&self, name: &str, of: &Person) -> Person {
-        let (key, viewer) = (
-            of.run(&["export-view"]).await.success(),
-            self.device(name, of),
-        );
+        let key = of.run(&["export-view"]).await.success();
+        self.viewer_by_key(name, of, &key).await
+    }
+
+    pub(super) async fn viewer_by_key(&self, name: &str, of: &Person, key: &str) -> Person {
+        let viewer = self.device(name, of);
         viewer
             .typing(
-                &key,
+                key,
                 &["restore", "--view", "--network", text(self.network.dir())],
             )
             .await
@@ -154,4 +156,10 @@ async fn a_p256_key_in_softhsm_pays_and_approves_while_the_leader_is_killed() {
         .json(&["approve", &proposal, "--signer", &signer])
         .await;
     assert_eq!(shop.money().await, [470, 0, 0]);
+
+    let served = Server::start_with(&server, &["--signer", &signer]).await;
+    let pens = json!({"key": "pens", "to": issuer.address, "amount": 70});
+    town.once_through_a_kill(&served, "POST /v1/payments", pens)
+        .await;
+    assert_eq!(shop.money().await, [400, 0, 0]);
 }

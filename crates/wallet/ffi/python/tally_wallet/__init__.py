@@ -72,9 +72,16 @@ if TYPE_CHECKING:
         LockedOut: type["WalletError"]
         Passphrase: type["WalletError"]
         Storage: type["WalletError"]
+        Uncertain: type["WalletError"]
+        code: str
+        reason: str
 
 else:
     from ._generated.tally_wallet import WalletError
+
+    WalletError.__str__ = lambda self: self.reason
+    # So that one can cross between processes.
+    WalletError.__reduce__ = lambda self: (type(self), (self.code, self.reason))
 
 _buffer.install()
 _equality.install()

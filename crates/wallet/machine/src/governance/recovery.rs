@@ -69,8 +69,15 @@ impl RecoveryRequest {
         outcome
     }
 
-    /// Adds the approvals of another copy.
-    pub fn merge(&mut self, other: Self) -> Result<(), DocumentError> {
+    /// One request with the approvals of all these copies.
+    pub fn merged(copies: Vec<Self>) -> Result<Self, DocumentError> {
+        let mut copies = copies.into_iter();
+        let mut request = copies.next().ok_or(DocumentError::Unapproved)?;
+        copies.try_for_each(|it| request.merge(it))?;
+        Ok(request)
+    }
+
+    fn merge(&mut self, other: Self) -> Result<(), DocumentError> {
         if self.stamp() != other.stamp() {
             return Err(DocumentError::Unrelated);
         }
