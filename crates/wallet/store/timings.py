@@ -18,9 +18,9 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any, cast
@@ -28,6 +28,7 @@ from typing import Any, cast
 BLOCK_SECONDS = 0.125
 ROUND_TRIP_SECONDS = 0.2
 REPEATS = 7
+NEEDS_APPROVAL = 7
 
 
 class Stopwatch:
@@ -37,18 +38,23 @@ class Stopwatch:
 
     def run(self, *args: str, name: str | None = None, stdin: str = "") -> str:
         started = time.monotonic()
-        output = subprocess.check_output([self.tally, *args], input=stdin.encode())
+        ran = subprocess.run(
+            [self.tally, *args], input=stdin.encode(), stdout=subprocess.PIPE, check=False
+        )
+        if ran.returncode != NEEDS_APPROVAL:
+            ran.check_returncode()
         if name:
             self.seconds[name] = round(time.monotonic() - started, 3)
-        return output.decode()
+        return ran.stdout.decode()
 
     def wallet(self, file: str, *args: str, name: str | None = None, stdin: str = "") -> Any:
         return json.loads(self.run("wallet", "-w", file, *args, "--json", name=name, stdin=stdin))
 
-    def time(self, name: str, work: Callable[[], object]) -> None:
+    def time(self, name: str, work: Callable[[], Any]) -> Any:
         started = time.monotonic()
-        work()
+        result = work()
         self.seconds[name] = round(time.monotonic() - started, 3)
+        return result
 
     def median(self, name: str, pay: Callable[[], object]) -> None:
         """A payment's wait depends on where in the block interval it starts, so these spread."""
@@ -124,9 +130,9 @@ def time_a_phone(watch: Stopwatch, transactions: int) -> None:
 
 
 class Server:
-    def __init__(self, watch: Stopwatch, file: str) -> None:
+    def __init__(self, watch: Stopwatch, file: str, *options: str) -> None:
         command = [watch.tally, "wallet", "-w", file, "serve", "--listen", "127.0.0.1:0", "--json"]
-        self.process = subprocess.Popen(command, stdout=subprocess.PIPE)
+        self.process = subprocess.Popen([*command, *options], stdout=subprocess.PIPE)
         assert self.process.stdout
         said = json.loads(self.process.stdout.readline())
         self.host = cast(str, said["url"]).removeprefix("http://")
@@ -229,51 +235,6 @@ def time_commands(watch: Stopwatch, notes: int) -> None:
     watch.run("receipt", "verify", "receipt", name=named("receipt verify"))
 
 
-def time_holds(watch: Stopwatch, count: int) -> None:
-    def named(what: str) -> str:
-        return f"{what}, {count}"
-
-    biller, office = named("biller"), named("office")
-    to = watch.wallet(biller, "new")["address"]
-    payers = [named(f"member {n}") for n in range(1 + count // 5000)]
-    for payer in payers:
-        watch.wallet("issuer", "pay", watch.wallet(payer, "new")["address"], "1000000")
-
-    def subscribe(n: int) -> list[str]:
-        terms = {"to": to, "amount": 30, "every": "month", "periods": 2}
-        orders = (terms | {"key": str(key)} for key in range(n, count, len(payers)))
-        with closing(Server(watch, payers[n])) as server, ThreadPoolExecutor(64) as threads:
-            return [it["hold"] for it in threads.map(partial(server.post, "mandates"), orders)]
-
-    with ThreadPoolExecutor(len(payers)) as threads:
-        ids = [it for made in threads.map(subscribe, range(len(payers))) for it in made]
-    watch.wallet(biller, "balance", name=named("first sync of mandates"))
-    assert len(watch.wallet(biller, "holds", name=named("holds"))) == 2 * count
-    shutil.copy(biller, office)
-    Path("charges.csv").write_text("mandate,amount\n" + "".join(f"{it},25\n" for it in ids))
-    collect = ("mandate", "collect", "charges.csv", "--key", "may")
-    assert watch.wallet(biller, *collect, name=named("collect"))["charged"] == count
-    assert watch.wallet(office, *collect, name=named("collect on another device"))["charged"] == 0
-
-    def hold() -> None:
-        held.append(watch.wallet(payers[0], "hold", to, "50", "--expires-in", "1h")["hold"])
-
-    def capture() -> None:
-        body = {"key": held[-1], "hold": held.pop(), "amount": 37}
-        assert server.post("captures", body)["amount"] == 37
-
-    held: list[str] = []
-    for _ in range(3):
-        watch.median(named("hold"), hold)
-    watch.median(named("capture"), lambda: watch.wallet(biller, "capture", held.pop(), "37"))
-    watch.median(named("release"), lambda: watch.wallet(biller, "release", held.pop()))
-    watch.median(named("cancel"), lambda: watch.wallet(payers[-1], "mandate", "cancel", ids.pop()))
-    with closing(Server(watch, biller)) as server:
-        watch.median(named("POST a capture"), capture)
-        for path in ("holds", "balance"):
-            watch.median(named(f"GET a biller's {path}"), partial(server.get, path))
-
-
 def time_python(watch: Stopwatch, notes: int) -> None:
     from tally_wallet import Payment, Wallet, new_phrase
 
@@ -303,34 +264,36 @@ def time_payments(watch: Stopwatch, sizes: list[int], transactions: int) -> None
     time_a_phone(watch, transactions)
 
 
+@contextmanager
+def timing_on_a_network(tally: str, real_proofs: bool) -> Iterator[Stopwatch]:
+    """Its issuer holds a billion. The times are printed at the end."""
+    watch = Stopwatch(tally)
+    with tempfile.TemporaryDirectory() as scratch:
+        os.chdir(scratch)
+        os.environ["TALLY_NETWORK"] = "net"
+        command = [tally, "up", "--dir", "net"]
+        command += [] if real_proofs else ["--timer-proofs", "--slots", "64"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as network:
+            try:
+                assert network.stdout and "Tally is up" in network.stdout.readline()
+                watch.wallet("issuer", "new", "--issuer-key", "net/operator/secrets/issuer.key")
+                watch.wallet("issuer", "mint", "1000000000")
+                yield watch
+            finally:
+                network.terminate()
+                network.wait()
+    print(json.dumps(watch.seconds, indent=2))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("tally", type=os.path.abspath)
     parser.add_argument("--notes", type=int, nargs="+", default=[10, 100_000])
     parser.add_argument("--transactions", type=int, default=1000)
     parser.add_argument("--real-proofs", action="store_true")
-    parser.add_argument("--holds", action="store_true", help="time only holds and mandates")
     args = parser.parse_args()
-    watch = Stopwatch(args.tally)
-    with tempfile.TemporaryDirectory() as scratch:
-        os.chdir(scratch)
-        os.environ["TALLY_NETWORK"] = "net"
-        command = [args.tally, "up", "--dir", "net"]
-        command += [] if args.real_proofs else ["--timer-proofs", "--slots", "64"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as network:
-            try:
-                assert network.stdout and "Tally is up" in network.stdout.readline()
-                watch.wallet("issuer", "new", "--issuer-key", "net/operator/secrets/issuer.key")
-                watch.wallet("issuer", "mint", "1000000000")
-                if args.holds:
-                    for count in args.notes:
-                        time_holds(watch, count)
-                else:
-                    time_payments(watch, args.notes, args.transactions)
-            finally:
-                network.terminate()
-                network.wait()
-    print(json.dumps(watch.seconds, indent=2))
+    with timing_on_a_network(args.tally, args.real_proofs) as watch:
+        time_payments(watch, args.notes, args.transactions)
 
 
 if __name__ == "__main__":
