@@ -69,6 +69,17 @@ impl Keyring {
         Self::new(self.genesis().clone())
     }
 
+    /// A keyring with the same charter and this rulebook, which learns apart from this one.
+    pub fn with_rulebook(&self, rulebook: Rulebook) -> Self {
+        let signed = self.0.signed.read().clone();
+        Self(Arc::new(Shared {
+            genesis: self.genesis().clone(),
+            serial: signed.0.serial.into(),
+            signed: RwLock::new(signed),
+            rulebook: RwLock::new(rulebook.into()),
+        }))
+    }
+
     /// The newest charter known.
     pub fn keys(&self) -> Arc<Charter> {
         self.0.signed.read().0.clone()

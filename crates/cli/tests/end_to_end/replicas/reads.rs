@@ -1,10 +1,10 @@
-use tally_api::{BlockPage, Call, Cause, NotesPage, TransactionsPage, pb};
+use tally_api::{Answer, BlockPage, Call, Cause, NotesPage, TransactionsPage, pb};
 use tally_protocol::{
     Close, Entry, Hash, IntentFields, LIFETIME_BLOCKS, NeverReason, Outcome, Tag,
 };
 
 use super::{ALL, Replicas, ask, check_page, final_outcome, mailbox, notes_call};
-use crate::harness::never;
+use crate::harness::{eventually, never};
 
 /// `count` transactions of one account, each building on the one before.
 pub fn chained(first: IntentFields, count: u16) -> Vec<IntentFields> {
@@ -188,4 +188,22 @@ async fn only_the_leader_orders_and_only_entries_that_hold() {
         assert_eq!(refusal(leader, entry).await.cause(), Cause::Malformed);
     }
     replicas.finish().await;
+}
+
+/// A gateway that is behind passes this call on, and a wallet's limits and refusals rest on the answer.
+#[tokio::test]
+async fn each_replica_tells_the_rulebook_of_the_block_that_it_answers_at() {
+    let replicas = Replicas::start().await;
+    let height = replicas.operator().amend_tiers(|_, _| {}).await.unwrap();
+    for replica in ALL {
+        let reader = replicas.only(replica);
+        let told = async || {
+            reader.client().links()[0]
+                .call(Call::Genesis.at_least(height))
+                .await
+                .ok()
+        };
+        let answer = eventually("the replica has the block", told).await.answer;
+        assert!(matches!(answer, Answer::Genesis(it) if it.rulebook().tiers().is_some()));
+    }
 }

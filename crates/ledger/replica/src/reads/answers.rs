@@ -11,7 +11,7 @@ use tally_api::{
 use tally_archive::{Archive, LANDMARK_NONCES, ReadError, StoredBlock};
 use tally_ledger::{Outlook, StorageError};
 use tally_protocol::{
-    Intent, NeverReason, NotePath, Nullifier, Outcome, Rejection, SignedHeader, Tag,
+    Intent, NeverReason, NotePath, Nullifier, Outcome, Rejection, Rulebook, SignedHeader, Tag,
 };
 
 use super::{
@@ -88,7 +88,14 @@ impl Answers<'_> {
     pub(super) fn answer(&self, call: &Call, budget: &mut Budget) -> Result<Answer, Failure> {
         let Tip { header, view, .. } = self.tip;
         Ok(match call {
-            Call::Genesis => Answer::Genesis(self.tip.keyring.clone()),
+            Call::Genesis => {
+                let rulebook = view
+                    .register()
+                    .rulebook()
+                    .cloned()
+                    .unwrap_or(Rulebook::FIRST);
+                Answer::Genesis(self.tip.keyring.with_rulebook(rulebook))
+            }
             Call::Header { block } => Answer::Header(self.header(block.unwrap_or(header.height))?),
             Call::BlockPath { block } => Answer::BlockPath(BlockPathAnswer {
                 tip: header.signed().clone(),
