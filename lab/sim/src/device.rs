@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use rand::prelude::*;
 use tally_api::{Call, Cause, Refusal, Request};
+use tally_kernel::KernelError;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{Grant, Hash, SigningKey};
 use tally_wallet_machine::{
@@ -242,13 +243,18 @@ impl World {
                     let (Proving::Either(takes) | Proving::Device(takes)) = it.proving else {
                         bail!("a phone that cannot prove was asked to");
                     };
-                    let proof =
-                        (job.execute(self.setting.keyring())?).prove(&it.prover, Effort::Timer);
+                    let proof = match job.execute(self.setting.keyring()) {
+                        // The wallet has learnt of a new rulebook since it built the attempt.
+                        Err(KernelError::Forbidden(_) | KernelError::Mismatch("contents"))
+                            if self.business.is_some() =>
+                        {
+                            None
+                        }
+                        executed => Some(executed?.prove(&it.prover, Effort::Timer)),
+                    };
                     self.net.note(node, "proofs on devices");
                     self.net.after(node, takes, move |world| {
-                        world.devices[index]
-                            .wallet
-                            .handle_proof(job.id(), Some(proof));
+                        world.devices[index].wallet.handle_proof(job.id(), proof);
                         Ok(())
                     });
                 }
