@@ -112,6 +112,11 @@ impl Step<'_> {
         keys.take_while(fits).cloned().collect()
     }
 
+    /// The longer of the pool's and the device's.
+    fn proof_wait(&self) -> Duration {
+        (self.work.chain.quoted_wait).max(self.own_proof_time().unwrap_or_default())
+    }
+
     fn hurry(&self, plan: &mut Plan) {
         let patience_ms = plan.deadline_ms.saturating_sub(self.chain_now());
         let window_ms = |order: &Order| match &order.action {
@@ -126,11 +131,7 @@ impl Step<'_> {
             let pending = self.work.orders.get(&order.key);
             pending.is_some_and(|it| it.sent_in == 0)
         };
-        let wait = self
-            .work
-            .chain
-            .quoted_wait
-            .max(self.own_proof_time().unwrap_or_default());
+        let wait = self.proof_wait();
         let life_ms = to_ms(
             match plan.orders.iter().all(is_first) && !self.prefers_device() {
                 true => FIRST_ATTEMPT,

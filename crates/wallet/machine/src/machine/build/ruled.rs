@@ -89,7 +89,7 @@ impl Step<'_> {
             let delay_ms = self
                 .rules_to_build_on()
                 .map_or(0, |it| it.policy.recovery_delay_ms);
-            let life_ms = delay_ms.max(to_ms(FIRST_ATTEMPT + 2 * self.work.chain.quoted_wait));
+            let life_ms = delay_ms.max(to_ms(FIRST_ATTEMPT + 2 * self.proof_wait()));
             // The delay counts from the deadline, so a short one gets a near deadline.
             draft.deadline = draft.deadline.min(self.chain_now().saturating_add(life_ms));
         }
