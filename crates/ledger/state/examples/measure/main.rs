@@ -15,7 +15,7 @@ use clap::Parser;
 use rand::prelude::*;
 use tally_ledger::{Checkpoint, Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, View, funding};
 use tally_protocol::testing::TestNetwork;
-use tally_protocol::{Close, Entry, Hash, Nullifier, Parameters};
+use tally_protocol::{Amendment, Close, Directive, Entry, Hash, Nullifier, Parameters};
 
 use traffic::{Shape, Traffic};
 
@@ -49,7 +49,7 @@ struct Args {
     sizes: Vec<usize>,
     #[arg(long, default_value_t = 40)]
     blocks: usize,
-    /// Shares of the timed claims that are spread over all eras. One series for each value.
+    /// Shares of the timed claims that are spread evenly over all eras but the newest two. One series for each value.
     #[arg(long, value_delimiter = ',', default_value = "0")]
     old_shares: Vec<f64>,
     /// Threads that each ask for 50,000 account proofs a second beside the timed blocks.
@@ -108,12 +108,13 @@ fn start(args: &Args, checkpoint: Option<&Checkpoint>) -> Result<Ledger> {
     let accounts = args.accounts;
     let mut funded = traffic::funded(accounts);
     let funding = funding(&mut funded, 1000)?;
-    let genesis = TestNetwork::new(3, |it| it.era_size = args.era_size, |_| funding).genesis;
+    let network = TestNetwork::new(3, |it| it.era_size = args.era_size, |_| funding);
+    let genesis = network.genesis.clone();
     if checkpoint.is_some() {
         funded = Vec::new();
     }
     let started = Instant::now();
-    let ledger = match checkpoint {
+    let mut ledger = match checkpoint {
         Some(checkpoint) => Ledger::from_checkpoint(genesis, checkpoint)?,
         None => Ledger::from_genesis(genesis, funded)?,
     };
@@ -122,6 +123,11 @@ fn start(args: &Args, checkpoint: Option<&Checkpoint>) -> Result<Ledger> {
         "started at block {height} with {accounts} accounts in {took:.2?}, {}",
         memory()
     );
+    if checkpoint.is_none() {
+        let opening = Directive::Amend(Amendment::opening(Vec::new()).into());
+        let opening = opening.sign(&network.genesis.network(), &network.authority);
+        ledger.apply(&[Entry::Directive(opening)], &CLOSE)?;
+    }
     // The peak starts afresh once the allocator has given back the list of funded accounts.
     thread::sleep(Duration::from_secs(2));
     drop(std::hint::black_box(vec![1u8; 64 << 20]));
@@ -164,7 +170,8 @@ impl Bench {
             }
             waits
         };
-        let (cpu_before, began, mut rate) = (ledger_cpu(), Instant::now(), 0.0);
+        let (cpu_before, began, mut rate) = (cpu_of("ledger-"), Instant::now(), 0.0);
+        let (saving_before, disk_before) = (cpu_of("checkpoint"), disk_bytes());
         let (mut times, mut decodings, mut reads) = (Vec::new(), Vec::new(), Vec::new());
         thread::scope(|scope| {
             let readers: Vec<_> = (0..args.readers).map(|_| scope.spawn(read)).collect();
@@ -174,7 +181,7 @@ impl Bench {
             let saved = saved.map(Checkpoint::files).unwrap_or_default();
             if let Some(checkpoints) = &mut self.checkpoints {
                 let newest = || (published.read().expect("no panic").clone(), ());
-                scope.spawn(move || {
+                let save = move || {
                     for () in ordered {
                         let started = Instant::now();
                         let (draft, ()) = checkpoints.draft(newest).expect(SOUND);
@@ -182,7 +189,11 @@ impl Bench {
                         checkpoints.prune().expect(SOUND);
                         println!("  checkpoint in {:.1?}, {}", started.elapsed(), memory());
                     }
-                });
+                    let cpu = (cpu_of("checkpoint") - saving_before) / args.blocks as u32;
+                    println!("  checkpoints: CPU {cpu:.1?} a block");
+                };
+                let saver = thread::Builder::new().name("checkpoint".into());
+                saver.spawn_scoped(scope, save).expect("a thread to spare");
             }
             let mut is_due = false;
             for block in 1..=args.blocks {
@@ -215,7 +226,7 @@ impl Bench {
                     .flat_map(|reader| reader.join().expect("no panic")),
             );
         });
-        let cpu = (ledger_cpu() - cpu_before) / args.blocks as u32;
+        let cpu = (cpu_of("ledger-") - cpu_before) / args.blocks as u32;
         let slowest = times.windows(8).map(|it| it.iter().sum::<Duration>()).max();
         let Shape {
             transactions,
@@ -231,6 +242,8 @@ impl Bench {
             "  {rate:.0} transactions a second; the slowest 8 in a row: {:.1?}",
             slowest.unwrap_or_default()
         );
+        let [read, written] = [0, 1].map(|at| (disk_bytes()[at] - disk_before[at]) >> 20);
+        println!("  the disk read {read} MB and wrote {written}");
         println!("  decoding one on one thread: {}", spread(decodings));
         if !reads.is_empty() {
             println!(
@@ -316,11 +329,21 @@ fn spread(mut times: Vec<Duration>) -> String {
     )
 }
 
-/// The time that the ledger's own threads have run, freeing old nodes included.
-fn ledger_cpu() -> Duration {
+/// What this process has read from the disk itself, and what it has written.
+fn disk_bytes() -> [u64; 2] {
+    let io = fs::read_to_string("/proc/self/io").unwrap_or_default();
+    let bytes = |field| {
+        io.lines()
+            .find_map(|it| it.strip_prefix(field)?.parse().ok())
+    };
+    ["read_bytes: ", "write_bytes: "].map(|field| bytes(field).unwrap_or(0))
+}
+
+/// The time that the threads whose names start so have run.
+fn cpu_of(threads: &str) -> Duration {
     let thread_cpu = |task: fs::DirEntry| {
         let read = |name| fs::read_to_string(task.path().join(name)).ok();
-        read("comm").filter(|name| name.starts_with("ledger-"))?;
+        read("comm").filter(|name| name.starts_with(threads))?;
         Some(Duration::from_nanos(
             read("schedstat")?.split(' ').next()?.parse().ok()?,
         ))

@@ -21,7 +21,7 @@ pub struct Shape {
     pub transactions: usize,
     /// Notes that each transaction consumes, and as many that it makes.
     pub notes: usize,
-    /// The share of consumed notes that come from any era so far, and not from the newest.
+    /// The share of consumed notes that come from any era but the last two, and not from the newest.
     pub old_share: f64,
 }
 
@@ -73,7 +73,7 @@ impl Traffic {
             let nullifier = |_| {
                 let old = rng.random_bool(shape.old_share);
                 let era = if old {
-                    rng.random_range(0..=newest_era)
+                    rng.random_range(0..=newest_era.saturating_sub(2))
                 } else {
                     newest_era
                 };
