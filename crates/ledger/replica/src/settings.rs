@@ -22,6 +22,9 @@ pub struct Settings {
     /// How many of the newest nullifier trees stay in memory.
     #[default(tally_ledger::DEFAULT_RESIDENT_ERAS)]
     pub resident_eras: usize,
+    /// Memory for the claims that older trees have had since their pages were written.
+    #[default(tally_ledger::DEFAULT_LATE_CLAIM_BYTES)]
+    pub late_claim_bytes: u64,
     /// While blocks bring this much, gateways send their batches straight to the followers too.
     #[default(crate::rules::Copying::FROM_BYTES_PER_SECOND)]
     pub copy_bytes_per_second: u64,

@@ -197,7 +197,8 @@ impl Storage {
 pub fn open_ledger(folder: &NodeFolder, settings: &Settings) -> Result<(Checkpoints, Restored)> {
     let keyring = folder.keyring();
     let mut checkpoints = Checkpoints::open(folder.data_dir().join(LEDGER))?
-        .with_resident_eras(settings.resident_eras);
+        .with_resident_eras(settings.resident_eras)
+        .with_late_claim_bytes(settings.late_claim_bytes);
     let restored = match checkpoints.latest() {
         Some(checkpoint) => Restored::from_own_checkpoint(keyring, checkpoint)?,
         None => Restored {

@@ -249,6 +249,13 @@ impl FileReader {
         }
     }
 
+    /// The whole body, checked.
+    pub fn read_all(dir: &Path, info: &FileInfo) -> Result<Vec<u8>, StorageError> {
+        let mut reader = Self::open(dir, info)?;
+        let body = reader.next(usize::MAX)?;
+        reader.finish().map(|()| body)
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

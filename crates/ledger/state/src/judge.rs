@@ -48,12 +48,12 @@ impl<'a> Judge<'a> {
         let (accounts, nullifiers) = rayon::join(
             || {
                 let ids: Vec<Place> = intents().map(|s| (0, s.account().0)).collect();
-                Touched::fetch(std::slice::from_ref(&parent.accounts), &ids)
+                Touched::fetch(|_| Some(&parent.accounts), &ids)
             },
             || {
                 let spent = intents().flat_map_iter(Intent::nullifiers);
                 let spent: Vec<Place> = spent.map(|n| (n.era, n.digest.0)).collect();
-                Touched::fetch(&parent.eras, &spent)
+                Touched::fetch(|era| parent.eras.get(era), &spent)
             },
         );
         Ok(Self {
@@ -134,7 +134,7 @@ impl<'a> Judge<'a> {
         }
         let nullifiers = intent.nullifiers().zip(self.nullifiers_seen..);
         for (nullifier, mention) in nullifiers.clone() {
-            if nullifier.era as usize >= self.parent.eras.len() {
+            if nullifier.era as usize >= self.parent.eras.count() {
                 return Err(Rejection::UnknownEra);
             }
             if self.nullifiers.get(mention).is_some() {

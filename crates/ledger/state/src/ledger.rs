@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::{io, mem, slice};
+use std::{io, mem};
 
 use rayon::prelude::*;
 use tally_protocol::{
@@ -11,12 +11,12 @@ use tally_protocol::{
     VERSION, entries_hash,
 };
 
+use crate::eras::Eras;
 use crate::funding::{FundingError, Rows};
 use crate::judge::{Judge, Verdict};
-use crate::leaves::{Account, Spent};
-use crate::manifest::SavedEra;
+use crate::leaves::Account;
 use crate::tree::Tree;
-use crate::view::{State, Summary, era_roots};
+use crate::view::{State, Summary};
 use crate::{Checkpoint, StorageError, View, workers};
 
 /// Earlier states that the ledger waits for readers to drop. One that is held for longer is freed
@@ -66,17 +66,11 @@ pub enum ApplyError {
 }
 
 impl State {
-    fn new(
-        genesis: Genesis,
-        summary: Summary,
-        accounts: Tree<Account>,
-        eras: Vec<Tree<Spent>>,
-    ) -> Self {
+    fn new(genesis: Genesis, summary: Summary, accounts: Tree<Account>, eras: Eras) -> Self {
         Self {
             genesis: Arc::new(genesis),
             summary,
             accounts,
-            era_roots: era_roots(&eras),
             eras,
         }
     }
@@ -103,7 +97,7 @@ impl Ledger {
 
     fn from_rows(genesis: Genesis, rows: Rows) -> Result<Self, FundingError> {
         let accounts = rows.tree(genesis.funding())?;
-        let eras = vec![Tree::default()];
+        let eras = Eras::default();
         let summary = Summary::genesis(&genesis);
         Ok(Self::new(State::new(genesis, summary, accounts, eras)))
     }
@@ -120,10 +114,6 @@ impl Ledger {
                 path: checkpoint.path(),
             });
         }
-        let load_era = |saved: &SavedEra| match saved {
-            SavedEra::Resident(runs) => Tree::load_runs(dir, runs),
-            SavedEra::OnDisk(pages) => Tree::open_pages(dir, pages),
-        };
         let (accounts, eras) = workers::run(|| {
             rayon::join(
                 || Tree::load_runs(dir, &manifest.accounts),
@@ -131,15 +121,15 @@ impl Ledger {
                     manifest
                         .eras
                         .par_iter()
-                        .map(load_era)
+                        .map(|era| era.load(dir))
                         .collect::<Result<Vec<_>, _>>()
                 },
             )
         });
-        let state = State::new(genesis, summary, accounts?, eras?);
+        let state = State::new(genesis, summary, accounts?, Eras::from_iter(eras?));
         let header = &state.summary.header;
         if state.accounts.root() != header.account_root
-            || state.era_roots.root() != header.nullifier_root
+            || state.eras.root() != header.nullifier_root
         {
             return Err(StorageError::damaged(
                 &checkpoint.path(),
@@ -208,25 +198,18 @@ impl Ledger {
         if !(self.adopted..=self.view.height()).contains(&height) {
             return Ok(());
         }
-        let mut eras = state.eras.clone();
-        workers::run(|| {
-            eras.par_iter_mut()
-                .zip(&checkpoint.manifest().eras)
-                .try_for_each(|(era, saved)| {
-                    if let SavedEra::OnDisk(pages) = saved
-                        && !era.reads_from(pages)
-                    {
-                        *era = era.evict(&Tree::open_pages(checkpoint.dir(), pages)?, height)?;
-                    }
-                    Ok::<_, StorageError>(())
-                })
-        })?;
+        let rebase = |(era, tree)| Ok(checkpoint.rebase(era, tree)?.map(|tree| (era, tree)));
+        let eras = Vec::from_iter(state.eras.iter().enumerate()).into_par_iter();
+        let rebased = eras
+            .with_max_len(1)
+            .map(rebase)
+            .filter_map(Result::transpose);
+        let rebased = workers::run(|| rebased.collect::<Result<Vec<_>, StorageError>>())?;
         self.view = View(Arc::new(State {
             genesis: state.genesis.clone(),
             summary: state.summary.clone(),
             accounts: state.accounts.clone(),
-            eras,
-            era_roots: state.era_roots.clone(),
+            eras: state.eras.with(&rebased),
         }));
         // They may hold a whole era, which no block should wait to free.
         self.retired.clear();
@@ -248,18 +231,16 @@ fn next_block(
     let mut judge = Judge::new(parent, entries, version, times.clock_ms)?;
     let verdicts: Vec<_> = entries.iter().map(|entry| judge.entry(entry)).collect();
 
-    let (mut accounts, mut eras) = (parent.accounts.clone(), parent.eras.clone());
-    let dead = dead
-        .iter_mut()
-        .map(|it| (slice::from_mut(&mut it.accounts), &mut it.eras[..]));
+    let dead = dead.iter_mut().map(|it| (&mut it.accounts, &mut it.eras));
     let (mut dead_accounts, mut dead_eras): (Vec<_>, Vec<_>) = dead.unzip();
-    let write_accounts = || {
-        judge
-            .accounts
-            .commit(slice::from_mut(&mut accounts), height, &mut dead_accounts)
+    let dead_accounts = |_| dead_accounts.drain(..).map(mem::take).collect();
+    let dead_eras = |era| dead_eras.iter_mut().filter_map(|it| it.take(era)).collect();
+    let write_accounts = || match judge.accounts.commit(height, dead_accounts).pop() {
+        Some((_, accounts)) => accounts,
+        None => parent.accounts.clone(),
     };
-    let write_eras = || judge.nullifiers.commit(&mut eras, height, &mut dead_eras);
-    let (_, (transactions, notes)) = rayon::join(
+    let write_eras = || (parent.eras).with(&judge.nullifiers.commit(height, dead_eras));
+    let ((accounts, eras), (transactions, notes)) = rayon::join(
         || rayon::join(write_accounts, write_eras),
         || list_trees(entries, &verdicts),
     );
@@ -275,8 +256,7 @@ fn next_block(
     let era_count = parent
         .genesis
         .era_count(first_position + u64::from(note_count));
-    eras.resize_with(era_count as usize, Tree::default);
-    let era_roots = era_roots(&eras);
+    let eras = eras.grown_to(era_count as usize);
     let header = Header {
         version,
         network: previous.network,
@@ -288,7 +268,7 @@ fn next_block(
         transaction_count,
         supply: judge.supply,
         account_root: accounts.root(),
-        nullifier_root: era_roots.root(),
+        nullifier_root: eras.root(),
         note_root: notes.root(),
         transaction_root: transactions.root(),
         chain_root: parent.summary.chain.root(),
@@ -313,7 +293,6 @@ fn next_block(
         summary,
         accounts,
         eras,
-        era_roots,
     };
     Ok((
         state,

@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod directives;
+mod eras;
 mod file;
 mod funding;
 mod judge;
@@ -17,7 +18,7 @@ mod tree;
 mod view;
 mod workers;
 
-pub use checkpoint::{Checkpoints, DEFAULT_RESIDENT_ERAS, Draft};
+pub use checkpoint::{Checkpoints, DEFAULT_LATE_CLAIM_BYTES, DEFAULT_RESIDENT_ERAS, Draft};
 pub use file::{StorageError, bytes_read};
 pub use funding::{FundingError, funding};
 pub use judge::Verdict;

@@ -12,7 +12,7 @@ use tally_protocol::Header;
 use crate::StorageError;
 use crate::file::{FileInfo, FileReader, FileWriter, WITH_REGISTER, sync_dir};
 use crate::leaves::Spent;
-use crate::tree::{RUN_EXTENSION, Run, SavedPages, Tree};
+use crate::tree::{PAGES_EXTENSION, Run, SavedPages, SavedPatch, Tree};
 use crate::view::Summary;
 
 pub(crate) const EXTENSION: &str = "manifest";
@@ -55,6 +55,32 @@ impl Manifest {
 pub(crate) enum SavedEra {
     Resident(Vec<Run>),
     OnDisk(SavedPages),
+    /// Only once the register is open, since release 0.4.0 cannot read it.
+    Patched(SavedPages, SavedPatch),
+}
+
+impl SavedEra {
+    pub fn on_disk(&self) -> Option<(&SavedPages, Option<&SavedPatch>)> {
+        match self {
+            Self::Resident(_) => None,
+            Self::OnDisk(pages) => Some((pages, None)),
+            Self::Patched(pages, patch) => Some((pages, Some(patch))),
+        }
+    }
+
+    pub fn load(&self, dir: &Path) -> Result<Tree<Spent>, StorageError> {
+        match self.on_disk() {
+            Some((pages, patch)) => Tree::open(dir, pages, patch),
+            None => Tree::load_runs(dir, self.runs()),
+        }
+    }
+
+    fn runs(&self) -> &[Run] {
+        match self {
+            Self::Resident(runs) | Self::Patched(_, SavedPatch { runs, .. }) => runs,
+            Self::OnDisk(_) => &[],
+        }
+    }
 }
 
 /// The durable state at one height. Cloning is cheap.
@@ -102,7 +128,7 @@ impl Checkpoint {
     pub fn resident_bytes(&self) -> u64 {
         let runs = self
             .file_infos()
-            .filter(|it| it.name.ends_with(RUN_EXTENSION));
+            .filter(|it| !it.name.ends_with(PAGES_EXTENSION));
         runs.map(|info| info.bytes).sum()
     }
 
@@ -116,12 +142,12 @@ impl Checkpoint {
     pub fn verify_new(&self, verified: &mut Verified) -> Result<(), StorageError> {
         self.verify_checksums(verified)?;
         for era in &self.manifest.eras {
-            let SavedEra::OnDisk(pages) = era else {
+            let Some((pages, _)) = era.on_disk() else {
                 continue;
             };
             let stack = Vec::from_iter(pages.files.iter().map(|it| it.name.clone()));
             if !verified.stacks.contains(&stack) {
-                Tree::<Spent>::open_pages(&self.dir, pages)?.verify_pages()?;
+                Tree::<Spent>::open(&self.dir, pages, None)?.verify_pages()?;
                 verified.stacks.insert(stack);
             }
         }
@@ -141,7 +167,7 @@ impl Checkpoint {
 
     /// Whether a ledger that reads from `other` can [adopt](crate::Ledger::adopt) this one instead.
     pub fn has_on_disk_all_eras_of(&self, other: &Self) -> bool {
-        let is_on_disk = |era: &SavedEra| matches!(era, SavedEra::OnDisk(_));
+        let is_on_disk = |era: &SavedEra| era.on_disk().is_some();
         let mut eras = self.manifest.eras.iter().zip(&other.manifest.eras);
         eras.all(|(ours, theirs)| is_on_disk(ours) || !is_on_disk(theirs))
     }
@@ -149,6 +175,20 @@ impl Checkpoint {
     /// The checkpoint that a peer has sent to `staging`. Only its manifest is read.
     pub fn staged(staging: &Path) -> Result<Self, StorageError> {
         Self::find(staging)?.ok_or_else(|| StorageError::damaged(staging, "it has no manifest"))
+    }
+
+    /// An era's tree, of this height or a later one, on this checkpoint's pages. `None` if it is
+    /// on them already, or cannot be.
+    pub(crate) fn rebase(
+        &self,
+        era: usize,
+        tree: &Tree<Spent>,
+    ) -> Result<Option<Tree<Spent>>, StorageError> {
+        let is_other = |it: &&SavedEra| it.on_disk().is_some_and(|(it, _)| !tree.reads_from(it));
+        let saved = self.manifest.eras.get(era).filter(is_other);
+        let saved = saved.filter(|_| tree.remembers_all_after(self.height()));
+        let saved = saved.map(|saved| saved.load(&self.dir)).transpose()?;
+        Ok(saved.map(|saved| tree.rebased(&saved, self.height())))
     }
 
     pub(crate) fn dir(&self) -> &Path {
@@ -164,9 +204,9 @@ impl Checkpoint {
     }
 
     pub(crate) fn file_infos(&self) -> impl Iterator<Item = &FileInfo> {
-        let eras = self.manifest.eras.iter().flat_map(|era| match era {
-            SavedEra::Resident(runs) => runs.iter().map(|run| &run.file).collect::<Vec<_>>(),
-            SavedEra::OnDisk(pages) => pages.files.iter().collect(),
+        let eras = self.manifest.eras.iter().flat_map(|era| {
+            let pages = era.on_disk().into_iter().flat_map(|(it, _)| &it.files);
+            pages.chain(era.runs().iter().map(|run| &run.file))
         });
         self.manifest
             .accounts
@@ -218,9 +258,7 @@ impl Checkpoint {
             bytes,
             checksum,
         };
-        let mut reader = FileReader::open(dir, &file)?;
-        let body = reader.next(usize::MAX)?;
-        reader.finish()?;
+        let body = FileReader::read_all(dir, &file)?;
         let manifest = Manifest::from_bytes(&body)
             .map_err(|_| StorageError::damaged(&path, "it is not a manifest"))?;
         Ok(Some(Self {

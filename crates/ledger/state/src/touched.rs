@@ -24,7 +24,7 @@ pub(crate) struct Touched<L> {
 
 /// One tree's share of the places.
 struct Part<L> {
-    index: u32,
+    index: usize,
     /// A clone with their paths in memory.
     tree: Tree<L>,
     places: Range<usize>,
@@ -32,7 +32,10 @@ struct Part<L> {
 
 impl<L: Leaf> Touched<L> {
     /// A place in a tree that does not exist has no leaf.
-    pub fn fetch(trees: &[Tree<L>], mentions: &[Place]) -> Result<Self, StorageError> {
+    pub fn fetch<'a>(
+        tree: impl Fn(usize) -> Option<&'a Tree<L>>,
+        mentions: &[Place],
+    ) -> Result<Self, StorageError> {
         // As one number, which sorts fastest: the tree, the start of the key, and the mention.
         let number = |((tree, key), mention): (&Place, u32)| {
             u128::from(*tree) << 96 | u128::from(prefix(key)) << 32 | u128::from(mention)
@@ -43,7 +46,7 @@ impl<L: Leaf> Touched<L> {
         let (mut parts, mut keys) = (Vec::new(), Vec::with_capacity(mentions.len()));
         let mut slots = vec![0; mentions.len()];
         for in_one_tree in order.chunk_by_mut(|a, b| a >> 96 == b >> 96) {
-            let (index, first) = ((in_one_tree[0] >> 96) as u32, keys.len());
+            let (index, first) = ((in_one_tree[0] >> 96) as usize, keys.len());
             for alike in in_one_tree.chunk_by_mut(|a, b| a >> 32 == b >> 32) {
                 alike.sort_unstable_by_key(key);
                 for same in alike.chunk_by(|a, b| key(a) == key(b)) {
@@ -53,15 +56,15 @@ impl<L: Leaf> Touched<L> {
                     keys.push(*key(&same[0]));
                 }
             }
-            parts.extend(trees.get(index as usize).map(|tree| Part {
+            parts.extend(tree(index).map(|tree| Part {
                 index,
                 tree: tree.clone(),
                 places: first..keys.len(),
             }));
         }
 
-        let wanted = parts.iter_mut();
-        Tree::fetch_paths(wanted.map(|part| (&mut part.tree, &keys[part.places.clone()])))?;
+        let fetch = |part: &mut Part<L>| part.tree.fetch(&keys[part.places.clone()]);
+        parts.par_iter_mut().with_max_len(1).try_for_each(fetch)?;
         let mut leaves = vec![None; keys.len()];
         for Part { tree, places, .. } in &parts {
             tree.get_each(&keys[places.clone()], &mut leaves[places.clone()]);
@@ -86,17 +89,15 @@ impl<L: Leaf> Touched<L> {
         self.leaves[self.slots[mention] as usize] = Some(leaf);
     }
 
-    /// Inserts the leaves that were written at `height` into the trees that `fetch` was given.
-    /// It takes the `dead` trees of the same indexes, to use their memory.
-    pub fn commit(self, trees: &mut [Tree<L>], height: u64, dead: &mut [&mut [Tree<L>]]) {
-        let with_dead = |part: Part<L>| {
-            let alike = dead
-                .iter_mut()
-                .filter_map(|trees| trees.get_mut(part.index as usize));
-            (alike.map(std::mem::take).collect(), part)
-        };
+    /// Returns the trees that have leaves written at `height`, with those and after their indexes.
+    /// `dead` gives earlier states of a tree, whose memory it uses.
+    pub fn commit(
+        self,
+        height: u64,
+        mut dead: impl FnMut(usize) -> Vec<Tree<L>>,
+    ) -> Vec<(usize, Tree<L>)> {
+        let with_dead = |part: Part<L>| (dead(part.index), part);
         let parts: Vec<_> = self.parts.into_iter().map(with_dead).collect();
-        // A tree with nothing new keeps none of the pages read: no checkpoint would free them.
         let write = |(dead, mut part): (Vec<_>, Part<L>)| {
             let mut new = Vec::with_capacity(part.places.len());
             let leaves = self.leaves[part.places].iter().flatten();
@@ -104,9 +105,7 @@ impl<L: Leaf> Touched<L> {
             part.tree.insert(&new, dead);
             (!new.is_empty()).then_some((part.index, part.tree))
         };
-        let written: Vec<_> = parts.into_par_iter().filter_map(write).collect();
-        for (index, tree) in written {
-            trees[index as usize] = tree;
-        }
+        let parts = parts.into_par_iter().with_max_len(1);
+        parts.filter_map(write).collect()
     }
 }

@@ -12,12 +12,13 @@ use tally_protocol::list_tree::Frontier;
 use tally_protocol::sparse::SparseProof;
 use tally_protocol::{
     AccountId, AccountLeaf, AccountProof, Controls, Genesis, Hash, Header, Intent, LIFETIME_BLOCKS,
-    ListTree, NeverReason, Nullifier, NullifierProof, PublicKey, Register, SignedCharter, era_leaf,
+    NeverReason, Nullifier, NullifierProof, PublicKey, Register, SignedCharter,
 };
 
 use crate::directives::Directives;
+use crate::eras::Eras;
 use crate::judge::current_state;
-use crate::leaves::{Account, Spent};
+use crate::leaves::Account;
 use crate::tree::Tree;
 use crate::{StorageError, workers};
 
@@ -33,8 +34,7 @@ pub(crate) struct State {
     pub summary: Summary,
     pub accounts: Tree<Account>,
     /// One tree for each era that has begun.
-    pub eras: Vec<Tree<Spent>>,
-    pub era_roots: ListTree,
+    pub eras: Eras,
 }
 
 /// The state apart from its trees.
@@ -86,8 +86,7 @@ impl View {
             genesis: self.0.genesis.clone(),
             summary: self.0.summary.clone(),
             accounts: Tree::default(),
-            eras: Vec::new(),
-            era_roots: era_roots(&[]),
+            eras: Eras::default(),
         }))
     }
 
@@ -97,7 +96,7 @@ impl View {
         for _ in 0..LOOKS {
             if let Some(state) = Arc::get_mut(&mut self.0) {
                 mem::take(&mut state.accounts).free();
-                return state.eras.drain(..).for_each(Tree::free);
+                return mem::take(&mut state.eras).free();
             }
             thread::sleep(patience / LOOKS);
         }
@@ -217,7 +216,7 @@ impl View {
                 siblings: path.siblings,
                 leaf,
             },
-            era_path: self.0.era_roots.path(index),
+            era_path: self.0.eras.path(index),
         })
     }
 
@@ -305,16 +304,12 @@ impl Summary {
     }
 }
 
-pub(crate) fn era_roots(eras: &[Tree<Spent>]) -> ListTree {
-    ListTree::new(eras.iter().map(|era| era_leaf(&era.root())).collect())
-}
-
 impl Drop for State {
     fn drop(&mut self) {
         let (accounts, eras) = (mem::take(&mut self.accounts), mem::take(&mut self.eras));
         workers::sweep(move || {
             accounts.free();
-            eras.into_iter().for_each(Tree::free);
+            eras.free();
         });
     }
 }

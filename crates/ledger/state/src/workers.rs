@@ -13,6 +13,9 @@ const MAX_WORKERS: usize = 12;
 /// Work on fewer keys than this gets that many threads: about a millisecond of work for each.
 const SMALL_POOLS: [(usize, usize); 2] = [(600, 1), (8000, 4)];
 
+/// Each waits for the disk about half of the time.
+const SAVERS: usize = 3;
+
 /// Past this many values waiting to be freed, whoever drops the next one frees it.
 const MAX_UNSWEPT: usize = 16;
 
@@ -29,13 +32,21 @@ pub(crate) fn run_for<T: Send>(keys: usize, work: impl FnOnce() -> T + Send) -> 
     let threads = SMALL_POOLS
         .get(size)
         .map_or(MAX_WORKERS, |(_, threads)| *threads);
-    POOLS[size].get_or_init(|| pool(threads)).install(work)
+    POOLS[size]
+        .get_or_init(|| pool("ledger", threads))
+        .install(work)
 }
 
-fn pool(threads: usize) -> ThreadPool {
+/// Like `run`, for a checkpoint's work, which no block may have to wait behind.
+pub(crate) fn run_aside<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    static POOL: LazyLock<ThreadPool> = LazyLock::new(|| pool("checkpoint", SAVERS));
+    POOL.install(work)
+}
+
+fn pool(name: &'static str, threads: usize) -> ThreadPool {
     let threads = threads.min(thread::available_parallelism().map_or(1, NonZero::get));
     let builder = ThreadPoolBuilder::new().num_threads(threads);
-    let builder = builder.thread_name(|index| format!("ledger-{index}"));
+    let builder = builder.thread_name(move |index| format!("{name}-{index}"));
     builder.build().expect("the system has threads to spare")
 }
 

@@ -13,7 +13,9 @@ use std::{fs, thread};
 
 use clap::Parser;
 use rand::prelude::*;
-use tally_ledger::{Checkpoint, Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, View, funding};
+use tally_ledger::{
+    Checkpoint, Checkpoints, DEFAULT_LATE_CLAIM_BYTES, DEFAULT_RESIDENT_ERAS, Ledger, View, funding,
+};
 use tally_protocol::testing::TestNetwork;
 use tally_protocol::{Amendment, Close, Directive, Entry, Hash, Nullifier, Parameters};
 
@@ -60,6 +62,8 @@ struct Args {
     dir: Option<PathBuf>,
     #[arg(long, default_value_t = DEFAULT_RESIDENT_ERAS)]
     resident_eras: usize,
+    #[arg(long, default_value_t = DEFAULT_LATE_CLAIM_BYTES)]
+    late_claim_bytes: u64,
     #[arg(long, default_value_t = Parameters::DEFAULT_ERA_SIZE)]
     era_size: u64,
     /// Writes a checkpoint beside the timed blocks after every this many, as a replica does.
@@ -79,7 +83,10 @@ struct Bench {
 fn main() -> Result {
     let args = Args::parse();
     let checkpoints = args.dir.as_ref().map(Checkpoints::open).transpose()?;
-    let checkpoints = checkpoints.map(|open| open.with_resident_eras(args.resident_eras));
+    let checkpoints = checkpoints.map(|open| {
+        open.with_resident_eras(args.resident_eras)
+            .with_late_claim_bytes(args.late_claim_bytes)
+    });
     let ledger = start(&args, checkpoints.as_ref().and_then(Checkpoints::latest))?;
     let mut bench = Bench {
         traffic: Traffic::new(ledger.view(), args.active.unwrap_or(args.accounts)),

@@ -6,7 +6,9 @@ use tally_protocol::Hash;
 use triomphe::Arc;
 
 use super::bucket::{CAPACITY, Slot};
+use super::fetch::{Outline, Piece};
 use super::pack::{self, Pack, Packed, Packer, Span};
+use super::patch::Patch;
 use super::plan::{Cell, Plan};
 use super::spares::Spares;
 use super::{
@@ -23,11 +25,32 @@ const NO_CHILDREN: [Hash; 2] = [Hash::ZERO; 2];
 
 impl<L: Leaf> Tree<L> {
     /// Inserts or replaces `leaves`, whose keys must strictly increase and have their paths in
-    /// memory. It drops `dead`, earlier states of this tree, and uses their memory.
+    /// memory. They are newer than all others. It drops `dead`, earlier states of this tree, and uses
+    /// their memory.
     pub fn insert(&mut self, leaves: &[L], dead: impl IntoIterator<Item = Self>) {
         debug_assert!(leaves.is_sorted_by(|a, b| a.key() < b.key()));
         let dead = dead.into_iter().map(|tree| tree.root.node).collect();
         self.root = self.root.node.with(&self.root.hash, leaves, 0, dead);
+        if let Some(disk) = &self.disk {
+            let first = leaves.iter().map(L::height).fold(u64::MAX, u64::min);
+            let patched = disk.followed_by(&Patch::of(&self.root.node, 0, first), self.root());
+            mem::replace(self, patched).free();
+        }
+    }
+}
+
+impl<L: Leaf> Outline<L> {
+    /// Its nodes and their hashes, with the top at `depth`.
+    pub(super) fn build(&self, depth: usize) -> Subtree<L> {
+        L::plan().with_borrow_mut(|plan| {
+            let (mut node, cell) = (Node::Empty, plan.begin(depth));
+            let (mut spares, all) = (Spares::default(), Vec::from_iter(0..self.slots.len()));
+            let mut batch = Batch::new(plan, &mut spares, self.pieces.len() / 16, pack::FROM_DEPTH);
+            batch.build_piece(&mut node, self, 0, &all, cell);
+            batch.fill_in_hashes();
+            let hash = plan.hash(cell);
+            Subtree { hash, node }
+        })
     }
 }
 
@@ -94,18 +117,7 @@ impl<L: Leaf> Node<L> {
         spares: &mut Spares<L>,
     ) -> Subtree<L> {
         let (mut node, cell) = (Node::Empty, plan.begin(depth));
-        let mut batch = Batch {
-            plan,
-            spares,
-            forks: Vec::with_capacity(8 * leaves.len()),
-            buckets: Vec::with_capacity(2 * leaves.len()),
-            partings: Vec::with_capacity(6 * leaves.len()),
-            later: Vec::new(),
-            packs_from,
-            packer: Packer::default(),
-            packs: Vec::new(),
-            groups: Vec::new(),
-        };
+        let mut batch = Batch::new(plan, spares, leaves.len(), packs_from);
         let ends = batch.copy_forks(Change {
             old: self,
             new: &mut node,
@@ -156,6 +168,60 @@ struct Shape<'a, L> {
 }
 
 impl<'a, L: Leaf> Batch<'a, L> {
+    fn new(
+        plan: &'a mut Plan<L>,
+        spares: &'a mut Spares<L>,
+        leaves: usize,
+        packs_from: usize,
+    ) -> Self {
+        Self {
+            plan,
+            spares,
+            forks: Vec::with_capacity(8 * leaves),
+            buckets: Vec::with_capacity(2 * leaves),
+            partings: Vec::with_capacity(6 * leaves),
+            later: Vec::new(),
+            packs_from,
+            packer: Packer::default(),
+            packs: Vec::new(),
+            groups: Vec::new(),
+        }
+    }
+
+    /// `all` counts through the outline's slots, none of which has its hashes.
+    fn build_piece(
+        &mut self,
+        new: &'a mut Node<L>,
+        outline: &Outline<L>,
+        at: usize,
+        all: &[usize],
+        cell: Cell,
+    ) {
+        match &outline.pieces[at] {
+            Piece::Stored(pointer) => {
+                self.plan.known(cell, &pointer.hash);
+                new.fill(Node::Stored(pointer.page, pointer.newest));
+            }
+            Piece::Slots(at) => {
+                self.build(
+                    new,
+                    &outline.slots[at.clone()],
+                    at.start,
+                    &all[at.clone()],
+                    cell,
+                );
+            }
+            &Piece::Fork { left: at, newest } => {
+                let fork = self.spares.fork(new);
+                fork.newest = newest;
+                let (cell, [left, right]) = (self.plan.fork(cell, &NO_CHILDREN), &mut fork.nodes);
+                self.forks.push((&mut fork.hashes, cell));
+                self.build_piece(left, outline, at, all, cell);
+                self.build_piece(right, outline, at + 1, all, cell.on(1));
+            }
+        }
+    }
+
     /// Goes down a level at a time, so that each node is asked for a whole level before it is read.
     /// Returns the changes that are not to forks.
     fn copy_forks(&mut self, root: Change<'a, L>) -> Vec<Change<'a, L>> {

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use tally_protocol::Hash;
 
-use super::{Key, Leaf, Node, Subtree, Tree, order, parting_depth, side};
+use super::{Key, Leaf, Node, Subtree, Tree, is_below, order, side};
 
 /// About as many as one thread reads at a time, in a few megabytes.
 const LEAVES_PER_READ: u64 = 1 << 16;
@@ -34,7 +34,7 @@ impl<L: Leaf> Tree<L> {
         let keeps_nodes = true;
         Ok(Self {
             root: Loader { lists, keeps_nodes }.root()?,
-            files: Default::default(),
+            disk: None,
         })
     }
 
@@ -105,8 +105,7 @@ impl<S> Loader<'_, S> {
     {
         let count: u64 = places.iter().map(|it| it.end - it.start).sum();
         let mut leaves = Vec::with_capacity(count as usize);
-        let is_below =
-            |it: &L| it.key() == key || usize::from(parting_depth(it.key(), key)) >= depth;
+        let is_below = |it: &L| is_below(it.key(), key, depth);
         for (list, places) in self.lists.iter().zip(places).rev() {
             let first = leaves.len();
             list.read(places, &mut leaves)?;

@@ -1,10 +1,11 @@
 //! Reading one key with its proof, or many keys at once.
 
+use std::borrow::Cow;
+
 use rayon::prelude::*;
 use tally_protocol::Hash;
 
 use super::overlap::{WALKS, Walk, descend};
-use super::pages::Files;
 use super::{Key, Leaf, NOT_FETCHED, Node, Tree, side};
 use crate::StorageError;
 
@@ -17,13 +18,21 @@ pub(crate) struct Path<L> {
 
 impl<L: Leaf> Tree<L> {
     pub fn get(&self, key: &Key) -> Result<Option<L>, StorageError> {
-        (self.root.node).get(&self.root.hash, key, 0, &self.files)
+        Ok(self.with_path(key)?.root.node.get(key, 0))
     }
 
     pub fn path(&self, key: &Key) -> Result<Path<L>, StorageError> {
         let mut siblings = Vec::with_capacity(32);
-        let end = (self.root.node).prove(&self.root.hash, key, &mut siblings, &self.files)?;
+        let end = self.with_path(key)?.root.node.prove(key, &mut siblings);
         Ok(Path { siblings, end })
+    }
+
+    fn with_path(&self, key: &Key) -> Result<Cow<'_, Self>, StorageError> {
+        let mut tree = Cow::Borrowed(self);
+        if self.is_on_disk() {
+            tree.to_mut().fetch(&[*key])?;
+        }
+        Ok(tree)
     }
 
     /// The leaves in memory whose keys are `first` or higher, in order.
@@ -94,47 +103,27 @@ impl<L: Leaf> Tree<L> {
 }
 
 impl<L: Leaf> Node<L> {
-    fn get(
-        &self,
-        hash: &Hash,
-        key: &Key,
-        depth: usize,
-        files: &Files,
-    ) -> Result<Option<L>, StorageError> {
+    fn get(&self, key: &Key, depth: usize) -> Option<L> {
         match self {
-            Self::Empty => Ok(None),
-            Self::Bucket(bucket) => Ok(bucket.get(key, depth).copied()),
-            Self::Pack(pack) => Ok(pack.open().get(key, depth)),
-            Self::Fork(fork) => {
-                let taken = side(key, depth);
-                fork.nodes[taken].get(&fork.hashes[taken], key, depth + 1, files)
-            }
-            Self::Stored(page, _) => {
-                (page.load::<L>(hash, depth, files)?).get(hash, key, depth, files)
-            }
+            Self::Empty => None,
+            Self::Bucket(bucket) => bucket.get(key, depth).copied(),
+            Self::Pack(pack) => pack.open().get(key, depth),
+            Self::Fork(fork) => fork.nodes[side(key, depth)].get(key, depth + 1),
+            Self::Stored(..) => panic!("{NOT_FETCHED}"),
         }
     }
 
-    fn prove(
-        &self,
-        hash: &Hash,
-        key: &Key,
-        siblings: &mut Vec<Hash>,
-        files: &Files,
-    ) -> Result<Option<L>, StorageError> {
-        let depth = siblings.len();
+    fn prove(&self, key: &Key, siblings: &mut Vec<Hash>) -> Option<L> {
         match self {
-            Self::Empty => Ok(None),
-            Self::Bucket(bucket) => Ok(bucket.prove(key, siblings)),
-            Self::Pack(pack) => Ok(pack.open().prove(key, siblings)),
+            Self::Empty => None,
+            Self::Bucket(bucket) => bucket.prove(key, siblings),
+            Self::Pack(pack) => pack.open().prove(key, siblings),
             Self::Fork(fork) => {
-                let taken = side(key, depth);
+                let taken = side(key, siblings.len());
                 siblings.push(fork.hashes[1 - taken]);
-                fork.nodes[taken].prove(&fork.hashes[taken], key, siblings, files)
+                fork.nodes[taken].prove(key, siblings)
             }
-            Self::Stored(page, _) => {
-                (page.load::<L>(hash, depth, files)?).prove(hash, key, siblings, files)
-            }
+            Self::Stored(..) => panic!("{NOT_FETCHED}"),
         }
     }
 }

@@ -1,17 +1,20 @@
 //! A sparse Merkle tree whose clones share structure, so that freezing it costs nothing.
 //!
 //! The root depends on the contents alone. The layout is ours: binary forks above, small sorted
-//! buckets below, or denser packs if the tree is large. Any subtree may stay on disk until a key in
-//! it is needed.
+//! buckets below, or denser packs if the tree is large. A tree may also stay on disk, and have only the
+//! paths that a block needs in memory.
 
 mod bucket;
+mod disk;
 mod fetch;
 mod insert;
 mod load;
 mod lookup;
 mod overlap;
 mod pack;
+mod page_files;
 mod pages;
+mod patch;
 mod plan;
 mod runs;
 mod spares;
@@ -26,9 +29,11 @@ use tally_protocol::{Hash, hash_pair};
 use triomphe::Arc;
 
 use bucket::Bucket;
+use disk::Disk;
+pub(crate) use disk::{PATCH_EXTENSION, SavedPatch};
 pub(crate) use load::Sorted;
 use pack::Pack;
-use pages::{Files, PageRef};
+use page_files::PageRef;
 pub(crate) use pages::{PAGES_EXTENSION, SavedPages};
 pub(crate) use plan::Plan;
 pub(crate) use runs::{Lacking, RUN_EXTENSION, Run, Stack};
@@ -65,8 +70,8 @@ pub(crate) trait Leaf: Copy + Send + Sync + 'static {
 #[derive(Clone)]
 pub(crate) struct Tree<L> {
     root: Subtree<L>,
-    /// The files that `Node::Stored` points into, oldest first.
-    files: std::sync::Arc<Files>,
+    /// What `Node::Stored` stands for.
+    disk: Option<std::sync::Arc<Disk<L>>>,
 }
 
 #[derive(Clone)]
@@ -82,7 +87,7 @@ enum Node<L> {
     Fork(Arc<Fork<L>>),
     Bucket(Bucket<L>),
     Pack(Pack<L>),
-    /// With the greatest height among its leaves.
+    /// The leaves of a page and of the patch, with the greatest height among them.
     Stored(PageRef, u64),
 }
 
@@ -102,7 +107,7 @@ impl<L: Leaf> Default for Tree<L> {
     fn default() -> Self {
         Self {
             root: Subtree::EMPTY,
-            files: Default::default(),
+            disk: None,
         }
     }
 }
@@ -169,6 +174,27 @@ impl<L: Leaf> Node<L> {
 
 fn newest<'a, L: Leaf>(leaves: impl IntoIterator<Item = &'a L>) -> u64 {
     leaves.into_iter().map(L::height).fold(0, u64::max)
+}
+
+/// Two sorted lists as one, in which a leaf of `new` replaces that of the same key.
+fn merged<'a, L: Leaf>(mut old: &'a [L], mut new: &'a [L]) -> impl Iterator<Item = L> {
+    std::iter::from_fn(move || {
+        let first = old.first().zip(new.first());
+        let first = first.map(|(old, new)| order(old.key(), new.key()));
+        if first.is_some_and(|it| it.is_eq()) {
+            old = &old[1..];
+        }
+        let is_old = first.map_or(new.is_empty(), |it| it.is_lt());
+        (if is_old { &mut old } else { &mut new })
+            .split_off_first()
+            .copied()
+    })
+}
+
+/// Whether `key` is below the node at `depth` on the way to `other`.
+#[inline]
+fn is_below(key: &Key, other: &Key, depth: usize) -> bool {
+    key == other || usize::from(parting_depth(key, other)) >= depth
 }
 
 /// Which child of a node at `depth` holds `key`.

@@ -1,286 +1,146 @@
-//! Trees that live on disk, in pages that are read when a key needs them.
+//! Writing a tree as pages, and checking every page of one.
 //!
 //! A page is one bucket, or a few levels of forks that point to further pages. Saving writes only
-//! the pages that are in memory, to a new file whose pointers reach back into the older ones.
-
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+//! the pages that have changed, to a new file whose pointers reach back into the older ones.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_files::{LazyFile, read_twice_if};
 use tally_protocol::Hash;
-use triomphe::Arc;
 
-use super::{Fork, Leaf, Node, Subtree, Tree, bucket};
-use crate::file::{FileInfo, FileReader, FileWriter, StorageError, files_to_keep};
+use super::fetch::{Search, Wanted};
+use super::page_files::{PageFiles, PageRef};
+use super::patch::Patched;
+use super::{Fork, Leaf, Node, Tree, bucket};
+use crate::file::{FileInfo, FileWriter, StorageError, files_to_keep};
 
 pub(crate) const PAGES_EXTENSION: &str = "pages";
 
-const FORK_LEVELS_PER_PAGE: usize = 4;
-const BUCKET_PAGE: u8 = 0;
-const FORK_PAGE: u8 = 1;
+pub(super) const FORK_LEVELS_PER_PAGE: usize = 4;
 
-/// Above this depth, the two halves of an eviction go to different threads.
-const PARALLEL_DEPTH: usize = 6;
+/// The first byte of a page. Its last four are the CRC-32 of the rest.
+pub(super) const BUCKET_PAGE: u8 = 0;
+pub(super) const FORK_PAGE: u8 = 1;
 
-pub(super) type Files = [Arc<PageFile>];
+/// A fork page lists its nodes, each before its children, as these bytes.
+pub(super) const EMPTY: u8 = 0;
+pub(super) const FORK: u8 = 1;
+/// A [`Pointer`] follows.
+pub(super) const ELSEWHERE: u8 = 2;
 
-pub(super) struct PageFile {
-    file: LazyFile,
-    info: FileInfo,
-}
-
-impl PageFile {
-    /// `None` once its name has gone, or has gone to a peer's file, which may have other bytes.
-    fn as_named(&self) -> Option<&FileInfo> {
-        (!self.file.is_unlinked()).then_some(&self.info)
-    }
-}
+/// More files make no read dearer, so a tree may have this many before any are folded together.
+const UNFOLDED_FILES: usize = 8;
+/// A subtree with about this many bytes of wanted pages is read in one go.
+const BYTES_PER_READ: u64 = 2 << 20;
+/// Roughly, the pages that a patch changes are this many times its size.
+const PAGE_BYTES_PER_PATCH_BYTE: u64 = 6;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct PageRef {
-    /// An index into the tree's stack of files.
-    file: u8,
-    /// Little-endian. As a number it would be aligned, and make every node larger.
-    offset: [u8; 8],
-    len: u16,
+pub(super) struct Pointer {
+    pub hash: Hash,
+    pub newest: u64,
+    pub page: PageRef,
 }
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-struct Pointer {
-    hash: Hash,
-    newest: u64,
-    page: PageRef,
-}
-
-/// The body of a fork page.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-enum Branch {
-    Empty,
-    Fork(Box<[Branch; 2]>),
-    Elsewhere(Pointer),
-}
-
-/// All that is needed to open a tree on disk.
+/// All that is needed to open a tree's pages.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SavedPages {
-    root: Pointer,
+    pub(super) root: Pointer,
     pub files: Vec<FileInfo>,
 }
 
 impl<L: Leaf> Tree<L> {
-    /// Checks that the files are there, but reads no page: each is checked when it is used.
-    pub fn open_pages(dir: &Path, saved: &SavedPages) -> Result<Self, StorageError> {
-        let open = |info: &FileInfo| {
-            let file = LazyFile::new(FileReader::open(dir, info)?.path().to_owned());
-            Ok(Arc::new(PageFile {
-                file,
-                info: info.clone(),
-            }))
-        };
-        let files = saved.files.iter().map(open).collect::<Result<_, _>>()?;
-        Ok(Self {
-            root: Branch::Elsewhere(saved.root).into_subtree(),
-            files,
-        })
-    }
-
-    pub fn is_on_disk(&self) -> bool {
-        !self.files.is_empty()
-    }
-
-    pub fn reads_from(&self, saved: &SavedPages) -> bool {
-        let named = self.files.iter().map(|file| file.as_named());
-        named.eq(saved.files.iter().map(Some))
-    }
-
     /// Reads every page that is on disk, and keeps none.
     pub fn verify_pages(&self) -> Result<(), StorageError> {
-        (self.root.node).verify_pages(&self.root.hash, 0, &self.files)
+        let (source, search) = self.all_but(0);
+        source.verify(&self.root.node, &self.root.hash, search)
     }
 
-    /// Saves a tree that is not empty, building on those of its files that are still `available`.
+    /// Saves a tree that is not empty. If it `shares` them, the result builds on its files.
     pub fn save_pages(
         &self,
         mut out: FileWriter,
-        available: &[FileInfo],
+        shares: bool,
     ) -> Result<SavedPages, StorageError> {
-        let usable = self
-            .files
-            .iter()
-            .take_while(|file| file.as_named().is_some_and(|it| available.contains(it)));
-        let sizes: Vec<u64> = usable.map(|file| file.info.bytes).collect();
-        let keep = files_to_keep(&sizes, self.root.node.bytes_in_memory());
+        let own = self.disk.iter().flat_map(|disk| disk.files.infos());
+        let mut files: Vec<_> = own.filter(|_| shares).cloned().collect();
+        let sizes: Vec<u64> = files.iter().map(|file| file.bytes).collect();
+        let new_bytes = self.patch_bytes() * PAGE_BYTES_PER_PATCH_BYTE;
+        let has_room = (sizes.split_first())
+            .is_some_and(|(first, later)| later.iter().sum::<u64>() + new_bytes <= *first);
+        if !has_room || files.len() >= UNFOLDED_FILES {
+            files.truncate(files_to_keep(&sizes, new_bytes));
+        }
+        let file = files.len() as u8;
+        let (source, search) = self.all_but(file);
         let mut writer = PageWriter {
             out: &mut out,
-            files: &self.files,
-            keep: keep as u8,
+            file,
+            source,
         };
-        let root = writer.page(&self.root.node, &self.root.hash, 0)?;
-        let mut files: Vec<_> = self.files[..keep]
-            .iter()
-            .map(|file| file.info.clone())
-            .collect();
+        let root = writer.page(&self.root.node, &self.root.hash, search)?;
         files.push(out.finish(PAGES_EXTENSION)?);
         Ok(SavedPages { root, files })
     }
 
-    /// This tree, with whatever has not changed since `height` left to `saved`, which is the same
-    /// tree as it was at that height.
-    pub fn evict(&self, saved: &Self, height: u64) -> Result<Self, StorageError> {
-        let (Subtree { hash, node }, files) = (&saved.root, &saved.files);
-        let node = self.root.node.evict(node, hash, height, 0, files)?;
-        Ok(Self {
-            root: Subtree { node, ..self.root },
-            files: saved.files.clone(),
-        })
-    }
-}
-
-impl<L: Leaf> Node<L> {
-    /// Roughly what saving the part that is in memory would write.
-    fn bytes_in_memory(&self) -> u64 {
-        let pointer = size_of::<Pointer>() as u64;
-        match self {
-            Self::Empty => 0,
-            Self::Stored(..) => pointer,
-            Self::Bucket(bucket) => pointer + (bucket.leaves().len() * L::BYTES) as u64,
-            Self::Pack(pack) => pointer + (pack.open().len() * L::BYTES) as u64,
-            Self::Fork(fork) => fork.nodes.iter().map(Self::bytes_in_memory).sum(),
-        }
-    }
-
-    fn verify_pages(&self, hash: &Hash, depth: usize, files: &Files) -> Result<(), StorageError> {
-        match self {
-            Self::Empty | Self::Bucket(_) | Self::Pack(_) => Ok(()),
-            Self::Stored(page, _) => {
-                (page.load::<L>(hash, depth, files)?).verify_pages(hash, depth, files)
-            }
-            Self::Fork(fork) => (fork.nodes.iter().zip(&fork.hashes))
-                .try_for_each(|(node, hash)| node.verify_pages(hash, depth + 1, files)),
-        }
-    }
-
-    fn evict(
-        &self,
-        saved: &Self,
-        saved_hash: &Hash,
-        height: u64,
-        depth: usize,
-        files: &Files,
-    ) -> Result<Self, StorageError> {
-        if self.newest() <= height {
-            return Ok(saved.clone());
-        }
-        match (self, saved) {
-            (Self::Fork(_), Self::Stored(page, _)) => {
-                let saved = page.load(saved_hash, depth, files)?;
-                self.evict(&saved, saved_hash, height, depth, files)
-            }
-            (Self::Fork(ours), Self::Fork(theirs)) => {
-                let evict = |side: usize| {
-                    let (saved, hash) = (&theirs.nodes[side], &theirs.hashes[side]);
-                    ours.nodes[side].evict(saved, hash, height, depth + 1, files)
-                };
-                let (left, right) = if depth < PARALLEL_DEPTH {
-                    rayon::join(|| evict(0), || evict(1))
-                } else {
-                    (evict(0), evict(1))
-                };
-                Ok(Self::fork([left?, right?], ours.hashes))
-            }
-            // It was at most a bucket then and has changed since, so all of it is in memory.
-            _ => Ok(self.clone()),
-        }
-    }
-}
-
-impl PageRef {
-    /// Starts the disk on this page, without waiting. Whatever goes wrong, `load` will report.
-    pub(super) fn ask_for(self, files: &Files) {
-        #[cfg(target_os = "linux")]
-        if let Some(Ok(file)) = files.get(usize::from(self.file)).map(|it| it.file.open()) {
-            use rustix::fs::{Advice, fadvise};
-            let len = std::num::NonZero::new(self.len.into());
-            _ = fadvise(
-                &file,
-                u64::from_le_bytes(self.offset),
-                len,
-                Advice::WillNeed,
-            );
-        }
-    }
-
-    /// Reads the subtree at `depth`, which its parent says has `hash`.
-    pub(super) fn load<L: Leaf>(
-        self,
-        hash: &Hash,
-        depth: usize,
-        files: &Files,
-    ) -> Result<Node<L>, StorageError> {
-        read_twice_if(StorageError::is_damage, || self.read(hash, depth, files))
-    }
-
-    fn read<L: Leaf>(
-        self,
-        hash: &Hash,
-        depth: usize,
-        files: &Files,
-    ) -> Result<Node<L>, StorageError> {
-        let Some(PageFile { file, .. }) = files.get(usize::from(self.file)).map(Arc::as_ref) else {
-            return Err(StorageError::damaged(
-                files
-                    .last()
-                    .map_or(Path::new("an era"), |it| it.file.path()),
-                "a page points to no file",
-            ));
+    fn all_but(&self, kept: u8) -> (Source<'_>, Search<'_, L>) {
+        let files = self.disk.as_ref().map(|disk| &*disk.files);
+        let wanted = files.iter().flat_map(|it| it.infos()).skip(kept.into());
+        let wanted_bytes = wanted.map(|file| file.bytes).sum();
+        let search = Search {
+            depth: 0,
+            patched: (self.disk.as_ref()).map_or(Patched::NONE, |disk| disk.patch.whole()),
+            wanted: Wanted::AllBut(kept),
         };
-        let mut page = vec![0; usize::from(self.len)];
-        let path = file.path();
-        (file
-            .open()
-            .and_then(|file| file.read_exact_at(&mut page, u64::from_le_bytes(self.offset))))
-        .map_err(StorageError::reading(path))?;
-        crate::file::count_read(page.len());
-        decode(&page, depth)
-            .and_then(|subtree| (subtree.hash == *hash).then_some(subtree.node))
-            .ok_or_else(|| StorageError::damaged(path, "a page fails its checksum or its hash"))
-    }
-}
-
-fn decode<L: Leaf>(page: &[u8], depth: usize) -> Option<Subtree<L>> {
-    let (body, checksum) = page.split_last_chunk()?;
-    if crc32fast::hash(body) != u32::from_le_bytes(*checksum) {
-        return None;
-    }
-    match body.split_first()? {
-        (&BUCKET_PAGE, leaves) => {
-            let leaves: Vec<_> = leaves.chunks_exact(L::BYTES).map(L::decode).collect();
-            Some(Node::Empty.with(&Hash::ZERO, &leaves, depth, Vec::new()))
-        }
-        (&FORK_PAGE, branch) => Some(borsh::from_slice::<Branch>(branch).ok()?.into_subtree()),
-        _ => None,
-    }
-}
-
-impl Branch {
-    fn into_subtree<L: Leaf>(self) -> Subtree<L> {
-        match self {
-            Self::Empty => Subtree::EMPTY,
-            Self::Fork(children) => Subtree::fork(children.map(Self::into_subtree)),
-            Self::Elsewhere(Pointer { hash, newest, page }) => Subtree {
-                hash,
-                node: Node::Stored(page, newest),
+        (
+            Source {
+                files,
+                wanted_bytes,
             },
+            search,
+        )
+    }
+}
+
+/// The files of a tree that is read through, a subtree at a time.
+struct Source<'a> {
+    files: Option<&'a PageFiles>,
+    wanted_bytes: u64,
+}
+
+impl Source<'_> {
+    /// All that is wanted below a page if that is little, and otherwise the page alone.
+    fn read<L: Leaf>(
+        &self,
+        page: PageRef,
+        hash: &Hash,
+        mut search: Search<L>,
+    ) -> Result<Node<L>, StorageError> {
+        let share = self.wanted_bytes.unbounded_shr(search.depth as u32);
+        if share + search.patched.bytes() * PAGE_BYTES_PER_PATCH_BYTE > BYTES_PER_READ {
+            search.wanted = Wanted::Paths(&[]);
+        }
+        search.read(page, hash, self.files.expect("a tree with pages has files"))
+    }
+
+    fn verify<L: Leaf>(
+        &self,
+        node: &Node<L>,
+        hash: &Hash,
+        search: Search<L>,
+    ) -> Result<(), StorageError> {
+        match node {
+            Node::Empty | Node::Bucket(_) | Node::Pack(_) => Ok(()),
+            Node::Stored(page, _) => self.verify(&self.read(*page, hash, search)?, hash, search),
+            Node::Fork(fork) => (fork.nodes.iter().zip(&fork.hashes).zip(search.halves()))
+                .try_for_each(|((node, hash), half)| self.verify(node, hash, half)),
         }
     }
 }
 
 struct PageWriter<'a> {
     out: &'a mut FileWriter,
-    files: &'a Files,
-    /// Pages in this many of the oldest files stay where they are. The new file comes next.
-    keep: u8,
+    /// The index of the new file. Pages in those before it stay where they are.
+    file: u8,
+    source: Source<'a>,
 }
 
 impl PageWriter<'_> {
@@ -289,27 +149,23 @@ impl PageWriter<'_> {
         &mut self,
         node: &Node<L>,
         hash: &Hash,
-        depth: usize,
+        search: Search<L>,
     ) -> Result<Pointer, StorageError> {
+        let opened = self.opened(node, hash, search)?;
+        let node = opened.as_ref().unwrap_or(node);
         let page = match node {
-            Node::Stored(page, _) if page.file < self.keep => *page,
-            Node::Stored(page, _) => {
-                return self.page(&page.load::<L>(hash, depth, self.files)?, hash, depth);
-            }
-            Node::Empty => self.append(BUCKET_PAGE, |_| {})?,
+            Node::Stored(page, _) => *page,
+            Node::Empty => unreachable!("an empty tree has no pages"),
             Node::Bucket(bucket) => self.append(BUCKET_PAGE, |out| {
                 bucket.leaves().for_each(|leaf| leaf.encode(out))
             })?,
-            Node::Pack(pack) if pack.open().len() <= bucket::CAPACITY => self
-                .append(BUCKET_PAGE, |out| {
-                    pack.open().leaves().for_each(|leaf| leaf.encode(out))
-                })?,
-            Node::Pack(pack) => return self.page(&Node::unpacked(pack, depth), hash, depth),
+            Node::Pack(pack) => self.append(BUCKET_PAGE, |out| {
+                pack.open().leaves().for_each(|leaf| leaf.encode(out))
+            })?,
             Node::Fork(fork) => {
-                let fork = self.fork(fork, depth)?;
-                self.append(FORK_PAGE, |out| {
-                    fork.serialize(out).expect("a Vec takes any bytes")
-                })?
+                let mut nodes = Vec::with_capacity(size_of::<Pointer>() << FORK_LEVELS_PER_PAGE);
+                self.list_fork(fork, search, &mut nodes)?;
+                self.append(FORK_PAGE, |out| out.extend(nodes))?
             }
         };
         Ok(Pointer {
@@ -319,28 +175,46 @@ impl PageWriter<'_> {
         })
     }
 
-    fn fork<L: Leaf>(&mut self, fork: &Fork<L>, depth: usize) -> Result<Branch, StorageError> {
-        let depth = depth + 1;
-        let mut branch = |side: usize| self.branch(&fork.nodes[side], &fork.hashes[side], depth);
-        Ok(Branch::Fork(Box::new([branch(0)?, branch(1)?])))
-    }
-
-    fn branch<L: Leaf>(
-        &mut self,
+    /// The node as one that makes a single page, unless it is one already or stays where it is.
+    fn opened<L: Leaf>(
+        &self,
         node: &Node<L>,
         hash: &Hash,
-        depth: usize,
-    ) -> Result<Branch, StorageError> {
-        match node {
-            Node::Empty => Ok(Branch::Empty),
-            Node::Fork(fork) if !depth.is_multiple_of(FORK_LEVELS_PER_PAGE) => {
-                self.fork(fork, depth)
+        search: Search<L>,
+    ) -> Result<Option<Node<L>>, StorageError> {
+        Ok(match node {
+            Node::Stored(page, _) if search.wants(*page) => {
+                let read = self.source.read(*page, hash, search)?;
+                self.opened(&read, hash, search)?.or(Some(read))
             }
             Node::Pack(pack) if pack.open().len() > bucket::CAPACITY => {
-                self.branch(&Node::unpacked(pack, depth), hash, depth)
+                Some(Node::unpacked(pack, search.depth))
             }
-            _ => self.page(node, hash, depth).map(Branch::Elsewhere),
+            _ => None,
+        })
+    }
+
+    fn list_fork<L: Leaf>(
+        &mut self,
+        fork: &Fork<L>,
+        search: Search<L>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), StorageError> {
+        out.push(FORK);
+        for ((node, hash), search) in fork.nodes.iter().zip(&fork.hashes).zip(search.halves()) {
+            let opened = self.opened(node, hash, search)?;
+            match opened.as_ref().unwrap_or(node) {
+                Node::Empty => out.push(EMPTY),
+                Node::Fork(fork) if !search.depth.is_multiple_of(FORK_LEVELS_PER_PAGE) => {
+                    self.list_fork(fork, search, out)?;
+                }
+                node => {
+                    let pointer = self.page(node, hash, search)?;
+                    ((ELSEWHERE, pointer).serialize(out)).expect("a Vec takes any bytes");
+                }
+            }
         }
+        Ok(())
     }
 
     fn append(
@@ -357,10 +231,6 @@ impl PageWriter<'_> {
             out.extend(checksum.to_le_bytes());
             len = u16::try_from(out.len() - start).expect("a page has at most 16 entries");
         })?;
-        Ok(PageRef {
-            file: self.keep,
-            offset: offset.to_le_bytes(),
-            len,
-        })
+        Ok(PageRef::new(self.file, offset, len))
     }
 }

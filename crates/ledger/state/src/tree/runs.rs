@@ -64,13 +64,12 @@ impl Stack {
         };
         let new = gather(self.0.len());
         let new_bytes = new.as_ref().map_or_else(|it| *it, |it| it.len() as u64);
-        let sizes: Vec<u64> = self.0.iter().map(|run| run.file.bytes).collect();
         let keep = match folds && new_bytes > 0 {
-            true => files_to_keep(&sizes, new_bytes),
-            false => sizes.len(),
+            true => self.runs_to_keep(new_bytes),
+            false => self.0.len(),
         };
         let bytes = match new {
-            Ok(_) if keep < sizes.len() => gather(keep).ok(),
+            Ok(_) if keep < self.0.len() => gather(keep).ok(),
             new => new.ok(),
         };
         Lacking { keep, bytes }
@@ -98,13 +97,21 @@ impl Stack {
                 }
             }
         }
-        let file = out.finish(RUN_EXTENSION)?;
-        self.0.truncate(keep);
-        self.0.push(Run { height, file });
+        self.replace_after(keep, height, out.finish(RUN_EXTENSION)?);
         Ok(())
     }
 
-    fn height_after(&self, runs: usize) -> u64 {
+    pub(super) fn runs_to_keep(&self, new_bytes: u64) -> usize {
+        let sizes: Vec<u64> = self.0.iter().map(|run| run.file.bytes).collect();
+        files_to_keep(&sizes, new_bytes)
+    }
+
+    pub(super) fn replace_after(&mut self, keep: usize, height: u64, file: FileInfo) {
+        self.0.truncate(keep);
+        self.0.push(Run { height, file });
+    }
+
+    pub(super) fn height_after(&self, runs: usize) -> u64 {
         self.0[..runs].last().map_or(0, |run| run.height + 1)
     }
 }

@@ -1,6 +1,6 @@
 //! Blocks far larger than a batch, written into dead trees' memory, against the plain definition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
 use tally_protocol::AccountLeaf;
@@ -100,31 +100,74 @@ fn packed_accounts_keep_nonces_of_any_size() {
     }
 }
 
+/// Beside it runs a tree that stays in memory, which the first test holds to the definition.
 #[test]
-fn packs_go_to_pages_and_take_more_leaves_there() {
+fn a_tree_on_disk_matches_one_in_memory_through_patches_new_pages_and_restarts() {
+    for (seed, first_size) in (0..).zip([1, 12, 100, 6000, 6000, 70_000]) {
+        let (rng, dir) = (
+            &mut StdRng::seed_from_u64(seed),
+            tempfile::tempdir().unwrap(),
+        );
+        let create = || FileWriter::create(dir.path(), "era".into(), VERSION, None).unwrap();
+        let (mut tree, mut twin, mut height) = (Tree::default(), Tree::default(), 0);
+        let mut write = |tree: &mut Tree<Spent>, size, rng: &mut StdRng| {
+            height += 1;
+            let written: Plain = (0..size).map(|_| (key(rng), height)).collect();
+            let spent = (0..20).filter_map(|_| twin.leaves_from(key(rng)).next());
+            let spent: Vec<_> = spent.map(|leaf: Spent| leaf.digest).collect();
+            let keys = Vec::from_iter(BTreeSet::from_iter(written.keys().chain(&spent).copied()));
+            tree.fetch(&keys).unwrap();
+            let mut found = vec![None; keys.len()];
+            tree.get_each(&keys, &mut found);
+            assert!(keys.iter().map(|key| twin.get(key).unwrap()).eq(found));
+            tree.insert(&leaves(&written), []);
+            twin.insert(&leaves(&written), []);
+            assert_eq!((tree.root(), tree.newest()), (twin.root(), twin.newest()));
+            for key in spent.iter().chain([&key(rng)]) {
+                let [ours, theirs] = [&*tree, &twin].map(|tree| tree.path(key).unwrap());
+                assert_eq!((ours.siblings, ours.end), (theirs.siblings, theirs.end));
+            }
+            (height, twin.clone())
+        };
+        write(&mut tree, first_size, rng);
+        let mut pages = tree.save_pages(create(), false).unwrap();
+        let (mut tree, mut patch) = (Tree::open(dir.path(), &pages, None).unwrap(), None);
+        for _ in 0..16 {
+            let [size, later] = [(); 2].map(|()| *[1, 5, 40, 300, 3000].choose(rng).unwrap());
+            let (height, _) = write(&mut tree, size, rng);
+            if rng.random_bool(0.25) {
+                (pages, patch) = (tree.save_pages(create(), true).unwrap(), None);
+            } else {
+                let stack = Stack(patch.map_or(Vec::new(), |it: SavedPatch| it.runs));
+                patch = Some(tree.save_patch(stack, height, create()).unwrap());
+            }
+            let saved = Tree::open(dir.path(), &pages, patch.as_ref()).unwrap();
+            write(&mut tree, later, rng);
+            if patch.is_none() || rng.random() {
+                tree = tree.rebased(&saved, height);
+            }
+        }
+        let (_, twin) = write(&mut tree, 1, rng);
+        tree.verify_pages().unwrap();
+        let [ours, theirs] = [tree, twin].map(|tree| tree.save_pages(create(), false).unwrap());
+        assert_eq!(ours.files, theirs.files);
+    }
+}
+
+#[test]
+fn a_tree_that_goes_to_disk_keeps_what_it_gained_while_its_pages_were_written() {
     let (rng, dir) = (&mut StdRng::seed_from_u64(0), tempfile::tempdir().unwrap());
-    let (mut tree, mut plain, mut files) = (Tree::default(), Plain::new(), Vec::new());
-    let mut write = |tree: &mut Tree<Spent>, height, size| {
-        let written: Plain = (0..size).map(|_| (key(rng), height)).collect();
-        let keys: Vec<_> = written.keys().copied().collect();
-        Tree::fetch_paths([(&mut *tree, &keys[..])].into_iter()).unwrap();
-        tree.insert(&leaves(&written), []);
-        plain.extend(written);
-    };
-    for (height, size) in (1..).step_by(2).zip([6000, 50, 3000, 10]) {
-        write(&mut tree, height, size);
-        let out = FileWriter::create(dir.path(), "era".into(), VERSION, None).unwrap();
-        let saved = tree.save_pages(out, &files).unwrap();
-        write(&mut tree, height + 1, 200);
-        let on_disk = Tree::open_pages(dir.path(), &saved).unwrap();
-        on_disk.verify_pages().unwrap();
-        (tree, files) = (tree.evict(&on_disk, height).unwrap(), saved.files);
+    let [early, late] =
+        [1, 2].map(|height| Plain::from_iter((0..6000).map(|_| (key(rng), height))));
+    let mut tree = Tree::default();
+    tree.insert(&leaves(&early), []);
+    let out = FileWriter::create(dir.path(), "era".into(), VERSION, None).unwrap();
+    let pages = tree.save_pages(out, false).unwrap();
+    tree.insert(&leaves(&late), []);
+    let on_disk = tree.rebased(&Tree::open(dir.path(), &pages, None).unwrap(), 1);
+    for leaf in tree.leaves_from([0; 32]) {
+        assert_eq!(on_disk.get(&leaf.digest).unwrap(), Some(leaf));
     }
-    for (key, height) in &plain {
-        assert_eq!(tree.get(key).unwrap().map(|it| it.height), Some(*height));
-    }
-    let hashed = leaves(&plain).into_iter().map(|it| (it.digest, it.hash()));
-    assert_eq!(tree.root(), subtree_root(&Vec::from_iter(hashed), 0));
 }
 
 impl Sorted<Spent> for Vec<Spent> {

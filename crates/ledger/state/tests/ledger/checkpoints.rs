@@ -42,6 +42,23 @@ impl Saved {
         saved
     }
 
+    /// Era 0 has 50 more, in a patch.
+    fn patched() -> Self {
+        let mut saved = Self::new();
+        saved.chain.open_register();
+        saved.spend(0, 10 * ERA..10 * ERA + 50);
+        saved.save();
+        assert_eq!(saved.eras_with("patch"), ["era0"]);
+        saved
+    }
+
+    fn eras_with(&self, extension: &str) -> Vec<String> {
+        let era = |it: PathBuf| Some(it.file_name()?.to_str()?.split('-').next()?.to_owned());
+        let files = self.files().into_iter();
+        let files = files.filter(|it| it.extension().unwrap() == extension);
+        files.filter_map(era).collect()
+    }
+
     fn spend(&mut self, era: u32, indexes: Range<u64>) {
         let payer = indexes.start % 2000;
         let spent: Vec<_> = indexes.map(|index| nullifier(era, index)).collect();
@@ -194,6 +211,82 @@ fn a_long_checkpoint_that_is_drafted_while_blocks_go_on_holds_a_late_state_whole
 }
 
 #[test]
+fn late_claims_are_saved_as_pages_while_a_peer_may_be_too_old_for_patches() {
+    let mut saved = Saved::new();
+    saved.spend(0, ERA..ERA + 1);
+    saved.save();
+    assert_eq!(saved.eras_with("pages"), ["era0", "era0"]);
+    assert!(saved.eras_with("patch").is_empty());
+}
+
+#[test]
+fn over_the_budget_the_largest_patch_becomes_pages_and_no_claim_is_forgotten() {
+    let mut saved = Saved::patched();
+    let checkpoints = Checkpoints::open(saved.dir.path()).unwrap();
+    saved.checkpoints = checkpoints
+        .with_resident_eras(0)
+        .with_late_claim_bytes(20_000);
+    saved.save();
+    let mut patched = Vec::new();
+    for first in (ERA..ERA + 400).step_by(100) {
+        saved.spend(2, first..first + 100);
+        saved.save();
+        patched.push(saved.eras_with("patch").join(" "));
+    }
+    assert_eq!(patched, ["era0 era2", "era0", "era0 era2", "era0"]);
+    saved.checkpoints.prune().unwrap();
+    saved.chain.ledger = saved.restart(saved.dir.path()).unwrap();
+    for spent in [
+        nullifier(0, 10 * ERA),
+        nullifier(2, ERA),
+        nullifier(2, ERA + 399),
+    ] {
+        let again = saved.chain.spend(1, &[spent]);
+        assert_eq!(saved.chain.commit(&[&again]), [Err(Rejection::NoteSpent)]);
+    }
+}
+
+#[test]
+fn a_damaged_patch_is_written_again_from_memory() {
+    let mut saved = Saved::patched();
+    let mut files = saved.files().into_iter();
+    flip_byte(
+        &files.find(|it| it.extension().unwrap() == "patch").unwrap(),
+        100,
+    );
+    assert!(saved.checkpoints.latest().unwrap().verify().is_err());
+    saved.checkpoints.forget_runs();
+    saved.save().verify().unwrap();
+    let restarted = saved.restart(saved.dir.path()).unwrap();
+    let spent_at = restarted.view().spent_at(&nullifier(0, 10 * ERA));
+    assert_eq!(spent_at.unwrap(), Some(6));
+}
+
+#[test]
+fn a_ledger_adopts_a_peers_checkpoint_whose_patch_has_what_its_own_pages_had() {
+    let (mut saved, mut peer) = (Saved::patched(), Saved::patched());
+    saved.checkpoints = Checkpoints::open(saved.dir.path())
+        .unwrap()
+        .with_late_claim_bytes(0);
+    for replica in [&mut saved, &mut peer] {
+        replica.chain.idle(1);
+    }
+    saved.save();
+    for replica in [&mut saved, &mut peer] {
+        replica.spend(0, ERA..ERA + 1);
+    }
+    let staging = copy(&peer.save().files());
+    saved.spend(0, ERA + 1..ERA + 2);
+    let installed = saved.checkpoints.install(staging.path()).unwrap();
+    saved.chain.ledger.adopt(&installed).unwrap();
+    saved.save();
+    saved.checkpoints.prune().unwrap();
+    let restarted = saved.restart(saved.dir.path()).unwrap();
+    let spent_at = |index| restarted.view().spent_at(&nullifier(0, index)).unwrap();
+    assert_eq!([10 * ERA, ERA, ERA + 1].map(spent_at), [6, 8, 9].map(Some));
+}
+
+#[test]
 fn a_crash_at_any_step_of_writing_leaves_the_old_checkpoint_or_the_new() {
     let mut saved = Saved::new();
     let old = saved.files();
@@ -218,7 +311,7 @@ fn a_crash_at_any_step_of_writing_leaves_the_old_checkpoint_or_the_new() {
 
 #[test]
 fn a_damaged_or_shortened_file_is_never_served() {
-    let saved = Saved::new();
+    let saved = Saved::patched();
     for file in saved.files() {
         let size = bytes([&file]) as usize;
         for damage in [
@@ -246,7 +339,7 @@ fn a_damaged_or_shortened_file_is_never_served() {
 
 #[test]
 fn a_mangled_file_is_never_served() {
-    let saved = Saved::new();
+    let saved = Saved::patched();
     for file in saved.files() {
         let (dir, sound) = (copy(&saved.files()), fs::read(&file).unwrap());
         for mangled in tally_fuzz::mutants(&[&sound]).take(50) {

@@ -142,6 +142,9 @@ impl Run {
             self.chain.view().height() + 4,
             self.chain.view().next_version(),
         );
+        if version == 2 && self.rng.random_bool(0.05) {
+            return self.chain.opening();
+        }
         if self.rng.random_bool(0.03) {
             return self
                 .chain
@@ -266,7 +269,11 @@ proptest! {
         let mut run = Run::new(seed);
         let dir = tempfile::tempdir().unwrap();
         let resident_eras = run.rng.random_range(0..3);
-        let open = || Checkpoints::open(dir.path()).unwrap().with_resident_eras(resident_eras);
+        let late_claim_bytes = *[2_000, 50_000, u64::MAX].choose(&mut run.rng).unwrap();
+        let open = || {
+            let checkpoints = Checkpoints::open(dir.path()).unwrap();
+            checkpoints.with_resident_eras(resident_eras).with_late_claim_bytes(late_claim_bytes)
+        };
         let mut checkpoints = open();
         let mut frozen = (run.chain.view().clone(), run.model.clone());
         let mut written: Vec<Checkpoint> = Vec::new();

@@ -5,8 +5,8 @@ use tally_protocol::testing::{
     TestNetwork, key, opening_fields, transaction, version_1_transaction,
 };
 use tally_protocol::{
-    AccountId, Batch, Close, Directive, Entry, FIRST_VERSION, FundedAccount, Hash, Intent,
-    IntentFields, Namespace, Nullifier, Output, Pace, PublicKey, Tag, Transaction, VERSION,
+    AccountId, Amendment, Batch, Close, Directive, Entry, FIRST_VERSION, FundedAccount, Hash,
+    Intent, IntentFields, Namespace, Nullifier, Output, Pace, PublicKey, Tag, Transaction, VERSION,
 };
 
 pub const CLOSE: Close = Close {
@@ -128,6 +128,14 @@ impl Chain {
 
     pub fn directive(&self, directive: Directive) -> Entry {
         Entry::Directive(directive.sign(&self.network.genesis.network(), &self.network.authority))
+    }
+
+    pub fn open_register(&mut self) {
+        self.close(&[self.opening()]);
+    }
+
+    pub fn opening(&self) -> Entry {
+        self.directive(Directive::Amend(Amendment::opening(Vec::new()).into()))
     }
 
     pub fn close(&mut self, entries: &[Entry]) -> Vec<Verdict> {

@@ -1,20 +1,25 @@
 //! A folder of checkpoints: writing the next one, taking a peer's, and deleting the old ones.
 
+mod old_eras;
+
 use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tally_files::LazyFile;
 
-use crate::file::{FileInfo, FileWriter, Pause, UNFINISHED, VERSION, sync_dir};
+use crate::file::{FileWriter, Pause, UNFINISHED, VERSION, sync_dir};
 use crate::leaves::Spent;
 use crate::manifest::{self, Manifest, SavedEra, Verified, file_names};
-use crate::tree::{Lacking, PAGES_EXTENSION, RUN_EXTENSION, Stack, Tree};
+use crate::tree::{Lacking, PAGES_EXTENSION, PATCH_EXTENSION, RUN_EXTENSION, Stack, Tree};
 use crate::view::Summary;
-use crate::{Checkpoint, StorageError, View};
+use crate::{Checkpoint, StorageError, View, workers};
 
 /// The era that notes are being made in, and the one before, whose notes are still being claimed.
 pub const DEFAULT_RESIDENT_ERAS: usize = 2;
+
+/// About three million claims, which is a minute of them at 100,000 payments a second if half are late.
+pub const DEFAULT_LATE_CLAIM_BYTES: u64 = 512 << 20;
 
 /// The changes to one tree that are taken from a single view, in a few tens of milliseconds.
 const GATHERED_BYTES: usize = 16 << 20;
@@ -23,14 +28,8 @@ const GATHERED_BYTES: usize = 16 << 20;
 pub struct Draft {
     summary: Summary,
     accounts: (Lacking, Stack),
-    eras: Vec<EraDraft>,
-}
-
-enum EraDraft {
-    Saved(SavedEra),
-    Runs(Lacking, Stack),
-    /// With the files that it may build on.
-    Pages(Tree<Spent>, Vec<FileInfo>),
+    resident_eras: Vec<(usize, Lacking, Stack)>,
+    old_eras: Vec<(usize, Tree<Spent>)>,
 }
 
 /// Every call but `latest` blocks on the disk, so make them away from the commit path.
@@ -38,8 +37,9 @@ enum EraDraft {
 pub struct Checkpoints {
     dir: PathBuf,
     resident_eras: usize,
+    late_claim_bytes: u64,
     latest: Option<Checkpoint>,
-    /// Whether the next checkpoint may build on the latest one's runs.
+    /// Whether the next checkpoint may build on the latest one's runs and patches.
     shares_runs: bool,
     pause: Option<Pause>,
 }
@@ -53,6 +53,7 @@ impl Checkpoints {
         Ok(Self {
             dir,
             resident_eras: DEFAULT_RESIDENT_ERAS,
+            late_claim_bytes: DEFAULT_LATE_CLAIM_BYTES,
             latest,
             shares_runs: true,
             pause: None,
@@ -68,6 +69,15 @@ impl Checkpoints {
         }
     }
 
+    /// How much memory a checkpoint leaves to the claims that eras have had since they went to disk.
+    #[must_use]
+    pub fn with_late_claim_bytes(self, late_claim_bytes: u64) -> Self {
+        Self {
+            late_claim_bytes,
+            ..self
+        }
+    }
+
     /// `write` calls `pause` after every few megabytes, to let a more urgent writer have the disk.
     pub fn set_pause(&mut self, pause: impl Fn() + Send + Sync + 'static) {
         self.pause = Some(Pause(Arc::new(pause)));
@@ -77,7 +87,7 @@ impl Checkpoints {
         self.latest.as_ref()
     }
 
-    /// Has the next checkpoint share no run with the latest, which may have a damaged one.
+    /// Has the next checkpoint share no run or patch with the latest, which may have a damaged one.
     pub fn forget_runs(&mut self) {
         self.shares_runs = false;
     }
@@ -107,57 +117,39 @@ impl Checkpoints {
             // The limit grows, so that the passes end however slow the disk is.
             let (folds, limit) = (pass == 0, GATHERED_BYTES << pass);
             let lacking = accounts.lacks(&state.accounts, folds, limit);
-            let first_resident = state.eras.len().saturating_sub(self.resident_eras);
-            let draft_era = |(era, tree): (usize, &Tree<Spent>)| {
-                let saved = (self.latest.as_ref())
-                    .and_then(|latest| Some((latest.manifest().eras.get(era)?, latest.height())));
-                match (saved, tree.newest()) {
-                    (_, None) => EraDraft::Saved(SavedEra::Resident(Vec::new())),
-                    (Some((saved @ SavedEra::OnDisk(_), then)), Some(newest)) if newest <= then => {
-                        EraDraft::Saved(saved.clone())
-                    }
-                    (Some((SavedEra::OnDisk(pages), _)), _) => {
-                        EraDraft::Pages(tree.clone(), pages.files.clone())
-                    }
-                    _ if era < first_resident || tree.is_on_disk() => {
-                        EraDraft::Pages(tree.clone(), Vec::new())
-                    }
-                    _ => {
-                        let stack = stacks.remove(&era).unwrap_or_else(|| match saved {
-                            Some((SavedEra::Resident(runs), _)) if self.shares_runs => {
-                                Stack(runs.clone())
-                            }
-                            _ => Stack::default(),
-                        });
-                        EraDraft::Runs(stack.lacks(tree, folds, limit), stack)
-                    }
+            let first_resident = state.eras.count().saturating_sub(self.resident_eras);
+            let (mut resident_eras, mut old_eras) = (Vec::new(), Vec::new());
+            for (era, tree) in state.eras.iter().enumerate() {
+                let saved = self.saved(era);
+                let is_on_disk = tree.is_on_disk() || saved.and_then(SavedEra::on_disk).is_some();
+                if is_on_disk || era < first_resident && tree.newest().is_some() {
+                    old_eras.push((era, tree.clone()));
+                    continue;
                 }
-            };
-            let eras: Vec<_> = state.eras.iter().enumerate().map(draft_era).collect();
+                let stack = stacks.remove(&era).unwrap_or_else(|| match saved {
+                    Some(SavedEra::Resident(runs)) if self.shares_runs => Stack(runs.clone()),
+                    _ => Stack::default(),
+                });
+                resident_eras.push((era, stack.lacks(tree, folds, limit), stack));
+            }
             let summary = state.summary.clone();
             drop(view);
-            let is_long = |it: &EraDraft| matches!(it, EraDraft::Runs(it, _) if !it.is_gathered());
-            if lacking.is_gathered() && !eras.iter().any(is_long) {
-                let accounts = (lacking, accounts);
+            if lacking.is_gathered() && resident_eras.iter().all(|(_, it, _)| it.is_gathered()) {
                 let draft = Draft {
                     summary,
-                    accounts,
-                    eras,
+                    accounts: (lacking, accounts),
+                    resident_eras,
+                    old_eras,
                 };
                 return Ok((draft, beside));
             }
-            drop(beside);
-            // No tree that waits for its pages is held meanwhile.
-            let runs = eras.into_iter().zip(0..).filter_map(|it| match it {
-                (EraDraft::Runs(lacking, stack), era) => Some((era, lacking, stack)),
-                _ => None,
-            });
-            let runs: Vec<_> = runs.collect();
+            drop((beside, old_eras));
             let create = || self.create(format!("accounts-{height}"));
             accounts.write(lacking, height, || newest().0.0.accounts.clone(), create)?;
-            for (era, lacking, mut stack) in runs {
+            for (era, lacking, mut stack) in resident_eras {
                 let create = || self.create(format!("era{era}-{height}"));
-                stack.write(lacking, height, || newest().0.0.eras[era].clone(), create)?;
+                let tree = || newest().0.0.eras.get(era).expect("no era ends").clone();
+                stack.write(lacking, height, tree, create)?;
                 stacks.insert(era, stack);
             }
         }
@@ -174,19 +166,18 @@ impl Checkpoints {
         };
         let (lacking, stack) = draft.accounts;
         let accounts = finish(format!("accounts-{height}"), lacking, stack)?;
-        let save_era = |(era, draft)| {
-            let stem = format!("era{era}-{height}");
-            Ok(match draft {
-                EraDraft::Saved(saved) => saved,
-                EraDraft::Runs(lacking, stack) => SavedEra::Resident(finish(stem, lacking, stack)?),
-                EraDraft::Pages(tree, available) => {
-                    SavedEra::OnDisk(tree.save_pages(self.create(stem)?, &available)?)
-                }
-            })
-        };
-        let eras = draft.eras.into_iter().enumerate().map(save_era);
+        let mut eras = BTreeMap::new();
+        for (era, lacking, stack) in draft.resident_eras {
+            let runs = finish(format!("era{era}-{height}"), lacking, stack)?;
+            eras.insert(era, SavedEra::Resident(runs));
+        }
+        // Until then a peer may be of release 0.4.0, which knows no patches.
+        let is_open = draft.summary.directives.register.is_open();
+        let budget = if is_open { self.late_claim_bytes } else { 0 };
+        let save_old = || self.save_old_eras(draft.old_eras, height, budget);
+        eras.extend(workers::run_aside(save_old)?);
         let manifest = Manifest {
-            eras: eras.collect::<Result<_, StorageError>>()?,
+            eras: eras.into_values().collect(),
             summary: draft.summary,
             position,
             accounts,
@@ -227,6 +218,7 @@ impl Checkpoints {
             manifest::EXTENSION,
             RUN_EXTENSION,
             PAGES_EXTENSION,
+            PATCH_EXTENSION,
             UNFINISHED,
         ] {
             for name in names.iter().filter(|name| !needed.contains(name.as_str())) {
@@ -240,6 +232,10 @@ impl Checkpoints {
             }
         }
         Ok(())
+    }
+
+    fn saved(&self, era: usize) -> Option<&SavedEra> {
+        self.latest.as_ref()?.manifest().eras.get(era)
     }
 
     fn create(&self, stem: String) -> Result<FileWriter, StorageError> {
