@@ -5,14 +5,13 @@
 //! trusted until its top has the hash that it should.
 
 use std::mem;
-use std::ops::Range;
 
-use borsh::BorshDeserialize;
 use tally_files::read_twice_if;
 use tally_protocol::Hash;
 use triomphe::Arc;
 
 use super::bucket::Slot;
+use super::outline::{Outline, Piece};
 use super::page_files::{PageFiles, PageRef};
 use super::pages::{BUCKET_PAGE, ELSEWHERE, EMPTY, FORK, FORK_PAGE, Pointer};
 use super::patch::Patched;
@@ -32,27 +31,12 @@ pub(super) struct Search<'a, L> {
 
 #[derive(Clone, Copy)]
 pub(super) enum Wanted<'a> {
-    /// The paths of these sorted keys.
+    /// The paths of these sorted keys. The forks beside them are hashed, but not kept.
     Paths(&'a [Key]),
+    /// The nodes of one page, and none below it.
+    Page,
     /// All but the subtrees that this many of the oldest files hold as they are now.
     AllBut(u8),
-}
-
-/// A node of an outline. The first is the top.
-#[derive(Clone)]
-pub(super) enum Piece {
-    /// Its children are the piece at `left` and the next.
-    Fork {
-        left: usize,
-        newest: u64,
-    },
-    Slots(Range<usize>),
-    Stored(Pointer),
-}
-
-pub(super) struct Outline<L> {
-    pub pieces: Vec<Piece>,
-    pub slots: Vec<Slot<L>>,
 }
 
 struct Reader<'a, L> {
@@ -63,7 +47,8 @@ struct Reader<'a, L> {
 }
 
 impl<L: Leaf> Tree<L> {
-    /// Reads the path of each of these sorted keys, which stays until the next insert.
+    /// Reads the path of each of these sorted keys, which stays until the next insert. No other
+    /// path can be read before then.
     pub fn fetch(&mut self, keys: &[Key]) -> Result<(), StorageError> {
         let Some(disk) = &self.disk else {
             return Ok(());
@@ -89,7 +74,11 @@ impl<L: Leaf> Node<L> {
             let search = Search {
                 depth,
                 patched,
-                wanted: Wanted::Paths(if is_batch { keys } else { &[] }),
+                wanted: if is_batch {
+                    Wanted::Paths(keys)
+                } else {
+                    Wanted::Page
+                },
             };
             *self = search.read(page, hash, files)?;
             if is_batch {
@@ -153,6 +142,7 @@ impl<L: Leaf> Search<'_, L> {
     pub fn wants(&self, page: PageRef) -> bool {
         match self.wanted {
             Wanted::Paths(keys) => !keys.is_empty(),
+            Wanted::Page => false,
             Wanted::AllBut(files) => page.file >= files || !self.patched.is_empty(),
         }
     }
@@ -188,7 +178,6 @@ impl<'a, L: Leaf> Reader<'a, L> {
                 },
             )?;
         }
-        reader.outline.date_forks();
         Ok(reader.outline)
     }
 
@@ -196,18 +185,21 @@ impl<'a, L: Leaf> Reader<'a, L> {
         match *bytes.split_off_first()? {
             EMPTY => self.take_leaves(at, PageRef::NONE, &[], *search),
             FORK if search.depth < 8 * size_of::<Key>() => {
-                let (left, halves) = (self.fork(at), search.halves());
+                let (left, halves) = (self.fork(at, search), search.halves());
                 self.take_branch(left, bytes, &halves[0])?;
                 self.take_branch(left + 1, bytes, &halves[1])?;
             }
             ELSEWHERE => {
-                let (saved, patched) = (Pointer::deserialize(bytes).ok()?, &search.patched);
+                let (saved, patched) = (Pointer::take(bytes)?, &search.patched);
                 let hash = patched.hash.or(patched.is_empty().then_some(&saved.hash));
                 match hash.filter(|_| !search.wants(saved.page)) {
                     Some(hash) => {
                         self.leave(at, saved.page, hash, saved.newest.max(patched.newest))
                     }
-                    None => self.round.push((saved.page, (at, *search))),
+                    None => {
+                        patched.prefetch();
+                        self.round.push((saved.page, (at, *search)));
+                    }
                 }
             }
             _ => return None,
@@ -237,7 +229,7 @@ impl<'a, L: Leaf> Reader<'a, L> {
             self.leave(at, page, hash, patched.newest);
         } else if patched.shows_fork(search.depth) {
             let saved = saved.split_at(left_count(saved, search.depth, L::key));
-            let (left, halves) = (self.fork(at), search.halves());
+            let (left, halves) = (self.fork(at, &search), search.halves());
             self.take_leaves(left, page, saved.0, halves[0]);
             self.take_leaves(left + 1, page, saved.1, halves[1]);
         } else {
@@ -255,30 +247,15 @@ impl<'a, L: Leaf> Reader<'a, L> {
     }
 
     /// Returns the place of its left child.
-    fn fork(&mut self, at: usize) -> usize {
+    fn fork(&mut self, at: usize, search: &Search<L>) -> usize {
         let pieces = &mut self.outline.pieces;
         let left = pieces.len();
         pieces.extend([Piece::Slots(0..0), Piece::Slots(0..0)]);
-        pieces[at] = Piece::Fork { left, newest: 0 };
+        pieces[at] = Piece::Fork {
+            left,
+            newest: 0,
+            is_kept: !matches!(search.wanted, Wanted::Paths([])),
+        };
         left
-    }
-}
-
-impl<L: Leaf> Outline<L> {
-    /// Children come after their parent.
-    fn date_forks(&mut self) {
-        for at in (0..self.pieces.len()).rev() {
-            if let Piece::Fork { left, .. } = self.pieces[at] {
-                let newest = self.newest(left).max(self.newest(left + 1));
-                self.pieces[at] = Piece::Fork { left, newest };
-            }
-        }
-    }
-
-    fn newest(&self, at: usize) -> u64 {
-        match &self.pieces[at] {
-            Piece::Fork { newest, .. } | Piece::Stored(Pointer { newest, .. }) => *newest,
-            Piece::Slots(at) => super::newest(self.slots[at.clone()].iter().map(|it| &it.leaf)),
-        }
     }
 }

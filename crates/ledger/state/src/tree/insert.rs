@@ -6,7 +6,6 @@ use tally_protocol::Hash;
 use triomphe::Arc;
 
 use super::bucket::{CAPACITY, Slot};
-use super::fetch::{Outline, Piece};
 use super::pack::{self, Pack, Packed, Packer, Span};
 use super::patch::Patch;
 use super::plan::{Cell, Plan};
@@ -21,7 +20,7 @@ const BATCH_LEAVES: usize = 256;
 /// Buckets that are on their way from memory while one is being copied.
 const BUCKETS_AHEAD: usize = 3;
 
-const NO_CHILDREN: [Hash; 2] = [Hash::ZERO; 2];
+pub(super) const NO_CHILDREN: [Hash; 2] = [Hash::ZERO; 2];
 
 impl<L: Leaf> Tree<L> {
     /// Inserts or replaces `leaves`, whose keys must strictly increase and have their paths in
@@ -36,21 +35,6 @@ impl<L: Leaf> Tree<L> {
             let patched = disk.followed_by(&Patch::of(&self.root.node, 0, first), self.root());
             mem::replace(self, patched).free();
         }
-    }
-}
-
-impl<L: Leaf> Outline<L> {
-    /// Its nodes and their hashes, with the top at `depth`.
-    pub(super) fn build(&self, depth: usize) -> Subtree<L> {
-        L::plan().with_borrow_mut(|plan| {
-            let (mut node, cell) = (Node::Empty, plan.begin(depth));
-            let (mut spares, all) = (Spares::default(), Vec::from_iter(0..self.slots.len()));
-            let mut batch = Batch::new(plan, &mut spares, self.pieces.len() / 16, pack::FROM_DEPTH);
-            batch.build_piece(&mut node, self, 0, &all, cell);
-            batch.fill_in_hashes();
-            let hash = plan.hash(cell);
-            Subtree { hash, node }
-        })
     }
 }
 
@@ -140,10 +124,10 @@ struct Change<'a, L> {
 }
 
 /// New nodes, built from the top down, and the places in them that wait for a hash.
-struct Batch<'a, L> {
-    plan: &'a mut Plan<L>,
-    spares: &'a mut Spares<L>,
-    forks: Vec<(&'a mut [Hash; 2], Cell)>,
+pub(super) struct Batch<'a, L> {
+    pub plan: &'a mut Plan<L>,
+    pub spares: &'a mut Spares<L>,
+    pub forks: Vec<(&'a mut [Hash; 2], Cell)>,
     buckets: Vec<&'a mut [Slot<L>]>,
     /// An index into `buckets`, and a slot there.
     partings: Vec<(u32, u32, Cell)>,
@@ -168,7 +152,7 @@ struct Shape<'a, L> {
 }
 
 impl<'a, L: Leaf> Batch<'a, L> {
-    fn new(
+    pub(super) fn new(
         plan: &'a mut Plan<L>,
         spares: &'a mut Spares<L>,
         leaves: usize,
@@ -185,40 +169,6 @@ impl<'a, L: Leaf> Batch<'a, L> {
             packer: Packer::default(),
             packs: Vec::new(),
             groups: Vec::new(),
-        }
-    }
-
-    /// `all` counts through the outline's slots, none of which has its hashes.
-    fn build_piece(
-        &mut self,
-        new: &'a mut Node<L>,
-        outline: &Outline<L>,
-        at: usize,
-        all: &[usize],
-        cell: Cell,
-    ) {
-        match &outline.pieces[at] {
-            Piece::Stored(pointer) => {
-                self.plan.known(cell, &pointer.hash);
-                new.fill(Node::Stored(pointer.page, pointer.newest));
-            }
-            Piece::Slots(at) => {
-                self.build(
-                    new,
-                    &outline.slots[at.clone()],
-                    at.start,
-                    &all[at.clone()],
-                    cell,
-                );
-            }
-            &Piece::Fork { left: at, newest } => {
-                let fork = self.spares.fork(new);
-                fork.newest = newest;
-                let (cell, [left, right]) = (self.plan.fork(cell, &NO_CHILDREN), &mut fork.nodes);
-                self.forks.push((&mut fork.hashes, cell));
-                self.build_piece(left, outline, at, all, cell);
-                self.build_piece(right, outline, at + 1, all, cell.on(1));
-            }
         }
     }
 
@@ -322,7 +272,7 @@ impl<'a, L: Leaf> Batch<'a, L> {
     }
 
     /// `changed` lists the slots with new leaves, counting the first of `slots` as `first`.
-    fn build(
+    pub(super) fn build(
         &mut self,
         new: &'a mut Node<L>,
         slots: &[Slot<L>],
@@ -422,7 +372,7 @@ impl<'a, L: Leaf> Batch<'a, L> {
         self.plan_span(pack, right, changed, children.on(1));
     }
 
-    fn fill_in_hashes(mut self) {
+    pub(super) fn fill_in_hashes(mut self) {
         self.plan.run();
         for (hashes, cell) in self.forks {
             *hashes = *self.plan.with_sibling(cell);

@@ -10,6 +10,7 @@ mod fetch;
 mod insert;
 mod load;
 mod lookup;
+mod outline;
 mod overlap;
 mod pack;
 mod page_files;
@@ -195,6 +196,11 @@ fn merged<'a, L: Leaf>(mut old: &'a [L], mut new: &'a [L]) -> impl Iterator<Item
 #[inline]
 fn is_below(key: &Key, other: &Key, depth: usize) -> bool {
     key == other || usize::from(parting_depth(key, other)) >= depth
+}
+
+#[inline]
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
 }
 
 /// Which child of a node at `depth` holds `key`.

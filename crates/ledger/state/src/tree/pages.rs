@@ -9,7 +9,7 @@ use tally_protocol::Hash;
 use super::fetch::{Search, Wanted};
 use super::page_files::{PageFiles, PageRef};
 use super::patch::Patched;
-use super::{Fork, Leaf, Node, Tree, bucket};
+use super::{Fork, Leaf, Node, Tree, bucket, take};
 use crate::file::{FileInfo, FileWriter, StorageError, files_to_keep};
 
 pub(crate) const PAGES_EXTENSION: &str = "pages";
@@ -38,6 +38,17 @@ pub(super) struct Pointer {
     pub hash: Hash,
     pub newest: u64,
     pub page: PageRef,
+}
+
+impl Pointer {
+    /// The same as Borsh, but inlined: a claim reads about fifty.
+    #[inline]
+    pub fn take(bytes: &mut &[u8]) -> Option<Self> {
+        let (hash, newest) = (Hash(take(bytes)?), u64::from_le_bytes(take(bytes)?));
+        let ([file], offset) = (take(bytes)?, u64::from_le_bytes(take(bytes)?));
+        let page = PageRef::new(file, offset, u16::from_le_bytes(take(bytes)?));
+        Some(Self { hash, newest, page })
+    }
 }
 
 /// All that is needed to open a tree's pages.
@@ -116,7 +127,7 @@ impl Source<'_> {
     ) -> Result<Node<L>, StorageError> {
         let share = self.wanted_bytes.unbounded_shr(search.depth as u32);
         if share + search.patched.bytes() * PAGE_BYTES_PER_PATCH_BYTE > BYTES_PER_READ {
-            search.wanted = Wanted::Paths(&[]);
+            search.wanted = Wanted::Page;
         }
         search.read(page, hash, self.files.expect("a tree with pages has files"))
     }

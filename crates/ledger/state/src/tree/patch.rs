@@ -4,12 +4,13 @@
 //! leaves and the hashes that the pages have wrong, in about 170 bytes for a leaf. It points to no
 //! page, so it holds for any files that have the older leaves. See `journal/late-claims.md`.
 
+use prefetch_index::prefetch_index;
 use rayon::prelude::*;
 use tally_protocol::Hash;
 use triomphe::Arc;
 
 use super::pages::FORK_LEVELS_PER_PAGE as LEVELS;
-use super::{Fork, Key, Leaf, Node, left_count, merged, newest};
+use super::{CACHE_LINE, Fork, Key, Leaf, Node, left_count, merged, newest, take};
 
 /// Above this depth, the two halves of a tree go to different threads.
 const PARALLEL_DEPTH: usize = 3;
@@ -172,8 +173,8 @@ impl<L: Leaf> Patch<L> {
 
     fn prefetch(&self) {
         match self {
-            Self::Leaves(leaves) => prefetch_index::prefetch_index(&leaves[..], 0),
-            Self::Parts(parts) => prefetch_index::prefetch_index(&parts[..], 0),
+            Self::Leaves(leaves) => prefetch_index(&leaves[..], 0),
+            Self::Parts(parts) => prefetch_index(&parts[..], 0),
         }
     }
 }
@@ -264,7 +265,9 @@ impl<'a, L: Leaf> Patched<'a, L> {
     /// Those of the children of a node at `depth`.
     #[inline]
     pub fn halves(&self, depth: usize) -> [Self; 2] {
-        if self.parts.is_empty() {
+        if self.is_empty() {
+            return [Self::NONE; 2];
+        } else if self.parts.is_empty() {
             let halves = (self.leaves).split_at(left_count(self.leaves, depth, L::key));
             return <[_; 2]>::from(halves).map(|leaves| Self {
                 leaves,
@@ -292,6 +295,15 @@ impl<'a, L: Leaf> Patched<'a, L> {
         })
     }
 
+    pub fn prefetch(&self) {
+        prefetch_index(self.leaves, 0);
+        if let Some(first) = self.parts.first() {
+            for line in 0..=size_of_val(self.parts) / CACHE_LINE {
+                prefetch_index(&first.hash.0[..], line * CACHE_LINE);
+            }
+        }
+    }
+
     pub fn first_key(&self) -> Option<&'a Key> {
         let (mut leaves, mut parts) = (self.leaves, self.parts);
         while let Some(part) = parts.first() {
@@ -313,8 +325,4 @@ fn leaves_since<L: Leaf>(node: &Node<L>, height: u64) -> Vec<L> {
         Node::Pack(it) => (it.open().since(height).map(|at| it.open().leaf(at))).collect(),
         _ => Vec::new(),
     }
-}
-
-fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
-    bytes.split_off(..N)?.try_into().ok()
 }
