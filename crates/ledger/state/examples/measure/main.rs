@@ -67,11 +67,11 @@ struct Args {
     #[arg(long, default_value_t = Parameters::DEFAULT_ERA_SIZE)]
     era_size: u64,
     /// Writes a checkpoint beside the timed blocks after every this many, as a replica does.
-    #[arg(long, requires = "dir", conflicts_with = "cold")]
+    #[arg(long, requires = "dir")]
     checkpoint_blocks: Option<usize>,
-    /// Drops the checkpoint from the page cache before every timed block.
-    #[arg(long)]
-    cold: bool,
+    /// Ends each series with this many more, and drops the checkpoint from the page cache before each.
+    #[arg(long, default_value_t = 0)]
+    cold_blocks: usize,
 }
 
 struct Bench {
@@ -94,16 +94,16 @@ fn main() -> Result {
         checkpoints,
     };
     bench.spend(args.spent)?;
-    for &transactions in args.sizes.iter().filter(|_| args.blocks > 0) {
+    for &transactions in &args.sizes {
         for &old_share in &args.old_shares {
-            bench.time_blocks(
-                &args,
-                Shape {
-                    transactions,
-                    notes: 1,
-                    old_share,
-                },
-            )?;
+            let shape = Shape {
+                transactions,
+                notes: 1,
+                old_share,
+                is_narrow: false,
+            };
+            bench.time_blocks(&args, shape, args.blocks, false)?;
+            bench.time_blocks(&args, shape, args.cold_blocks, true)?;
             bench.checkpoint()?;
         }
     }
@@ -149,17 +149,22 @@ impl Bench {
             transactions: (era_size as usize / 1024).clamp(1, 1024),
             notes: 1024,
             old_share: 0.0,
+            is_narrow: era_size >= 16 << 20,
         };
         while self.ledger.view().header().next_position() < notes {
             let entries = self.traffic.block(self.ledger.view(), shape);
-            if self.ledger.apply(&entries, &CLOSE)?.header.next_position() % era_size == 0 {
+            let made = self.ledger.apply(&entries, &CLOSE)?.header.next_position();
+            if made % (4 * Parameters::DEFAULT_ERA_SIZE) == 0 {
                 self.checkpoint()?;
             }
         }
         self.checkpoint()
     }
 
-    fn time_blocks(&mut self, args: &Args, shape: Shape) -> Result {
+    fn time_blocks(&mut self, args: &Args, shape: Shape, blocks: usize, is_cold: bool) -> Result {
+        if blocks == 0 {
+            return Ok(());
+        }
         let (published, done) = (
             RwLock::new(self.ledger.view().clone()),
             AtomicBool::new(false),
@@ -196,19 +201,19 @@ impl Bench {
                         checkpoints.prune().expect(SOUND);
                         println!("  checkpoint in {:.1?}, {}", started.elapsed(), memory());
                     }
-                    let cpu = (cpu_of("checkpoint") - saving_before) / args.blocks as u32;
+                    let cpu = (cpu_of("checkpoint") - saving_before) / blocks as u32;
                     println!("  checkpoints: CPU {cpu:.1?} a block");
                 };
                 let saver = thread::Builder::new().name("checkpoint".into());
                 saver.spawn_scoped(scope, save).expect("a thread to spare");
             }
             let mut is_due = false;
-            for block in 1..=args.blocks {
+            for block in 1..=blocks {
                 let due = began + Duration::from_millis(args.interval_ms) * (block as u32 - 1);
                 thread::sleep(due.saturating_duration_since(Instant::now()));
                 let entries = self.traffic.block(self.ledger.view(), shape);
                 decodings.push(time_decoding(self.ledger.view(), &entries));
-                if args.cold {
+                if is_cold {
                     drop_from_cache(&saved).expect(SOUND);
                 }
                 let started = Instant::now();
@@ -225,7 +230,7 @@ impl Bench {
                 is_due |= args.checkpoint_blocks.is_some_and(|it| block % it == 0);
                 is_due = is_due && orders.try_send(()).is_err();
             }
-            rate = (args.blocks * shape.transactions) as f64 / began.elapsed().as_secs_f64();
+            rate = (blocks * shape.transactions) as f64 / began.elapsed().as_secs_f64();
             done.store(true, Ordering::Relaxed);
             reads.extend(
                 readers
@@ -233,15 +238,16 @@ impl Bench {
                     .flat_map(|reader| reader.join().expect("no panic")),
             );
         });
-        let cpu = (cpu_of("ledger-") - cpu_before) / args.blocks as u32;
+        let cpu = (cpu_of("ledger-") - cpu_before) / blocks as u32;
         let slowest = times.windows(8).map(|it| it.iter().sum::<Duration>()).max();
         let Shape {
             transactions,
             old_share,
             ..
         } = shape;
+        let cold = if is_cold { "cold " } else { "" };
         println!(
-            "blocks of {transactions}, old share {old_share}: {}; CPU {cpu:.1?} a block, {}",
+            "{cold}blocks of {transactions}, old share {old_share}: {}; CPU {cpu:.1?} a block, {}",
             spread(times),
             memory()
         );

@@ -23,6 +23,8 @@ pub struct Shape {
     pub notes: usize,
     /// The share of consumed notes that come from any era but the last two, and not from the newest.
     pub old_share: f64,
+    /// Keeps a block's nullifiers to a sixteenth of the keys, by turns, which fills a tree sooner.
+    pub is_narrow: bool,
 }
 
 pub fn account(index: usize) -> AccountId {
@@ -77,10 +79,11 @@ impl Traffic {
                 } else {
                     newest_era
                 };
-                Nullifier {
-                    era,
-                    digest: Hash(rng.random()),
+                let mut digest = Hash(rng.random());
+                if shape.is_narrow {
+                    digest.0[0] = (view.height() as u8) << 4 | digest.0[0] & 15;
                 }
+                Nullifier { era, digest }
             };
             let note = Output {
                 commitment: Hash([7; 32]),
