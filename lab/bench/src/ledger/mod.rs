@@ -16,7 +16,6 @@ mod waits;
 pub(crate) use waits::grown_to;
 
 use std::{
-    collections::BTreeMap,
     ops::Range,
     path::PathBuf,
     sync::Arc,
@@ -26,7 +25,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
 use tally_node::files;
-use tally_protocol::Grant;
+use tally_protocol::{Grant, Parameters};
 use tokio_util::sync::CancellationToken;
 
 use crate::setup;
@@ -65,6 +64,12 @@ pub struct Args {
         conflicts_with = "cluster"
     )]
     idle_accounts: u32,
+    /// Of 100 claims, this many are of notes that are at least two eras old, once there are any.
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
+    late_claims: u32,
+    /// Notes in each nullifier tree.
+    #[arg(long, value_name = "COUNT", default_value_t = Parameters::DEFAULT_ERA_SIZE, conflicts_with = "cluster")]
+    era_size: u64,
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     seconds: u64,
     /// Where to write summary.json.
@@ -130,6 +135,7 @@ async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
     };
     let spec = NetworkSpec {
         allow_timer_proofs: true,
+        era_size: args.era_size,
         funded: Some(accounts.in_genesis(args.idle_accounts.into())),
         ..args.settings.spec()
     };
@@ -206,6 +212,7 @@ async fn send(
         accounts,
         senders,
         load,
+        late_claims: args.late_claims,
         start,
         measured: start + warm_up..start + warm_up + Duration::from_secs(args.seconds),
     });
@@ -216,27 +223,29 @@ async fn send(
     };
     let here = (index..senders).step_by(parts as usize);
     let running: Vec<_> = here.map(start_sender).collect::<Result<_>>()?;
-    let mut observed = Observed {
-        cpu_ms: cpu_during(&plan.measured, local).await?,
-        ..Observed::default()
-    };
+    let mut observed = usage_during(&plan.measured, local).await?;
     for sender in running {
         observed.merge(sender.await.context("a sender died")??);
     }
     Ok(observed)
 }
 
-/// In ms, by role.
-async fn cpu_during(
-    time: &Range<Instant>,
-    local: Option<&LocalCluster>,
-) -> Result<BTreeMap<String, u64>> {
-    let (mut meter, mut used) = (Meter::new()?, BTreeMap::new());
-    for moment in [time.start, time.end] {
-        tokio::time::sleep_until(moment.into()).await;
+/// What the processes use, and nothing else.
+async fn usage_during(time: &Range<Instant>, local: Option<&LocalCluster>) -> Result<Observed> {
+    let (mut meter, mut observed) = (Meter::new()?, Observed::default());
+    for second in 0..=(time.end - time.start).as_secs() {
+        tokio::time::sleep_until((time.start + Duration::from_secs(second)).into()).await;
         let nodes = local.iter().flat_map(|cluster| cluster.pids());
         let nodes = nodes.map(|(node, pid)| (node.role.name(), pid));
-        used = meter.look(nodes.chain([(GENERATOR, std::process::id())])).0;
+        let (cpu_ms, _) = meter.look(nodes.chain([(GENERATOR, std::process::id())]));
+        for (role, ms) in cpu_ms.into_iter().filter(|_| second > 0) {
+            *observed.cpu_ms.entry(role).or_default() += ms;
+        }
     }
-    Ok(used)
+    let peaks = meter
+        .usage
+        .into_iter()
+        .map(|(role, it)| (role, it.peak_memory_mb));
+    observed.peak_memory_mb = peaks.collect();
+    Ok(observed)
 }

@@ -23,6 +23,8 @@ pub(crate) struct Observed {
     pub first_receipt_ms: BTreeMap<u64, u64>,
     /// By role, for the processes of the generators' machines.
     pub cpu_ms: BTreeMap<String, u64>,
+    /// The same for the largest process, looked at each second.
+    pub peak_memory_mb: BTreeMap<String, u64>,
     /// In the whole run.
     pub expired: u64,
     pub receipts_by_height: BTreeMap<u64, ReceiptSet>,
@@ -66,6 +68,10 @@ impl Merge for Observed {
         }
         for (role, ms) in other.cpu_ms {
             *self.cpu_ms.entry(role).or_default() += ms;
+        }
+        for (role, theirs) in other.peak_memory_mb {
+            let ours = self.peak_memory_mb.entry(role).or_default();
+            *ours = theirs.max(*ours);
         }
         self.expired += other.expired;
         for (height, receipts) in other.receipts_by_height {

@@ -37,6 +37,8 @@ pub(crate) struct SenderPlan {
     pub senders: u64,
     /// For each sender.
     pub load: Load,
+    /// In percent.
+    pub late_claims: u32,
     pub start: Instant,
     pub measured: Range<Instant>,
 }
@@ -89,7 +91,7 @@ pub(crate) async fn run(plan: Arc<SenderPlan>, index: u64, signer: Signer) -> Re
     tokio::time::sleep_until(plan.start.into()).await;
     let (replies, replied) = mpsc::unbounded_channel();
     let sender = Sender {
-        traffic: Traffic::new(accounts, index)?,
+        traffic: Traffic::new(accounts, index, plan.late_claims)?,
         pace: Pace::new(plan.load),
         tip: reader.tip().await?,
         headers: KnownHeaders::default(),

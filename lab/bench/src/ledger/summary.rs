@@ -29,6 +29,8 @@ pub(crate) struct Summary {
     expired: u64,
     /// By role, for the processes of this machine.
     cpu_us_per_tx: BTreeMap<String, f64>,
+    /// The same for the largest process.
+    peak_memory_mb: BTreeMap<String, u64>,
     pub violations: u64,
     findings: Vec<String>,
 }
@@ -62,6 +64,7 @@ impl Summary {
             cpu_us_per_tx: (observed.cpu_ms.iter())
                 .map(|(role, &ms)| (role.clone(), ms as f64 * 1000.0 / committed.max(1) as f64))
                 .collect(),
+            peak_memory_mb: observed.peak_memory_mb.clone(),
             p50_ms: wait_ms(0.5),
             p99_ms: wait_ms(0.99),
             max_ms: wait_ms(1.0),
@@ -89,7 +92,11 @@ impl fmt::Display for Summary {
         self.findings
             .iter()
             .try_for_each(|finding| writeln!(f, "{finding}"))?;
-        write!(f, "CPU us/tx")?;
+        write!(f, "Peak MiB")?;
+        for (role, megabytes) in &self.peak_memory_mb {
+            write!(f, " | {role} {megabytes}")?;
+        }
+        write!(f, "\nCPU us/tx")?;
         for (role, us) in &self.cpu_us_per_tx {
             write!(f, " | {role} {us:.1}")?;
         }

@@ -41,10 +41,11 @@ pub(crate) struct Traffic {
     recipients: Zipf<f64>,
     /// Spreads recipients' ranks over all tags.
     tag_multiplier: u64,
+    late_percent: u32,
 }
 
 impl Traffic {
-    pub fn new(accounts: &SeededAccounts, sender: u64) -> Result<Self> {
+    pub fn new(accounts: &SeededAccounts, sender: u64, late_percent: u32) -> Result<Self> {
         let mut seed = [0; 32];
         let mut words = SmallRng::seed_from_u64(accounts.seed);
         let tag_multiplier = words.random::<u64>() | 1;
@@ -53,6 +54,7 @@ impl Traffic {
             rng: SmallRng::from_seed(seed),
             recipients: Zipf::new(accounts.count as f64, 1.0)?,
             tag_multiplier,
+            late_percent,
         })
     }
 
@@ -92,9 +94,12 @@ impl Traffic {
     }
 
     pub fn nullifier(&mut self, genesis: &Genesis, reference: &CheckedHeader) -> Nullifier {
-        let position = reference
-            .next_position()
-            .saturating_sub(self.rng.random_range(..CLAIM_REACH));
+        let made = reference.next_position();
+        let old = made.saturating_sub(2 * genesis.parameters().era_size);
+        let position = match old > 0 && self.rng.random_ratio(self.late_percent, 100) {
+            true => self.rng.random_range(..old),
+            false => made.saturating_sub(self.rng.random_range(..CLAIM_REACH)),
+        };
         Nullifier {
             era: genesis.era_of(position),
             digest: self.hash(),
