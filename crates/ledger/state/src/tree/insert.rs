@@ -198,7 +198,7 @@ impl<'a, L: Leaf> Batch<'a, L> {
                     .expect("two sides");
                 let mut go_on = |side: usize, new, leaves| {
                     let (old, cell) = (&old.nodes[side], cell.on(side));
-                    old.prefetch_fork();
+                    old.prefetch_links();
                     next.push(Change {
                         old,
                         new,

@@ -66,7 +66,7 @@ impl<L: Leaf> Tree<L> {
     pub fn prefetch<'a>(&'a self, keys: impl Iterator<Item = &'a Key>) {
         let (at, depth) = (&self.root.node, 0);
         let mut walks: Vec<_> = keys.map(|key| Walk { key, at, depth }).collect();
-        descend(&mut walks, Node::prefetch_fork);
+        descend(&mut walks, Node::prefetch_links);
         walks.iter().for_each(|walk| walk.at.prefetch_leaves());
     }
 

@@ -109,10 +109,13 @@ impl<L: Leaf> Node<L> {
         }
     }
 
+    /// Fetches all of a fork, or what leads to the rest of a pack.
     #[inline(always)]
-    pub(super) fn prefetch_fork(&self) {
-        if let Self::Fork(fork) = self {
-            fork.prefetch();
+    pub(super) fn prefetch_links(&self) {
+        match self {
+            Self::Fork(fork) => fork.prefetch(),
+            Self::Pack(pack) => pack.prefetch_start(),
+            _ => {}
         }
     }
 }

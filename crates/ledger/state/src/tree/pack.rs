@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use prefetch_index::prefetch_index;
 use tally_protocol::{Hash, hash_pair};
-use triomphe::Arc;
+use triomphe::{Arc, HeaderSlice};
 
 use super::{CACHE_LINE, Key, Leaf, even_place, side};
 
@@ -29,9 +29,10 @@ const LARGEST_LEAF: usize = 80;
 
 const _: () = assert!(8 * SHARED <= FROM_DEPTH && CAPACITY <= u64::BITS as usize);
 
-/// A [`Head`], each leaf's height, each group's hash, and each leaf's other bytes.
+/// A [`Head`], each leaf's height, each group's hash, and each leaf's other bytes, which are its
+/// row. The last rows may lie apart: see [`bytes_apart`].
 #[derive(Clone)]
-pub(super) struct Pack<L>(Arc<[u8]>, PhantomData<L>);
+pub(super) struct Pack<L>(Arc<HeaderSlice<Box<[u8]>, [u8]>>, PhantomData<L>);
 
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
@@ -65,7 +66,7 @@ pub(super) struct Packed<'a, L> {
     heights: &'a [u8],
     /// Only those of groups with several leaves mean anything.
     pub hashes: &'a [Hash],
-    rows: &'a [u8],
+    rows: [&'a [u8]; 2],
     leaf: PhantomData<L>,
 }
 
@@ -112,7 +113,7 @@ impl Packer {
         leaves.clone().for_each(|it| self.push_height(head, &it));
         self.push_no_hashes(head);
         leaves.for_each(|it| self.push_row(head, &it));
-        Pack(self.bytes[..].into(), PhantomData)
+        self.finish(head)
     }
 
     /// `old`, at `depth`, with `leaves`. With it comes a bit for each leaf whose group's hash is yet to
@@ -138,7 +139,7 @@ impl Packer {
         head.count += added as u8;
         let (height_bytes, row_bytes) = head.widths::<L>();
         self.begin(head);
-        self.splice(old.heights, height_bytes, |it, at| {
+        self.splice([old.heights, &[]], height_bytes, |it, at| {
             it.push_height(head, &leaves[at]);
         });
         if head.levels() == old.head.levels() {
@@ -148,19 +149,29 @@ impl Packer {
             changed = u64::MAX;
         }
         self.splice(old.rows, row_bytes, |it, at| it.push_row(head, &leaves[at]));
-        Some((Pack(self.bytes[..].into(), PhantomData), changed))
+        Some((self.finish(head), changed))
     }
 
     /// Copies a column, and has `push` add each new leaf's cell in its place.
-    fn splice(&mut self, old: &[u8], width: usize, push: impl Fn(&mut Self, usize)) {
-        let mut from = 0;
+    fn splice(&mut self, old: [&[u8]; 2], width: usize, push: impl Fn(&mut Self, usize)) {
+        let (mut from, split) = (0, old[0].len());
+        let copy = |out: &mut Vec<u8>, Range { start, end }: Range<usize>| {
+            out.extend_from_slice(&old[0][start.min(split)..end.min(split)]);
+            out.extend_from_slice(&old[1][start.saturating_sub(split)..end.saturating_sub(split)]);
+        };
         for at in 0..self.places.len() {
             let Range { start, end } = self.places[at];
-            self.bytes.extend_from_slice(&old[from..start * width]);
+            copy(&mut self.bytes, from..start * width);
             push(self, at);
             from = end * width;
         }
-        self.bytes.extend_from_slice(&old[from..]);
+        copy(&mut self.bytes, from..split + old[1].len());
+    }
+
+    fn finish<L: Leaf>(&self, head: Head) -> Pack<L> {
+        let apart = bytes_apart(head.count.into(), head.widths::<L>().1);
+        let (first, apart) = self.bytes.split_at(self.bytes.len() - apart);
+        Pack(Arc::from_header_and_slice(apart.into(), first), PhantomData)
     }
 
     fn begin(&mut self, head: Head) {
@@ -184,6 +195,15 @@ impl Packer {
     }
 }
 
+/// Allocators round a size up to three significant bits, which would waste a tenth of a large tree.
+/// So a large pack keeps as many rows apart as make such a size, and only the rest is rounded.
+fn bytes_apart(rows: usize, row_bytes: usize) -> usize {
+    match rows * row_bytes {
+        ..1536 => 0,
+        bytes => (bytes & 7 << (bytes.ilog2() - 2)) / row_bytes * row_bytes,
+    }
+}
+
 #[inline]
 fn is_narrow<L: Leaf>(leaf: &L) -> bool {
     let bytes = leaf.bytes();
@@ -197,9 +217,9 @@ impl<L: Leaf> Pack<L> {
         let (head, hashes) = (self.head(), self.hash_bytes());
         Packed {
             head,
-            heights: &self.0[size_of::<Head>()..hashes.start],
-            rows: &self.0[hashes.end..],
-            hashes: bytemuck::cast_slice(&self.0[hashes]),
+            heights: &self.0.slice[size_of::<Head>()..hashes.start],
+            rows: [&self.0.slice[hashes.end..], &self.0.header],
+            hashes: bytemuck::cast_slice(&self.0.slice[hashes]),
             leaf: PhantomData,
         }
     }
@@ -208,7 +228,7 @@ impl<L: Leaf> Pack<L> {
     pub fn hashes_mut(&mut self) -> &mut [Hash] {
         let hashes = self.hash_bytes();
         let bytes = Arc::get_mut(&mut self.0).expect("a new pack has no other owner");
-        bytemuck::cast_slice_mut(&mut bytes[hashes])
+        bytemuck::cast_slice_mut(&mut bytes.slice[hashes])
     }
 
     pub fn newest(&self) -> u64 {
@@ -217,26 +237,24 @@ impl<L: Leaf> Pack<L> {
 
     /// Fetches the head, and the heights that follow it.
     pub fn prefetch_start(&self) {
-        prefetch_index(&self.0[..], 0);
+        prefetch_index(&self.0.slice[..], 0);
     }
 
     pub fn prefetch_heights(&self) {
-        self.prefetch(size_of::<Head>() + CAPACITY * NARROW_HEIGHT);
+        prefetch(&self.0.slice, size_of::<Head>() + CAPACITY * NARROW_HEIGHT);
     }
 
+    /// It waits for the start.
     pub fn prefetch_all(&self) {
-        self.prefetch(self.0.len());
-    }
-
-    fn prefetch(&self, bytes: usize) {
-        for line in 0..=bytes / CACHE_LINE {
-            prefetch_index(&self.0[..], line * CACHE_LINE);
+        prefetch(&self.0.slice, self.0.slice.len());
+        if !self.0.header.is_empty() {
+            prefetch(&self.0.header, self.0.header.len());
         }
     }
 
     #[inline]
     fn head(&self) -> Head {
-        bytemuck::pod_read_unaligned(&self.0[..size_of::<Head>()])
+        bytemuck::pod_read_unaligned(&self.0.slice[..size_of::<Head>()])
     }
 
     #[inline]
@@ -245,6 +263,10 @@ impl<L: Leaf> Pack<L> {
         let start = size_of::<Head>() + usize::from(head.count) * head.widths::<L>().0;
         start..start + (size_of::<Hash>() << head.levels())
     }
+}
+
+fn prefetch(start: &[u8], bytes: usize) {
+    (0..=bytes / CACHE_LINE).for_each(|line| prefetch_index(start, line * CACHE_LINE));
 }
 
 impl<L: Leaf> Packed<'_, L> {
@@ -283,10 +305,9 @@ impl<L: Leaf> Packed<'_, L> {
     /// Fetches what `get` is likely to read.
     pub fn prefetch_near(&self, key: &Key, depth: usize) {
         let at = even_place(key, depth, self.len());
-        let (height_bytes, row_bytes) = self.head.widths::<L>();
-        prefetch_index(self.heights, at * height_bytes);
-        let near = at.saturating_sub(4) * row_bytes..(at + 6).min(self.len()) * row_bytes;
-        (near.step_by(CACHE_LINE)).for_each(|byte| prefetch_index(self.rows, byte));
+        prefetch_index(self.heights, at * self.head.widths::<L>().0);
+        let near = at.saturating_sub(4)..(at + 6).min(self.len());
+        near.for_each(|at| prefetch_index(self.row(at), 0));
     }
 
     pub fn prefetch_leaf(&self, at: usize) {
@@ -307,8 +328,7 @@ impl<L: Leaf> Packed<'_, L> {
     #[inline]
     pub fn halves(&self, span: Span, depth: usize) -> [Span; 2] {
         let (byte, shift) = (depth / 8 - SHARED, 7 - depth % 8);
-        let row_bytes = self.head.widths::<L>().1;
-        let on_the_right = (span.start..span.end).map(|at| self.rows[at * row_bytes + byte]);
+        let on_the_right = (span.start..span.end).map(|at| self.row(at)[byte]);
         let on_the_right: usize = on_the_right.map(|it| usize::from(it >> shift & 1)).sum();
         let middle = span.end - on_the_right;
         let is_above_groups = (1..self.hashes.len()).contains(&span.turns);
@@ -376,7 +396,10 @@ impl<L: Leaf> Packed<'_, L> {
     #[inline]
     fn row(&self, at: usize) -> &[u8] {
         let row_bytes = self.head.widths::<L>().1;
-        &self.rows[at * row_bytes..][..row_bytes]
+        match (at * row_bytes).checked_sub(self.rows[0].len()) {
+            Some(start) => &self.rows[1][start..][..row_bytes],
+            None => &self.rows[0][at * row_bytes..][..row_bytes],
+        }
     }
 
     #[inline]
