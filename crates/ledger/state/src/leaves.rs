@@ -25,6 +25,8 @@ impl Leaf for Account {
     type Bytes = [u8; 80];
     /// Few accounts have made 65,536 transactions.
     const USUAL_BYTES: usize = 66;
+    /// Ids begin to reach it at 5 million accounts.
+    const PACKS_FROM: usize = 20;
 
     fn key(&self) -> &Key {
         &self.id
@@ -79,6 +81,8 @@ impl Leaf for Account {
 impl Leaf for Spent {
     type Bytes = [u8; 40];
     const USUAL_BYTES: usize = 32;
+    /// Only an era of over twice the usual size has packs, which make a claim about 1.3 µs dearer.
+    const PACKS_FROM: usize = 23;
 
     fn key(&self) -> &Key {
         &self.digest

@@ -61,7 +61,7 @@ impl<L: Leaf> Node<L> {
             _ => {
                 return L::spares().near(leaves[0].key(), |spares| {
                     spares.reclaim(dead);
-                    self.write(leaves, depth, pack::FROM_DEPTH, spares)
+                    self.write(leaves, depth, L::PACKS_FROM, spares)
                 });
             }
         };

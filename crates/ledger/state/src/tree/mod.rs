@@ -51,6 +51,8 @@ pub(crate) trait Leaf: Copy + Send + Sync + 'static {
     const BYTES: usize = size_of::<Self::Bytes>();
     /// In most leaves, those from here to the height are 0.
     const USUAL_BYTES: usize;
+    /// Nodes this deep are packs.
+    const PACKS_FROM: usize;
 
     fn key(&self) -> &Key;
     /// The height of the block that wrote it.

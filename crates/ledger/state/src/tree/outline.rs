@@ -8,7 +8,7 @@ use super::page_files::PageRef;
 use super::pages::Pointer;
 use super::plan::Cell;
 use super::spares::Spares;
-use super::{Leaf, Node, Subtree, left_count, pack};
+use super::{Leaf, Node, Subtree, left_count};
 
 /// A node of an outline. The first is the top.
 #[derive(Clone)]
@@ -35,7 +35,7 @@ impl<L: Leaf> Outline<L> {
         L::plan().with_borrow_mut(|plan| {
             let (mut node, cell) = (Node::Empty, plan.begin(depth));
             let (mut spares, all) = (Spares::default(), Vec::from_iter(0..self.slots.len()));
-            let mut batch = Batch::new(plan, &mut spares, self.pieces.len() / 16, pack::FROM_DEPTH);
+            let mut batch = Batch::new(plan, &mut spares, self.pieces.len() / 16, L::PACKS_FROM);
             batch.build_piece(&mut node, &self, 0, &all, cell);
             batch.fill_in_hashes();
             let hash = plan.hash(cell);

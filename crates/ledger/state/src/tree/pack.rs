@@ -17,17 +17,15 @@ use super::{CACHE_LINE, Key, Leaf, even_place, side};
 
 /// Larger packs save forks, but a changed pack is copied whole.
 pub(super) const CAPACITY: usize = 64;
-/// Nodes this deep are packs. Random keys begin to reach it when a tree has 5 million.
-pub(super) const FROM_DEPTH: usize = 20;
 
-/// The first bytes of the keys, which are the same throughout a node of that depth.
+/// The first bytes of the keys, which are the same throughout a node that is deep enough to be a pack.
 const SHARED: usize = 2;
 const KEY_REST: usize = size_of::<Key>() - SHARED;
 const HEIGHT: usize = size_of::<u64>();
 const NARROW_HEIGHT: usize = size_of::<u32>();
 const LARGEST_LEAF: usize = 80;
 
-const _: () = assert!(8 * SHARED <= FROM_DEPTH && CAPACITY <= u64::BITS as usize);
+const _: () = assert!(CAPACITY <= u64::BITS as usize);
 
 /// A [`Head`], each leaf's height, each group's hash, and each leaf's other bytes, which are its
 /// row. The last rows may lie apart: see [`bytes_apart`].
@@ -101,6 +99,7 @@ pub(super) struct Packer {
 impl Packer {
     /// Its hashes are yet to be filled in.
     pub fn pack<L: Leaf>(&mut self, leaves: impl ExactSizeIterator<Item = L> + Clone) -> Pack<L> {
+        const { assert!(8 * SHARED <= L::PACKS_FROM) };
         let first = leaves.clone().next().expect("no pack is empty");
         let newest = leaves.clone().map(|it| it.height()).fold(0, u64::max);
         let head = Head {

@@ -97,6 +97,16 @@ fn packed_accounts_keep_nonces_of_any_size() {
         let hashed: Vec<_> = plain.values().map(|it| (it.id, it.hash())).collect();
         assert_eq!(tree.root(), subtree_root(&hashed, 0));
         assert!(tree.leaves_from([0; 32]).eq(plain.values().copied()));
+        for id in &ids {
+            assert_eq!(tree.get(id).unwrap().as_ref(), plain.get(id));
+            let path = tree.path(id).unwrap();
+            let (siblings, leaf) = (path.siblings, path.end.map(|it| (it.id, it.state)));
+            let (proof, state) = (
+                SparseProof { siblings, leaf },
+                plain.get(id).map(|it| &it.state),
+            );
+            assert_eq!(proof.resolve(id), Ok((tree.root(), state)));
+        }
     }
 }
 
