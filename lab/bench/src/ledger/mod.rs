@@ -45,8 +45,9 @@ use self::{
 const WARM_UP: Duration = Duration::from_secs(2);
 /// Long enough for the search to reach a million a second.
 const SEARCH: Duration = Duration::from_secs(8);
-/// Time for every sender to set up its accounts and connect.
+/// Time for every sender to connect, and to work out each of its accounts.
 const SET_UP: Duration = Duration::from_secs(2);
+const SET_UP_PER_ACCOUNT: Duration = Duration::from_micros(1);
 /// What one sender offers at most, which keeps each connection inside a gateway's rate limit.
 const RATE_PER_SENDER: u64 = 45_000;
 /// What the search makes ready for on each core of a machine that runs the servers too.
@@ -205,7 +206,8 @@ async fn send(
         Some(rate) => (Load::Fixed(rate as f64 / senders as f64), WARM_UP),
         None => (Load::Search(Duration::from_millis(args.wait_ms)), SEARCH),
     };
-    let start = args.parts.start().unwrap_or(SystemTime::now() + SET_UP);
+    let set_up = SET_UP + SET_UP_PER_ACCOUNT * (args.accounts / senders) as u32;
+    let start = args.parts.start().unwrap_or(SystemTime::now() + set_up);
     let start = Clock::starting_at(start)?.start;
     let plan = Arc::new(SenderPlan {
         network: operator.client_file(),
