@@ -15,8 +15,9 @@ use crate::tree::{Lacking, PAGES_EXTENSION, PATCH_EXTENSION, RUN_EXTENSION, Stac
 use crate::view::Summary;
 use crate::{Checkpoint, StorageError, View, workers};
 
-/// The era that notes are being made in, and the one before, whose notes are still being claimed.
-pub const DEFAULT_RESIDENT_ERAS: usize = 2;
+/// The era that notes are being made in. One more would take 1.6 GB, to save its late claims about
+/// 25 µs each.
+pub const DEFAULT_RESIDENT_ERAS: usize = 1;
 
 /// About three million claims, which is a minute of them at 100,000 payments a second if half are late.
 pub const DEFAULT_LATE_CLAIM_BYTES: u64 = 512 << 20;
