@@ -98,10 +98,8 @@ impl<C: Caller> Jobs<C> {
             told = twin.grip().map_or(told, |it| it.max(told));
             time = time.max(time_to_keep(Some(chain), now, twin));
         }
-        let drops_claims = told == Grip::Firm && !job.intent.is_claim;
         let hold = Promised {
             time_left_ms: millis(time),
-            waited_ms: if drops_claims { 0 } else { u32::MAX },
             may_yield: told < Grip::Firm,
             is_unchecked: told == Grip::Unchecked,
             ..name_of(job)
@@ -127,7 +125,6 @@ impl<C: Caller> Jobs<C> {
         if job.hold.is_some() && self.holders_of(job).next().is_none() {
             let over = Promised {
                 is_over: true,
-                waited_ms: u32::MAX,
                 ..name_of(job)
             };
             self.peers.announce(now, &over);

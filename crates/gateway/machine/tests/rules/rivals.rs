@@ -224,20 +224,6 @@ fn a_hold_ends_with_its_job_at_the_gateway_that_took_it_up() {
 }
 
 #[test]
-fn a_gateway_of_71001ba_is_told_to_drop_claims_only_for_a_payments_sake() {
-    let mut network = Network::new(&[0, 1]);
-    let world = &mut network.worlds[0];
-    let claim = claiming(world, &world.first(1), 1);
-    for intent in [&claim, &world.child(&claim)] {
-        world.prove(intent);
-    }
-    world.run(100);
-    let told = world.bulletins.iter().flat_map(|it| &it.1.promised);
-    let told = Vec::from_iter(told.map(|it| (it.nonce - claim.nonce(), it.waited_ms)));
-    assert_eq!(told, [(0, u32::MAX), (0, u32::MAX), (1, 0)]);
-}
-
-#[test]
 fn nobody_is_told_accepted_of_a_phones_own_proof_or_of_what_is_built_on_one() {
     let mut world = World::new();
     world.pool.wait = Duration::from_secs(12);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_api::{Cause, Refusal, ReplyBody, Response, frames::decode_reply, pb};
+use tally_api::{Cause, Refusal, ReplyBody, Response, pb};
 use tally_gateway_machine::{Block, Probed, Read, StreamId};
 use tally_protocol::{Batch, Namespace};
 
@@ -22,7 +22,7 @@ pub struct Replica {
     pub stuck_at: Option<u64>,
     /// One answer in so many comes only after a retransmission.
     pub loses_one_in: Option<u32>,
-    /// It runs release 447d41e, and the reads are of a later kind.
+    /// It runs an earlier release, and the reads are of a later kind.
     pub is_old: bool,
     pub reads: usize,
 }
@@ -90,12 +90,7 @@ impl World {
             let height = it.height_at(replica);
             let reply = match is_up {
                 false => ReplyBody::Refusal(Refusal::new(Cause::Unavailable, "silent")),
-                true if it.replicas[replica].is_old => {
-                    let refusal = Refusal::new(Cause::Malformed, "the call is of an unknown kind");
-                    let mut sent = Vec::new();
-                    ReplyBody::Refusal(refusal).encode(&mut sent);
-                    decode_reply(sent.into()).unwrap().1
-                }
+                true if it.replicas[replica].is_old => ReplyBody::Refusal(Refusal::unknown_call()),
                 true if height < request.min_height => {
                     ReplyBody::Refusal(Refusal::new(Cause::Behind, "behind"))
                 }
