@@ -74,7 +74,7 @@ async fn wait_for_whole_copy(network: &Network) {
     let replicas = network.operator().reader().unwrap();
     let tip = eventually("there is a tip", async || replicas.tip().await.ok()).await;
     let mut expected = tip.hash();
-    for height in (1..=tip.height).rev() {
+    for height in (0..=tip.height).rev() {
         let block = eventually("the mirror has it", async || {
             mirror.block(height).await.ok()
         })
@@ -136,6 +136,8 @@ async fn reads_stay_right_while_a_mirror_is_killed_paused_rolled_back_and_wiped(
             }
             network.start(MIRROR).unwrap();
             wait_for_whole_copy(&network).await;
+            let alarm = network.status(MIRROR).await.unwrap().alarm;
+            assert_eq!(alarm, None, "{fault}");
         }
         is_done.set(true);
     };

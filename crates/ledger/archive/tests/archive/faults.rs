@@ -244,3 +244,15 @@ fn forgetting_the_newest_blocks_leaves_a_gap_a_gap_and_finds_no_damage() {
     chain.repair_and_compare(&archive);
     assert_eq!(archive.damage_count(), 0);
 }
+
+#[test]
+fn an_empty_folder_that_forgets_all_after_genesis_finds_no_damage_in_block_0() {
+    let (dir, chain) = (tempdir().unwrap(), Chain::new(3, [5; 2]));
+    let folder = dir.path().join("archive");
+    std::fs::create_dir(&folder).unwrap();
+    tally_archive::forget_from(&folder, 1).unwrap();
+    let archive = chain.open(dir.path(), ON_DISK);
+    chain.append(dir.path(), &archive, 1..chain.end());
+    chain.repair_and_compare(&archive);
+    assert_eq!(archive.damage_count(), 0);
+}
