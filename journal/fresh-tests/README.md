@@ -11,6 +11,7 @@ What was tried against each fix on real processes, and what held. Each find has 
 - On 5a1d0032: [the core](core.md), [the clients and connectors](clients.md) and [the operator's tools](operators-tools.md)
 - The fixes after it: [promises and the chain clock](promises-and-clock.md), [statements and payrolls](statements-and-payrolls.md), [resumes and segments](resumes-and-segments.md) and [stolen nodes](stolen-nodes.md)
 - The fixes of their finds: [named replicas and statements](named-replicas-and-statements.md), [returning dispatchers](returning-dispatchers.md), [replicas that answer with 447d41e](replicas-that-answer.md) and [promises while a backlog moves](moving-backlogs.md)
+- [The notary, drills, the register and the clock](notary-and-register.md)
 
 Earlier tests of fixes recorded only their finds. These tables were begun when an audit could not tell, for 120 of 146 bugs, whether anybody had tried to break the fix.
 

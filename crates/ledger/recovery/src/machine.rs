@@ -95,6 +95,8 @@ pub struct Recovery {
     log: Log,
     /// Of the ledger.
     height: u64,
+    /// The last loss that the ledger shows.
+    restored_ms: u64,
     outputs: VecDeque<Output>,
 }
 
@@ -116,6 +118,7 @@ impl Recovery {
             peers: Reports::default(),
             log: Log::Closed,
             height: 0,
+            restored_ms: 0,
             outputs: VecDeque::new(),
         }
     }
@@ -222,7 +225,7 @@ impl Recovery {
         restored_ms: u64,
         is_revoked: impl Fn(&[u8; 32]) -> bool,
     ) {
-        self.height = height;
+        (self.height, self.restored_ms) = (height, restored_ms);
         self.record.terms.extend(term, height);
         if let Stage::Recording(decision) = &self.record.stage
             && restored_ms >= decision.chain
@@ -259,6 +262,7 @@ impl Recovery {
     pub fn may_serve(&self) -> bool {
         matches!(self.log, Log::Opening | Log::Open { .. })
             && self.record.stage == Stage::Member
+            && self.shows_its_loss()
             && self.verdict() == Verdict::Clear
     }
 
@@ -326,6 +330,10 @@ impl Recovery {
             Verdict::Diverged => Some(Problem::Diverged),
             Verdict::Lacks(_) | Verdict::Clear => None,
         });
+        let is_resuming = all.any(|it| it.resume_ms().is_some());
+        if self.is_caught_up() && !self.shows_its_loss() && !is_resuming {
+            problems.push(Problem::Unrecorded { own });
+        }
         problems.extend(self.write_failure.clone().map(Problem::NotNotarized));
         let is_on_a_chain =
             |it: &Report| it.contents != Contents::Nothing && it.resume_ms().is_none();
@@ -504,6 +512,12 @@ impl Recovery {
     /// Such a disk has nothing to roll back, and its resume may have gone on without the notary.
     fn resumes_empty(&self) -> bool {
         self.contents == Contents::Nothing && self.decision().is_some()
+    }
+
+    /// The notary lets a later chain than its own pass, since a forced resume makes one. Only the
+    /// ledger can show that this network's authority began it.
+    fn shows_its_loss(&self) -> bool {
+        self.restored_ms >= self.record.chain
     }
 
     fn is_caught_up(&self) -> bool {

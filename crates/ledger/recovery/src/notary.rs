@@ -129,6 +129,13 @@ impl<S: Objects> Notary<S> {
         self.read_sound(&name)
     }
 
+    /// Whether an order has this name. It takes one call, however many there are.
+    pub fn holds(&self, name: &str) -> io::Result<bool> {
+        Ok(self
+            .read::<Vec<u8>>(&format!("{REGISTER}/{name}"))?
+            .is_some())
+    }
+
     /// The orders whose names are `from` or later, by name. Each is read as it is taken.
     pub fn notarized(
         &self,

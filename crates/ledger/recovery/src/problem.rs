@@ -20,6 +20,11 @@ pub enum Problem {
     )]
     Diverged,
     #[display(
+        "this replica is on chain {own}, which no resume of this network began. Its data may be a \
+         drill's, and can never join: put its own disk back, or restore a backup on it"
+    )]
+    Unrecorded { own: u64 },
+    #[display(
         "this replica is on chain {own}, and exchanges no blocks with replica-{peer} on chain \
          {theirs}. The disk of the earlier chain can never join: restore a newer backup on it, or \
          empty it"

@@ -29,14 +29,16 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{machine::Replica, offers::Offers};
+use crate::{
+    machine::Replica,
+    offers::Offers,
+    restore::{LEADER_WRITES_EVERY, MAINTAIN_EVERY},
+};
 
 type Notary = tally_recovery::Notary<NotaryStore>;
 
 /// A notary that takes longer counts as down.
 const NOTARY_PATIENCE: Duration = SLOWEST_ANSWER;
-/// Each check lists the notary's records.
-const RECHECK_EVERY: Duration = Duration::from_mins(1);
 
 pub struct Registrar {
     offers: Offers,
@@ -75,7 +77,14 @@ impl Registrar {
             let why = "only the leader reinstates an amendment, from the notary";
             return Err(Refusal::new(Cause::Malformed, why));
         }
-        let register = self.register();
+        let (register, amendment) = (self.register(), signed.to_amendment());
+        // It has been taken or has lost its race, which its sender will see. A resume sends those of
+        // officers too, who may have been revoked since.
+        if (amendment.as_ref()).is_some_and(|it| {
+            it.is_within_powers() && it.expects.number < register.revision().number
+        }) {
+            return Ok(());
+        }
         if let Some(officer) = signed.directive.officer()
             && register.is_revoked(&officer.key)
         {
@@ -84,16 +93,12 @@ impl Registrar {
                 AmendmentError::NotAnOfficer,
             ));
         }
-        if let Some(amendment) = signed.to_amendment() {
+        if let Some(amendment) = amendment {
             if !amendment.is_within_powers() {
                 return Err(Refusal::new(
                     Cause::Malformed,
                     AmendmentError::BeyondAnOfficer,
                 ));
-            }
-            // It has been taken or has lost its race, which its sender will see.
-            if amendment.expects.number < register.revision().number {
-                return Ok(());
             }
             self.propose(amendment).await?;
         }
@@ -183,7 +188,12 @@ impl Registrar {
             let notarized = self.notarized();
             let amended =
                 tip.wait_for(|tip| tip.view.register().history().len() as u64 > notarized);
-            timeout(RECHECK_EVERY, amended).await.ok().transpose()?;
+            // A notary that was lost or rolled back looks whole again with its next tip.
+            let recheck_after = match self.offers.driver.ask(Replica::is_leader) {
+                true => LEADER_WRITES_EVERY,
+                false => MAINTAIN_EVERY,
+            };
+            timeout(recheck_after, amended).await.ok().transpose()?;
         }
     }
 
@@ -191,8 +201,7 @@ impl Registrar {
         let register = self.register();
         let history = register.history();
         let last = history[..self.notarized() as usize].last();
-        // A notary that was lost is made again, empty.
-        if !last.map_or(Ok(false), |it| self.holds(it))? {
+        if !last.map_or(Ok(false), |it| self.notary.holds(&Record::Settled.name(it)))? {
             self.notarized.store(0, Relaxed);
             let records: Vec<_> = self
                 .notary
@@ -213,12 +222,6 @@ impl Registrar {
             self.notarized.fetch_add(1, Relaxed);
         }
         Ok(())
-    }
-
-    fn holds(&self, amendment: &SignedAmendment) -> io::Result<bool> {
-        let name = Record::Settled.name(amendment);
-        let next = self.notary.notarized(&name)?.next().transpose()?;
-        Ok(next.is_some_and(|it| it.0 == name))
     }
 }
 

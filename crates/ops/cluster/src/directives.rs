@@ -174,6 +174,10 @@ impl Operator {
                 }
                 // A status prints as a dump of all its fields.
                 Ok(Some(Err(error))) => match error.downcast::<tonic::Status>() {
+                    // Until its log is open, a replica answers only the calls of a resume.
+                    Ok(status) if status.code() == tonic::Code::Unimplemented => {
+                        failure = anyhow!("they do not serve, and `tally status` says why");
+                    }
                     Ok(status) => failure = anyhow!("{}: {}", status.code(), status.message()),
                     Err(error) => failure = error,
                 },

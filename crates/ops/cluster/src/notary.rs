@@ -120,14 +120,15 @@ impl Reading {
     }
 
     /// Makes `chain` the next, unless another resume has been quicker.
-    pub async fn claim(mut self, chain: u64) -> Result<(), NotaryDown> {
+    pub async fn claim(mut self, chain: u64) -> anyhow::Result<()> {
         let claims = self.head.map_or(0, |it| it.claims);
         let claimed = self
             .replica
             .claim_chain(ClaimChainRequest { claims, chain });
         timeout(RESTART, claimed)
             .await
-            .map_err(|_| NotaryDown::silent())??;
+            .map_err(|_| NotaryDown::silent())?
+            .map_err(|it| anyhow::anyhow!("{}", it.message()))?;
         Ok(())
     }
 }

@@ -1,11 +1,11 @@
 //! One register, whichever copy of the operator's folder is used.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use tally_api::Cause;
-use tally_cluster::Operator;
+use tally_cluster::{Operator, Orderer};
 use tally_node::{CertifiedKey, NodeFolder, Peer, Role};
-use tally_protocol::Grant;
+use tally_protocol::{Entry, Grant};
 
 use super::copies::{copy_that_missed, credential, issue};
 use crate::harness::{
@@ -343,4 +343,66 @@ async fn an_officer_permits_and_freezes_and_does_nothing_else_until_it_is_revoke
         shown["frozen"]
     );
     network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_notary_that_is_emptied_gets_its_orders_back_along_with_its_tips() {
+    let network = Network::start().await;
+    let (old, account) = (copy_of_operator(network.dir()), network.account().id());
+    let freeze = async || {
+        tally(network.dir(), &format!("control freeze {account}"))
+            .await
+            .success();
+        // So that every replica has seen the order at the notary.
+        network
+            .wait_for_height(network.tip().await.height + 8)
+            .await;
+        fs::rename(network.dir().join("notary"), network.dir().join("gone")).unwrap();
+        // By then each replica has given it a tip.
+        let height = network.tip().await.height + 120;
+        let has_tips = async || {
+            let tip = network.operator().notary_head().await.ok()??.tip?;
+            (tip.height >= height).then_some(())
+        };
+        eventually("the notary has new tips", has_tips).await;
+    };
+    lose(&network, freeze).await;
+    tally(old.path(), "backup resume").await.success();
+    let shown = tally(old.path(), "control show --json").await.json();
+    assert_eq!(shown["frozen"], serde_json::json!([account]));
+}
+
+/// A resume sends it if it has read the register before the replicas had opened their logs.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_freeze_that_the_ledger_holds_may_be_sent_again_after_its_officer_is_revoked() {
+    let network = Network::start().await;
+    let (desk, account) = (network.dir().join("desk"), network.account().id());
+    credential(
+        network.dir(),
+        &format!("issue officer --out {}", text(&desk)),
+    )
+    .await
+    .success();
+    tally(&desk, &format!("control freeze {account}"))
+        .await
+        .success();
+    tally(&desk, "backup resume --force")
+        .await
+        .fails_with("needs the operator's folder");
+    credential(network.dir(), "revoke officer-0")
+        .await
+        .success();
+
+    let register = network.operator().snapshot().await.unwrap().register;
+    let freeze = register.history().iter().find(|it| it.officer.is_some());
+    let freeze = freeze.unwrap().to_directive();
+    let orderer = Orderer::new(network.operator().folder().replica_channels().unwrap());
+    orderer
+        .order(Entry::Directive(freeze).to_bytes(), Duration::from_mins(1))
+        .await
+        .unwrap();
+    assert_eq!(
+        network.operator().snapshot().await.unwrap().register,
+        register
+    );
 }

@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, fs, path::Path};
 
 use tally_cluster::Operator;
-use tally_node::{NodeFolder, Peer};
+use tally_node::{NodeFolder, Peer, Role};
 
 use super::{Person, Town};
 use crate::{
     getting_started::Up,
-    harness::{Ran, run, text},
+    harness::{Ran, eventually, run, text},
 };
 
 impl Town {
@@ -19,7 +19,7 @@ impl Town {
             let status = network.operator().status(replica).await.ok()?;
             (status.height >= Some(height)).then_some(())
         };
-        crate::harness::eventually("the replica has every block", has_all).await;
+        eventually("the replica has every block", has_all).await;
         network.stop(replica).await.unwrap();
         let (folder, store) = (network.folder_path(replica), self.path("saved"));
         let save = [
@@ -144,4 +144,37 @@ async fn a_drill_names_no_node_of_a_network_whose_keys_and_nodes_have_changed() 
     assert_eq!(own.layout().0.len(), 5);
     assert!(own.layout().0.iter().all(|it| !real.0.contains(it)));
     up.ctrl_c().await;
+}
+
+#[tokio::test]
+async fn real_replicas_serve_nobody_from_a_drills_data() {
+    let (town, issuer) = Town::start().await;
+    let (network, bob) = (&town.network, town.person("bob").await);
+    town.save_a_backup().await;
+    town.drill().await.success();
+    let replicas = network.nodes_of(Role::Replica);
+    let swap_disks = || {
+        replicas.iter().for_each(|it| network.kill(*it));
+        for replica in &replicas {
+            let real = network.folder_path(*replica).join("data");
+            let drills = town.path(&format!("drill/{replica}/data"));
+            fs::rename(&real, town.path("aside")).unwrap();
+            fs::rename(&drills, real).unwrap();
+            fs::rename(town.path("aside"), drills).unwrap();
+        }
+        replicas.iter().for_each(|it| network.start(*it).unwrap());
+    };
+    swap_disks();
+    for replica in &replicas {
+        let says_why = async || {
+            let status = network.status(*replica).await.ok()?;
+            assert!(!status.ready);
+            status.alarm.filter(|it| it.contains("may be a drill's"))
+        };
+        eventually("it names the cause", says_why).await;
+    }
+    // The notary has not taken the drill's chain for the newest.
+    swap_disks();
+    network.wait_ready(&replicas).await.unwrap();
+    issuer.pay(&bob, 5, &[]).await;
 }

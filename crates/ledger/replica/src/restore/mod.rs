@@ -33,7 +33,10 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use self::blocks::Blocks;
-pub use self::data::{REPLACED, finish_replacing, mark_restored, read_record};
+pub use self::{
+    data::{REPLACED, finish_replacing, mark_restored, read_record},
+    notary::{LEADER_WRITES_EVERY, MAINTAIN_EVERY},
+};
 use crate::{
     driver::Driver,
     machine::{Replica, Tip, stalled},

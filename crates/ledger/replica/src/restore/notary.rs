@@ -25,9 +25,9 @@ use super::Restore;
 use crate::{driver::Driver, links::Links};
 
 /// So much can be rolled back unnoticed, beside the time that a write takes.
-const LEADER_WRITES_EVERY: Duration = Duration::from_secs(1);
+pub const LEADER_WRITES_EVERY: Duration = Duration::from_secs(1);
 /// Every replica then adds its tip too, in case the leader alone is cut off from the notary.
-const MAINTAIN_EVERY: Duration = Duration::from_secs(10);
+pub const MAINTAIN_EVERY: Duration = Duration::from_secs(10);
 const READ_EVERY: Duration = HICCUP.saturating_mul(5);
 
 impl Restore {

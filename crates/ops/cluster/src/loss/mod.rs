@@ -80,6 +80,7 @@ impl Operator {
         is_forced: bool,
     ) -> Result<Resumed> {
         let folder = self.folder();
+        (self.authority()).context("a resume needs the operator's folder, so nothing was done")?;
         self.ask_every_replica().await?;
         for (replica, disk) in disks::describe_members(folder).await {
             ensure!(
@@ -133,7 +134,8 @@ impl Operator {
             ..self.next_loss(&disks, head, others)?
         };
         if let Some(notary) = notary {
-            (notary.claim(loss.time_ms).await).context("the replicas have stopped")?;
+            (notary.claim(loss.time_ms).await)
+                .context("the replicas have stopped, so run this again")?;
         }
         self.amend(|record| record.is_resuming = true)?;
         disks::announce(folder, &loss).await?;
