@@ -49,6 +49,8 @@ pub struct Member {
     pub fence: u64,
     pub waiting_for: Vec<ReplicaIndex>,
     pub leader_heard_at: Option<Instant>,
+    /// When it last finished loading a checkpoint that a leader had offered.
+    pub installed_at: Option<Instant>,
     pub suspicion: Suspicion,
     /// When it last heard from a majority as leader.
     pub majority_heard_at: Option<Instant>,

@@ -196,5 +196,6 @@ async fn install(node: &Node, leader: Vote) -> anyhow::Result<Vote> {
     let answer = raft
         .install_full_snapshot(convert::raft_vote(leader), snapshot)
         .await?;
+    node.member.lock().installed_at = Some(Instant::now());
     Ok(convert::vote(answer.vote))
 }

@@ -68,7 +68,15 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
 }
 
 fn own(node: &Node) -> Own {
-    let leader_heard_at = node.member.lock().leader_heard_at;
+    // Raft answers no heartbeat while the leader's checkpoint loads. To take that for silence would
+    // stop Raft, and the leader would then offer its checkpoint again.
+    let is_installing = node.notices.lock().installs > 0;
+    let leader_heard_at = if is_installing {
+        Some(Instant::now())
+    } else {
+        let member = node.member.lock();
+        member.leader_heard_at.max(member.installed_at)
+    };
     let log = node.log.state.get();
     Own {
         roster: log.roster.clone(),

@@ -430,3 +430,26 @@ fn a_checkpoint_that_is_long_on_its_way_is_the_only_one_needed() {
         *world.transfer_ms.lock() = 0;
     });
 }
+
+#[test]
+fn a_checkpoint_that_is_slow_to_load_is_fetched_once() {
+    script(async |world, [leader, other, wiped]| {
+        world.crash(wiped);
+        for _ in 0..20 {
+            world.commit().await;
+        }
+        world.checkpoint(leader);
+        world.checkpoint(other);
+        let is_purged = || world.backup(leader).log.purged.is_some();
+        world.until("a purge", is_purged).await;
+        world.commit().await;
+        world.counts.lock().insert("checkpoints sent", 0);
+        *world.install_ms.lock() = 20_000;
+        world.roll_back(wiped, Image::default());
+        world.boot(wiped);
+        world.wait(25_000).await;
+        assert!(world.status(wiped).caught_up);
+        assert_eq!(world.counts.lock()["checkpoints sent"], 1);
+        *world.install_ms.lock() = 0;
+    });
+}

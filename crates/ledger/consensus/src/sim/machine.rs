@@ -71,7 +71,8 @@ impl Machine for Checker {
     }
 
     async fn install(&mut self, position: Position, _: &Path) -> anyhow::Result<Checkpoint> {
-        sleep_ms(draw(1..50)).await;
+        let install_ms = *self.process.world.install_ms.lock();
+        sleep_ms(draw(1..50) + install_ms).await;
         self.process
             .write(|image| image.checkpoint = Some(position))?;
         self.process.world.count("checkpoints installed");

@@ -93,6 +93,8 @@ pub struct World {
     pub machines_paused: Watched<ReplicaSet>,
     /// Added to the time in which a checkpoint is fetched.
     pub transfer_ms: Mutex<u64>,
+    /// Added to the time in which one is loaded.
+    pub install_ms: Mutex<u64>,
     pub bodies: Mutex<Vec<Bytes>>,
     pub history: Mutex<History>,
     /// How often the rarer things happened.
@@ -120,6 +122,7 @@ impl World {
             rules: Watched::default(),
             machines_paused: Watched::default(),
             transfer_ms: Mutex::default(),
+            install_ms: Mutex::default(),
             bodies: Mutex::default(),
             history: Mutex::default(),
             counts: Mutex::default(),
