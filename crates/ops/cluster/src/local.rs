@@ -174,17 +174,27 @@ impl LocalCluster {
             loop {
                 let status = self.status(node).await;
                 self.ensure_running(nodes)?;
-                if let Ok(status) = &status {
-                    self.operator.allow_awaited_leap(status).await;
-                }
                 if status.as_ref().is_ok_and(|it| it.ready) {
                     break;
                 }
+                self.allow_awaited_leap().await?;
                 if Instant::now() > deadline {
                     let log = last_lines(&self.log_path(node), LOG_LINES);
                     bail!("{node} did not become ready: {status:?}. Its log ends:\n{log}");
                 }
                 tokio::time::sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// It asks every replica, since one that was ready a moment ago may have become the leader.
+    async fn allow_awaited_leap(&self) -> Result<()> {
+        if self.operator.is_of_an_earlier_release()? {
+            for replica in self.nodes_of(Role::Replica) {
+                if let Ok(status) = self.status(replica).await {
+                    self.operator.allow_awaited_leap(&status).await;
+                }
             }
         }
         Ok(())
