@@ -22,6 +22,8 @@ const TAKE_OVER_AFTER: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_millis(125);
 /// What a try takes beside its round trips: a proof and a block, with room to spare.
 const SHORTEST_PAUSE: Duration = PROOF.saturating_mul(4);
+/// One lost race does not show that its device will try again: it may only have woken for a moment.
+const LONGEST_FIRST_PAUSE: Duration = Duration::from_secs(2);
 /// Enough for the slowest link. A note that its sender can take back sooner is claimed regardless.
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 /// A minute of transactions, at one in each block.
@@ -144,13 +146,17 @@ impl Step<'_> {
             // The loser's view of the account was about that old when its try arrived.
             let length = SHORTEST_PAUSE + 2 * self.now.saturating_sub(won_at);
             let turn = &mut self.work.turn;
-            turn.answered_through = race.nonce;
+            turn.answered_through = self.core.nonce();
             if self.now > turn.keeps_until + LONGEST_PAUSE {
                 turn.too_short = Duration::ZERO;
             }
+            let longest = match turn.too_short.is_zero() {
+                true => LONGEST_FIRST_PAUSE,
+                false => LONGEST_PAUSE,
+            };
             turn.pause = Some(Pause {
                 nonce: race.nonce,
-                length: length.max(2 * turn.too_short).min(LONGEST_PAUSE),
+                length: length.max(2 * turn.too_short).min(longest),
                 from: self.now.max(turn.keeps_until),
             });
         }

@@ -97,6 +97,21 @@ fn a_follower_reads_every_claim_and_makes_none_until_it_is_told_to() {
     assert!(shop.trade(8, &mut [&mut follower]) <= 2);
 }
 
+#[test]
+fn a_device_that_wakes_loses_once_and_tries_no_more_stops_a_till_only_briefly() {
+    let mut shop = Shop::new();
+    let (mut till, mut sleeper) = (shop.till(), shop.till());
+    shop.trade(8, &mut [&mut sleeper]);
+    shop.world.run(8, &mut [&mut sleeper]);
+    sleeper.set_watching(false);
+    shop.trade(80, &mut [&mut till]);
+    let to = shop.world.keys(2).address();
+    shop.world.tap(&mut sleeper, "stale", to, 1);
+    shop.world.exchange(&mut sleeper);
+    let waited = shop.trade(160, &mut [&mut till]);
+    assert!((8..=24).contains(&waited), "{waited}");
+}
+
 /// The same bytes with one bit changed, so many bytes before the end.
 fn changed(world: &World, intent: &Intent, from_end: usize) -> Intent {
     let mut bytes = intent.bytes().to_vec();
