@@ -164,6 +164,8 @@ impl Summary {
             )
         };
         let busiest_server = busiest_server(taps);
+        // Servers stop watching as the schedule ends, before its last taps have been paid.
+        let watched = (taps.iter()).filter(|it| it.row.receipt <= Some(workload.schedule_end()));
         let mut receipts: Vec<Ms> = taps.iter().filter_map(|tap| tap.row.receipt).collect();
         receipts.par_sort_unstable();
         let end = workload.schedule_end();
@@ -210,7 +212,7 @@ impl Summary {
             all_taps: Waits::of(taps.iter().map(Tap::wait)),
             phone_claim_lag: lag(workload.phones()),
             busiest_server,
-            busiest_server_notice: busiest_server.and_then(|it| Waits::notice(taps, it..it + 1)),
+            busiest_server_notice: busiest_server.and_then(|it| Waits::notice(watched, it..it + 1)),
             busiest_server_claim_lag: busiest_server.and_then(|server| lag(server..server + 1)),
             unfinished_claims: taps
                 .iter()

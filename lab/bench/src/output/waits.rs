@@ -66,9 +66,12 @@ impl Waits {
         Self::of(taps.map(Tap::wait))
     }
 
-    pub(super) fn notice(taps: &[Tap], payees: Range<WalletId>) -> Option<Self> {
-        let listens = |tap: &&Tap| payees.contains(&tap.payment.payee);
-        let taps = taps.iter().filter(|tap| tap.is_ordinary()).filter(listens);
+    pub(super) fn notice<'a>(
+        taps: impl IntoIterator<Item = &'a Tap<'a>>,
+        payees: Range<WalletId>,
+    ) -> Option<Self> {
+        let counts = |tap: &&Tap| tap.is_ordinary() && payees.contains(&tap.payment.payee);
+        let taps = taps.into_iter().filter(counts);
         Self::of(taps.map(|tap| between(tap.at, tap.row.noticed)))
     }
 }
