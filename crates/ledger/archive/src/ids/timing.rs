@@ -38,12 +38,14 @@ fn the_cost_of_a_row() {
             merging += start.elapsed().as_secs_f64();
         }
     }
-    assert_eq!(index.runs().len(), 1);
+    let searched = index.candidates([0; 5]).unwrap().searched;
+    assert!(searched.into_iter().flatten().eq(1..=BLOCKS));
     let ns_a_row = |seconds: f64| seconds * 1e9 / (BLOCKS as f64 * BLOCK_ROWS as f64);
     println!(
-        "A row takes {:.0} ns to write, and {:.0} ns in each merge.",
+        "A row takes {:.0} ns to write, and {:.0} ns to merge into {} files.",
         ns_a_row(start.elapsed().as_secs_f64() - merging),
-        ns_a_row(merging) / 2.0
+        ns_a_row(merging),
+        index.runs().len()
     );
 }
 
