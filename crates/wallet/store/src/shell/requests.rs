@@ -72,9 +72,9 @@ impl OpenWallet {
                 Ok(request)
             })
             .await?;
-        // Callers who come together share one write.
+        // Callers who come together share one write, and leave later requests to the next.
         self.with(move |driver| {
-            if !driver.store.new_requests.is_empty() {
+            if driver.store.new_requests.iter().any(|it| it.id == saved.id) {
                 driver.store.apply(&[])?;
             }
             driver.store.book().check_id_is_its(&saved).map(|()| saved)
