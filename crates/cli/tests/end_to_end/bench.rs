@@ -289,7 +289,11 @@ async fn cold_phones_pay_for_their_round_trips_and_listeners_are_told_of_every_n
     let (mut cold, mut told) = (0, 0);
     for row in bench.assert_clean_and_all_paid() {
         let listens = (1000..1200).contains(&number(&row, "payee"));
-        assert_eq!(!row["noticed_ms"].is_empty(), listens, "{row:?}");
+        let is_noticed = !row["noticed_ms"].is_empty();
+        match number(&row, "payee") {
+            ..1000 => assert!(is_noticed || row["claim_due_ms"].is_empty(), "{row:?}"),
+            _ => assert_eq!(is_noticed, listens, "{row:?}"),
+        }
         assert!(!listens || row["claim_flags"].is_empty(), "{row:?}");
         // No phone can beat one round trip and a proof.
         assert!(number(&row, "receipt_ms") >= number(&row, "tap_ms") + 500);
