@@ -250,6 +250,7 @@ impl Step<'_> {
         };
         work.turn.forget_states();
         work.mailbox.read = 0;
+        work.mailbox.unread.clear();
         work.read_everything(self.core);
         self.save(Change::StartOver);
         self.save_progress();

@@ -51,6 +51,18 @@ pub(super) struct Mailbox {
     asked: Vec<u64>,
     /// Each search for a lost address moves this on.
     searches_paid_until: Time,
+    /// The newest notes that no key opened, by position. The account's next rotation may bring their key.
+    pub unread: BTreeMap<u64, Unread>,
+}
+
+#[derive(Clone)]
+pub(super) struct Unread {
+    height: u64,
+    time_ms: u64,
+    clock_ms: u64,
+    commitment: Hash,
+    /// A copy, since a slice would keep its whole page in memory.
+    sealed: Vec<u8>,
 }
 
 impl Mailbox {
@@ -80,6 +92,10 @@ impl Mailbox {
 
 fn open(secret: &SealingSecret, account: &AccountId, listed: &LedgerNote) -> Option<Note> {
     Note::open(secret, account, &listed.commitment, &listed.sealed).ok()
+}
+
+fn is_worth_keeping(note: &Note) -> bool {
+    note.amount > 0 || note.change_of().is_some()
 }
 
 impl Step<'_> {
@@ -233,7 +249,7 @@ impl Step<'_> {
         let mut found = false;
         for ((listed, &position), note) in listed.iter().zip(positions).zip(self.unseal(listed)) {
             // A payer can seal anything.
-            if let Some(note) = note.filter(|it| it.amount > 0 || it.change_of().is_some()) {
+            if let Some(note) = note.filter(is_worth_keeping) {
                 found = true;
                 self.found(HeldNote {
                     position,
@@ -246,9 +262,42 @@ impl Step<'_> {
             } else if self.work.mailbox.is_subscribed() {
                 // It may tell of a recovery, or be sealed to keys that a rotation elsewhere has brought in.
                 self.work.account.read_by(self.now);
+                let block = block_of(&page.blocks, listed)?;
+                let note = Unread {
+                    height: listed.path.height,
+                    time_ms: block.time_ms,
+                    clock_ms: self.genesis().clock_at(block),
+                    commitment: listed.commitment,
+                    sealed: listed.sealed.to_vec(),
+                };
+                let unread = &mut self.work.mailbox.unread;
+                unread.insert(position, note);
+                if unread.len() > MAX_ITEMS {
+                    unread.pop_first();
+                }
             }
         }
         Ok(found)
+    }
+
+    /// A rotation has just been read, and a note to its address may have come first.
+    pub fn open_unread_notes(&mut self) {
+        let keys = &self.core.keys;
+        let account = keys.account();
+        let secrets = keys.sealing_secrets(self.core.progress.generation);
+        for (position, it) in mem::take(&mut self.work.mailbox.unread) {
+            let open = |secret| Note::open(secret, &account, &it.commitment, &it.sealed).ok();
+            if let Some(note) = secrets.iter().find_map(open).filter(is_worth_keeping) {
+                self.found(HeldNote {
+                    position,
+                    height: it.height,
+                    time_ms: it.time_ms,
+                    clock_ms: it.clock_ms,
+                    commitment: it.commitment,
+                    note,
+                });
+            }
+        }
     }
 
     fn unseal(&mut self, listed: &[LedgerNote]) -> Vec<Option<Note>> {
@@ -305,6 +354,7 @@ impl Step<'_> {
     fn found(&mut self, held: HeldNote) {
         let (held, account) = (Arc::new(held), self.core.keys.account());
         let mailbox = &mut self.work.mailbox;
+        mailbox.unread.remove(&held.position);
         let due = mailbox.expected.remove(&held.commitment) || mailbox.claiming || mailbox.watching;
         if let Some(hold) = held.note.change_of() {
             self.hold_has_ended(hold);

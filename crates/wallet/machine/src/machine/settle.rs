@@ -126,6 +126,7 @@ impl Step<'_> {
         progress.last_height = opened.receipt.header().height;
         if rotated {
             self.save(Change::Keys(self.core.keys.without_seed()));
+            self.open_unread_notes();
         }
         let serial = self.advance_chain(opened.intent.id());
         let own = serial.is_some();
