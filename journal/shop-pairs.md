@@ -22,3 +22,26 @@ The receiver of requests keeps the cursor, so a server with an empty or old file
 - Heartbeats and copies are separate calls. A heartbeat never touches the wallet's file, so a long write cannot start a take-over.
 - A leader that was paused would have answered `not_found` for a request that its partner made meanwhile. Its lead lapses 1.5 s after its last answered heartbeat began, and a time-out that ends far too late does not count as the partner's failure.
 - The follower does not repeat a POST that may have reached the leader. With `again`, a repeat would be a later try, which could pass over a cancel.
+
+## At 2,000 sales a second
+
+The example shop had passed at 60 sales a second. At 2,000 it showed four faults, none of which a small test could show. These figures are from a machine that was busy with builds.
+
+| Fault | Change | Before | After |
+|---|---|---|---|
+| Each post of 20 kB, about 55 payments, read the wallet once and wrote to the disk three times | Posts go in rounds, with one read and one saved place | Webhooks' p99 of 19 to 22 s | 1.0 to 2.8 s, with the next row |
+| A new request was checked three times, each in its own read | One look-up | Links' p99 of 11 to 18 s | 0.3 to 2.0 s, with the row above |
+| A caller whose request was already saved still wrote those that had come since. Callers arrive in turn, so nearly each paid for its own sync | It writes only while its own is unsaved | Links' p50 of 306 ms, and 4,006 ms with the leader paused | 47 and 65 ms; 64 and 136 ms |
+| A paused leader woke, sent one claim from its old state, and began to follow. The new leader made way for a device with a view 10 s old | [The first pause is at most 2 s](taking-turns.md#wrong-guesses) | No claim or webhook for 15 s, in two runs of three | Under 3 s, in four runs |
+
+The first two were only measured together. For the third, I first took the survivor for short of CPU. Its wallet's thread was busy for under half of the time, and the profile's disk calls gave the cause away.
+
+Three runs of 30 s on a quiet machine of 32 threads, at 27e21e2c, which has only the first two changes. The leader is killed at 10 s and returns at 20. All 60,000 sales were booked in each, and 270, 0 and 219 were posted twice.
+
+| p99 in ms | Both servers | One is killed | It is back |
+|---|---|---|---|
+| Making the link | 278; 263; 288 | 1,465; 1,472; 2,680 | 1,247; 1,440; 2,299 |
+| Tap to arrival | 452; 454; 495 | 1,558; 1,531; 2,865 | 825; 1,298; 1,987 |
+| Tap to webhook | 2,615; 2,589; 2,896 | 2,265; 2,301; 2,377 | 835; 840; 909 |
+
+The first column's webhooks include the sales just before the kill, which wait for the take-over. The survivor wasted 5 of 285, 6 of 277 and 3 of 273 transactions.

@@ -32,3 +32,5 @@ A phone with a round trip of 3 s pays. That test was an expected failure before.
 - The pause first came only from the age of the loser's view. A device whose first try was fresh then got 0.8 s, whatever its link. A pause that was too short is now doubled.
 - The turns lived in the memory that an idle wallet frees. A device that pays one order after another is idle between any two, so it forgot every loser, and the test of two payers starved one of them. An open wallet now keeps that memory.
 - For clerk-5, a watcher's first claim was cut to 32 notes, which split an ordinary block of 50. It is 128.
+- The age of a loser's view was taken for the length of its link. A server that had been paused for 10 s woke, lost one race and never tried again, and its partner claimed nothing for 15 s.
+  The first pause is now at most 2 s, and answers every race up to the present nonce. Only a device that loses again after it gets a longer one, which can cost the slowest phones one more try.

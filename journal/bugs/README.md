@@ -364,3 +364,4 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - wallet-14: [A listener was not told that a payer had taken a note back](wallet-14-listener-misses-changes.md)
 - wallet-15: [A lost reclaim was not named](wallet-15-lost-reclaim-is-not-named.md)
 - warden-1: [`--finish` after a cut-off first step, and stolen nodes that lie](warden-1-finish-and-stolen-nodes.md)
+- watch-1: [A watcher passed over a note that came before its rotation](watch-1-note-before-its-rotation.md)
