@@ -1,5 +1,5 @@
-//! One wallet that keeps reading from the replicas while the crowd rushes in. It has a thread of its
-//! own, so that it waits for the gateway and not behind the crowd's tasks.
+//! One wallet that keeps reading from the replicas while the crowd rushes in, now and then on a new
+//! connection. It has a thread of its own, so that it waits for the gateway and not behind the crowd's tasks.
 
 use std::{
     sync::Arc,
@@ -17,6 +17,7 @@ use tokio::{sync::watch, time::sleep};
 use super::crowd::ask_until_answered;
 
 const BETWEEN_READS: Duration = Duration::from_millis(10);
+const READS_A_HANDSHAKE: usize = 50;
 
 pub(crate) struct Bystander {
     longest: Arc<Mutex<Duration>>,
@@ -32,9 +33,12 @@ impl Bystander {
         let noted = longest.clone();
         let read = async move || {
             let wallet = Client::to_network(&network).ok()?;
-            loop {
+            for read in (0..READS_A_HANDSHAKE).cycle() {
                 let (began, call) = (Instant::now(), Call::Account(AccountId(rand::random())));
-                let answer = ask_until_answered(&wallet, call).await;
+                let answer = match read {
+                    0 => ask_until_answered(&Client::to_network(&network).ok()?, call).await,
+                    _ => ask_until_answered(&wallet, call).await,
+                };
                 {
                     let mut longest = noted.lock();
                     *longest = began.elapsed().max(*longest);
@@ -42,6 +46,7 @@ impl Bystander {
                 answer.ok().and_then(|_| answers.send(()).ok())?;
                 sleep(BETWEEN_READS).await;
             }
+            None
         };
         crate::setup::on_own_thread::<Option<()>>("bystander".to_owned(), read)?;
         Ok(Self { longest, answered })

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tally_api::{Answer, Call, MAX_WAIT_MS, Refusal};
-use tally_client::Client;
+use tally_client::{Client, Gateways, Learned};
 use tally_node::ClientFile;
 use tally_protocol::{HeaderChecker, Tag};
 use tokio::{
@@ -25,20 +25,31 @@ pub(crate) type Failures = BTreeMap<String, u64>;
 /// Dropping it closes every connection.
 pub(crate) struct Crowd {
     wallets: Vec<Client>,
+    are_phones: bool,
     headers: Arc<HeaderChecker>,
     watchers: JoinSet<()>,
     failed_polls: Arc<Mutex<Failures>>,
 }
 
 impl Crowd {
-    pub fn dial(network: &ClientFile, count: u32) -> Result<Self> {
-        let dial = |_| Client::to_network(network);
-        Ok(Self {
+    pub fn dial(network: &ClientFile, count: u32, are_phones: bool) -> Result<Self> {
+        // Each has its own store of TLS tickets.
+        let dial = |_| match are_phones {
+            true => Ok(Client::phone(&Gateways::of(network)?, Learned::default())),
+            false => Client::to_network(network),
+        };
+        let mut crowd = Self {
             wallets: (0..count).map(dial).collect::<Result<_>>()?,
+            are_phones,
             headers: Arc::new(HeaderChecker::new(network.keyring.clone())),
             watchers: JoinSet::new(),
             failed_polls: Arc::default(),
-        })
+        };
+        // A phone connects only for a subscription.
+        if are_phones {
+            crowd.watch_mailboxes();
+        }
+        Ok(crowd)
     }
 
     /// How long after `since` each wallet held a checked header.
@@ -61,7 +72,8 @@ impl Crowd {
 
     /// From now on each wallet keeps a long poll open, as one that expects a payment does.
     pub fn watch_mailboxes(&mut self) {
-        for wallet in &self.wallets {
+        let are_phones = self.are_phones;
+        for wallet in &self.wallets[self.watchers.len()..] {
             let (wallet, failed) = (wallet.clone(), self.failed_polls.clone());
             let poll = Call::Notes {
                 tag: Tag(rand::random()),
@@ -71,13 +83,22 @@ impl Crowd {
             };
             self.watchers.spawn(async move {
                 loop {
-                    if let Err(refusal) = ask(&wallet, poll.clone()).await {
+                    if !are_phones {
+                        wallet.links()[0].wait_until_up().await;
+                    }
+                    if let Err(refusal) = wallet.call(poll.clone().at_least(0)).await {
                         *failed.lock().entry(refusal.to_string()).or_default() += 1;
                         sleep(refusal.retry_after()).await;
                     }
                 }
             });
         }
+    }
+
+    /// Those whose connections have not failed.
+    pub fn connected(&self) -> u32 {
+        let is_open = |it: &&Client| it.links()[0].failure().is_none();
+        self.wallets.iter().filter(is_open).count() as u32
     }
 
     /// Those since the last call.

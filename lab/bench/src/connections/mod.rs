@@ -38,6 +38,10 @@ pub struct Args {
     /// more, sets the pace.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     gateway_cores: Option<u16>,
+    /// The wallets are phones that listen in the background from the start. Otherwise they are back
+    /// ends, which ping every second.
+    #[arg(long)]
+    background: bool,
     /// Where to write summary.json.
     #[arg(long)]
     out: PathBuf,
@@ -76,7 +80,7 @@ async fn measure(args: &Args, cluster: &LocalCluster) -> Result<Summary> {
         hold_for: Duration::from_secs(args.seconds),
     };
     let empty_bytes = run.gateway.usage()?.bytes;
-    let dial = || Crowd::dial(&network, args.connections);
+    let dial = || Crowd::dial(&network, args.connections, args.background);
 
     let (mut crowd, connect) = run.rush(dial).await?;
     let idle = run.hold(&crowd).await?;
@@ -134,8 +138,10 @@ impl Run<'_> {
         let before = self.gateway.usage()?;
         tokio::time::sleep(self.hold_for).await;
         let usage = self.gateway.usage()?.since(before);
+        // The bystander has one connection, and for moments a second.
+        let open = self.gateway.open_connections().await?.saturating_sub(1);
         Ok(Hold {
-            open: (self.gateway.open_connections().await?).saturating_sub(1),
+            open: open.min(crowd.connected()),
             failed_polls: crowd.take_failed_polls(),
             gateway_cores: usage.cpu.div_duration_f64(self.hold_for),
             gateway_bytes: usage.bytes,

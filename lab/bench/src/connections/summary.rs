@@ -32,7 +32,7 @@ pub(crate) struct Rush {
 
 #[derive(Serialize)]
 pub(crate) struct Hold {
-    /// The crowd's connections at the end, by the gateway's count.
+    /// The crowd's connections at the end, by its own count or the gateway's, whichever is lower.
     pub open: u32,
     pub failed_polls: Failures,
     pub gateway_cores: f64,
@@ -78,7 +78,7 @@ impl Summary {
 
     fn hold_line(&self, name: &str, hold: &Hold) -> String {
         format!(
-            "{name:<9} {} open, {} failed polls; {:.2} cores; {:.0} KB each",
+            "{name:<9} {} open, {} failed polls; {:.3} cores; {:.0} KB each",
             hold.open,
             hold.failed_polls.values().sum::<u64>(),
             hold.gateway_cores,

@@ -32,7 +32,7 @@ const MAX_SENDS_IN_A_LONG_WAIT: usize = MAX_SENDS + 10;
 const LONG_DELAY: Duration = HICCUP.saturating_mul(5);
 /// `Wait` is not authenticated either, and one more than this counts as a refusal for overload.
 const MAX_WAITS: u32 = 3;
-/// A gateway of an earlier release answers each repeat anew, and with its own nonce.
+/// Behind a balancer each repeat may reach another gateway, which answers with its own nonce.
 const MAX_PARTIAL_REPLIES: usize = MAX_SENDS;
 
 /// Never returns. The link has one waker, so every exchange is polled whenever it wakes.
