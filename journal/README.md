@@ -89,6 +89,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [15,000 connections on one gateway](connections.md)
 - [Roles in certificates](tls-roles.md)
 - [The client's copies after an outage](copies-after-an-outage.md)
+- [Claims and voids wait after an outage](deferred-claims.md)
+- [A generator that wakes less often](paced-generator.md)
+- [One datagram key for the gateways behind a balancer](zone-keys.md)
 
 ## The gateway
 
@@ -110,6 +113,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [A final cause only for what is certain](true-refusals.md)
 - [A payment that is shed may still commit](late-outcomes.md)
 - [500,000 listeners, and gateways that drove them in circles](crowd.md)
+- [Listeners in the background: their cost, their pace and their watch](background-listeners.md)
 - [One thread for a server's messages](home-thread.md)
 - [An overload that outlived its cause](batch-collapse.md)
 - [Outcomes that came late](late-verdicts.md)

@@ -51,3 +51,14 @@ Weighed and left:
 - **Racing on every link** would also shorten the 10.4 s above. But it would add handshakes from every phone just when all gateways are slow.
 
 An open session is replaced only once in 30 s. A proxy may hold a long reply back for seconds, and that reply would otherwise start again for ever.
+
+## Two limits that had been eased
+
+[A review](changed-tests-5.md) found two tests whose limits had been fitted to the product. Both are strict again, and pass.
+
+| Test | Eased to | Now | The change |
+|---|---|---|---|
+| A phone with two addresses, on a path for only the smallest packets | 11 s | 3 s | A call that leaves one gateway's silence dials the next with the smallest packets. It opens no further connection, which [an earlier try](doors-that-wake.md#what-failed) did, so a slow link gets no more handshakes |
+| 2,000 subscriptions leave a dead gateway | 4 s | 2 s | Subscriptions have a pace of their own, 5,000 a second. The slow pace is for calls that an outage piles up, and a wallet has only one subscription |
+
+A quiet back end's other waiting calls still leave at about 500 a second.

@@ -1,6 +1,7 @@
 # A background listener is deaf for 3 minutes, and an overload cuts what commits
 
 **Both are open.** The first cannot be fixed within its budget of data, and an attempt at the second failed.
+[Probes by datagram](../background-listeners.md#finding-a-dead-gateway) have since brought the first down to 2 minutes.
 
 ## Found by
 
