@@ -1,18 +1,16 @@
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tally_protocol::{
-    Batch, Credential, DecodeError, Entry, Genesis, Grant, Hash, Intent, PublicKey, RulebookId,
-    Signature, SignatureBatch, Transaction, decode,
+    Batch, Credential, DecodeError, Entry, Genesis, Grant, Intent, PublicKey, RulebookId,
+    SignatureBatch, Transaction, UnpackedKey, decode,
 };
 
 use crate::{Effort, fold::BatchProof, prove::Proof};
 
 /// Past this many, the memory of checked credentials starts again.
 const REMEMBERED_CREDENTIALS: usize = 1 << 16;
-/// Fewer signatures than this are cheaper to check one by one.
-const SMALLEST_SIGNATURE_BATCH: usize = 3;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum VerifyError {
@@ -67,16 +65,7 @@ impl CheckedEntry {
 #[derive(Debug)]
 pub struct Verifier {
     genesis: Genesis,
-    issued: RwLock<HashSet<Credential>>,
-}
-
-/// All that is left to check of a proof once its credential has passed.
-struct Signed {
-    /// Among the proofs that are checked together.
-    index: usize,
-    key: PublicKey,
-    digest: Hash,
-    signature: Signature,
+    issued: RwLock<HashMap<Credential, UnpackedKey>>,
 }
 
 impl Verifier {
@@ -93,27 +82,25 @@ impl Verifier {
             .expect("one result for one proof")
     }
 
-    /// One result for each proof, in order. A few hundred at once cost the least each, and a bad
+    /// One result for each proof, in order. Many at once cost the least each, and a bad
     /// one fails alone.
     pub fn verify_all<'a>(
         &self,
         proofs: impl IntoIterator<Item = (Transaction, &'a [u8])>,
     ) -> Vec<Result<Proved, VerifyError>> {
-        let mut signatures = Vec::new();
-        let mut results: Vec<_> = (proofs.into_iter().enumerate())
-            .map(|(index, (transaction, proof))| {
-                let Proof {
-                    credential,
-                    body,
-                    signature,
-                } = self.admit(&transaction.intent, proof)?;
+        let mut signatures = SignatureBatch::default();
+        let mut results: Vec<_> = (proofs.into_iter())
+            .map(|(transaction, proof)| {
+                let (
+                    Proof {
+                        credential,
+                        body,
+                        signature,
+                    },
+                    key,
+                ) = self.admit(&transaction.intent, proof)?;
                 let digest = body.digest(transaction.id());
-                signatures.push(Signed {
-                    index,
-                    key: credential.key,
-                    digest,
-                    signature,
-                });
+                signatures.add_unpacked(&key, &digest, &signature);
                 Ok(Proved {
                     transaction,
                     prover: credential.key,
@@ -121,9 +108,10 @@ impl Verifier {
                 })
             })
             .collect();
-        find_forged(&signatures, &mut |index| {
-            results[index] = Err(VerifyError::Forged)
-        });
+        let admitted = results.iter_mut().filter(|it| it.is_ok());
+        for (result, _) in admitted.zip(signatures.verdicts()).filter(|it| !it.1) {
+            *result = Err(VerifyError::Forged);
+        }
         results
     }
 
@@ -159,49 +147,29 @@ impl Verifier {
             .ok_or(VerifyError::Forged)
     }
 
-    fn admit(&self, intent: &Intent, proof: &[u8]) -> Result<Proof, VerifyError> {
+    fn admit(&self, intent: &Intent, proof: &[u8]) -> Result<(Proof, UnpackedKey), VerifyError> {
         let proof: Proof = decode("proof", proof)?;
-        self.check_issued(&proof.credential)?;
+        let key = self.check_issued(&proof.credential)?;
         if ![Grant::Prover, Grant::Device(intent.account())].contains(&proof.credential.grant) {
             return Err(VerifyError::WrongGrant);
         }
         if proof.body.effort == Effort::Timer && !self.genesis.parameters().allow_timer_proofs {
             return Err(VerifyError::TimerNotAllowed);
         }
-        Ok(proof)
+        Ok((proof, key))
     }
 
-    fn check_issued(&self, credential: &Credential) -> Result<(), VerifyError> {
-        if self.issued.read().contains(credential) {
-            return Ok(());
+    fn check_issued(&self, credential: &Credential) -> Result<UnpackedKey, VerifyError> {
+        if let Some(key) = self.issued.read().get(credential) {
+            return Ok(*key);
         }
-        if !credential.is_issued_by(&self.genesis) || !credential.key.is_sound() {
-            return Err(VerifyError::UnknownKey);
-        }
+        let key = (credential.key.unpack()).filter(|_| credential.is_issued_by(&self.genesis));
+        let key = key.ok_or(VerifyError::UnknownKey)?;
         let mut issued = self.issued.write();
         if issued.len() >= REMEMBERED_CREDENTIALS {
             issued.clear();
         }
-        issued.insert(*credential);
-        Ok(())
-    }
-}
-
-fn find_forged(signatures: &[Signed], report: &mut impl FnMut(usize)) {
-    if signatures.len() < SMALLEST_SIGNATURE_BATCH {
-        let forged = signatures
-            .iter()
-            .filter(|one| !one.key.signed(&one.digest, &one.signature));
-        return forged.for_each(|one| report(one.index));
-    }
-    let mut batch = SignatureBatch::default();
-    for one in signatures {
-        batch.add(&one.key, &one.digest, &one.signature);
-    }
-    if !batch.all_valid() {
-        // Eighths, not halves: a flood of forgeries then costs two more passes, not seven.
-        for part in signatures.chunks(signatures.len().div_ceil(8)) {
-            find_forged(part, report);
-        }
+        issued.insert(*credential, key);
+        Ok(key)
     }
 }

@@ -1,14 +1,16 @@
 //! HPKE (RFC 9180) in base mode with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and AES-128-GCM, for
 //! one message. Sealed bytes are the encapsulated key followed by the ciphertext.
 //!
-//! It joins aws-lc's primitives itself, because Tally needs a chosen ephemeral key and exported
+//! It joins the primitives itself, because Tally needs a chosen ephemeral key and exported
 //! secrets, which rustls does not give. `journal/sealing.md` has the comparison.
 
 use aws_lc_rs::{
     aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
     agreement::{PrivateKey, UnparsedPublicKey, X25519, agree},
-    hmac,
 };
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::Sha256;
+use tally_curve::Width;
 use zeroize::Zeroizing;
 
 use crate::SealingKey;
@@ -31,19 +33,24 @@ pub enum SealError {
 
 /// Opens what was sealed to its public key.
 pub struct SealingSecret {
+    bytes: Secret,
     secret: PrivateKey,
     public: SealingKey,
 }
 
 impl SealingSecret {
-    pub fn new(secret: &[u8; 32]) -> Self {
+    pub fn new(bytes: &[u8; 32]) -> Self {
         let secret =
-            PrivateKey::from_private_key(&X25519, secret).expect("any 32 bytes are a secret");
+            PrivateKey::from_private_key(&X25519, bytes).expect("any 32 bytes are a secret");
         let public = secret
             .compute_public_key()
             .expect("every secret has a public key");
         let public = SealingKey(public.as_ref().try_into().expect("a key is 32 bytes"));
-        Self { secret, public }
+        Self {
+            bytes: Zeroizing::new(*bytes),
+            secret,
+            public,
+        }
     }
 
     pub fn public(&self) -> SealingKey {
@@ -56,16 +63,29 @@ impl SealingSecret {
         bound_to: &[u8],
         sealed: &[u8],
     ) -> Result<(Vec<u8>, Context), SealError> {
-        let (ephemeral, ciphertext) = sealed.split_first_chunk().ok_or(SealError::Unreadable)?;
-        let ephemeral = SealingKey(*ephemeral);
-        let shared = self.agree(&ephemeral).ok_or(SealError::Unreadable)?;
-        let context = Context::new(&shared, &ephemeral, &self.public, info);
-        let (key, nonce) = context.cipher();
-        let mut plain = ciphertext.to_vec();
-        let opened = key.open_in_place(nonce, Aad::from(bound_to), &mut plain);
-        let length = opened.map_err(|_| SealError::Unreadable)?.len();
-        plain.truncate(length);
-        Ok((plain, context))
+        let mut opened = self.open_each(info, &[(bound_to, sealed)]);
+        opened.pop().expect("there is a result for each")
+    }
+
+    /// Takes each message after what it is bound to. Several cost far less each than one.
+    pub fn open_each(
+        &self,
+        info: &[u8],
+        all: &[(&[u8], &[u8])],
+    ) -> Vec<Result<(Vec<u8>, Context), SealError>> {
+        let key_of = |it: &(_, &[u8])| it.1.first_chunk().copied().unwrap_or_default();
+        let (keys, schedule) = (Vec::from_iter(all.iter().map(key_of)), schedule(info));
+        let open = |(&(bound_to, sealed), shared): (&(&[u8], &[u8]), Option<Secret>)| {
+            let (ephemeral, ciphertext) = sealed.split_first_chunk()?;
+            let context = Context::new(&shared?, &SealingKey(*ephemeral), &self.public, schedule);
+            let ((key, nonce), mut plain) = (context.cipher(), ciphertext.to_vec());
+            let opened = key.open_in_place(nonce, Aad::from(bound_to), &mut plain);
+            let length = opened.ok()?.len();
+            plain.truncate(length);
+            Some((plain, context))
+        };
+        let opened = all.iter().zip(self.agree_each(&keys)).map(open);
+        opened.map(|it| it.ok_or(SealError::Unreadable)).collect()
     }
 
     /// Seals with this secret as the ephemeral key, which must never seal another message.
@@ -77,7 +97,7 @@ impl SealingSecret {
         plain: &[u8],
     ) -> Result<(Vec<u8>, Context), SealError> {
         let shared = self.agree(to).ok_or(SealError::UnusableKey)?;
-        let context = Context::new(&shared, &self.public, to, info);
+        let context = Context::new(&shared, &self.public, to, schedule(info));
         let (key, nonce) = context.cipher();
         let mut sealed = Vec::with_capacity(OVERHEAD_BYTES + plain.len());
         sealed.extend(self.public.0);
@@ -85,6 +105,14 @@ impl SealingSecret {
         let tag = key.seal_in_place_separate_tag(nonce, Aad::from(bound_to), &mut sealed[32..]);
         sealed.extend(tag.expect("no message nears the cipher's limit").as_ref());
         Ok((sealed, context))
+    }
+
+    fn agree_each(&self, others: &[[u8; 32]]) -> Vec<Option<Secret>> {
+        let shared = Zeroizing::new(tally_curve::agree_each(Width::Eight, &self.bytes, others));
+        let is_usable = |it: &Secret| it.iter().fold(0, |any, byte| any | byte) != 0;
+        let in_lanes = (shared.iter()).map(|it| Some(Zeroizing::new(*it)).filter(is_usable));
+        let rest = (others[shared.len()..].iter()).map(|it| self.agree(&SealingKey(*it)));
+        in_lanes.chain(rest).collect()
     }
 
     /// `None` for a key of small order.
@@ -107,6 +135,14 @@ pub fn seal(
     SealingSecret::new(&Zeroizing::new(rand::random())).seal_once(to, info, bound_to, plain)
 }
 
+/// The RFC's `key_schedule_context`.
+fn schedule(info: &[u8]) -> [u8; 65] {
+    let mut schedule = [0; 65];
+    schedule[1..33].copy_from_slice(&*extract(SUITE, &[], b"psk_id_hash", &[]));
+    schedule[33..].copy_from_slice(&*extract(SUITE, &[], b"info_hash", info));
+    schedule
+}
+
 /// What sender and recipient share after one message.
 pub struct Context {
     secret: Secret,
@@ -114,7 +150,12 @@ pub struct Context {
 }
 
 impl Context {
-    fn new(shared: &Secret, ephemeral: &SealingKey, recipient: &SealingKey, info: &[u8]) -> Self {
+    fn new(
+        shared: &Secret,
+        ephemeral: &SealingKey,
+        recipient: &SealingKey,
+        schedule: [u8; 65],
+    ) -> Self {
         let key = extract(KEM_SUITE, &[], b"eae_prk", &**shared);
         let shared: Secret = expand(
             KEM_SUITE,
@@ -122,9 +163,6 @@ impl Context {
             b"shared_secret",
             [ephemeral.0, recipient.0].as_flattened(),
         );
-        let mut schedule = [0; 65];
-        schedule[1..33].copy_from_slice(&*extract(SUITE, &[], b"psk_id_hash", &[]));
-        schedule[33..].copy_from_slice(&*extract(SUITE, &[], b"info_hash", info));
         let secret = extract(SUITE, &*shared, b"secret", &[]);
         Self { secret, schedule }
     }
@@ -172,13 +210,8 @@ fn expand<const N: usize>(
 
 fn mac<const N: usize>(key: &[u8], parts: &[&[u8]]) -> Zeroizing<[u8; N]> {
     const { assert!(N <= 32) };
-    let mut context = hmac::Context::with_key(&hmac::Key::new(hmac::HMAC_SHA256, key));
-    parts.iter().for_each(|part| context.update(part));
-    Zeroizing::new(
-        *context
-            .sign()
-            .as_ref()
-            .first_chunk()
-            .expect("a tag is 32 bytes"),
-    )
+    let mut mac = Hmac::<Sha256>::new_from_slice(key).expect("a key may have any length");
+    parts.iter().for_each(|part| mac.update(part));
+    let tag = mac.finalize();
+    Zeroizing::new(*tag.as_bytes().first_chunk().expect("a tag is 32 bytes"))
 }
