@@ -5,7 +5,7 @@ use std::{collections::HashSet, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use rustls::{
-    ClientConfig, ServerConfig, SignatureScheme,
+    CipherSuite, ClientConfig, ServerConfig, SignatureScheme,
     client::ResolvesClientCert,
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
@@ -137,6 +137,7 @@ impl Tls {
         config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
         // Tally's clients do not resume, and a resumed session would skip the check of a certificate.
         config.send_tls13_tickets = 0;
+        config.ignore_client_order = true;
         Ok(config)
     }
 
@@ -172,5 +173,8 @@ impl ResolvesClientCert for Tls {
 }
 
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(aws_lc_rs::default_provider())
+    // Datagrams and notes are sealed with the same. It is the quickest, and has the hash that processors know.
+    let mut provider = aws_lc_rs::default_provider();
+    (provider.cipher_suites).sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
 }
