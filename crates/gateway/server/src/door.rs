@@ -9,7 +9,6 @@ use tally_api::{
     serve::{Handler, Incoming, Responder},
 };
 use tally_gateway_machine::{Caller, Client, Decoded, Figures, limits::SHED_PAUSE};
-use tally_node::NodeFolder;
 use tally_protocol::Keyring;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
@@ -42,15 +41,16 @@ pub(crate) struct Door {
 
 impl Door {
     pub fn new(
-        folder: &NodeFolder,
+        keyring: Keyring,
+        directory: Vec<pb::Gateway>,
         figures: watch::Receiver<Figures>,
         metrics: Arc<Metrics>,
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<Calls>) {
         let (machine, calls) = mpsc::unbounded_channel();
         let door = Self {
-            keyring: folder.keyring().clone(),
+            keyring,
             figures,
-            directory: folder.config.directory(),
+            directory,
             room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
             machine,
             metrics,
@@ -115,5 +115,60 @@ impl Handler for Door {
 
     fn refused(&self, refusal: &Refusal) {
         self.metrics.count(refusal);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{future::poll_fn, time::Duration};
+
+    use tally_api::{
+        Call, CallBody, ReplyBody,
+        datagram::{self, Kind, Packet, unix_time},
+        serve::DatagramServer,
+    };
+    use tally_node::Peer;
+    use tally_protocol::{hpke::SealingSecret, testing::TestNetwork};
+
+    use super::*;
+    use crate::traces::Traces;
+
+    #[tokio::test]
+    async fn a_call_that_finds_the_queue_full_is_refused_and_the_table_makes_room_by_taking() {
+        let metrics = Arc::new(Metrics::new(Traces::new(Peer::gateway(0)).unwrap()));
+        let (keyring, figures) = (
+            TestNetwork::default().keyring(),
+            watch::channel(Figures::default()),
+        );
+        let (door, mut table) = Door::new(keyring, Vec::new(), figures.1, metrics);
+        let _others = door.room.try_acquire_many(UNSEEN_CALLS as u32 - 1).unwrap();
+        let secret = SealingSecret::new(&[1; 32]);
+        let (key, mut server) = (
+            secret.public(),
+            DatagramServer::new(door.clone(), secret, Duration::ZERO),
+        );
+        let mut ask = async |call| {
+            let tip = CallBody::from(Call::TIP.at_least(0)).into();
+            let (sealed, reply_key) = datagram::seal_request(&key, tip, 1).unwrap();
+            (datagram::split(Kind::Request, call, 0, &sealed))
+                .for_each(|packet| server.handle_packet(unix_time(), (), &packet));
+            server.end_turn(unix_time());
+            let packets = poll_fn(|context| server.poll_packets(context)).await;
+            let packets = packets.iter().filter_map(|it| Packet::decode(&it.1));
+            let reply = packets
+                .filter(|it| it.call == call)
+                .find(|it| it.kind == Kind::Reply);
+            reply.map(|it| reply_key.open(it.part, drop).unwrap().0)
+        };
+        assert_eq!(ask(1).await, None);
+        let Some(ReplyBody::Refusal(refusal)) = ask(2).await else {
+            panic!("the second call was not refused");
+        };
+        assert_eq!(refusal.cause(), Cause::Overloaded);
+        assert_eq!(u128::from(refusal.retry_after_ms), SHED_PAUSE.as_millis());
+        assert_eq!(table.try_recv().unwrap().calls.len(), 1);
+        assert!(table.is_empty());
+        assert_eq!(ask(3).await, None);
+        assert_eq!(table.try_recv().unwrap().calls.len(), 1);
     }
 }

@@ -3,12 +3,11 @@
 
 use std::time::Duration;
 
-use aws_lc_rs::{
-    aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey},
-    hkdf,
-};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
+use hkdf::Hkdf;
 use prost::Message;
+use sha2::Sha256;
 use tally_protocol::{
     SealingKey,
     hpke::{self, Context, SealError, SealingSecret},
@@ -295,12 +294,37 @@ pub fn seal_request(
     ))
 }
 
-/// Returns the encoded `Call`, and whether it asks for the directory.
-pub fn open_request(secret: &SealingSecret, request: &[u8]) -> Option<(Bytes, bool, ReplyKey)> {
-    let sealed = request.strip_prefix(&SUITE)?;
-    let (plain, context) = secret.open(&request_info(), &[], sealed).ok()?;
-    let (call, directory) = contents(&plain)?;
-    Some((call, directory.is_some(), ReplyKey::new(&context, sealed)))
+/// Whether it is worth a key agreement. A probe is not.
+pub(crate) fn looks_sealed(request: &[u8]) -> bool {
+    request.starts_with(&SUITE) && request.len() >= SUITE.len() + hpke::OVERHEAD_BYTES
+}
+
+/// A request that has been opened.
+pub(crate) struct Opened {
+    /// An encoded `Call`.
+    pub call: Bytes,
+    pub wants_directory: bool,
+    pub key: ReplyKey,
+}
+
+/// Several cost far less each than one.
+pub(crate) fn open_requests<'a>(
+    secret: &SealingSecret,
+    requests: impl Iterator<Item = &'a [u8]>,
+) -> Vec<Option<Opened>> {
+    let sealed = requests.map(|it| (&[][..], it.strip_prefix(&SUITE).unwrap_or_default()));
+    let sealed = Vec::from_iter(sealed);
+    let read = |(opened, (_, sealed)): (Result<(Vec<u8>, _), _>, _)| {
+        let (plain, context) = opened.ok()?;
+        let (call, directory) = contents(&plain)?;
+        Some(Opened {
+            call,
+            wants_directory: directory.is_some(),
+            key: ReplyKey::new(&context, sealed),
+        })
+    };
+    let opened = secret.open_each(&request_info(), &sealed);
+    opened.into_iter().zip(sealed).map(read).collect()
 }
 
 /// What seals and opens the replies to one request.
@@ -347,19 +371,14 @@ impl ReplyKey {
     }
 
     fn cipher(&self, fresh: &[u8; RESPONSE_NONCE_BYTES]) -> (LessSafeKey, Nonce) {
-        struct NonceLength;
-        impl hkdf::KeyType for NonceLength {
-            fn len(&self) -> usize {
-                NONCE_LEN
-            }
-        }
         let salt = [&self.encapsulated[..], fresh].concat();
-        let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &salt).extract(&self.secret);
-        let mut nonce = [0; NONCE_LEN];
-        let key = (secret.expand(&[b"nonce"], NonceLength))
-            .and_then(|bytes| bytes.fill(&mut nonce))
-            .and_then(|()| secret.expand(&[b"key"], &AES_128_GCM).map(UnboundKey::from));
-        let key = LessSafeKey::new(key.expect("both are short"));
+        let secret = Hkdf::<Sha256>::new(Some(&salt), &self.secret);
+        let (mut key, mut nonce) = ([0; 16], [0; NONCE_LEN]);
+        (secret
+            .expand(b"key", &mut key)
+            .and(secret.expand(b"nonce", &mut nonce)))
+        .expect("both are short");
+        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key).expect("it has 16 bytes"));
         (key, Nonce::assume_unique_for_key(nonce))
     }
 }

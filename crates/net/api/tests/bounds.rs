@@ -248,8 +248,22 @@ impl Datagrams {
         packets
             .iter()
             .for_each(|packet| self.server.handle_packet(datagram::unix_time(), 0, packet));
-        self.server.hand_over();
+        self.server.end_turn(datagram::unix_time());
         packets.iter().map(Vec::len).sum()
+    }
+
+    /// Those with odd numbers obey `Wait`.
+    fn send_tips(&mut self, now: Duration, calls: std::ops::Range<u64>) {
+        for call in calls {
+            let request = DatagramCall {
+                sealed_at: now,
+                ..tip().into()
+            };
+            let sealed = datagram::seal_request(&self.key, request, 1).unwrap().0;
+            let copy = (call as u16 % 2) * datagram::OBEYS_WAIT;
+            (datagram::split(Kind::Request, call, copy, &sealed))
+                .for_each(|packet| self.server.handle_packet(now, 0, &packet));
+        }
     }
 
     fn take(&mut self) -> Vec<Vec<u8>> {
@@ -273,36 +287,70 @@ fn kinds(packets: &[Vec<u8>]) -> Vec<Kind> {
 #[test]
 fn a_burst_is_acknowledged_unopened_and_what_a_full_door_cannot_open_in_time_is_dropped() {
     let (mut it, now) = (Datagrams::new(), datagram::unix_time());
-    for call in 0..100 {
-        let sealed = DatagramCall {
-            sealed_at: now,
-            ..tip().into()
-        };
-        let sealed = datagram::seal_request(&it.key, sealed, 1).unwrap().0;
-        (datagram::split(
-            Kind::Request,
-            call,
-            (call as u16 % 2) * datagram::OBEYS_WAIT,
-            &sealed,
-        ))
-        .for_each(|packet| it.server.handle_packet(now, 0, &packet));
-    }
-    assert_eq!(kinds(&it.take()), [Kind::Received; 100]);
-    for (after_ms, some_still_wait) in [(0, true), (100, true), (400, false)] {
-        let later = now + Duration::from_millis(after_ms);
-        assert_eq!(it.server.open_waiting(later), some_still_wait);
-        it.server.hand_over();
-    }
+    let at = |ms| now + Duration::from_millis(ms);
+    it.send_tips(now, 0..400);
+    assert!(it.server.end_turn(now));
+    assert_eq!(kinds(&it.take()), [Kind::Received; 400]);
+    assert!(it.server.end_turn(at(100)) && !it.server.end_turn(at(400)));
     it.holder.answer_all(0);
     let mut waits = it.take();
-    let packets = waits.split_off(34);
-    assert_eq!(kinds(&waits), [Kind::Wait; 34]);
-    assert_eq!(kinds(&packets), [Kind::Reply; 32]);
+    let packets = waits.split_off(136);
+    assert_eq!(kinds(&waits), [Kind::Wait; 136]);
+    assert_eq!(kinds(&packets), [Kind::Reply; 128]);
     assert!(
         packets
             .iter()
-            .all(|it| Packet::decode(it).unwrap().call < 32)
+            .all(|it| Packet::decode(it).unwrap().call < 128)
     );
+}
+
+#[test]
+fn a_full_door_turns_each_request_away_with_one_packet_and_answers_probes_truly() {
+    let (mut it, now) = (Datagrams::new(), datagram::unix_time());
+    it.send_tips(now, 0..100);
+    it.server.end_turn(now);
+    it.take();
+    let later = now + Duration::from_millis(100);
+    it.send_tips(later, 100..102);
+    for call in [0, 99, 100] {
+        it.server.handle_packet(later, 0, &Packet::probe(call, 1));
+    }
+    assert!(!it.server.end_turn(later));
+    use Kind::{Received, UseSession, Wait};
+    assert_eq!(
+        kinds(&it.take()),
+        [Received, Wait, Received, Received, UseSession]
+    );
+    assert_eq!(it.holder.held.lock().len(), 100);
+    it.send_tips(later, 102..104);
+    it.server.end_turn(later);
+    assert_eq!(it.holder.held.lock().len(), 102);
+}
+
+#[test]
+fn requests_that_do_not_open_fail_alone_among_those_opened_with_them() {
+    let mut it = Datagrams::new();
+    let now = datagram::unix_time();
+    for call in 0..17 {
+        let (mut sealed, _) = datagram::seal_request(&it.key, tip().into(), 1).unwrap();
+        match call % 4 {
+            // A key of small order.
+            1 => sealed[7..39].fill(0),
+            2 => sealed[50] ^= 1,
+            _ => {}
+        }
+        (datagram::split(Kind::Request, call, 0, &sealed))
+            .for_each(|packet| it.server.handle_packet(now, 0, &packet));
+    }
+    it.server.end_turn(now);
+    let expected = [
+        Kind::Received,
+        Kind::UseSession,
+        Kind::UseSession,
+        Kind::Received,
+    ]
+    .repeat(5);
+    assert_eq!(kinds(&it.take()), expected[..17]);
 }
 
 #[test]

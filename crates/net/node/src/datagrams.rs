@@ -111,8 +111,7 @@ impl DatagramSocket {
                 }
                 count = (self.receive(&mut space, &mut about).now_or_never()).unwrap_or(0);
             }
-            has_unopened = server.open_waiting(unix_time());
-            server.hand_over();
+            has_unopened = server.end_turn(unix_time());
             if has_unopened {
                 yield_now().await;
             }
@@ -173,4 +172,21 @@ async fn packets_that_the_kernel_joins_all_arrive() {
     let (mut space, mut about) = (vec![0; JOINED_BYTES], [RecvMeta::default()]);
     door.receive(&mut space, &mut about).await;
     assert_eq!(about[0].len, joined.contents.len());
+}
+
+#[tokio::test]
+async fn every_door_gets_some_of_a_ports_phones() {
+    let first = DatagramSocket::bind(([127, 0, 0, 1], 0).into(), Sharing::First).unwrap();
+    let (address, mut doors) = (first.socket.local_addr().unwrap(), vec![first]);
+    doors.resize_with(4, || {
+        DatagramSocket::bind(address, Sharing::Further).unwrap()
+    });
+    let mut received = [0; 4];
+    for _ in 0..100 {
+        let phone = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        phone.send_to(&[1], address).await.unwrap();
+        let reads = (doors.iter()).map(|it| Box::pin(async { it.socket.recv(&mut [0]).await }));
+        received[futures::future::select_all(reads).await.1] += 1;
+    }
+    assert!(!received.contains(&0), "{received:?}");
 }

@@ -67,9 +67,15 @@ mod tests {
         serve::Incoming,
     };
     use tally_protocol::hpke::SealingSecret;
-    use tokio::net::{TcpListener, UdpSocket};
+    use tokio::net::{TcpListener, TcpStream, UdpSocket};
+    use tokio_rustls::TlsConnector;
 
     use super::*;
+    use crate::{
+        Peer,
+        listener::{self, Admit},
+        testing::{TestAuthority, loopback_listener},
+    };
 
     struct Refuser;
 
@@ -82,7 +88,7 @@ mod tests {
     }
 
     fn four_doors() -> (SocketAddr, TcpListener, DropGuard) {
-        let port = crate::testing::loopback_listener().0;
+        let port = loopback_listener().0;
         let address = port.local_addr().unwrap();
         let datagrams = DatagramServer::new(Arc::new(Refuser), secret(), Duration::ZERO);
         (address, port, open(address, 4, &datagrams).unwrap().1)
@@ -93,6 +99,22 @@ mod tests {
         let (address, _port, _doors) = four_doors();
         assert!(crate::bind(address).is_err());
         assert!(DatagramSocket::bind(address, Sharing::First).is_err());
+    }
+
+    #[tokio::test]
+    async fn every_door_gets_its_share_of_a_ports_connections() {
+        let (authority, (port, address)) = (TestAuthority::new(), loopback_listener());
+        let tls = authority.identity(Peer::gateway(0));
+        let mut accepted = listener::accept(port, Vec::new(), &tls, Admit::Anyone, &[]).unwrap();
+        let phone = TlsConnector::from(Arc::new(tls.client_config().unwrap()));
+        let mut shares = [0; 4];
+        for _ in 0..20 {
+            let name = Peer::gateway(0).server_name().try_into().unwrap();
+            let socket = TcpStream::connect(&address).await.unwrap();
+            let _stream = phone.connect(name, socket).await.unwrap();
+            shares[accepted.recv().await.unwrap().door % 4] += 1;
+        }
+        assert_eq!(shares, [5; 4]);
     }
 
     #[tokio::test]

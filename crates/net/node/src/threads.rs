@@ -68,13 +68,13 @@ pub fn start(turn: Duration) -> io::Result<()> {
     Ok(())
 }
 
-/// How many doors a public port has: one for every two cores. The first call starts a thread for each.
+/// How many doors a public port has: three for every four cores. The first call starts a thread for each.
 pub fn doors() -> io::Result<usize> {
     let Some(threads) = THREADS.get() else {
         return Ok(1);
     };
     if threads.doors.get().is_none() {
-        let count = (thread::available_parallelism()?.get() / 2).max(1);
+        let count = (thread::available_parallelism()?.get() * 3 / 4).max(1);
         let doors = (0..count).map(|_| TurnTaker::start("door", threads.turn));
         _ = threads.doors.set(doors.collect::<io::Result<_>>()?);
     }

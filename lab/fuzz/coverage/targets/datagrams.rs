@@ -63,7 +63,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         received += packet.len();
         // So early that a short id is a fresh time.
         server.handle_packet(Duration::from_secs(10), (), packet);
-        server.hand_over();
+        server.end_turn(Duration::from_secs(10));
         while let Poll::Ready(answers) =
             server.poll_packets(&mut Context::from_waker(Waker::noop()))
         {

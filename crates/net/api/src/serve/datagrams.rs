@@ -21,8 +21,8 @@ use super::{
 use crate::{
     Call, ReplyBody, Request,
     datagram::{
-        self, AMPLIFICATION, Kind, MAX_REQUEST_PACKETS, MAX_WAIT, PACKET_BYTES, PROBE_PART, Packet,
-        Parts, ReplyKey,
+        self, AMPLIFICATION, Kind, MAX_REQUEST_PACKETS, MAX_WAIT, Opened, PACKET_BYTES, PROBE_PART,
+        Packet, Parts, ReplyKey,
     },
     frames::decode_call,
     pb,
@@ -41,13 +41,14 @@ const MOST_NOTES: u32 = 64;
 /// A phone takes a while to tell a lost receipt from a slow proof, so a payment's reply is sent this
 /// many times, as far as that fits.
 const PAYMENT_REPLY_COPIES: usize = 2;
-/// Opening a request costs as much as reading thirty packets. So many take about a millisecond, and
-/// then replies and probes have their turn.
-const OPENED_IN_A_TURN: usize = 16;
-/// A request that has waited this long is dropped unopened, which is all that a full door can afford.
+/// So many take about half a millisecond, and then replies and probes have their turn.
+const OPENED_IN_A_TURN: usize = 64;
+/// A door is full while its oldest request has waited this long. It then takes no more.
+const FULL_AFTER: Duration = HICCUP;
+/// A request that has waited this long is dropped unopened.
 const UNOPENED_WAIT: Duration = HICCUP.saturating_mul(3);
-/// Several times what a door can open in that time.
-const MAX_UNOPENED: usize = 1 << 14;
+/// About what a door can open in that time.
+const MAX_UNOPENED: usize = 1 << 15;
 
 /// One door's datagrams. `A` is where a packet came from, and so where its answer goes.
 pub struct DatagramServer<H, A> {
@@ -58,7 +59,8 @@ pub struct DatagramServer<H, A> {
     arriving: [HashMap<(A, u64), Parts>; 2],
     /// Oldest first.
     unopened: VecDeque<Sealed<A>>,
-    opened_in_this_turn: usize,
+    /// So many of those, from the newest, came in this turn and have had no answer.
+    unacknowledged: usize,
     /// `None` for a payment that gets no reply.
     under_way: HashMap<CallerId, Option<Exchange<A>>>,
     /// The requests that are unopened or under way.
@@ -124,7 +126,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             replays,
             arriving: Default::default(),
             unopened: VecDeque::new(),
-            opened_in_this_turn: 0,
+            unacknowledged: 0,
             under_way: HashMap::new(),
             known: HashSet::new(),
             calls: Vec::new(),
@@ -134,60 +136,67 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         }
     }
 
+    /// A new request waits for [`Self::end_turn`], since several are far cheaper to open together.
     pub fn handle_packet(&mut self, now: Duration, from: A, bytes: &[u8]) {
         let Some(packet) = Packet::decode(bytes).filter(|it| it.kind == Kind::Request) else {
             return;
         };
-        let kind = if self.known.contains(&(from, packet.call)) {
-            (packet.index == 0).then_some(Kind::Received)
-        } else {
-            let (call, copy) = (packet.call, packet.copy);
-            let whole = self.join(from, &packet);
-            whole.map(|bytes| {
-                self.take(Sealed {
-                    from,
-                    call,
-                    copy,
-                    bytes,
-                    came: now,
-                })
-            })
+        if self.known.contains(&(from, packet.call)) {
+            if packet.index == 0 {
+                self.signal(from, &packet, Kind::Received);
+            }
+            return;
+        }
+        let Some(bytes) = self.join(from, &packet) else {
+            return;
         };
-        if let Some(kind) = kind {
-            let condition = self.handler.condition().encode();
-            let part = &condition[..condition.len().min(packet.part.len())];
-            let signal = Packet::signal(kind, packet.call, packet.copy, 1, part);
-            self.outgoing.push((from, signal));
+        let request = Sealed {
+            from,
+            call: packet.call,
+            copy: packet.copy,
+            bytes,
+            came: now,
+        };
+        if !datagram::looks_sealed(&request.bytes) {
+            self.signal(from, &packet, Kind::UseSession);
+        } else if !self.is_full(now) {
+            self.known.insert((from, request.call));
+            self.unopened.push_back(request);
+            self.unacknowledged += 1;
+        } else if !self.ask_to_wait(&request) {
+            // Silence would have its phone repeat it and open a session at once.
+            self.signal(from, &packet, Kind::Received);
         }
     }
 
-    /// Opens as many waiting requests as this turn allows. Returns whether some still wait.
-    pub fn open_waiting(&mut self, now: Duration) -> bool {
-        while let Some(oldest) = self.unopened.front() {
-            let is_dropped =
-                now >= oldest.came + UNOPENED_WAIT || self.unopened.len() > MAX_UNOPENED;
-            if !is_dropped && self.opened_in_this_turn >= OPENED_IN_A_TURN {
-                return true;
-            }
-            let request = self.unopened.pop_front().expect("it was just read");
-            self.known.remove(&(request.from, request.call));
-            if is_dropped {
-                let wait = request.as_packet().wait(self.handler.condition(), MAX_WAIT);
-                self.outgoing.extend(wait.map(|it| (request.from, it)));
-            } else if self.begin(now, &request).is_none() {
-                let signal = Packet::signal(Kind::UseSession, request.call, request.copy, 1, &[]);
-                self.outgoing.push((request.from, signal));
+    /// Opens the oldest requests, and hands their calls to the handler. Returns whether some still wait.
+    pub fn end_turn(&mut self, now: Duration) -> bool {
+        while let Some(stale) = (self.unopened).pop_front_if(|it| now >= it.came + UNOPENED_WAIT) {
+            self.known.remove(&(stale.from, stale.call));
+            self.ask_to_wait(&stale);
+        }
+        let first_new = (self.unopened.len()).saturating_sub(mem::take(&mut self.unacknowledged));
+        let count = self.unopened.len().min(OPENED_IN_A_TURN);
+        let taken = Vec::from_iter(self.unopened.drain(..count));
+        let opened = datagram::open_requests(&self.secret, taken.iter().map(|it| &it.bytes[..]));
+        for (place, (request, opened)) in taken.iter().zip(opened).enumerate() {
+            if opened.and_then(|it| self.begin(now, request, it)).is_none() {
+                self.known.remove(&(request.from, request.call));
+                self.signal(request.from, &request.as_packet(), Kind::UseSession);
+            } else if place >= first_new {
+                self.signal(request.from, &request.as_packet(), Kind::Received);
             }
         }
-        false
-    }
-
-    /// Ends the turn, and hands its calls to the handler.
-    pub fn hand_over(&mut self) {
-        self.opened_in_this_turn = 0;
+        // One that must wait is acknowledged unopened, or its phone would repeat it and open a session.
+        let waiting = mem::take(&mut self.unopened);
+        for request in waiting.range(first_new.saturating_sub(count)..) {
+            self.signal(request.from, &request.as_packet(), Kind::Received);
+        }
+        self.unopened = waiting;
         if !self.calls.is_empty() {
             self.handler.handle(mem::take(&mut self.calls));
         }
+        !self.unopened.is_empty()
     }
 
     /// The next packets to send.
@@ -202,6 +211,9 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
     }
 
     fn join(&mut self, from: A, packet: &Packet) -> Option<Vec<u8>> {
+        if packet.count == 1 {
+            return Some(packet.part.to_vec());
+        }
         let ([newer, older], name) = (&mut self.arriving, (from, packet.call));
         let parts = newer.remove(&name).or_else(|| older.remove(&name));
         let mut parts = parts.unwrap_or_default();
@@ -215,23 +227,38 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         whole
     }
 
-    /// One that must wait is acknowledged unopened, or its phone would repeat it and open a session.
-    fn take(&mut self, request: Sealed<A>) -> Kind {
-        if self.unopened.is_empty() && self.opened_in_this_turn < OPENED_IN_A_TURN {
-            return (self.begin(request.came, &request)).unwrap_or(Kind::UseSession);
-        }
-        self.known.insert((request.from, request.call));
-        self.unopened.push_back(request);
-        Kind::Received
+    fn is_full(&self, now: Duration) -> bool {
+        let oldest = self.unopened.front();
+        oldest.is_some_and(|it| now >= it.came + FULL_AFTER) || self.unopened.len() >= MAX_UNOPENED
     }
 
-    fn begin(&mut self, now: Duration, sealed: &Sealed<A>) -> Option<Kind> {
-        let from = sealed.from;
+    /// It is never larger than the packet that it answers.
+    fn signal(&mut self, to: A, packet: &Packet, kind: Kind) {
+        let condition = self.handler.condition().encode();
+        let part = &condition[..condition.len().min(packet.part.len())];
+        (self.outgoing).push((to, Packet::signal(kind, packet.call, packet.copy, 1, part)));
+    }
+
+    /// Returns false for a phone that would not understand.
+    fn ask_to_wait(&mut self, request: &Sealed<A>) -> bool {
+        let wait = request.as_packet().wait(self.handler.condition(), MAX_WAIT);
+        wait.map(|it| self.outgoing.push((request.from, it)))
+            .is_some()
+    }
+
+    /// `None` if no reply will be sent.
+    fn begin(&mut self, now: Duration, sealed: &Sealed<A>, opened: Opened) -> Option<()> {
+        let (
+            from,
+            Opened {
+                call,
+                wants_directory,
+                key,
+            },
+        ) = (sealed.from, opened);
         if self.under_way.len() >= MAX_UNDER_WAY {
             return None;
         }
-        self.opened_in_this_turn += 1;
-        let (call, wants_directory, key) = datagram::open_request(&self.secret, &sealed.bytes)?;
         let (id, request) = decode_call(call).ok()?;
         if (request.as_ref()).is_ok_and(|it| !datagram::may_carry(&it.clone().into())) {
             return None;
@@ -259,8 +286,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             replies: self.reply_sender.clone(),
         });
         let responder = Responder::new(route, Slot::new(0, 0));
-        let answer = exchange.as_ref().map(|_| Kind::Received);
-        self.known.extend(answer.map(|_| (from, sealed.call)));
+        let answer = exchange.as_ref().map(drop);
         self.under_way.insert(responder.caller(), exchange);
         match request {
             Ok(mut request) => {
