@@ -170,9 +170,10 @@ impl<C: Caller> Gateway<C> {
 
     /// Serves the calls whose turn has come, and sheds those that are overdue.
     pub(super) fn run_lanes(&mut self) {
+        let sheds_jobs = self.intake.sheds_jobs();
         while self.intake.work_left > 0
             && !self.intake.lanes.is_empty()
-            && let Some((lane, arrival)) = self.intake.lanes.pop(self.has_room_for_job())
+            && let Some((lane, arrival)) = self.intake.lanes.pop(self.has_room_for_job(), sheds_jobs)
         {
             self.take_turn(lane, arrival);
         }

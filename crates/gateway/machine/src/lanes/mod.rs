@@ -64,22 +64,24 @@ enum Turn {
     Of(Lane),
     /// The lanes that make jobs wait for the same window, so they keep their own count of turns.
     Job,
+    /// For reads, unless jobs are being shed. The reads of the payers who are shed would otherwise take
+    /// the place of the outcomes that those ask for.
+    Spare,
 }
 
-/// The least shares. A lane with no call passes its turn on. Reads get little, since those of the payers
-/// who are shed would otherwise take the place of payments.
+/// The least shares. A lane with no call passes its turn on.
 const ROUND: [Turn; 7] = {
     use {
         Lane::{Outcomes, Reads},
-        Turn::{Job, Of},
+        Turn::{Job, Of, Spare},
     };
     [
         Job,
         Of(Outcomes),
-        Of(Outcomes),
+        Spare,
         Job,
         Of(Outcomes),
-        Of(Outcomes),
+        Spare,
         Of(Reads),
     ]
 };
@@ -143,7 +145,7 @@ impl<T> Lanes<T> {
     }
 
     /// The call whose turn it is. Without `room_for_job`, payments and claims wait.
-    pub fn pop(&mut self, room_for_job: bool) -> Option<(Lane, T)> {
+    pub fn pop(&mut self, room_for_job: bool, sheds_jobs: bool) -> Option<(Lane, T)> {
         let can_go = |it: Lane| self.len(it) > 0 && (room_for_job || !it.makes_jobs());
         if !Lane::ALL.into_iter().any(can_go) {
             return None;
@@ -155,6 +157,8 @@ impl<T> Lanes<T> {
                 Turn::Of(lane) => self.pop_from(lane),
                 Turn::Job if room_for_job => self.pop_job(),
                 Turn::Job => None,
+                Turn::Spare if sheds_jobs => self.pop_from(Lane::Outcomes),
+                Turn::Spare => self.pop_from(Lane::Reads),
             }
         })
     }
@@ -198,7 +202,7 @@ mod tests {
             let mut room = 0;
             for step in 0..1120 {
                 room += usize::from(step % room_every == 0);
-                let (lane, ()) = lanes.pop(room > 0).unwrap();
+                let (lane, ()) = lanes.pop(room > 0, true).unwrap();
                 room -= usize::from(lane.makes_jobs());
                 served[lane as usize] += 1;
             }
@@ -227,7 +231,7 @@ mod tests {
                     pushed[lane][client] += u32::from(refused.is_none());
                 }
                 let mut calls =
-                    Vec::from_iter((0..capacity).filter_map(|_| lanes.pop(rng.random())));
+                    Vec::from_iter((0..capacity).filter_map(|_| lanes.pop(rng.random(), step % 3 > 0)));
                 calls.extend(std::iter::from_fn(|| lanes.pop_overdue(now)));
                 for (lane, (client, number, came)) in calls {
                     assert!(

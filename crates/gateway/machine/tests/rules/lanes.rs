@@ -90,7 +90,7 @@ fn a_flood_of_reads_and_resends_on_their_own_connection_delays_no_payment() {
         assert!(payments.iter().all(|intent| it.world.gateway.keeps(intent)));
     }
     let answered = reads.iter().filter(|it| !it.waits() && it.reply().is_ok());
-    assert!(answered.count() >= 300 * 3 && refused(&reads) > reads.len() / 2);
+    assert!(answered.count() >= 300 * 15 && refused(&reads) > reads.len() / 2);
 }
 
 #[test]
