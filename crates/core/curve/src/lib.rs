@@ -1,7 +1,8 @@
 //! X25519 agreements and Ed25519 checks, several at a time in a processor's vector registers.
 //!
-//! A gateway makes one of each for a cold payment. What this crate leaves undone, its callers give to a
-//! library, which has the same answers. See `journal/curve-in-lanes.md`.
+//! A gateway makes one of each for a cold payment. Each function gives `None` on a processor without
+//! AVX-512, or for so few that one at a time is quicker. Its caller then asks a library, which has the
+//! same answers. See `journal/curve-in-lanes.md`.
 
 #![cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
 
@@ -16,28 +17,21 @@ pub struct Signed {
     pub signature: [u8; 64],
 }
 
-/// The most lanes to use, if the processor has them.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Width {
-    /// AVX2.
-    Four,
-    /// AVX-512, with IFMA.
-    Eight,
-}
-
-/// RFC 7748's `X25519(secret, point)`, in a time that depends on neither. A point of small order gives
-/// zeros. It takes the first of the points, for as long as it is quicker than one at a time.
-pub fn agree_each(most: Width, secret: &[u8; 32], points: &[[u8; 32]]) -> Vec<[u8; 32]> {
+/// RFC 7748's `X25519(secret, point)` for each point, in a time that depends on neither. A point of small
+/// order gives zeros.
+pub fn agree_each(secret: &[u8; 32], points: &[[u8; 32]]) -> Option<Vec<[u8; 32]>> {
     #[cfg(target_arch = "x86_64")]
-    return lanes::agree_each(most, secret, points);
-    #[cfg(not(target_arch = "x86_64"))]
-    Vec::new()
+    if points.len() > 1 {
+        return lanes::agree_each(secret, points);
+    }
+    None
 }
 
-/// Whether each signature holds by the rules of ZIP 215. `None` on a processor without eight lanes.
+/// Whether each signature holds by the rules of ZIP 215.
 pub fn verify_each(all: &[Signed]) -> Option<Vec<bool>> {
     #[cfg(target_arch = "x86_64")]
-    return lanes::verify_each(all);
-    #[cfg(not(target_arch = "x86_64"))]
+    if all.len() > 2 {
+        return lanes::verify_each(all);
+    }
     None
 }

@@ -8,7 +8,7 @@ use curve25519_dalek::{
 use ed25519_zebra::{SigningKey, VerificationKey};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use sha2::{Digest, Sha512};
-use tally_curve::{Signed, Width, agree_each, verify_each};
+use tally_curve::{Signed, agree_each, verify_each};
 
 /// The numbers from 0 to 40, and from p - 21 to 2^255 - 1, each with and without the top bit.
 fn edges() -> Vec<[u8; 32]> {
@@ -28,18 +28,10 @@ fn lumpy(rng: &mut StdRng) -> [u8; 32] {
     [(); 32].map(|()| [fill, rng.random()][usize::from(rng.random_range(0..8) < kept)])
 }
 
-fn widths() -> impl Iterator<Item = Width> {
-    let has_lanes = |it: &Width| !agree_each(*it, &[1; 32], &[[9; 32]; 8]).is_empty();
-    [Width::Four, Width::Eight].into_iter().filter(has_lanes)
-}
-
 #[test]
 fn a_thousand_rounds_of_rfc_7748_end_at_its_value() {
-    for width in widths() {
-        let (mut k, mut u) = (X25519_BASEPOINT.0, X25519_BASEPOINT.0);
-        for round in 0..1000 {
-            (k, u) = (agree_each(width, &k, &[u; 8])[round % 8], k);
-        }
+    let round = |(k, u), round: usize| Some((agree_each(&k, &[u; 8])?[round % 8], k));
+    if let Some((k, _)) = (0..1000).try_fold((X25519_BASEPOINT.0, X25519_BASEPOINT.0), round) {
         let expected = "684cf59ba83309552800ef566f2f4d3c1c3887c49360e3875f2eb94d99532c51";
         assert_eq!(hex::encode(k), expected);
     }
@@ -54,7 +46,7 @@ fn agreements_are_the_librarys() {
         points.extend((0..2003).map(|_| lumpy(&mut rng)));
         let library = |it: &[u8; 32]| MontgomeryPoint(*it).mul_clamped(secret).0;
         let expected = Vec::from_iter(points.iter().map(library));
-        widths().for_each(|it| assert!(agree_each(it, &secret, &points) == expected));
+        assert!(agree_each(&secret, &points).is_none_or(|it| it == expected));
     }
 }
 

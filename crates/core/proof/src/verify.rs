@@ -1,10 +1,10 @@
-use std::collections::HashMap;
+use std::collections::HashSet;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tally_protocol::{
     Batch, Credential, DecodeError, Entry, Genesis, Grant, Intent, PublicKey, RulebookId,
-    SignatureBatch, Transaction, UnpackedKey, decode,
+    SignatureBatch, Transaction, decode,
 };
 
 use crate::{Effort, fold::BatchProof, prove::Proof};
@@ -65,7 +65,7 @@ impl CheckedEntry {
 #[derive(Debug)]
 pub struct Verifier {
     genesis: Genesis,
-    issued: RwLock<HashMap<Credential, UnpackedKey>>,
+    issued: RwLock<HashSet<Credential>>,
 }
 
 impl Verifier {
@@ -91,16 +91,13 @@ impl Verifier {
         let mut signatures = SignatureBatch::default();
         let mut results: Vec<_> = (proofs.into_iter())
             .map(|(transaction, proof)| {
-                let (
-                    Proof {
-                        credential,
-                        body,
-                        signature,
-                    },
-                    key,
-                ) = self.admit(&transaction.intent, proof)?;
+                let Proof {
+                    credential,
+                    body,
+                    signature,
+                } = self.admit(&transaction.intent, proof)?;
                 let digest = body.digest(transaction.id());
-                signatures.add_unpacked(&key, &digest, &signature);
+                signatures.add(&credential.key, &digest, &signature);
                 Ok(Proved {
                     transaction,
                     prover: credential.key,
@@ -147,29 +144,30 @@ impl Verifier {
             .ok_or(VerifyError::Forged)
     }
 
-    fn admit(&self, intent: &Intent, proof: &[u8]) -> Result<(Proof, UnpackedKey), VerifyError> {
+    fn admit(&self, intent: &Intent, proof: &[u8]) -> Result<Proof, VerifyError> {
         let proof: Proof = decode("proof", proof)?;
-        let key = self.check_issued(&proof.credential)?;
+        self.check_issued(&proof.credential)?;
         if ![Grant::Prover, Grant::Device(intent.account())].contains(&proof.credential.grant) {
             return Err(VerifyError::WrongGrant);
         }
         if proof.body.effort == Effort::Timer && !self.genesis.parameters().allow_timer_proofs {
             return Err(VerifyError::TimerNotAllowed);
         }
-        Ok((proof, key))
+        Ok(proof)
     }
 
-    fn check_issued(&self, credential: &Credential) -> Result<UnpackedKey, VerifyError> {
-        if let Some(key) = self.issued.read().get(credential) {
-            return Ok(*key);
+    fn check_issued(&self, credential: &Credential) -> Result<(), VerifyError> {
+        if self.issued.read().contains(credential) {
+            return Ok(());
         }
-        let key = (credential.key.unpack()).filter(|_| credential.is_issued_by(&self.genesis));
-        let key = key.ok_or(VerifyError::UnknownKey)?;
+        if !credential.is_issued_by(&self.genesis) || !credential.key.is_sound() {
+            return Err(VerifyError::UnknownKey);
+        }
         let mut issued = self.issued.write();
         if issued.len() >= REMEMBERED_CREDENTIALS {
             issued.clear();
         }
-        issued.insert(*credential, key);
-        Ok(key)
+        issued.insert(*credential);
+        Ok(())
     }
 }

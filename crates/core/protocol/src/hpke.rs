@@ -10,7 +10,6 @@ use aws_lc_rs::{
 };
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
-use tally_curve::Width;
 use zeroize::Zeroizing;
 
 use crate::SealingKey;
@@ -108,11 +107,15 @@ impl SealingSecret {
     }
 
     fn agree_each(&self, others: &[[u8; 32]]) -> Vec<Option<Secret>> {
-        let shared = Zeroizing::new(tally_curve::agree_each(Width::Eight, &self.bytes, others));
+        let Some(shared) = tally_curve::agree_each(&self.bytes, others).map(Zeroizing::new) else {
+            return Vec::from_iter(others.iter().map(|it| self.agree(&SealingKey(*it))));
+        };
         let is_usable = |it: &Secret| it.iter().fold(0, |any, byte| any | byte) != 0;
-        let in_lanes = (shared.iter()).map(|it| Some(Zeroizing::new(*it)).filter(is_usable));
-        let rest = (others[shared.len()..].iter()).map(|it| self.agree(&SealingKey(*it)));
-        in_lanes.chain(rest).collect()
+        Vec::from_iter(
+            shared
+                .iter()
+                .map(|it| Some(Zeroizing::new(*it)).filter(is_usable)),
+        )
     }
 
     /// `None` for a key of small order.

@@ -58,7 +58,7 @@ pub use intent::{
     Output, Supply, max_record_bytes,
 };
 pub use keyring::Keyring;
-pub use keys::{PublicKey, SealingKey, Signature, SignatureBatch, SigningKey, UnpackedKey};
+pub use keys::{PublicKey, SealingKey, Signature, SignatureBatch, SigningKey};
 pub use list_tree::ListTree;
 pub use outcome::{CheckedReceipt, NeverReason, Outcome, Receipt, ReceiptError, Rejection};
 pub use recent_chain::RecentChain;

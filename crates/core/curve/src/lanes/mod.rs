@@ -1,39 +1,43 @@
-//! Each lane of a vector register works on a problem of its own.
+//! Each of eight lanes works on a problem of its own, with AVX-512's multiplier of 52 bits.
 
-mod eight;
-mod four;
-mod ladder;
+mod ed25519;
+mod field;
 mod limbs;
+mod powers;
+mod x25519;
 
-use fearless_simd::Level;
+use fearless_simd::{Level, kernel};
 
-use crate::{Signed, Width};
+use crate::Signed;
 
-pub fn agree_each(most: Width, secret: &[u8; 32], points: &[[u8; 32]]) -> Vec<[u8; 32]> {
-    let level = Level::new();
-    match (
-        level.as_avx512().filter(|_| most == Width::Eight),
-        level.as_avx2(),
-    ) {
-        (Some(simd), _) => in_groups(points, 2, |it| eight::agree(simd, secret, it)),
-        (_, Some(simd)) => in_groups(points, 3, |it| four::agree(simd, secret, it)),
-        _ => Vec::new(),
-    }
+const LANES: usize = 8;
+
+pub fn agree_each(secret: &[u8; 32], points: &[[u8; 32]]) -> Option<Vec<[u8; 32]>> {
+    let simd = Level::new().as_avx512()?;
+    Some(in_groups(points, |it| agree(simd, secret, it)))
 }
 
 pub fn verify_each(all: &[Signed]) -> Option<Vec<bool>> {
     let simd = Level::new().as_avx512()?;
-    Some(in_groups(all, 1, |it| eight::verify(simd, it)))
+    Some(in_groups(all, |it| verify(simd, it)))
 }
 
-/// A short last group is filled with copies, or left out if it has under `fewest`.
-fn in_groups<T: Copy, R, const LANES: usize>(
-    items: &[T],
-    fewest: usize,
-    work: impl Fn(&[T; LANES]) -> [R; LANES],
-) -> Vec<R> {
+kernel!(
+    fn agree(simd: Avx512, secret: &[u8; 32], points: &[[u8; 32]; LANES]) -> [[u8; 32]; LANES] {
+        x25519::ladder(secret, points)
+    }
+);
+
+kernel!(
+    fn verify(simd: Avx512, all: &[Signed; LANES]) -> [bool; LANES] {
+        ed25519::verify(all)
+    }
+);
+
+/// A short last group is filled with copies.
+fn in_groups<T: Copy, R>(items: &[T], work: impl Fn(&[T; LANES]) -> [R; LANES]) -> Vec<R> {
     let mut results = Vec::with_capacity(items.len());
-    for group in items.chunks(LANES).filter(|it| it.len() >= fewest) {
+    for group in items.chunks(LANES) {
         let full = std::array::from_fn(|lane| group[lane.min(group.len() - 1)]);
         results.extend(work(&full).into_iter().take(group.len()));
     }

@@ -173,7 +173,8 @@ impl<C: Caller> Gateway<C> {
         let sheds_jobs = self.intake.sheds_jobs();
         while self.intake.work_left > 0
             && !self.intake.lanes.is_empty()
-            && let Some((lane, arrival)) = self.intake.lanes.pop(self.has_room_for_job(), sheds_jobs)
+            && let Some((lane, arrival)) =
+                self.intake.lanes.pop(self.has_room_for_job(), sheds_jobs)
         {
             self.take_turn(lane, arrival);
         }

@@ -230,8 +230,9 @@ mod tests {
                     let refused = lanes.push(now, Lane::ALL[lane], from, bytes, call);
                     pushed[lane][client] += u32::from(refused.is_none());
                 }
-                let mut calls =
-                    Vec::from_iter((0..capacity).filter_map(|_| lanes.pop(rng.random(), step % 3 > 0)));
+                let mut calls = Vec::from_iter(
+                    (0..capacity).filter_map(|_| lanes.pop(rng.random(), step % 3 > 0)),
+                );
                 calls.extend(std::iter::from_fn(|| lanes.pop_overdue(now)));
                 for (lane, (client, number, came)) in calls {
                     assert!(

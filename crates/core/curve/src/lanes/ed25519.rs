@@ -13,7 +13,7 @@ use sha2::{Digest, Sha512};
 use super::{
     LANES,
     field::{Element, Mask, Wide},
-    power_for_roots,
+    powers::power_for_roots,
 };
 use crate::Signed;
 

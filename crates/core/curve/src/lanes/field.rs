@@ -10,8 +10,10 @@ use std::arch::x86_64::{
 
 use bytemuck::{cast, must_cast};
 
-use super::LANES;
-use crate::lanes::limbs::{self, LIMB};
+use super::{
+    LANES,
+    limbs::{self, LIMB},
+};
 
 const NOTHING: __m512i = splat(0);
 /// 1,024 p. Each limb is nearly 2^61.
