@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
+use futures::FutureExt;
 use rustix::process::{Resource, getrlimit};
 use rustls::{
     ServerConfig,
@@ -33,7 +34,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{Notify, Semaphore, mpsc},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 use tonic::transport::server::Connected;
@@ -44,7 +45,7 @@ use crate::{
     doors::HeadStarts,
     metrics,
     places::{Place, Places},
-    threads::Watcher,
+    threads::{self, Watcher},
 };
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -70,6 +71,8 @@ const BACKGROUND_TURN_TIMEOUT: Duration = SLOWEST_ANSWER;
 /// A busy thread comes round only a few times a second, and a pool's provers all dial at once. So it
 /// makes this many nodes' handshakes in one round, which takes about 10 ms.
 const NODE_TURNS: usize = 32;
+/// About what a new connection takes of a core.
+const HANDSHAKE_WORK: Duration = Duration::from_micros(400);
 /// Finished handshakes that the server has not picked up yet.
 const READY_QUEUE: usize = 1024;
 /// Accepting fails when file descriptors run out, and retrying at once would spin.
@@ -154,7 +157,7 @@ pub(crate) fn accept(
         for_peers: Arc::new(tls.server_config(true, protocols)?),
         places: Places::new(capacity, port),
         room_wanted: Arc::default(),
-        turns: Semaphore::new(workers * if mutual { NODE_TURNS } else { 1 }),
+        turns: Semaphore::new(workers * if mutual { NODE_TURNS } else { 1 }).into(),
         background_turn: Semaphore::new(1),
         head_starts,
         admit,
@@ -197,7 +200,7 @@ struct Entrance {
     /// Ends the oldest spare connection.
     room_wanted: Arc<Notify>,
     /// For the costly step of a handshake. Nobody holds one while waiting for the network.
-    turns: Semaphore,
+    turns: Arc<Semaphore>,
     /// Listeners in the background wait for a turn one at a time. So the crowd that a lost gateway
     /// leaves takes one core at most, and no payer's handshake waits behind it.
     background_turn: Semaphore,
@@ -220,7 +223,7 @@ async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY).await;
+                sleep(ACCEPT_RETRY).await;
                 continue;
             }
         };
@@ -306,7 +309,7 @@ impl Entrance {
             _ = hello.into_stream(self.for_no_one.clone()).await;
             return Err(io::Error::other("there is no room for this listener"));
         }
-        let turn = timeout(TURN_TIMEOUT, self.turns.acquire()).await?;
+        let turn = timeout(TURN_TIMEOUT, self.turns.clone().acquire_owned()).await?;
         tokio::task::yield_now().await;
         let is_peer = hello.client_hello().server_name() == Some(&self.tls.peer().server_name());
         let config = if is_peer {
@@ -315,7 +318,12 @@ impl Entrance {
             &self.config
         };
         let rest = hello.into_stream(config.clone());
-        drop((turn, background_turn));
+        // Phones answer a slow gateway with handshakes, which would slow it further.
+        match (&self.admit, threads::rest_after(HANDSHAKE_WORK)) {
+            (Admit::Roles(_), _) | (_, Duration::ZERO) => drop(turn),
+            (Admit::Anyone, pause) => _ = tokio::spawn(sleep(pause).map(|()| drop(turn))),
+        }
+        drop(background_turn);
         Ok((rest.await?, is_spare))
     }
 

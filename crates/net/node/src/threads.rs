@@ -8,6 +8,7 @@
 
 mod load;
 mod rota;
+mod shortage;
 
 use std::{
     cell::Cell,
@@ -16,14 +17,14 @@ use std::{
     pin::Pin,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::Poll,
     thread,
     time::{Duration, Instant},
 };
 
-use futures::future::join_all;
+use futures::future::{FutureExt, join_all};
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle},
@@ -35,6 +36,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::{
     load::{Load, SAMPLE},
     rota::Rota,
+    shortage::{Shortage, thread_times},
 };
 
 static THREADS: OnceLock<Threads> = OnceLock::new();
@@ -49,6 +51,7 @@ struct Threads {
     is_crowded: AtomicBool,
     /// What movable tasks have taken on the other threads since the last sample.
     away_nanos: AtomicU64,
+    rest_per_work: AtomicU32,
 }
 
 /// Starts the home thread, which lasts as long as the process. At its busiest it looks at its sockets
@@ -62,6 +65,7 @@ pub fn start(turn: Duration) -> io::Result<()> {
         turn,
         is_crowded: false.into(),
         away_nanos: 0.into(),
+        rest_per_work: 0.into(),
     };
     (THREADS.set(threads)).map_err(|_| io::Error::other("the home thread has been started"))?;
     home().spawn(THREADS.wait().watch());
@@ -178,8 +182,15 @@ pub async fn round() {
     {
         busy.push(door.runtime.clone());
     }
-    join_all(busy.iter().map(|it| it.spawn(yield_now()))).await;
+    let turn = || yield_now().map(|()| end_nap());
+    join_all(busy.iter().map(|it| it.spawn(turn()))).await;
     yield_now().await;
+}
+
+/// How long to put off more of some `work` that only brings in new calls. That is no time at all unless cores
+/// are short, when the system would give it as much of them as the work that finishes calls.
+pub(crate) fn rest_after(work: Duration) -> Duration {
+    work * THREADS.get().map_or(0, |it| it.rest_per_work.load(Relaxed))
 }
 
 /// The home thread does not keep up alone.
@@ -237,13 +248,15 @@ impl Threads {
             "door_threads_awake",
             "Threads that serve the public port beside the home thread",
         );
-        let mut rota = None;
+        let (mut rota, mut shortage) = (None, Shortage::default());
         loop {
             sleep(SAMPLE).await;
             let away = Duration::from_nanos(self.away_nanos.swap(0, Relaxed));
             let home = self.home.load.lock().sample(Instant::now(), away);
             self.is_crowded.store(home.is_crowded, Relaxed);
             crowded.set(home.is_crowded.into());
+            let rest = thread_times().map_or(0, |it| shortage.sample(Instant::now(), it));
+            self.rest_per_work.store(rest, Relaxed);
             if let Some(doors) = self.doors.get() {
                 let read = |it: &TurnTaker| it.load.lock().sample(Instant::now(), Duration::ZERO);
                 let (readings, now) = (Vec::from_iter(doors.iter().map(read)), Instant::now());
