@@ -75,8 +75,9 @@ pub const LANE_BURST: Duration = ACCEPT_AFTER;
 pub const LANE_WAIT: Duration = part(HICCUP, 2, 1);
 /// Each lane's calls. One connection may have all that it can send at once.
 pub const LANE_BYTES: usize = 256 << 20;
-/// What a core is given to do at a time, counted in small reads: about 6 ms.
-pub const WORK_PER_CORE: usize = 1024;
+/// What the table begins before the other threads have had a turn, counted in small reads: about 6 ms
+/// of a core. A payment waits for four rounds, so more cores bring more rounds and no longer ones.
+pub const WORK_PER_ROUND: usize = 1024;
 /// So many jobs are no queue, however slowly they leave.
 pub const SMALLEST_BACKLOG: usize = 64;
 /// So many jobs may always be on their way to the log: a thousand a second.

@@ -9,7 +9,7 @@ use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
     Block, Config, Figures, Gateway, Output, Probed, Read, ReadId, Receipts, StreamId, Verdicts,
-    limits::{TICK, WORK_PER_CORE},
+    limits::{TICK, WORK_PER_ROUND},
 };
 use tally_node::{NodeFolder, Tls, threads};
 use tally_pool_link::{Command, Event};
@@ -33,9 +33,6 @@ use crate::{
 /// Work of up to about half a millisecond is done in place, which saves waking two threads.
 const PROOFS_IN_PLACE: usize = 32;
 const RECEIPTS_IN_PLACE: usize = 1024;
-/// The table is one thread, and a payment waits for four of its turns. So more cores bring more rounds,
-/// and no longer ones.
-const CORES_IN_A_ROUND: usize = 3;
 /// So many calls are sorted into the lanes for each small read's work. Refusals then never take much over
 /// half of the time, and a round stays short however many calls come.
 const SORTED_PER_WORK: usize = 2;
@@ -60,8 +57,6 @@ pub(crate) type Inbox = mpsc::UnboundedSender<Input>;
 
 pub(crate) struct Driver {
     machine: Gateway<Wallet>,
-    /// What the machine may begin between two rounds of the other threads.
-    work_per_round: usize,
     /// They go out together at the end of a flush, which locks and wakes each session once.
     replies: Vec<(Responder, ReplyBody)>,
     inbox: Inbox,
@@ -100,9 +95,8 @@ impl Driver {
                 .collect(),
             cores: std::thread::available_parallelism()?.get(),
         };
-        let work_per_round = WORK_PER_CORE * config.cores.min(CORES_IN_A_ROUND);
         let mut machine = Gateway::new(Instant::now(), config);
-        machine.allow_work(work_per_round);
+        machine.allow_work(WORK_PER_ROUND);
         let journal = Journal::of(folder);
         for (number, segment) in journal.read()? {
             machine.recover(number, segment);
@@ -127,7 +121,6 @@ impl Driver {
         })));
         let driver = Self {
             machine,
-            work_per_round,
             replies: Vec::new(),
             verifier: Arc::new(Verifier::new(folder.genesis().clone())),
             pool,
@@ -158,13 +151,13 @@ impl Driver {
         let mut timer = Box::pin(sleep_until(Instant::now().into()));
         let mut next_report = Instant::now();
         let mut round = pin!(Fuse::terminated());
-        let (mut sorted, most_sorted) = (0, SORTED_PER_WORK * self.work_per_round);
+        let (mut sorted, most_sorted) = (0, SORTED_PER_WORK * WORK_PER_ROUND);
         loop {
             let (mut first_input, mut first_calls) = (None, None);
             tokio::select! {
                 biased;
                 () = &mut round => {
-                    self.machine.allow_work(self.work_per_round);
+                    self.machine.allow_work(WORK_PER_ROUND);
                     sorted = 0;
                 }
                 Some(first) = self.inputs.recv() => first_input = Some(first),
@@ -192,7 +185,7 @@ impl Driver {
             self.flush();
             // Work that has begun goes first. So where cores are short, the queue forms in the lanes.
             let is_half_spent =
-                self.machine.work_left() <= self.work_per_round / 2 || sorted >= most_sorted / 2;
+                self.machine.work_left() <= WORK_PER_ROUND / 2 || sorted >= most_sorted / 2;
             if is_half_spent && round.is_terminated() {
                 round.set(threads::round().fuse());
             }
