@@ -32,7 +32,7 @@ pub use block::{Block, Receipts, Waits};
 pub use fitness::{Trouble, Unfit};
 pub use gateway::Gateway;
 pub use jobs::{JournalWrite, Verdicts, Verification};
-pub use lanes::{Lane, LaneFigures};
+pub use lanes::{Gate, Lane, LaneFigures};
 pub use reads::{Read, ReadId, ReadKind};
 pub use replicas::{FIRST_MIRROR, Probed};
 pub use types::{Caller, Client, Config, Decoded, Figures, Output, StreamId};

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use tally_api::{
-    Cause, Refusal,
+    Cause, Refusal, Request,
     datagram::Condition,
     pb,
-    serve::{Handler, Incoming, Responder},
+    serve::{ConnectionId, Handler, Incoming, Responder},
 };
-use tally_gateway_machine::{Caller, Client, Decoded, Figures, limits::SHED_PAUSE};
+use tally_gateway_machine::{Caller, Client, Decoded, Figures, Gate, limits::SHED_PAUSE};
 use tally_protocol::Keyring;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
@@ -32,6 +32,7 @@ pub(crate) struct Calls {
 
 pub(crate) struct Door {
     keyring: Keyring,
+    gate: Arc<Gate>,
     room: Arc<Semaphore>,
     machine: mpsc::UnboundedSender<Calls>,
     metrics: Arc<Metrics>,
@@ -43,6 +44,7 @@ impl Door {
     pub fn new(
         keyring: Keyring,
         directory: Vec<pb::Gateway>,
+        gate: Arc<Gate>,
         figures: watch::Receiver<Figures>,
         metrics: Arc<Metrics>,
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<Calls>) {
@@ -51,6 +53,7 @@ impl Door {
             keyring,
             figures,
             directory,
+            gate,
             room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
             machine,
             metrics,
@@ -68,6 +71,10 @@ impl Handler for Door {
     /// Far more than the table is given in a turn, so that a flood waits in the lanes, where it can be
     /// ranked and shed, and not in its socket.
     const CALLS_PER_TURN: u32 = 4096;
+
+    fn refusal_for(&self, connection: ConnectionId, request: &Request) -> Option<Refusal> {
+        (self.gate).refusal_for(Client::Connection(connection.0), &request.call)
+    }
 
     fn handle(self: &Arc<Self>, incoming: Vec<Incoming>) {
         let Ok(room) = self
@@ -140,7 +147,7 @@ mod tests {
             TestNetwork::default().keyring(),
             watch::channel(Figures::default()),
         );
-        let (door, mut table) = Door::new(keyring, Vec::new(), figures.1, metrics);
+        let (door, mut table) = Door::new(keyring, Vec::new(), Arc::default(), figures.1, metrics);
         let _others = door.room.try_acquire_many(UNSEEN_CALLS as u32 - 1).unwrap();
         let secret = SealingSecret::new(&[1; 32]);
         let (key, mut server) = (

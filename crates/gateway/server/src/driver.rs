@@ -8,7 +8,8 @@ use tally_api::{AccountRow, Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
-    Block, Config, Figures, Gateway, Output, Probed, Read, ReadId, Receipts, StreamId, Verdicts,
+    Block, Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, Receipts, StreamId,
+    Verdicts,
     limits::{TICK, WORK_PER_ROUND},
 };
 use tally_node::{NodeFolder, Tls, threads};
@@ -137,6 +138,10 @@ impl Driver {
             figures,
         };
         Ok((driver, watched))
+    }
+
+    pub fn gate(&self) -> Arc<Gate> {
+        self.machine.gate()
     }
 
     pub fn inbox(&self) -> Inbox {

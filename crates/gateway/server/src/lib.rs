@@ -45,7 +45,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let metrics = Arc::new(Metrics::new(traces::Traces::new(folder.peer())?));
     let (driver, figures) = Driver::new(&folder, metrics.clone())?;
     let (keyring, directory) = (folder.keyring().clone(), folder.config.directory());
-    let (door, calls) = Door::new(keyring, directory, figures.clone(), metrics);
+    let (door, calls) = Door::new(keyring, directory, driver.gate(), figures.clone(), metrics);
     let (health, drained) = (HealthReporter::new(), CancellationToken::new());
     let standby = peers::service(driver.inbox());
     let mut tasks = JoinSet::new();

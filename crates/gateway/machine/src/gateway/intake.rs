@@ -1,16 +1,18 @@
 //! Which lane a call takes, when it leaves, and what it is told if it is shed.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use foldhash::HashMap;
 use tally_api::{Call, Cause, Refusal};
-use tally_timing::{READING_LIFE, backoff};
+use tally_timing::READING_LIFE;
 
 use super::Gateway;
 use crate::{
-    Caller, Client, Decoded, Lane, LaneFigures,
-    accounts::{AccountKey, key_of},
-    jobs,
-    lanes::{Lanes, Recent},
+    Caller, Client, Decoded, Lane, LaneFigures, jobs,
+    lanes::{Gate, Lanes, Recent, shed_refusal},
     limits::{
         LANE_WAIT, LONGEST_CLAIM_PAUSE, LONGEST_SHED_PAUSE, LONGEST_UNASKED_PAUSE, SHED_PAUSE,
         SMALLEST_BACKLOG,
@@ -48,8 +50,9 @@ pub(super) struct Intake<C> {
     totals: [LaneFigures; Lane::COUNT],
     /// The payments that were shed lately.
     shed: Recent,
-    /// Their accounts, and those whose transactions met an outage.
-    payers: Recent,
+    gate: Arc<Gate>,
+    /// In this tick, while reads are shed.
+    reads_served: HashMap<Client, usize>,
 }
 
 impl<C> Intake<C> {
@@ -60,21 +63,22 @@ impl<C> Intake<C> {
             shedding: [None; Lane::COUNT],
             totals: Default::default(),
             shed: Recent::default(),
-            payers: Recent::default(),
+            gate: Arc::default(),
+            reads_served: HashMap::default(),
         }
     }
 
     pub fn tick(&mut self, now: Instant, is_outage: bool) {
-        if is_outage {
-            self.payers.renew(now);
-        }
-        self.payers.tick(now);
         self.shed.tick(now);
         for (lane, shedding) in Lane::ALL.into_iter().zip(&mut self.shedding) {
             // A lane that was empty for a moment sheds again only after a burst's time.
             let has_queue = self.lanes.wait(now, lane) >= LANE_WAIT;
             shedding.take_if(|it| now >= it.last + READING_LIFE && !has_queue);
         }
+        let most_served = self.reads_served.drain().map(|it| it.1).max().unwrap_or(0);
+        let shedding = self.shedding[Lane::Reads as usize];
+        let shedding = shedding.map(|it| (most_served, it.pause().min(LONGEST_SHED_PAUSE)));
+        self.gate.tick(now, is_outage, shedding);
     }
 
     pub fn sheds_jobs(&self) -> bool {
@@ -85,9 +89,8 @@ impl<C> Intake<C> {
         self.shed.contains(payment.short_id())
     }
 
-    /// That is how a wallet makes sure that a payment has failed.
     pub fn is_payers_read(&self, call: &Call) -> bool {
-        matches!(call, Call::Account(account) if self.payers.contains(short(&key_of(account))))
+        self.gate.is_payers_read(call)
     }
 
     pub fn payments_wait(&self, now: Instant) -> Duration {
@@ -95,23 +98,21 @@ impl<C> Intake<C> {
     }
 
     pub fn figures(&self) -> [LaneFigures; Lane::COUNT] {
+        let mut totals = self.totals;
+        totals[Lane::Reads as usize].shed += self.gate.refused();
         Lane::ALL.map(|lane| LaneFigures {
             waiting: self.lanes.len(lane),
-            ..self.totals[lane as usize]
+            ..totals[lane as usize]
         })
     }
 
-    /// Counts a refusal, and says how long its caller is to stay away. That grows as the overload
-    /// lasts, and differs from one to the next, so that those shed together do not return together.
-    fn count_refusal(&mut self, now: Instant, lane: Lane, longest: Duration) -> Duration {
+    /// Counts a refusal. Its pause grows as the overload lasts.
+    fn refusal(&mut self, now: Instant, lane: Lane, cause: Cause, longest: Duration) -> Refusal {
         let began = self.shedding[lane as usize].map_or(now, |it| it.began);
         let shedding = *self.shedding[lane as usize].insert(Shedding { began, last: now });
         let shed = &mut self.totals[lane as usize].shed;
         *shed += 1;
-        // Multiples of the golden ratio fill a range evenly.
-        let draw = (*shed as u32).wrapping_mul(0x9e37_79b9);
-        let longest = shedding.pause().min(longest);
-        backoff(longest, longest, 1, draw)
+        shed_refusal(cause, shedding.pause().min(longest), *shed)
     }
 }
 
@@ -138,7 +139,7 @@ impl<C: Caller> Gateway<C> {
             _ => {}
         }
         if let Some(intent) = call.intent.as_ref().filter(|_| self.out.reads.is_outage()) {
-            self.intake.payers.insert(short(&intent.slot.0));
+            self.intake.gate.add_payer(&intent.slot.0);
         }
         let (lane, arrival) = (
             self.lane_of(&call),
@@ -156,6 +157,10 @@ impl<C: Caller> Gateway<C> {
             true => self.take_turn(lane, arrival),
             false => self.queue(lane, arrival),
         }
+    }
+
+    pub fn gate(&self) -> Arc<Gate> {
+        self.intake.gate.clone()
     }
 
     /// From now on calls leave their lanes only until they add up to `work`, counted in small reads.
@@ -195,6 +200,9 @@ impl<C: Caller> Gateway<C> {
     fn take_turn(&mut self, lane: Lane, arrival: Arrival<C>) {
         self.intake.work_left = self.intake.work_left.saturating_sub(lane.work());
         self.intake.totals[lane as usize].served += 1;
+        if lane == Lane::Reads && self.intake.shedding[lane as usize].is_some() {
+            *self.intake.reads_served.entry(arrival.client).or_default() += 1;
+        }
         self.serve(arrival);
     }
 
@@ -241,7 +249,7 @@ impl<C: Caller> Gateway<C> {
         } = arrival;
         if let (Lane::Payments | Lane::Retries, Some(intent)) = (lane, &call.intent) {
             self.intake.shed.insert(intent.short_id());
-            self.intake.payers.insert(short(&intent.slot.0));
+            self.intake.gate.add_payer(&intent.slot.0);
         }
         let cause = match (&call.request.call, client, lane) {
             // A wallet answers `POOL_FULL` to these by showing the pool its witness.
@@ -258,15 +266,14 @@ impl<C: Caller> Gateway<C> {
             (_, Cause::PoolFull) => LONGEST_UNASKED_PAUSE,
             _ => LONGEST_SHED_PAUSE,
         };
-        let pause = self.intake.count_refusal(self.out.now, lane, longest);
-        let mut refusal = Refusal::new(cause, "the network is full").with_retry_after(pause);
+        let mut refusal = self.intake.refusal(self.out.now, lane, cause, longest);
         match self
             .chain
             .as_ref()
             .filter(|_| call.is_transaction() && cause == Cause::PoolFull)
         {
             Some(chain) => {
-                refusal.expected_wait_ms = millis(pause);
+                refusal.expected_wait_ms = millis(refusal.retry_after());
                 let min_height = call.request.min_height;
                 jobs::refuse(
                     chain,
@@ -282,8 +289,4 @@ impl<C: Caller> Gateway<C> {
             None => self.out.refuse(caller, client, refusal),
         }
     }
-}
-
-fn short(account: &AccountKey) -> u64 {
-    u64::from_le_bytes(*account.first_chunk().expect("8 is below 16"))
 }

@@ -5,11 +5,16 @@
 //! clients in a lane, so a flood delays only itself. A lane that has not been empty for a while sheds
 //! the calls that have waited too long. See `journal/gateway-lanes.md`.
 
+mod gate;
 mod queue;
 mod recent;
 
 use std::time::{Duration, Instant};
 
+use tally_api::{Cause, Refusal};
+use tally_timing::backoff;
+
+pub use self::gate::Gate;
 use self::queue::Queue;
 pub(crate) use self::recent::Recent;
 use crate::{
@@ -99,6 +104,14 @@ pub struct LaneFigures {
     /// Totals.
     pub served: u64,
     pub shed: u64,
+}
+
+/// The pause differs with the refusal's `number`, so that those shed together do not return together.
+pub(crate) fn shed_refusal(cause: Cause, longest_pause: Duration, number: u64) -> Refusal {
+    // Multiples of the golden ratio fill a range evenly.
+    let draw = (number as u32).wrapping_mul(0x9e37_79b9);
+    let pause = backoff(longest_pause, longest_pause, 1, draw);
+    Refusal::new(cause, "the network is full").with_retry_after(pause)
 }
 
 pub(crate) struct Lanes<T> {

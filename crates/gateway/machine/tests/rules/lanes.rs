@@ -183,3 +183,33 @@ fn a_wallet_whose_payment_was_shed_reads_its_account_ahead_of_a_flood() {
     it.step();
     assert!(reader.reply().is_ok());
 }
+
+#[test]
+fn the_doors_refuse_most_of_a_flood_and_no_read_of_a_payer_or_of_a_modest_connection() {
+    const FLOODER: Client = Client::Connection(71);
+    let mut it = Narrow::new();
+    let (gate, payment, other) = (it.world.gateway.gate(), it.payment(), it.claim().account());
+    it.world.prove(&payment);
+    it.world.run(1100);
+    let read = |it: &mut Narrow, client, account| {
+        it.world.client = client;
+        let refusal = gate.refusal_for(client, &Call::Account(account));
+        (refusal.is_none()).then(|| it.world.call(Call::Account(account)))
+    };
+    let (mut spared, mut let_in) = (Vec::new(), [0; 7]);
+    for step in 0..700 {
+        for _ in 0..if step < 400 { 1000 } else { 60 } {
+            let_in[step / 100] += usize::from(read(&mut it, FLOODER, other).is_some());
+        }
+        spared.push(read(&mut it, FLOODER, payment.account()).unwrap());
+        spared.extend((0..10).map(|_| read(&mut it, Client::Connection(72), other).unwrap()));
+        it.step();
+    }
+    // The lane has room for 6,900 of the flooder's in a second.
+    assert!(
+        (6900..10_000).contains(&let_in[3]) && let_in[6] == 6000,
+        "{let_in:?}"
+    );
+    it.world.run(100);
+    assert!(spared.iter().all(|it| it.reply().is_ok()));
+}

@@ -28,8 +28,9 @@ use crate::{
     pb,
 };
 
-/// Further callers are sent to a session, where their address is verified.
-const MAX_UNDER_WAY: usize = 1 << 15;
+/// What a door can open in the 10 s that a call may wait. Further callers are sent to a session, where
+/// their address is verified.
+const MAX_UNDER_WAY: usize = 1 << 17;
 /// Requests that lack a part are forgotten after this many others, or up to twice as many.
 const ARRIVING_PER_GENERATION: usize = 1 << 12;
 /// By then the client has its answer, or has asked on a session.

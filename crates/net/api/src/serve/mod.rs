@@ -32,6 +32,11 @@ pub trait Handler: Send + Sync + 'static {
     /// A large call counts as several.
     const CALLS_PER_TURN: u32 = 256;
 
+    /// Lets a session's call be refused before anything is kept for it.
+    fn refusal_for(&self, _connection: ConnectionId, _request: &Request) -> Option<Refusal> {
+        None
+    }
+
     /// Calls that arrived together, in order.
     fn handle(self: &Arc<Self>, calls: Vec<Incoming>);
 

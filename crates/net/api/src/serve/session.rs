@@ -137,7 +137,14 @@ impl<H: Handler> Session<H> {
     fn take_call(&mut self, call: Bytes) -> Result<(), Refusal> {
         let bytes = call.len();
         let (id, request) = decode_call(call)?;
-        match request.and_then(|request| Ok((request, self.outbox.begin(id, bytes)?))) {
+        let begin = |request| match self
+            .handler
+            .refusal_for(self.outbox.connection.id, &request)
+        {
+            Some(refusal) => Err(refusal),
+            None => Ok((request, self.outbox.begin(id, bytes)?)),
+        };
+        match request.and_then(begin) {
             Ok((request, responder)) => self.calls.push(Incoming { request, responder }),
             Err(refusal) => {
                 self.handler.refused(&refusal);
