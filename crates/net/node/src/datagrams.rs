@@ -75,7 +75,7 @@ impl DatagramSocket {
         let sent = metrics::counter("datagrams_sent", "UDP packets sent");
         let mut space = vec![0; BATCH_SIZE * JOINED_BYTES];
         let mut about = [RecvMeta::default(); BATCH_SIZE];
-        let mut has_unopened = false;
+        let (mut has_unopened, mut head_starts) = (false, Vec::new());
         let mut watcher = Watcher::default();
         loop {
             if watcher.follow_task() {
@@ -93,8 +93,8 @@ impl DatagramSocket {
                     }
                     continue;
                 }
-                Some(packet) = from_hellos.recv() => {
-                    server.handle_packet(unix_time(), None, &packet);
+                1.. = from_hellos.recv_many(&mut head_starts, BATCH_SIZE) => {
+                    (head_starts.drain(..)).for_each(|it| server.handle_packet(unix_time(), None, &it));
                     0
                 }
                 count = self.receive(&mut space, &mut about) => count,

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use futures::FutureExt;
+use futures::future::{FutureExt, OptionFuture};
 use rustix::process::{Resource, getrlimit};
 use rustls::{
     ServerConfig,
@@ -34,7 +34,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{Notify, Semaphore, mpsc},
-    time::{Instant, sleep, timeout},
+    time::{Instant, Sleep, sleep, timeout},
 };
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 use tonic::transport::server::Connected;
@@ -71,8 +71,9 @@ const BACKGROUND_TURN_TIMEOUT: Duration = SLOWEST_ANSWER;
 /// A busy thread comes round only a few times a second, and a pool's provers all dial at once. So it
 /// makes this many nodes' handshakes in one round, which takes about 10 ms.
 const NODE_TURNS: usize = 32;
-/// About what a new connection takes of a core.
-const HANDSHAKE_WORK: Duration = Duration::from_micros(400);
+/// About what a connection takes of a core up to its hello, with the head start in that, and from there on.
+const HELLO_WORK: Duration = Duration::from_micros(100);
+const HANDSHAKE_WORK: Duration = Duration::from_micros(300);
 /// Finished handshakes that the server has not picked up yet.
 const READY_QUEUE: usize = 1024;
 /// Accepting fails when file descriptors run out, and retrying at once would spin.
@@ -213,6 +214,7 @@ struct Entrance {
 }
 
 async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
+    let workers = Handle::current().metrics().num_workers() as u32;
     // Connections are dealt out among the doors in turn.
     for door in (0..usize::MAX).cycle() {
         let accepted = tokio::select! {
@@ -234,12 +236,13 @@ async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
             entrance.refused.inc();
             continue;
         };
-        let entrance = entrance.clone();
+        let (pause, entrance) = (entrance.rest_after(HELLO_WORK / workers), entrance.clone());
         tokio::spawn(async move {
             if let Ok(1) = while_placed(&place, socket.peek(&mut [0])).await {
                 entrance.let_in(socket, address, place, door).await;
             }
         });
+        OptionFuture::from(pause).await;
     }
 }
 
@@ -259,6 +262,12 @@ fn displaced() -> io::Error {
 }
 
 impl Entrance {
+    /// Phones answer a slow gateway with new connections, which would slow it further.
+    fn rest_after(&self, work: Duration) -> Option<Sleep> {
+        let rest = threads::rest_after(work);
+        (matches!(self.admit, Admit::Anyone) && !rest.is_zero()).then(|| sleep(rest))
+    }
+
     async fn let_in(
         self: Arc<Self>,
         socket: TcpStream,
@@ -318,10 +327,9 @@ impl Entrance {
             &self.config
         };
         let rest = hello.into_stream(config.clone());
-        // Phones answer a slow gateway with handshakes, which would slow it further.
-        match (&self.admit, threads::rest_after(HANDSHAKE_WORK)) {
-            (Admit::Roles(_), _) | (_, Duration::ZERO) => drop(turn),
-            (Admit::Anyone, pause) => _ = tokio::spawn(sleep(pause).map(|()| drop(turn))),
+        match self.rest_after(HANDSHAKE_WORK) {
+            Some(pause) => _ = tokio::spawn(pause.map(|()| drop(turn))),
+            None => drop(turn),
         }
         drop(background_turn);
         Ok((rest.await?, is_spare))

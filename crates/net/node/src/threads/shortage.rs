@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 /// Cores are short once the thread spends this share of all time waiting for one.
-const SHORT_AT: f64 = 0.25;
+const SHORT_AT: f64 = 0.4;
 /// While they are, work that can wait rests for this many times as long as it took.
 const REST_PER_WORK: f64 = 12.0;
 /// Past this, the thread has been stopped rather than slowed.
