@@ -1,7 +1,13 @@
 //! The file of accounts that genesis funds: a tag, 64-byte rows sorted by id, and a CRC-32.
 //! Whoever builds the state from it also checks it against the account root in genesis.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File,
+    io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use tally_protocol::{FundedAccount, Genesis};
@@ -47,7 +53,12 @@ fn rows_at(file: &File, places: Range<u64>) -> io::Result<Vec<FundedAccount>> {
     Ok(rows)
 }
 
-fn scan(path: &Path, genesis: &Genesis, mut take: impl FnMut(Vec<FundedAccount>)) -> Result<()> {
+/// Gives the rows in parts. They are known to be sound only once it has returned.
+pub fn scan(
+    path: &Path,
+    genesis: &Genesis,
+    mut take: impl FnMut(Vec<FundedAccount>),
+) -> Result<()> {
     let (expected, name) = (genesis.funding().accounts, path.display());
     if expected == 0 {
         return Ok(());
@@ -78,10 +89,11 @@ fn scan(path: &Path, genesis: &Genesis, mut take: impl FnMut(Vec<FundedAccount>)
     Ok(())
 }
 
-/// Reads the file that is `named`, or else the one near `network`: a client.json, or its folder.
-pub fn find(named: Option<&Path>, network: &Path, genesis: &Genesis) -> Result<Vec<FundedAccount>> {
+/// The file that is `named`, or else the one near `network`: a client.json, or its folder. It need
+/// not exist if genesis funds nobody.
+pub fn find(named: Option<&Path>, network: &Path, genesis: &Genesis) -> Result<PathBuf> {
     if genesis.funding().accounts == 0 {
-        return Ok(Vec::new());
+        return Ok(FILE_NAME.into());
     }
     let dir = match network.is_dir() {
         true => network,
@@ -91,5 +103,5 @@ pub fn find(named: Option<&Path>, network: &Path, genesis: &Genesis) -> Result<V
     let path = named.or_else(|| usual.iter().map(|it| &**it).find(|path| path.exists()));
     let unnamed =
         || format!("genesis funds accounts: name the operator's {FILE_NAME} with --funded");
-    read(path.with_context(unnamed)?, genesis)
+    Ok(path.with_context(unnamed)?.to_owned())
 }

@@ -22,13 +22,14 @@ pub(crate) struct Accounts {
 }
 
 impl Accounts {
-    pub fn new() -> Self {
+    pub fn of(funded: &[FundedAccount]) -> Self {
         let mut accounts = Self {
             key: rand::random(),
             tables: vec![HashMap::default(); 1 << u8::BITS],
             unopened: State([0; 8]),
         };
         accounts.unopened = accounts.state(0, &EMPTY_COMMITMENT);
+        accounts.fund(funded);
         accounts
     }
 

@@ -4,10 +4,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use tally_ledger::Ledger;
+use tally_node::funded;
+use tally_node::progress::{Job, Unit};
 use tally_proof::Verifier;
 use tally_protocol::{Block, Entry, FundedAccount, Keyring};
 
 use crate::Report;
+use crate::accounts::Accounts;
 use crate::books::Books;
 use crate::replay::Replay;
 
@@ -22,28 +26,41 @@ pub struct Auditor {
 impl Auditor {
     /// Fails unless `funded` is the list that genesis names.
     pub fn new(keyring: Keyring, funded: Vec<FundedAccount>) -> Result<Self> {
-        let genesis = keyring.genesis();
-        let books = Books::new(&keyring, &funded, &genesis.header());
-        let replay = Some(Replay::new(genesis.clone(), funded)?);
-        Ok(Self {
-            verifier: Verifier::new(genesis.clone()),
-            keyring,
-            books,
-            replay,
-        })
+        let accounts = Accounts::of(&funded);
+        let ledger = Ledger::from_genesis(keyring.genesis().clone(), funded)?;
+        Ok(Self::starting(keyring, accounts, Replay::new(ledger)))
+    }
+
+    /// The same from the list's file, of which it holds little at a time.
+    pub fn from_funded_file(keyring: Keyring, path: &Path) -> Result<Self> {
+        let (genesis, mut accounts) = (keyring.genesis(), Accounts::of(&[]));
+        let job = Job::begin(
+            "reading the funded accounts",
+            Unit::Bytes,
+            genesis.funding().accounts * size_of::<FundedAccount>() as u64,
+        );
+        funded::scan(path, genesis, |rows| {
+            accounts.fund(&rows);
+            job.add(size_of_val(&*rows) as u64);
+        })?;
+        let ledger = Ledger::from_sorted_funding(genesis.clone(), funded::in_parts(path))?;
+        Ok(Self::starting(keyring, accounts, Replay::new(ledger)))
     }
 
     /// Takes the checkpoint in `dir` on trust, and may write later ones there. The blocks before it
     /// must have left the funded accounts as they were.
     pub fn from_checkpoint(keyring: Keyring, funded: &[FundedAccount], dir: &Path) -> Result<Self> {
-        let genesis = keyring.genesis();
-        let replay = Replay::from_checkpoint(genesis.clone(), dir)?;
-        Ok(Self {
-            verifier: Verifier::new(genesis.clone()),
-            books: Books::new(&keyring, funded, replay.header()),
+        let replay = Replay::from_checkpoint(keyring.genesis().clone(), dir)?;
+        Ok(Self::starting(keyring, Accounts::of(funded), replay))
+    }
+
+    fn starting(keyring: Keyring, accounts: Accounts, replay: Replay) -> Self {
+        Self {
+            verifier: Verifier::new(keyring.genesis().clone()),
+            books: Books::new(&keyring, accounts, replay.header()),
             keyring,
             replay: Some(replay),
-        })
+        }
     }
 
     pub fn report(&self) -> &Report {

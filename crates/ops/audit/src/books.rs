@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::io;
 
 use tally_protocol::{
-    AccountId, Block, Entry, FIRST_VERSION, FundedAccount, Hash, Header, Intent, Keyring,
-    LIFETIME_BLOCKS, PublicKey, Reference, Supply,
+    AccountId, Block, Entry, FIRST_VERSION, Hash, Header, Intent, Keyring, LIFETIME_BLOCKS,
+    PublicKey, Reference, Supply,
 };
 
 use crate::Report;
@@ -27,9 +27,8 @@ pub(crate) struct Books {
 
 impl Books {
     /// The first block to be entered is the one after `header`.
-    pub fn new(keyring: &Keyring, funded: &[FundedAccount], header: &Header) -> Self {
-        let (mut accounts, supply) = (Accounts::new(), header.supply);
-        accounts.fund(funded);
+    pub fn new(keyring: &Keyring, accounts: Accounts, header: &Header) -> Self {
+        let supply = header.supply;
         Self {
             keyring: keyring.clone(),
             issuer: Directives::new(keyring).issuer(keyring),

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tally_client::CheckedReader;
 use tally_node::progress::{Job, Unit};
-use tally_protocol::{Block, FundedAccount, Header, Intent};
+use tally_protocol::{Block, FundedAccount, Header, Intent, Keyring};
 use tokio::sync::mpsc;
 
 use crate::{Auditor, Report};
@@ -35,13 +35,22 @@ pub async fn audit(
     reader: Arc<CheckedReader>,
     funded: Vec<FundedAccount>,
     last: u64,
+    visit: impl FnMut(&Header, &Intent),
+) -> Result<Report> {
+    audit_with(reader, |keyring| Auditor::new(keyring, funded), last, visit).await
+}
+
+pub(crate) async fn audit_with(
+    reader: Arc<CheckedReader>,
+    at_genesis: impl FnOnce(Keyring) -> Result<Auditor> + Send + 'static,
+    last: u64,
     mut visit: impl FnMut(&Header, &Intent),
 ) -> Result<Report> {
     let keyring = reader.headers().keyring().clone();
     let (sender, mut receiver) = mpsc::channel(1);
     let checking = tokio::task::spawn_blocking(move || {
+        let mut auditor = at_genesis(keyring)?;
         let job = Job::begin("auditing", Unit::Blocks, last);
-        let mut auditor = Auditor::new(keyring, funded)?;
         while let Some(block) = receiver.blocking_recv() {
             auditor.check(&block)?;
             job.add(1);

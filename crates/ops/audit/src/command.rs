@@ -8,6 +8,8 @@ use anyhow::{Context, Result, ensure};
 use tally_client::CheckedReader;
 use tally_node::{ClientFile, funded, progress};
 
+use crate::{Auditor, chain::audit_with};
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The network's folder, or its client.json.
@@ -33,7 +35,8 @@ pub async fn run(args: Args) -> Result<()> {
         .height;
 
     progress::show_on_stderr();
-    let report = crate::audit(reader, funded, tip, |_, _| {}).await?;
+    let at_genesis = move |keyring| Auditor::from_funded_file(keyring, &funded);
+    let report = audit_with(reader, at_genesis, tip, |_, _| {}).await?;
     let text = if args.json {
         serde_json::to_string(&report)?
     } else {

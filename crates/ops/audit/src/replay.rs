@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use tally_ledger::{Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, Verdict};
 use tally_protocol::JudgedEntry;
-use tally_protocol::{Block, Close, Entry, FundedAccount, Genesis, Header};
+use tally_protocol::{Block, Close, Entry, Genesis, Header};
 use tempfile::TempDir;
 
 /// Old eras go to a scratch folder after this many notes, so that a long chain fits in memory.
@@ -18,13 +18,12 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub fn new(genesis: Genesis, funded: Vec<FundedAccount>) -> Result<Self> {
-        let spilled_at = NOTES_BETWEEN_SPILLS * DEFAULT_RESIDENT_ERAS as u64;
-        Ok(Self {
-            ledger: Ledger::from_genesis(genesis, funded)?,
+    pub fn new(at_genesis: Ledger) -> Self {
+        Self {
+            ledger: at_genesis,
             scratch: None,
-            spilled_at,
-        })
+            spilled_at: NOTES_BETWEEN_SPILLS * DEFAULT_RESIDENT_ERAS as u64,
+        }
     }
 
     pub fn from_checkpoint(genesis: Genesis, dir: &Path) -> Result<Self> {

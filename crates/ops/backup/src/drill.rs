@@ -70,6 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let genesis = ClientFile::read(&args.network)?.keyring.genesis().clone();
     let funded = funded::find(args.funded.as_deref(), &args.network, &genesis)?;
+    let funded = funded::read(&funded, &genesis)?;
     let source = args.source(genesis.network())?;
     files::create_private_dir(&args.dir)?;
     let mut found = source.choose(args.chain, None, args.backup, &args.dir)?;
