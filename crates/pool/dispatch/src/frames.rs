@@ -58,7 +58,6 @@ pub async fn exchange_patiently<In: Message + Default, Out: Message>(
             .new_framed(stream),
         is_flushed: true,
         wrote: false,
-        answers_beats: patience > SILENCE,
         silence: Silence::default(),
         blockage: Silence::default(),
     };
@@ -100,8 +99,6 @@ struct Frames<S> {
     is_flushed: bool,
     /// Since the last beat.
     wrote: bool,
-    /// The patient side beats when its peer does, and not at a time of its own.
-    answers_beats: bool,
     silence: Silence,
     /// For how long the peer has taken no byte that was waiting for it.
     blockage: Silence,
@@ -118,8 +115,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Frames<S> {
             if !frame.is_empty() {
                 // Its fields share this one copy, and a queued job keeps no larger buffer alive.
                 into.push(In::decode(Bytes::copy_from_slice(&frame))?);
-            } else if self.answers_beats && self.is_flushed {
-                self.put(&());
             }
             if frame.len() > TURN_BYTES {
                 *self.framed.read_buffer_mut() = BytesMut::from(&self.framed.read_buffer()[..]);
