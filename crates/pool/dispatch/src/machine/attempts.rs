@@ -112,7 +112,6 @@ impl Dispatcher {
             let until = now + self.config.proof_memory;
             self.proof_expiries.push_back((until, lease.job));
         }
-        self.provers.note_proof(now, prover);
         self.try_suspects(now, prover, lease.started);
         self.after_answer(now, prover);
         self.send_spare(now, prover);

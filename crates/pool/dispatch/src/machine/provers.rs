@@ -16,9 +16,6 @@ const MAX_CHECKS: usize = 16;
 /// A prover keeps its turn for this long. Jobs that come together then go out in one write and are
 /// answered in one, while those of a quiet pool are spread.
 const TURN: Duration = Duration::from_millis(1);
-/// A link that has just been read is still in this core's caches, and its next write carries the
-/// acknowledgement. Two of the dispatcher's turns fit in this. See `journal/many-provers.md`.
-const WARM: Duration = Duration::from_millis(5);
 const TASKS: [Task; 2] = [Task::Prove, Task::Check];
 
 pub(super) struct Lease {
@@ -156,8 +153,6 @@ pub(super) struct Provers {
     rotations: [VecDeque<LinkId>; 2],
     /// By task: who last had the turn, and since when.
     turns: [Option<(LinkId, Time)>; 2],
-    /// Provers that have just finished all their proofs, and when, latest last. They go before the rotation.
-    warm: VecDeque<(LinkId, Time)>,
     /// Leases in the order granted, which is the order they run out in. Ended ones are skipped.
     running: VecDeque<Timer>,
     overdue: VecDeque<Timer>,
@@ -271,19 +266,8 @@ impl Provers {
         (quiet, jobs)
     }
 
-    pub fn note_proof(&mut self, now: Time, link: LinkId) {
-        while self.warm.pop_front_if(|it| it.1 + WARM <= now).is_some() {}
-        (self.warm).extend((self[link].proofs() == 0).then_some((link, now)));
-    }
-
     /// The prover whose turn it is, if any has room.
     pub fn next_with_room(&mut self, now: Time, task: Task) -> Option<LinkId> {
-        while let Some(&(link, since)) = self.warm.back().filter(|_| task == Task::Prove) {
-            if now < since + WARM && self.has_free_slot(link) {
-                return Some(link);
-            }
-            self.warm.pop_back();
-        }
         let rotation = &mut self.rotations[task as usize];
         loop {
             let link = *rotation.front()?;
