@@ -7,13 +7,13 @@
 //!
 //! A long queue keeps its provers, since its jobs were promised on the strength of them all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tally_pool_link::wire::to_prover;
 use tally_timing::{HICCUP, RETRY_PAUSE};
 
-use super::{Dispatcher, LinkId, Time, provers::Prover};
+use super::{Class, Dispatcher, LinkId, Time, provers::Prover};
 
 /// Time for those who were called to say so.
 const CALL_TIME: Duration = HICCUP.saturating_mul(2);
@@ -54,21 +54,41 @@ impl Dispatcher {
             demand.retain(|it, _| *it == me || partner.is_none_or(|partner| partner == *it));
             calls.extend(self.calls_in_cell(now, &demand, provers));
         }
-        let backlogged = self.backlogged(now);
-        calls.retain(|(_, from)| !backlogged.contains(from));
+        self.spare_long_queues(now, &mut calls);
         for (link, from) in calls {
             self.provers.update(link, |it| it.called = Some(now));
             self.tell_prover(link, to_prover::Message::ComeFrom(from));
         }
     }
 
-    /// The dispatchers in use that have a long queue, unless the one here is far longer still.
-    fn backlogged(&self, now: Time) -> BTreeSet<u32> {
-        let own = self.queue.counts().payments as f64 / self.capacity();
-        let long = LONG_QUEUE.max(Duration::from_secs_f64(own / 2.0));
-        let others = self.fresh_pings(now).flat_map(|it| &it.others);
-        let backlogged = others.filter(|it| Duration::from_micros(it.wait_us) > long);
-        backlogged.map(|it| it.dispatcher).collect()
+    /// A long queue gives up provers only while the one here would still be the longer. Each counts
+    /// twice, since that queue then grows as this one shrinks.
+    fn spare_long_queues(&self, now: Time, calls: &mut Vec<(LinkId, u32)>) {
+        if calls.is_empty() {
+            return;
+        }
+        // In slot-seconds, as the others' waits are counted, but without any time that it had no prover.
+        let work = (self.queueing_time(now, Class::Payment, now) * self.slots().max(1))
+            .min(self.proof_time * self.queue.counts().payments as u32);
+        let is_ours = |it: &&Prover| {
+            it.is_available() && (it.offer.serving == Some(self.index) || is_coming(it, now))
+        };
+        let ours = self.provers.all().values().filter(is_ours);
+        let mut slots: u32 = ours.map(|it| it.size).sum();
+        let mut waits = BTreeMap::<u32, Duration>::new();
+        for other in self.fresh_pings(now).flat_map(|it| &it.others) {
+            let wait = waits.entry(other.dispatcher).or_default();
+            *wait = Duration::from_micros(other.wait_us).max(*wait);
+        }
+        calls.retain(|(link, from)| {
+            let Some(wait) = waits.get(from).filter(|it| **it > LONG_QUEUE) else {
+                return true;
+            };
+            let after = slots + 2 * self.provers[*link].size;
+            let may_take = work / after >= *wait;
+            slots = if may_take { after } else { slots };
+            may_take
+        });
     }
 
     /// The provers to call, each with the dispatcher that it serves.
@@ -84,8 +104,7 @@ impl Dispatcher {
             let Some(serving) = prover.offer.serving else {
                 continue;
             };
-            let is_coming = prover.called.is_some_and(|at| now < at + CALL_TIME);
-            let serving = if is_coming { me } else { serving };
+            let serving = if is_coming(prover, now) { me } else { serving };
             *slots.entry(serving).or_default() += u64::from(prover.size);
             if serving != me {
                 elsewhere.push((link, serving, prover));
@@ -129,6 +148,10 @@ impl Dispatcher {
         }
         demand
     }
+}
+
+fn is_coming(prover: &Prover, now: Time) -> bool {
+    prover.called.is_some_and(|at| now < at + CALL_TIME)
 }
 
 fn of(map: &BTreeMap<u32, u64>, index: u32) -> f64 {

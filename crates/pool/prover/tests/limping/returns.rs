@@ -233,3 +233,18 @@ fn a_gateway_with_no_backlog_promises_no_slot_that_anothers_will_need() {
 fn a_returning_dispatcher_waits_for_a_gateway_that_has_not_reached_it_yet() {
     burst_at_a_return(1, true);
 }
+
+#[test]
+fn promises_outlast_the_loss_of_a_third_of_the_provers_however_it_falls_on_the_dispatchers() {
+    let expired = [[5, 5], [7, 3], [8, 2], [10, 0]].map(|lost| {
+        let mut world = World::new(2, 30);
+        world.run(secs(2));
+        (world.rate, world.patience) = (3 * 600, Some(secs(30)));
+        world.run(secs(12));
+        (0..2).for_each(|at| world.kill_provers(at, lost[at]));
+        world.run(secs(31));
+        assert!(world.promised.len() > 15_000, "{}", world.promised.len());
+        world.expired
+    });
+    assert_eq!(expired, [0; 4]);
+}

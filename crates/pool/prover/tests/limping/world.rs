@@ -125,6 +125,7 @@ pub struct World {
     links: BTreeMap<u64, (usize, usize)>,
     last_link: u64,
     provers: Vec<Slots>,
+    killed: Vec<u64>,
     agenda: BTreeMap<(Time, u64), Happening>,
     planned: u64,
     /// Thousandths of a job.
@@ -164,6 +165,7 @@ impl World {
             slow_provers: 0,
             distant_provers: 0,
             moves: 0,
+            killed: Vec::new(),
             paused_until: Default::default(),
             crossings: [0; 2],
             zones,
@@ -210,6 +212,19 @@ impl World {
                     let input = ToDispatcher::IsPresent(is_present);
                     self.plan(when, Happening::AtDispatcher(at, link, input));
                 }
+            }
+        }
+    }
+
+    /// So many of those that serve this dispatcher, for good.
+    pub fn kill_provers(&mut self, dispatcher: usize, count: usize) {
+        let machine = &self.dispatchers[dispatcher].machine;
+        for prover in &machine.report(self.now, Time::ZERO).provers[..count] {
+            let number = prover.name.trim_matches(|it: char| !it.is_ascii_digit());
+            let number = number.parse().unwrap();
+            self.killed.push(number);
+            for at in 0..self.dispatchers.len() {
+                self.send_to_dispatcher(at, number, ToDispatcher::Closed);
             }
         }
     }
@@ -357,7 +372,7 @@ impl World {
                 }
             }
             Happening::AtProver(link, _) | Happening::Done(link, _)
-                if self.has_vanished(link.number) => {}
+                if self.has_vanished(link.number) || self.killed.contains(&link.number) => {}
             Happening::AtProver(link, _) | Happening::Done(link, _)
                 if now < self.paused_until[link.number as usize % 3] =>
             {
