@@ -27,6 +27,9 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const REUSE_AFTER_S: u32 = 4;
 /// Their links fit within the files that one process may open.
 const PROVERS_PER_HOST: u32 = 4000;
+const STEP: Duration = Duration::from_millis(100);
+/// Their handshakes fit on one machine's cores.
+const STARTS_PER_STEP: u32 = 600;
 /// Brings the intent near the size of a payment's.
 const RECORD_BYTES: usize = tally_protocol::max_record_bytes(0, 0);
 
@@ -110,10 +113,17 @@ async fn main() -> Result<()> {
     let hosts: Vec<_> = (0..args.provers.div_ceil(PROVERS_PER_HOST))
         .map(host)
         .collect::<Result<_>>()?;
-    (0..args.provers).try_for_each(|it| host_of(&hosts, it).start(&name(it)))?;
-    while heard.lock().slots < u64::from(args.provers * args.slots) {
-        sleep(Duration::from_millis(100)).await;
+    for number in 0..args.provers {
+        host_of(&hosts, number).start(&name(number))?;
+        if number % STARTS_PER_STEP == 0 {
+            sleep(STEP).await;
+        }
     }
+    while heard.lock().slots < u64::from(args.provers * args.slots) {
+        sleep(STEP).await;
+    }
+    // Their second links open, and the dispatchers share them out.
+    sleep(20 * STEP).await;
 
     let pids = || dispatchers.iter().filter_map(|it| cluster.pid(*it));
     // The first may be killed.
@@ -247,7 +257,7 @@ async fn offer(args: &Args, links: &[PoolLink], heard: &Mutex<Heard>, jobs: &[(I
         sent = due;
     }
     while heard.lock().ended < total {
-        sleep(Duration::from_millis(100)).await;
+        sleep(STEP).await;
     }
 }
 
