@@ -22,7 +22,7 @@ One dispatcher of the six took 47 µs for each job of the whole pool, so about 2
 
 A dispatcher that returned took its share of the provers from a queue whose jobs were promised on all of them. The jobs then had to follow ("homecoming"), and
 nobody could be promised anything until every gateway had moved its own ([coda-1](bugs/coda-1-a-gateway-with-no-backlog-still-promises.md)). Both are deleted.
-A dispatcher takes no prover from one that is in use and has over a second of queue, unless its own is twice as long, as after an outage of the whole pool.
+A dispatcher takes no prover from one that is in use and has over a second of queue, unless its own is longer. It first had to be twice as long, which [broke promises](bugs/promise-3-an-uneven-loss-of-provers.md).
 The price is that a returned dispatcher may idle for as long as an overload lasts. Gateways of 0.4.0 do not report waits, so the rule needs one upgraded gateway.
 
 ## The surge setting

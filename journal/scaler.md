@@ -36,6 +36,10 @@ again. Repeating `start` with the same names cannot make a second node, whenever
 **The local provider lives in the supervisor.** As children of the scaler, provers would either die
 with it or be left behind by Ctrl-C.
 
+**A node's number gives its zone.** The scaler knew nothing of zones, so orders for a lost region counted as capacity for seven minutes. A zone in the roster would
+be lost with the file, and the provider lists only names. With `zones`, each gets an equal part, the headroom covers the loss of one, and a lost zone keeps one order, which shows its return.
+In the machine's test, three zones of 40 are two of 60 within 170 s of a loss. It has not run against a real provider.
+
 ## Shapes that it was not designed around
 
 A quarter of full size, from 1,900 payments a second with no history, and no phones that prove

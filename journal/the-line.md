@@ -45,3 +45,29 @@ No design keeps every promise whatever share of the pool is lost, so that now st
 - A job with a short patience on over four more patient ancestors is not promised, however short the queue is.
 - Promises that move from a lost dispatcher join whether they fit or not. The old rules then gave claims and chains only a bounded share. Now they get what they need, and new payments are not promised meanwhile.
   Four tests promised every job whatever its quote, which no gateway does, and checked those shares. Their replacements promise by the quote and demand that every promise is kept.
+
+## A burst counted against its own first jobs
+
+A model that had not written the line found that one test had come to send its 150 jobs one by one. Sent together again, only one claim was promised. Places are counted by the quarter second, so at its check each job saw the whole burst ahead of it.
+A job now remembers how many it found in the queue. That made its test pass with the floors that it had under the ten rules.
+
+## The size of the code
+
+The aim was less code for the queue and "accepted" together than on 675d7b9a. **That is missed by about 280 lines.** These are lines with comments and without tests.
+
+| Part | Files | 675d7b9a | 33902e10 |
+|---|---|---|---|
+| The queue | The dispatcher's `admission`, `census`, `queue`, `shares` and `promises` or `line`; the router's `claims` and `homecoming` | 1,035 | 801 |
+| Copies and holds | The gateway's `promises`, `standby`, `rivals`, `recalls` and `peers/` | 1,381 | 1,548 |
+| Voids that wait behind payments | Both `voids` | 0 | 109 |
+| "Accepted" on disk | Both `journal` | 0 | 238 |
+| | | **2,416** | **2,696** |
+
+What existed then is 67 lines shorter, although it gained [the lease](gateway-lease.md). The two new parts outweigh that. These cuts were weighed by reading and not built. Together they would not close the gap.
+
+| Cut | Lines, about | What it costs |
+|---|---|---|
+| One kind of hold, and no promise for a claim | 55 | It reopens [check-1](bugs/check-1-accepted-loses-to-an-unchecked-rival.md) and [twins-1](bugs/twins-1-accepted-beside-a-later-unchecked-rival.md) |
+| A standby never puts a job back | 55 | After a gateway's pause of 2 s, two gateways carry its whole backlog to the end |
+| One numbered stream for copies and holds | 50 | Gateways of 0.4.0 could not stand by for new ones in an upgrade |
+| Shared references for the journal's counts, and one census for the line and the queue | 55 | Nothing but a scan of the segments |

@@ -230,6 +230,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - phone-5: [The cancel of another key dropped an accepted payment](phone-5-cancel-drops-an-accepted-payment.md)
 - phone-6: [A void got no time for the pool's quote](phone-6-cancel-ignores-the-quote.md)
 - promise-2: [The Helm chart kept accepted payments in memory](promise-2-chart-keeps-accepted-payments-in-memory.md)
+- promise-3: [An uneven loss of provers expired accepted payments](promise-3-an-uneven-loss-of-provers.md)
 - purse-1: [`cancel` missed a new try that waited before it was dated](purse-1-cancel-misses-a-try-that-waits-first.md)
 - purse-1: [Commands outlasted `--timeout` while the provers or the replicas were down](purse-1-time-outs-overrun.md)
 - purse-2: [A lost cancel hid behind an older void](purse-2-lost-cancel-hides-behind-an-older-void.md)

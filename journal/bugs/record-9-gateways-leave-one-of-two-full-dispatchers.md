@@ -39,6 +39,14 @@ On an idle virtual AMD EPYC with 32 threads, with timer proofs, old and new in t
 The grace alone mended the cases in virtual time, where the chain stands still. On real processes it gained nothing, and may have done harm. Logging each verdict then showed the lag.
 We did not trace the departures that remain.
 
+## A second cause
+
+A change to which provers are asked for echoes made one of the heavier sets fail in virtual time. Logging each verdict showed why. When all dispatchers turned slow together, one had so far stalled only once, and its third slowest ping was 32 ms.
+That was the measure of its room, so it passed for prompt, and another got no grace. Two pings of over 50 ms now show a lack of room, which no hiccup of 100 ms can cause.
+
+Of 24 more sets of slow rounds, three had a departure before this and two after. In both of those the quickest dispatcher stalls for only 50 ms. None of 24 pairs of full links had one, before or after.
+On real processes, on three busy cores, the case showed no departure in two runs before the change or in three after it. So nothing shows that this was the cause of those above, and the bug stays open.
+
 ## Test
 
 These failed before the fix:

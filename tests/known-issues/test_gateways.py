@@ -11,23 +11,26 @@ from protocol.pages import proved_page
 from protocol.transactions import Note, Reclaim
 
 
-@known("record-3")
-async def test_a_receipt_comes_in_5_s_once_the_provers_are_back(net: Network) -> None:
+async def test_receipts_resume_in_5_s_and_then_come_at_the_pools_rate(net: Network) -> None:
     """The pool is 85% busy, and away for 10 s."""
     net.init(funded=171).start().ready()
     caller, (late, *payers) = Caller(net), accounts(net)
     tip = await caller.tip()
     net.kill("prover-0")
-    for payer in payers:
-        caller.prove(payment(payer, tip))
+    backlog = [payment(payer, tip) for payer in payers]
+    for made in backlog:
+        caller.prove(made)
         await asyncio.sleep(10 / len(payers))
     net.start("prover-0")
     while not net.status("prover-0").get("ready"):
         await asyncio.sleep(0.1)
     began = time.monotonic()
-    await caller.commit(payment(late, tip))
-    waited = time.monotonic() - began
-    expect(waited <= 5, f"the receipt took {waited:.1f} s")
+    last = asyncio.create_task(caller.commit(payment(late, tip)))
+    assert await caller.ending(backlog[0]) == "committed"
+    assert time.monotonic() - began <= 5
+    await last
+    assert time.monotonic() - began <= len(backlog) / 20 + 5
+    assert {await caller.ending(made) for made in backlog} == {"committed"}
 
 
 async def test_the_money_that_fills_a_mailbox_does_not_come_back_at_once(net: Network) -> None:
