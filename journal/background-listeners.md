@@ -48,7 +48,7 @@ Wallets of 0.4.0 do not say "background", and are not paced.
 We nearly shipped the second row. A simulated day gave 182 KB for it, but that test moves its clock in steps of 30 s, which stretched the pauses. The test that multiplies one round's bytes showed the truth.
 
 An unanswered probe brings the ping forward. After three in a row the phone takes its network to drop them, and pings every 180 s as before. The price is a radio that wakes every 115 s.
-Behind a balancer another gateway may answer the probe, and the dead one is then found only by the ping at 230 s. That is worse than before.
+Behind a balancer another gateway may answer the probe, which we first overlooked. So a phone that is told of more gateways than it has addresses keeps to 180 s too.
 Much less time needs a second subscription, or the platform's push with `tally notices`.
 
 The generator's listeners now call `woke()` when their owner looks for a note, as an app that comes to the front should.

@@ -77,6 +77,8 @@ pub(crate) struct Memory {
     /// A phone's.
     gateways: Option<Gateways>,
     zones: Arc<[usize]>,
+    /// The network has more gateways than this phone has addresses.
+    may_meet_balancers: bool,
     /// When a gateway was first late, if none has been heard since.
     pub silent_since: Option<Instant>,
     pub black_hole: BlackHole,
@@ -99,6 +101,7 @@ impl Memory {
         }
         let mut memory = Self {
             zones: Arc::default(),
+            may_meet_balancers: false,
             learned,
             changed: false,
             gateways,
@@ -188,6 +191,7 @@ impl Memory {
             self.set(|it| &mut it.clock_offset_ms, offset);
         }
         let (listed, count) = (&directory.gateways, self.addresses().count());
+        self.may_meet_balancers = listed.len() > count;
         let zone = |(index, address): (usize, &str)| {
             // Gateways may know each other by other addresses than phones do.
             let by_place = listed.get(index).filter(|_| listed.len() == count);
@@ -219,6 +223,11 @@ impl Memory {
         let first_in = |name: &Option<_>| name.and(names.iter().position(|it| it == name));
         let number = |(index, name)| first_in(name).unwrap_or(index);
         self.zones = names.iter().enumerate().map(number).collect();
+    }
+
+    /// Whether the answer to a probe shows that a session's gateway is alive.
+    pub fn trusts_probes(&self) -> bool {
+        !self.is_udp_blocked() && !self.may_meet_balancers
     }
 
     pub fn knows_zones(&self) -> bool {

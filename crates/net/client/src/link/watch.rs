@@ -105,7 +105,7 @@ impl Shared {
                 (is_owed || plan(state) != idling).then_some(is_owed)
             });
             let due = async {
-                if idling.probes && !self.memory.lock().is_udp_blocked() {
+                if idling.probes && self.memory.lock().trusts_probes() {
                     Box::pin(self.rest_with_a_probe()).await;
                 } else {
                     sleep_through_suspend(idling.time, SystemTime::now).await;

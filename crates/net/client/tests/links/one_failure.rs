@@ -275,6 +275,20 @@ async fn a_listener_in_the_background_leaves_a_vanished_gateway_within_130_secon
 }
 
 #[tokio::test]
+async fn a_listener_whose_address_may_hide_several_gateways_pings_in_place_of_probing() {
+    let zones = Zones::holding(2).await;
+    let phone = (zones.network).phone(&zones.addresses[..1], Some(ROUND_TRIP_MS));
+    phone.send(subscription().into(), |reply| panic!("{reply:?}"));
+    eventually("it listens", || zones.holders() == [0]).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let tcp_bytes = || zones.proxies[0].traffic().tcp_bytes;
+    let before = tcp_bytes();
+    tokio::time::advance(Duration::from_secs(180)).await;
+    eventually("it pings", || tcp_bytes() > before).await;
+    assert_eq!(zones.datagrams_up(0), 0);
+}
+
+#[tokio::test]
 async fn a_phone_says_so_when_no_gateway_answers() {
     let zones = Zones::holding(2).await;
     zones.proxies.iter().for_each(Proxy::vanish);
