@@ -18,10 +18,10 @@ use tally_api::{
     },
     pb,
 };
-use tally_timing::{HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, SLOWEST_ANSWER, backoff};
+use tally_timing::{HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, SLOWEST_ANSWER, STALL, backoff};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::{
@@ -36,6 +36,8 @@ use crate::{dial::NO_ROOM, wire::Wire};
 const READ_BYTES: usize = 16 << 10;
 /// What a gateway takes to open a datagram, beyond what its kernel takes to accept a connection.
 const OPENING_TIME: Duration = Duration::from_millis(3);
+/// A gateway drops a datagram that it has not opened in less time than this.
+const BUSY_DOOR: Duration = HICCUP.saturating_mul(4);
 /// A gateway with no room for a spare is not asked again for up to this long. Its places come free
 /// about as slowly as idle connections end.
 const SPARE_PAUSE: Duration = IDLE_CONNECTION.checked_div(5).unwrap();
@@ -98,6 +100,9 @@ async fn open(link: &Shared) -> io::Result<Wire> {
     loop {
         link.state.lock().connected_in = None;
         link.until(|state| is_needed(state).then_some(())).await;
+        if datagram_was_only_late(link).await {
+            continue;
+        }
         link.state.lock().is_crowded = false;
         resolve(link).await?;
         let packets = match link.state.lock().suspects_large_packets() {
@@ -132,6 +137,20 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         mark_open(link);
         return Ok(wire);
     }
+}
+
+/// A gateway that has just answered datagrams is more likely busy than out of their reach, and a
+/// handshake from each waiting phone would keep it so.
+async fn datagram_was_only_late(link: &Shared) -> bool {
+    let was_heard = (link.state.lock().datagram_heard_at).is_some_and(|at| at.elapsed() < STALL);
+    if !was_heard || link.memory.lock().doubts_datagrams() {
+        return false;
+    }
+    let verdict = link.until(|state| {
+        let is_spared = state.unwritten.is_empty();
+        (is_spared || state.has_call_by(Carrier::Session)).then_some(is_spared)
+    });
+    timeout(BUSY_DOOR, verdict).await.unwrap_or(false)
 }
 
 /// Meanwhile the link may be late, so that its calls try other servers, but it is not given up.

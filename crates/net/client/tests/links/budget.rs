@@ -127,6 +127,33 @@ async fn a_phone_that_is_told_to_wait_does_so_three_times_before_it_shakes_hands
 }
 
 #[tokio::test]
+async fn a_gateway_that_has_acknowledged_a_call_gets_time_before_the_phone_shakes_hands() {
+    let network = Network::serve([Script::Holds]).await;
+    let (_takes_connections, address) = loopback_listener();
+    let door = UdpSocket::bind(&address).await.unwrap();
+    let gateways = Gateways::new(&network.authority, &[address], &network.keys).unwrap();
+    let learned = serde_json::json!({ "round_trip_ms": 600, "udp_is_sure": true });
+    let phone = Client::phone(&gateways, serde_json::from_value(learned).unwrap());
+    phone.send(payment(900), drop);
+
+    let mut space = [0; MAX_PACKET_BYTES];
+    let (length, from) = door.recv_from(&mut space).await.unwrap();
+    let received = Packet {
+        kind: Kind::Received,
+        part: &[0; 3],
+        ..Packet::decode(&space[..length]).unwrap()
+    };
+    let start = Instant::now();
+    door.send_to(&received.encode(), from).await.unwrap();
+    eventually("it tries a session", || {
+        gateways.take_traffic().handshakes > 0
+    })
+    .await;
+    // Its first probe is due after a quarter of a second.
+    assert!(start.elapsed() >= Duration::from_millis(600));
+}
+
+#[tokio::test]
 async fn a_phone_whose_read_is_held_pings_about_once_a_second() {
     /// An empty message in a TLS record, each way.
     const PING_BYTES: usize = 2 * 27;
