@@ -42,8 +42,9 @@ The generator's phones claim as a watcher does. An app that calls `claim` for ea
 
 The price is that the backlog's claims commit up to 40 s later, and so do those of the next 8 s.
 
-Two changes in the client went with it.
+Three changes in the client went with it.
 
 - **A wallet that is shown an old tip asks for its outcome less often.** It had asked after 1, 4 and 10 s, and learnt nothing.
 - **A phone waits for its outcome by datagram,** unless the wait is over 30 s. Each cold payer had opened a session. At 30,000 taps a second on separate machines, a stall of 1.1 s thus began 4,000 connections a second at one gateway, and the network never recovered.
   Waiting by datagram always would let a surge's waiters fill the places that new payments need.
+- **A gateway that has just answered a datagram gets 0.4 s more before a phone dials it.** A door that was late by little more than a round trip had cost a handshake from each waiting phone.
