@@ -230,13 +230,7 @@ pub fn decode_reply_and(
     let pb::Reply { id, body, charter } = pb::Reply::decode(reply).map_err(malformed)?;
     hear_of(charter);
     let unknown = || Refusal::new(Cause::Unavailable, "the reply is of an unknown kind");
-    let body = match body {
-        // Release 447d41e calls it malformed.
-        Some(crate::ReplyBody::Refusal(it)) if it.is_unknown_call() => {
-            Refusal::unknown_call().into()
-        }
-        body => body.unwrap_or_else(|| unknown().into()),
-    };
+    let body = body.unwrap_or_else(|| unknown().into());
     Ok((id, body))
 }
 
