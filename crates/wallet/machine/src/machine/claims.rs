@@ -63,6 +63,12 @@ impl Wallet {
         self.core.next_call
     }
 
+    /// An unopened account has sent nothing, so any note of its but a hold can open it.
+    pub fn is_open_or_can_open(&self) -> bool {
+        let can_open = !self.core.notes.are_all_live_holds();
+        (self.core.progress.state).is_some_and(|it| !it.is_unopened() || can_open)
+    }
+
     /// Whether it holds every note that a claim or a reclaim which began at `since` is about.
     pub fn has_found_notes(&self, since: CallId) -> bool {
         let has_read = self.work.as_ref().is_none_or(|work| {

@@ -151,6 +151,10 @@ impl Notes {
         self.make_due(|entry| entry.held.commitment == *commitment)
     }
 
+    pub fn are_all_live_holds(&self) -> bool {
+        (self.0.as_ref()).is_none_or(|it| it.by_position.len() == it.holds.len())
+    }
+
     pub fn has_due(&self) -> bool {
         self.0.as_ref().is_some_and(|it| it.due_count > 0)
     }

@@ -241,15 +241,8 @@ impl Driver {
 
     /// A void needs an open account, or a note to open it with.
     pub(super) fn can_void(&self) -> bool {
-        let (progress, account) = (self.wallet.progress(), self.wallet.account());
-        let has_note = || {
-            self.wallet
-                .notes()
-                .any(|it| it.note.recipient == account && it.note.hold().is_none())
-        };
-        let is_able = (progress.state).is_some_and(|it| !it.is_unopened() || has_note());
-        is_able
-            && !progress.rereading
+        self.wallet.is_open_or_can_open()
+            && !self.wallet.progress().rereading
             && !self.wallet.is_alone()
             && self.wallet.check_can_sign().is_ok()
     }
