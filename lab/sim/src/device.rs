@@ -233,8 +233,12 @@ impl World {
             let it = &mut self.devices[index];
             match output {
                 Output::Save(change) => {
-                    if let Change::Note(held) = &change {
-                        self.plan_to_end_hold(index, held);
+                    match &change {
+                        Change::Note(held) => self.plan_to_end_hold(index, held),
+                        Change::HoldExpired(_) if self.business.is_none() => {
+                            bail!("a wallet reports a hold that nobody made")
+                        }
+                        _ => {}
                     }
                     self.devices[index].store.apply(change)?;
                 }
