@@ -10,9 +10,10 @@ import os
 import shutil
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +31,13 @@ def loaded(file: str) -> Iterator["tally_wallet.Wallet"]:
     wallet.release()
 
 
+def subscribe(watch: Stopwatch, to: str, payer: str, count: int) -> list[str]:
+    terms = {"to": to, "amount": 30, "every": "month", "periods": 2}
+    orders = (terms | {"key": str(key)} for key in range(count))
+    with closing(Server(watch, payer)) as server, ThreadPoolExecutor(64) as threads:
+        return [it["hold"] for it in threads.map(partial(server.post, "mandates"), orders)]
+
+
 def time_a_biller(watch: Stopwatch, count: int) -> None:
     """The command line collects `count` mandates, and HTTP and Python up to 10,000 more each."""
 
@@ -44,14 +52,11 @@ def time_a_biller(watch: Stopwatch, count: int) -> None:
     for payer in payers:
         watch.wallet("issuer", "pay", watch.wallet(payer, "new")["address"], "1000000")
 
-    def subscribe(n: int) -> list[str]:
-        terms = {"to": to, "amount": 30, "every": "month", "periods": 2}
-        orders = (terms | {"key": str(key)} for key in range(n, total, len(payers)))
-        with closing(Server(watch, payers[n])) as server, ThreadPoolExecutor(64) as threads:
-            return [it["hold"] for it in threads.map(partial(server.post, "mandates"), orders)]
-
-    with ThreadPoolExecutor(len(payers)) as threads:
-        ids = [it for made in threads.map(subscribe, range(len(payers))) for it in made]
+    shares = [len(range(n, total, len(payers))) for n in range(len(payers))]
+    # Threads of one interpreter would take minutes to make so many calls.
+    with ProcessPoolExecutor(len(payers), get_context("spawn")) as processes:
+        made = processes.map(partial(subscribe, watch, to), payers, shares)
+        ids = [it for share in made for it in share]
     watch.wallet(biller, "balance", name=named("first sync of mandates"))
     assert len(watch.wallet(biller, "holds", name=named("holds"))) == 2 * total
     shutil.copy(biller, office)
