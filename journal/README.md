@@ -58,6 +58,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Expiry before failure, and voids that wait](wallet-expiry.md)
 - [Rotations with random labels](wallet-rotation-labels.md)
 - [Holds, mandates and keys outside the wallet](holds.md)
+- [A business in the network's simulation](business-in-the-storm.md)
 - [A claimed note in its claim's record](wallet-record-extensions.md)
 - [One precondition in place of six guards, and lists as one transaction](wallet-precondition.md)
 - [Payouts from spreadsheets](wallet-payouts.md)

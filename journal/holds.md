@@ -63,3 +63,21 @@ A late signature then finds no attempt. The signer's key is named in a policy, s
 
 `cargo check -p tally-ffi --target aarch64-linux-android`, with Rust 1.93.1, stops in the build scripts of `aws-lc-sys` and `libsqlite3-sys`, which need the NDK's `aarch64-linux-android-clang`. We had no NDK.
 With the compiler for ARM Linux standing in for it, all the Rust code passed the check. That was at 8dc5bda7, before holds and policies. Nothing was linked or run.
+
+At cc9aa8a3, `cargo build` with the same stand-in and `-D_GNU_SOURCE` compiled every crate, and the link failed for want of `-llog` and `-lunwind`. We still had no NDK.
+
+## At the evening peak
+
+One run of each at cc9aa8a3 with `--until 50`, on a quiet EPYC with 32 hardware threads. Both were valid, paid every tap and had a clean audit.
+
+| | `evening-peak.toml` | `holds.toml` |
+|---|---|---|
+| Transactions/s | 17,037 | 17,228 |
+| Ordinary p50; p99; worst 10 s, ms | 357; 516; 519 | 365; **591**; 595 |
+| Claim lag p99 of phones; of the busiest merchant, ms | 721; 377 | 719; 385 |
+| Calls for each tap | 5.39 | 5.79 |
+| Servers' CPU for a transaction, µs | 212 | 228 |
+
+A wallet that has seen no header for 10 s reads one before it makes a hold, which costs one round trip. We kept that read.
+A payment's deadline can rest on a guess of the chain clock, since the wallet can still stop the order. A firm hold from a phone whose clock is a month fast would lock the money for a month more.
+The guess is safe if the last header is younger than a hundredth of the hold's life. But the generator's phones always pass that test, and a real phone with a week's hold seldom would, so it would gain only in the benchmark.

@@ -19,3 +19,17 @@ The figures follow from the rules, and only the last option was built. It is in 
 
 A sender who reclaims 8 at a time still pays no money. It needs 64 times the proofs for the same junk. No rule of one transaction can stop that, since each such transaction is an honest reclaim, and a plain account has no counter.
 Ruled accounts have counters, so a network whose tiers end plain accounts could count a day's early reclaims.
+
+## Why the default cannot do more
+
+We looked again for a default under which every junk note costs money. There is none while three things hold: accounts are free, a reclaim of 0.20 is prompt and whole, and witnesses of 675d7b9a count.
+A sender of junk then only repeats an honest old wallet's payment and reclaim, from a new account each time. These were reasoned through, and none was built.
+
+| Option | What defeats it |
+|---|---|
+| A daily count of early reclaims, by a counter or a stamp | Old witnesses have neither, and a new account has a new count |
+| No prompt reclaim below 0.20 | The sender uses notes of 0.20. Eight tie up 1.60 for a second, and all of it comes back. It would pass the known issue's test and stop nobody |
+| Postage, or a deposit of one unit for a day | An old wallet cannot pay it. If old wallets are exempt, the sender poses as one. If not, their reclaim of 1.00 waits 14 minutes |
+| A shortest age, so that the payee can claim the junk | An old witness names no sealing key, so the sender makes its notes unreadable |
+
+Postage becomes sound once a network has ended plain accounts, or gives up the prompt reclaims of 0.4.0. Until then the operator can freeze the sender, and require permits for new accounts.
