@@ -55,9 +55,11 @@ libfaketime gave each replica its date, and deleting `chain-clock` stood for a r
 | All 3 years ahead | Nobody was served until the dates were right, since the certificates had expired |
 | All 2 days ahead, with MinIO | The same, since S3 refuses a request whose date is so wrong. The manual had said "whatever the machines' dates say" |
 
+With the three fixes, the stale notary kept its freeze, and all 24 rounds of killed resumes passed, half of them with five replicas. The tester wrote those fixes, and nobody else has tried them.
+
 Not tried: Amazon's S3, a real reboot or loss of power, a rollback during an upgrade from 0.4.0, and any of this under load.
 
 ## Code for older programs
 
-A search of the source for the releases before 0.4.0 found three things that were kept only for their programs: a field in the gateways' bulletins, a refusal of 0.2.0 that clients reworded, and the reason given for one bound in the client.
+A search of the source for the releases before 0.4.0 found three things that were kept only for their programs: a field in the gateways' bulletins, a refusal of 0.2.0 that clients reworded, and the reason given for one bound in the client. The first two are deleted, and the bound is still needed behind a balancer.
 The other mentions are of stored data, which must still open, and of old wallets' requests.
