@@ -25,8 +25,6 @@ const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 const JOINED_BYTES: usize = 64 * MAX_PACKET_BYTES;
 /// Far more packets than a turn opens, so that a flood waits where its age is known.
 const BATCHES_IN_A_TURN: usize = 8;
-/// Well within the 64 KB that one call may send.
-const SENT_TOGETHER: usize = 16;
 
 /// The sender, and the address that it sent to. On a host with several, the answer must come from
 /// that one.
@@ -85,10 +83,10 @@ impl DatagramSocket {
             let mut count = tokio::select! {
                 biased;
                 packets = poll_fn(|context| server.poll_packets(context)) => {
-                    for run in packets.chunk_by(|a, b| a.0 == b.0 && a.1.len() == b.1.len()) {
-                        if let Some(path) = run[0].0 {
-                            sent.inc_by(run.len() as u64);
-                            self.send_run(path, run).await;
+                    for (path, packet) in packets {
+                        if let Some(path) = path {
+                            sent.inc();
+                            self.send(path, &packet).await;
                         }
                     }
                     continue;
@@ -131,51 +129,17 @@ impl DatagramSocket {
         received.unwrap_or(0)
     }
 
-    /// Packets of one size, such as a reply's two copies, pass through the kernel as one where it can
-    /// part them. A packet that cannot be sent alone is lost, as any may be.
-    async fn send_run(&self, path: Path, packets: &[(Option<Path>, Vec<u8>)]) {
-        for group in packets.chunks(self.state.max_gso_segments().min(SENT_TOGETHER)) {
-            if let [(_, first), _, ..] = group {
-                let joined = Vec::from_iter(group.iter().map(|it| &it.1[..])).concat();
-                if self.send(path, &joined, Some(first.len())).await.is_ok() {
-                    continue;
-                }
-            }
-            for (_, packet) in group {
-                _ = self.send(path, packet, None).await;
-            }
-        }
-    }
-
-    async fn send(
-        &self,
-        (destination, src_ip): Path,
-        contents: &[u8],
-        segment_size: Option<usize>,
-    ) -> io::Result<()> {
+    /// A packet that cannot be sent is lost, as any may be.
+    async fn send(&self, (destination, src_ip): Path, contents: &[u8]) {
         let packet = Transmit {
             destination,
             ecn: None,
             contents,
-            segment_size,
+            segment_size: None,
             src_ip,
         };
         let send = || self.state.try_send((&self.socket).into(), &packet);
-        self.socket.async_io(Interest::WRITABLE, send).await
-    }
-}
-
-#[tokio::test]
-async fn packets_that_are_sent_together_arrive_apart() {
-    let door = DatagramSocket::bind(([127, 0, 0, 1], 0).into(), Sharing::First).unwrap();
-    let phone = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-    let path = (phone.local_addr().unwrap(), None);
-    let packets = Vec::from_iter((0..=SENT_TOGETHER).map(|it| (Some(path), vec![it as u8; 1000])));
-    door.send_run(path, &packets).await;
-    for (_, packet) in packets {
-        let mut space = [0; MAX_PACKET_BYTES];
-        let length = phone.recv(&mut space).await.unwrap();
-        assert_eq!(space[..length], packet);
+        _ = self.socket.async_io(Interest::WRITABLE, send).await;
     }
 }
 
