@@ -121,6 +121,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [An overload in which every proof came late](late-proofs.md)
 - [A lease for each gateway's batches](gateway-lease.md)
 - [Doors that wake with load, and a gateway's limit](doors-that-wake.md)
+- [A gateway's limit, and its cost in calm](a-gateways-limit.md)
+- [Key agreements and signatures, eight at a time](curve-in-lanes.md)
+- [A gateway that is short of cores](short-of-cores.md)
 
 ## The pool
 

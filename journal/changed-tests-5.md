@@ -64,3 +64,4 @@ without reading both. It ran none of them.
 ## Since this review
 
 The simulation's check of dates is off only once most replicas have had wrong dates together. The scaler's simulation runs 200 seeds again, and they pass.
+The flood's test demands 4,500 answers again. The overflow of the doors' queue, and the spread of phones and connections over the doors, have tests again.

@@ -14,6 +14,7 @@ A model that read the record.
 | One address could take all of a port's memory, which left others 32 KiB each | It may hold as much as it leaves free |
 | Each forged datagram address had its own allowance for bad witnesses | All datagrams also share one. Past it they are `OVERLOADED`, which sends phones to a session |
 | Each new connection had a new allowance for bad witnesses | All connections also share one. Past it, a connection is refused for 2 s at its first bad job, and loses its unchecked ones. One that sends none notices nothing |
+| New connections took as much of a busy gateway's cores as its payments did | They are [rationed while cores are short](../short-of-cores.md) |
 | One note woke all of a mailbox's listeners in one step | It wakes 1,024. The rest are marked, and the sweep serves 32,768 in a tick |
 
 The cause of each was a limit for one connection, or for an address that costs nothing.
