@@ -81,3 +81,12 @@ One run of each at cc9aa8a3 with `--until 50`, on a quiet EPYC with 32 hardware 
 A wallet that has seen no header for 10 s reads one before it makes a hold, which costs one round trip. We kept that read.
 A payment's deadline can rest on a guess of the chain clock, since the wallet can still stop the order. A firm hold from a phone whose clock is a month fast would lock the money for a month more.
 The guess is safe if the last header is younger than a hundredth of the hold's life. But the generator's phones always pass that test, and a real phone with a week's hold seldom would, so it would gain only in the benchmark.
+
+## A scan after every reply
+
+A biller that has only been given mandates has an unopened account. After each reply, its wallet went through all its notes for one that could open it. A profile of `holds` showed that scan at a third of the CPU. The notes' index now answers.
+
+Three runs of each in turn, on one file with 40,000 mandates, in debug builds: `holds` took 2.27, 1.89 and 1.92 s of user CPU before, and 1.31, 1.16 and 0.92 s after. The builds also differ by other commits of that hour.
+A collection's profile is otherwise flat, with X25519 at 16%.
+
+The timings moved to `business_timings.py`. Its one run on a quiet machine did not end within the 230 s that it was given, and left no figures. It made its 120,000 mandates from 1,600 threads of one interpreter, and now uses processes.
