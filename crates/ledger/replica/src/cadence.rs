@@ -13,6 +13,9 @@ const REPLAYED: u64 = 200_000;
 const WORTH_SAVING: u64 = REPLAYED / 4 * 3;
 /// An early checkpoint waits until the last one has taken at most one part in this many of the time.
 const TIME_PER_WRITE: u32 = 10;
+/// A checkpoint is due once late claims have taken this much more memory, however few their
+/// transactions. Only a checkpoint frees any.
+const UNSAVED_LATE_BYTES: u64 = 256 << 20;
 
 pub struct Cadence {
     settings: Settings,
@@ -25,6 +28,9 @@ pub struct Cadence {
     /// The transactions that a restart would replay.
     unsaved: u64,
     saved_at: Duration,
+    /// What late claims take, and how much they have gained since the last checkpoint.
+    late_bytes: u64,
+    unsaved_late_bytes: u64,
 }
 
 impl Cadence {
@@ -36,8 +42,15 @@ impl Cadence {
             since_turn: head_start(REPLAYED),
             unsaved: 0,
             saved_at: Duration::ZERO,
+            late_bytes: 0,
+            unsaved_late_bytes: 0,
             settings,
         }
+    }
+
+    pub fn handle_late_claims(&mut self, bytes: u64) {
+        self.unsaved_late_bytes += bytes.saturating_sub(self.late_bytes);
+        self.late_bytes = bytes;
     }
 
     /// Counts one block of this many transactions. `last_write` is what the last checkpoint took.
@@ -50,11 +63,13 @@ impl Cadence {
         let is_cheap = now >= self.saved_at + last_write * TIME_PER_WRITE;
         self.blocks >= self.settings.checkpoint_blocks
             || self.transactions >= self.settings.checkpoint_transactions
+            || self.unsaved_late_bytes >= UNSAVED_LATE_BYTES
             || (has_turn && is_cheap && self.unsaved >= WORTH_SAVING)
     }
 
     pub fn handle_saved(&mut self, now: Duration) {
         (self.blocks, self.unsaved, self.saved_at) = (0, 0, now);
+        self.unsaved_late_bytes = 0;
         self.transactions %= self.settings.checkpoint_transactions.max(1);
     }
 }
@@ -100,6 +115,18 @@ mod tests {
         assert_eq!(saved_at(0, 480, &sizes, 500), [100, 200, 300, 400, 500]);
         assert_eq!(saved_at(1, 480, &sizes, 500), [167, 267, 367, 467]);
         assert_eq!(saved_at(2, 480, &sizes, 500), [134, 234, 334, 434]);
+    }
+
+    #[test]
+    fn late_claims_bring_a_checkpoint_by_what_they_gain_whatever_was_freed() {
+        let mut cadence = Cadence::new(Settings::default(), 0, 3);
+        let saves = |megabytes: &u64| {
+            cadence.handle_late_claims(megabytes << 20);
+            let is_due = cadence.is_due_after(BLOCK, 1, BLOCK);
+            is_due.then(|| cadence.handle_saved(BLOCK)).is_some()
+        };
+        let sizes = [200, 300, 500, 600, 700, 100, 200, 290, 290];
+        assert!(sizes.into_iter().filter(saves).eq([300, 600, 290]));
     }
 
     #[test]

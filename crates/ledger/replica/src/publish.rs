@@ -90,7 +90,7 @@ impl Publisher {
         let accepted = u64::from(tip.header.transaction_count);
         self.committed.inc_by(accepted);
         self.rejected.inc_by(ordered - accepted);
-        self.schedule.handle_block(ordered);
+        self.schedule.handle_block(&tip.view, ordered);
         Ok(())
     }
 

@@ -15,6 +15,7 @@ use crate::tree::Tree;
 pub(crate) struct Eras {
     count: usize,
     root: Hash,
+    patch_bytes: u64,
     node: Arc<Node>,
 }
 
@@ -44,6 +45,10 @@ impl Eras {
 
     pub fn root(&self) -> Hash {
         self.root
+    }
+
+    pub fn patch_bytes(&self) -> u64 {
+        self.patch_bytes
     }
 
     pub fn get(&self, era: usize) -> Option<&Tree<Spent>> {
@@ -129,6 +134,7 @@ impl Eras {
         Self {
             count: 1,
             root: era_leaf(&tree.root()),
+            patch_bytes: tree.patch_bytes(),
             node: Arc::new(Node::One(tree)),
         }
     }
@@ -137,6 +143,7 @@ impl Eras {
         Self {
             count: left.count + right.count,
             root: hash_pair(&left.root, &right.root),
+            patch_bytes: left.patch_bytes + right.patch_bytes,
             node: Arc::new(Node::Two([left, right])),
         }
     }

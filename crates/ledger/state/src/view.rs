@@ -189,6 +189,11 @@ impl View {
         self.0.eras.get(era as usize).is_some_and(Tree::is_on_disk)
     }
 
+    /// The memory that eras on disk take, for the claims that their pages lack.
+    pub fn late_claim_bytes(&self) -> u64 {
+        self.0.eras.patch_bytes()
+    }
+
     /// The block that spent the note, if any has.
     pub fn spent_at(&self, nullifier: &Nullifier) -> Result<Option<u64>, StorageError> {
         let Some(era) = self.0.eras.get(nullifier.era as usize) else {

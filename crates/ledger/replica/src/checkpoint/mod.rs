@@ -16,7 +16,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tally_archive::Archive;
 use tally_consensus::Consensus;
-use tally_ledger::{Checkpoint, Checkpoints, Ledger, StorageError};
+use tally_ledger::{Checkpoint, Checkpoints, Ledger, StorageError, View};
 use tally_node::metrics;
 use tally_protocol::{decode, encode};
 use tally_timing::HICCUP;
@@ -69,7 +69,8 @@ impl Schedule {
         (schedule, Orders { orders, last_write })
     }
 
-    pub fn handle_block(&mut self, transactions: u64) {
+    pub fn handle_block(&mut self, view: &View, transactions: u64) {
+        self.cadence.handle_late_claims(view.late_claim_bytes());
         let (now, last_write) = (self.start.elapsed(), *self.last_write.borrow());
         if self.cadence.is_due_after(now, transactions, last_write)
             && self.orders.try_send(()).is_ok()

@@ -143,7 +143,7 @@ impl Publisher {
             bodies.write(&Vec::from_iter(closed.entries.iter().map(Entry::to_bytes)))?;
         let tip = attested.archive(&self.archive, &self.driver.serving.keyring)?;
         let transactions = tip.header.transaction_count.into();
-        self.schedule.handle_block(transactions);
+        self.schedule.handle_block(&tip.view, transactions);
         Ok(tip)
     }
 }
