@@ -116,7 +116,7 @@ impl Ledger {
         }
         let (accounts, eras) = workers::run(|| {
             rayon::join(
-                || manifest.accounts.load(dir),
+                || Tree::load_runs(dir, &manifest.accounts),
                 || {
                     manifest
                         .eras
@@ -198,23 +198,17 @@ impl Ledger {
         if !(self.adopted..=self.view.height()).contains(&height) {
             return Ok(());
         }
-        let rebase = |(era, tree)| {
-            Ok(checkpoint
-                .rebase(checkpoint.manifest().eras.get(era), tree)?
-                .map(|tree| (era, tree)))
-        };
+        let rebase = |(era, tree)| Ok(checkpoint.rebase(era, tree)?.map(|tree| (era, tree)));
         let eras = Vec::from_iter(state.eras.iter().enumerate()).into_par_iter();
         let rebased = eras
             .with_max_len(1)
             .map(rebase)
             .filter_map(Result::transpose);
         let rebased = workers::run(|| rebased.collect::<Result<Vec<_>, StorageError>>())?;
-        let saved = Some(&checkpoint.manifest().accounts);
-        let accounts = workers::run(|| checkpoint.rebase(saved, &state.accounts))?;
         self.view = View(Arc::new(State {
             genesis: state.genesis.clone(),
             summary: state.summary.clone(),
-            accounts: accounts.unwrap_or_else(|| state.accounts.clone()),
+            accounts: state.accounts.clone(),
             eras: state.eras.with(&rebased),
         }));
         // They may hold a whole era, which no block should wait to free.

@@ -12,7 +12,7 @@ use tally_protocol::Header;
 use crate::StorageError;
 use crate::file::{FileInfo, FileReader, FileWriter, WITH_REGISTER, sync_dir};
 use crate::leaves::Spent;
-use crate::tree::{Leaf, PAGES_EXTENSION, Run, SavedPages, SavedPatch, Tree};
+use crate::tree::{PAGES_EXTENSION, Run, SavedPages, SavedPatch, Tree};
 use crate::view::Summary;
 
 pub(crate) const EXTENSION: &str = "manifest";
@@ -22,7 +22,7 @@ const STEM: &str = "checkpoint-";
 pub(crate) struct Manifest {
     pub summary: Summary,
     pub position: Vec<u8>,
-    pub accounts: SavedEra,
+    pub accounts: Vec<Run>,
     pub eras: Vec<SavedEra>,
 }
 
@@ -68,7 +68,7 @@ impl SavedEra {
         }
     }
 
-    pub fn load<L: Leaf>(&self, dir: &Path) -> Result<Tree<L>, StorageError> {
+    pub fn load(&self, dir: &Path) -> Result<Tree<Spent>, StorageError> {
         match self.on_disk() {
             Some((pages, patch)) => Tree::open(dir, pages, patch),
             None => Tree::load_runs(dir, self.runs()),
@@ -179,13 +179,13 @@ impl Checkpoint {
 
     /// An era's tree, of this height or a later one, on this checkpoint's pages. `None` if it is
     /// on them already, or cannot be.
-    pub(crate) fn rebase<L: Leaf>(
+    pub(crate) fn rebase(
         &self,
-        saved: Option<&SavedEra>,
-        tree: &Tree<L>,
-    ) -> Result<Option<Tree<L>>, StorageError> {
+        era: usize,
+        tree: &Tree<Spent>,
+    ) -> Result<Option<Tree<Spent>>, StorageError> {
         let is_other = |it: &&SavedEra| it.on_disk().is_some_and(|(it, _)| !tree.reads_from(it));
-        let saved = saved.filter(is_other);
+        let saved = self.manifest.eras.get(era).filter(is_other);
         let saved = saved.filter(|_| tree.remembers_all_after(self.height()));
         let saved = saved.map(|saved| saved.load(&self.dir)).transpose()?;
         Ok(saved.map(|saved| tree.rebased(&saved, self.height())))
@@ -204,14 +204,16 @@ impl Checkpoint {
     }
 
     pub(crate) fn file_infos(&self) -> impl Iterator<Item = &FileInfo> {
-        let trees = [&self.manifest.accounts]
-            .into_iter()
-            .chain(&self.manifest.eras);
-        let files = trees.flat_map(|era| {
+        let eras = self.manifest.eras.iter().flat_map(|era| {
             let pages = era.on_disk().into_iter().flat_map(|(it, _)| &it.files);
             pages.chain(era.runs().iter().map(|run| &run.file))
         });
-        files.chain([&self.file])
+        self.manifest
+            .accounts
+            .iter()
+            .map(|run| &run.file)
+            .chain(eras)
+            .chain([&self.file])
     }
 
     pub(crate) fn moved_to(self, dir: &Path) -> Self {

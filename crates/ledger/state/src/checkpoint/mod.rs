@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tally_files::LazyFile;
 
 use crate::file::{FileWriter, Pause, UNFINISHED, VERSION, sync_dir};
-use crate::leaves::{Account, Spent};
+use crate::leaves::Spent;
 use crate::manifest::{self, Manifest, SavedEra, Verified, file_names};
 use crate::tree::{Lacking, PAGES_EXTENSION, PATCH_EXTENSION, RUN_EXTENSION, Stack, Tree};
 use crate::view::Summary;
@@ -25,10 +25,10 @@ pub const DEFAULT_LATE_CLAIM_BYTES: u64 = 512 << 20;
 /// The changes to one tree that are taken from a single view, in a few tens of milliseconds.
 const GATHERED_BYTES: usize = 16 << 20;
 
-/// A checkpoint that lacks only what changed last.
+/// A checkpoint that lacks only what changed last. It holds no state of the accounts.
 pub struct Draft {
     summary: Summary,
-    accounts: Tree<Account>,
+    accounts: (Lacking, Stack),
     resident_eras: Vec<(usize, Lacking, Stack)>,
     old_eras: Vec<(usize, Tree<Spent>)>,
 }
@@ -107,6 +107,9 @@ impl Checkpoints {
     /// gives ever later states of one ledger. The draft is of one of the last, and comes with
     /// whatever `newest` gave beside that one.
     pub fn draft<T>(&self, newest: impl Fn() -> (View, T)) -> Result<(Draft, T), StorageError> {
+        let shared = self.latest.as_ref().filter(|_| self.shares_runs);
+        let earlier = shared.map(Checkpoint::manifest);
+        let mut accounts = Stack(earlier.map_or(Vec::new(), |it| it.accounts.clone()));
         let mut stacks = BTreeMap::new();
         for pass in 0.. {
             let (view, beside) = newest();
@@ -114,7 +117,7 @@ impl Checkpoints {
             self.check_not_superseded(height)?;
             // The limit grows, so that the passes end however slow the disk is.
             let (folds, limit) = (pass == 0, GATHERED_BYTES << pass);
-            let accounts = state.accounts.clone();
+            let lacking = accounts.lacks(&state.accounts, folds, limit);
             let first_resident = state.eras.count().saturating_sub(self.resident_eras);
             let (mut resident_eras, mut old_eras) = (Vec::new(), Vec::new());
             for (era, tree) in state.eras.iter().enumerate() {
@@ -132,16 +135,18 @@ impl Checkpoints {
             }
             let summary = state.summary.clone();
             drop(view);
-            if resident_eras.iter().all(|(_, it, _)| it.is_gathered()) {
+            if lacking.is_gathered() && resident_eras.iter().all(|(_, it, _)| it.is_gathered()) {
                 let draft = Draft {
                     summary,
-                    accounts,
+                    accounts: (lacking, accounts),
                     resident_eras,
                     old_eras,
                 };
                 return Ok((draft, beside));
             }
-            drop((beside, accounts, old_eras));
+            drop((beside, old_eras));
+            let create = || self.create(format!("accounts-{height}"));
+            accounts.write(lacking, height, || newest().0.0.accounts.clone(), create)?;
             for (era, lacking, mut stack) in resident_eras {
                 let create = || self.create(format!("era{era}-{height}"));
                 let tree = || newest().0.0.eras.get(era).expect("no era ends").clone();
@@ -160,7 +165,8 @@ impl Checkpoints {
             stack.write(lacking, height, gathered, || self.create(stem))?;
             Ok::<_, StorageError>(stack.0)
         };
-        let accounts = workers::run_aside(|| self.save_accounts(draft.accounts, height))?;
+        let (lacking, stack) = draft.accounts;
+        let accounts = finish(format!("accounts-{height}"), lacking, stack)?;
         let mut eras = BTreeMap::new();
         for (era, lacking, stack) in draft.resident_eras {
             let runs = finish(format!("era{era}-{height}"), lacking, stack)?;

@@ -6,9 +6,9 @@ use rayon::prelude::*;
 
 use super::Checkpoints;
 use crate::StorageError;
-use crate::leaves::{Account, Spent};
+use crate::leaves::Spent;
 use crate::manifest::SavedEra;
-use crate::tree::{Leaf, Stack, Tree};
+use crate::tree::{Stack, Tree};
 
 /// What becomes of one era, in the order of the work. A tree that waits pins what blocks replace of
 /// it, so the quick ones go first, and then those that are whole in memory.
@@ -29,10 +29,7 @@ impl Checkpoints {
     ) -> Result<Vec<(usize, SavedEra)>, StorageError> {
         // The ledger may not have adopted the latest checkpoint yet.
         let on_latest = |(era, tree): (usize, Tree<Spent>)| {
-            let rebased = self
-                .latest
-                .as_ref()
-                .map(|it| it.rebase(self.saved(era), &tree));
+            let rebased = self.latest.as_ref().map(|it| it.rebase(era, &tree));
             let tree = rebased.transpose()?.flatten().unwrap_or(tree);
             let pages = self.saved(era).and_then(SavedEra::on_disk);
             let shares = pages.is_some_and(|(pages, _)| tree.reads_from(pages));
@@ -52,45 +49,22 @@ impl Checkpoints {
         }
         steps.sort_by_key(|(step, ..)| *step);
         let save = |(step, era, tree): (_, _, Tree<Spent>)| {
-            let saved =
-                self.save_old_era(step, &format!("era{era}"), self.saved(era), &tree, height)?;
+            let saved = self.save_old_era(step, era, &tree, height)?;
             tree.free();
             Ok((era, saved))
         };
         steps.into_iter().par_bridge().map(save).collect()
     }
 
-    /// The accounts that have paid lately are the patch, and the idle ones are only on disk.
-    pub(super) fn save_accounts(
-        &self,
-        tree: Tree<Account>,
-        height: u64,
-    ) -> Result<SavedEra, StorageError> {
-        const ACTIVE_BYTES: u64 = 6 << 30;
-        let saved = self.latest.as_ref().map(|it| &it.manifest().accounts);
-        let rebased = self.latest.as_ref().map(|it| it.rebase(saved, &tree));
-        let tree = rebased.transpose()?.flatten().unwrap_or(tree);
-        let step = match saved
-            .and_then(SavedEra::on_disk)
-            .filter(|(pages, _)| tree.reads_from(pages))
-        {
-            None => Step::AllPages,
-            Some(_) if tree.patch_bytes() > ACTIVE_BYTES => Step::ChangedPages,
-            Some(_) => Step::Patch,
-        };
-        self.save_old_era(step, "accounts", saved, &tree, height)
-    }
-
-    fn save_old_era<L: Leaf>(
+    fn save_old_era(
         &self,
         step: Step,
-        name: &str,
-        saved: Option<&SavedEra>,
-        tree: &Tree<L>,
+        era: usize,
+        tree: &Tree<Spent>,
         height: u64,
     ) -> Result<SavedEra, StorageError> {
-        let create = || self.create(format!("{name}-{height}"));
-        let saved = saved.and_then(SavedEra::on_disk);
+        let create = || self.create(format!("era{era}-{height}"));
+        let saved = self.saved(era).and_then(SavedEra::on_disk);
         let Some((pages, patch)) = saved.filter(|_| step == Step::Patch) else {
             let pages = tree.save_pages(create()?, step == Step::ChangedPages)?;
             return Ok(SavedEra::OnDisk(pages));
