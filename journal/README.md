@@ -32,6 +32,8 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The bytes of version 2](intents.md)
 - [Sealing that a third party can check](sealing.md)
 - [Nullifiers: memory against disk](nullifier-split.md)
+- [Late claims: patches over an era's pages](late-claims.md)
+- [200 million accounts: packed in memory, or idle on disk](packed-trees.md)
 - [The block interval](block-interval.md)
 - [One signed document for every key](charters.md)
 - [An immutable genesis](keyring.md)

@@ -1,5 +1,7 @@
 # Nullifiers: memory against disk
 
+[late-claims.md](late-claims.md) has the design that followed this one.
+
 ## The problem
 
 A billion notes are spent each week, and none may be forgotten. In memory each takes about 95 bytes, so a week is
