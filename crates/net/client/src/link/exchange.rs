@@ -18,7 +18,7 @@ use tokio::{
 
 use super::{
     Shared, Wait,
-    state::{Carrier, LINGER, NewDatagram, State},
+    state::{Carrier, NewDatagram, State},
 };
 use crate::sockets::Datagrams;
 
@@ -164,11 +164,6 @@ impl Shared {
         timeout_at(until, probing).await.unwrap_or(Ok(()))
     }
 
-    /// Some gateway has lately answered one.
-    pub(super) fn datagrams_pass(&self) -> bool {
-        (self.memory.lock().datagram_heard_at).is_some_and(|at| at.elapsed() < LINGER)
-    }
-
     /// Datagrams get through, so the call needs no handshake.
     fn spare_the_session(&self, call: &NewDatagram) {
         if !self.memory.lock().doubts_datagrams() {
@@ -290,9 +285,8 @@ impl Exchange<'_> {
     }
 
     /// Offers the call to the session as well, once a packet is missing or too many have been sent.
-    /// Where datagrams pass, the first that is missing is only sent again.
     fn may_send(&self, has_sends_left: bool, unanswered: u32) -> bool {
-        if has_sends_left && unanswered <= u32::from(self.link.datagrams_pass()) {
+        if unanswered == 0 && has_sends_left {
             return true;
         }
         let is_of_use = self.link.change(|state| offer_to_session(state, self.call));

@@ -111,9 +111,7 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         };
         let start = Instant::now();
         let stream = link.dialer.connect(packets).await?;
-        // Where datagrams pass, a late one shows a busy gateway, and a handshake would add to its work.
-        let grace = HICCUP * u32::from(link.datagrams_pass());
-        let acknowledged_by = start + time_for_a_datagram(link, start.elapsed()) + grace;
+        let acknowledged_by = start + time_for_a_datagram(link, start.elapsed());
         if link.state.lock().has_datagrams && !link.memory.lock().doubts_datagrams() {
             tokio::select! {
                 biased;
@@ -123,7 +121,9 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         }
         // A frozen gateway's system still takes connections. That is no sign of life to a phone
         // whose datagrams get through to others.
-        if !(link.datagrams_pass() && link.state.lock().has_datagrams) {
+        let udp_works =
+            || (link.memory.lock().datagram_heard_at).is_some_and(|at| at.elapsed() < LINGER);
+        if !(udp_works() && link.state.lock().has_datagrams) {
             link.progress();
         }
         let connected = Instant::now();
@@ -131,7 +131,7 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         link.memory.lock().observe(connected.elapsed());
         let is_unanswered =
             |state: &State| state.has_datagrams && state.datagram_heard_at.is_none();
-        if !link.datagrams_pass() && is_unanswered(&link.state.lock()) {
+        if !udp_works() && is_unanswered(&link.state.lock()) {
             link.memory.lock().set_udp_blocked(true);
         }
         mark_open(link);

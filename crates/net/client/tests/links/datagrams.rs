@@ -108,26 +108,6 @@ async fn a_phone_whose_datagrams_passed_last_time_dials_only_once_one_is_missed(
     }
 }
 
-#[tokio::test]
-async fn a_phone_that_has_just_been_answered_repeats_a_missed_packet_and_does_not_dial() {
-    let (phone, _proxy, network) = behind(Script::Pays(1000), Conditions::default()).await;
-    send(&phone, payment(900)).await;
-    let conditions = Conditions {
-        lose_up: vec![1],
-        ..Conditions::default()
-    };
-    let lossy = Proxy::to(&network.addresses[0], conditions);
-    let addresses = std::slice::from_ref(&lossy.address);
-    let gateways = Gateways::new(&network.authority, addresses, &network.keys).unwrap();
-    let dials = Arc::new(CountedDials::default());
-    let phone = Client::phone_over(&gateways, phone.take_learned().unwrap(), dials.clone());
-    for _ in 0..2 {
-        assert_eq!(send(&phone, payment(900)).await, receipt(1000));
-    }
-    assert_eq!(lossy.traffic().datagrams_up.len(), 3);
-    assert_eq!(dials.0.load(Relaxed), 0);
-}
-
 /// A proxy accepts at once, where a real server's answer takes a round trip.
 struct DistantAccept;
 
