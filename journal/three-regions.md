@@ -10,3 +10,4 @@ Its regions are also a proxy, which closes no path to a phone and loses no packe
 2. At 30,000 taps a second, are the cold phones' waits within their targets in calm, as the leader's region goes, while it is gone and as it returns?
 3. Do the survivors' loads stay within a fifth of each other? On one machine they reached 1 to 1.49, and nobody knows why.
 4. Only if those hold: which role gives way first on the way to 100,000?
+5. Three runs at 30,000 then collapsed after the cut, the last with every gateway's network at its limit of packets. Does the evening hold on twice as many gateways?
