@@ -92,7 +92,18 @@ ON_REGIONS: list[list[Kind]] = [
     [(wide.power_loss_with_a_backlog, f.every("gateway"))],
     [(wide.roll_back, REPLICAS)],
 ]
-SCRIPTS = {"mirrors": ON_MIRRORS, "regions": ON_MIRRORS + ON_REGIONS}
+ON_DISKS: list[list[Kind]] = [
+    [COPY, (f.power_loss, MIRROR)],
+    [(f.power_loss, f.leader)],
+    [(f.empty_disk, REPLICA), (f.empty_disk, MIRROR)],
+    [(f.outage, REPLICAS)],
+    [(f.full_disk, REPLICA)],
+    [OLD_DISK],
+    [(f.kill, REPLICAS)],
+    [(f.empty_disk, f.leader), (f.empty_disk, MIRROR)],
+    [(f.power_loss, REPLICA)],
+]
+SCRIPTS = {"disks": ON_DISKS, "mirrors": ON_MIRRORS, "regions": ON_MIRRORS + ON_REGIONS}
 
 
 def steps(kinds: Set, rng: Random, changes: list[Kind]) -> list[list[Kind]]:

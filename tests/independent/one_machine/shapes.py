@@ -6,6 +6,7 @@ from typing import Self
 ZONES = "abc"
 FEWEST_WALLETS = 600_000
 """The workload names wallets up to 500,999."""
+SMALL_ERAS = ("--era-size=2048",)
 MIB = 1 << 20
 SMALL_DISKS = f"""
 [settings]
@@ -14,6 +15,11 @@ retained_log_bytes = {64 * MIB}
 [settings.store]
 location = "object-store"
 local_bytes = {128 * MIB}
+"""
+BUSY_CHECKPOINTS = """
+[settings]
+checkpoint_blocks = 16
+late_claim_bytes = 20000
 """
 PEAK_DISKS = f"""
 [settings.store]
@@ -42,6 +48,7 @@ class Shape:
     on_disks: tuple[str, ...] = ("replica",)
     """The roles that lose their unsynced writes with their power."""
     replica_settings: str = ""
+    init_options: tuple[str, ...] = ()
     gateways_in_a_zone: int = 2
     provers_in_a_zone: int = 330
     wallets: int = FEWEST_WALLETS
@@ -99,11 +106,24 @@ SHAPES = {
         gateways_in_a_zone=1,
         seed=1618,
     ),
+    "eras": replace(
+        REGIONS,
+        replicas=3,
+        plan="disks",
+        one_way_ms=(5, 5, 5),
+        mirrors_in_a_zone=1,
+        gateways_in_a_zone=1,
+        replica_settings=BUSY_CHECKPOINTS,
+        init_options=SMALL_ERAS,
+        last_fault=235,
+        small_packets=(100, 200),
+    ),
     "upgrade": replace(
         REGIONS,
         replicas=3,
         is_upgraded=True,
         plan="mirrors",
+        init_options=SMALL_ERAS,
         stories=("payments",) * 3,
         one_way_ms=(5, 5, 5),
         gateways_in_a_zone=1,
