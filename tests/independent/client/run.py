@@ -20,7 +20,7 @@ from client.tasks import stop
 from client.wallet import Plan, Wallet
 from protocol.crypto import Signer
 from protocol.encoding import Invalid
-from record import Clock, Recorder, Setting, Stray, Trouble
+from record import UPGRADED, Clock, Recorder, Setting, Stray, Trouble
 
 Scenario = Callable[[Household, Wallet, Wallet], Awaitable[None]]
 WEIGHTS: dict[Scenario, int] = {
@@ -73,14 +73,20 @@ class Options:
     """How long the network may take to finish everything, once `seconds` are over."""
 
 
-async def play(home: Household, until: float) -> None:
+def is_offered(scenario: Scenario, options: Options) -> bool:
+    """Provers of release 0.4.0 know no holds."""
+    is_new = (options.network / "operator/opening").exists() or (options.out / UPGRADED).exists()
+    return is_new or scenario.__module__ != holds.__name__
+
+
+async def play(home: Household, until: float, options: Options) -> None:
     for wallet in home.wallets:
         await home.claim_all(wallet)
     deck = [scenario for scenario, weight in WEIGHTS.items() for _ in range(weight)]
     while time.monotonic() < until:
         home.rng.shuffle(deck)
         for scenario in deck:
-            if time.monotonic() < until:
+            if time.monotonic() < until and is_offered(scenario, options):
                 await scenario(home, *home.rng.sample(home.wallets, 2))
                 await asyncio.sleep(home.rng.uniform(0, 0.2))
     await home.close()
@@ -151,7 +157,7 @@ class Run:
         watching += [watchers.listen(self.caller(), home.wallets[0]) for home in self.homes]
         tasks = [*map(asyncio.create_task, watching)]
         until, limit = time.monotonic() + options.seconds, options.seconds + options.patience
-        paying = [play(home, until) for home in self.homes]
+        paying = [play(home, until, options) for home in self.homes]
         others = self.wallets[len(self.treasury.wallets) :]
         paying.append(controls.govern(self.treasury, others, until))
         paying += [

@@ -19,7 +19,7 @@ from one_machine.links import LARGE_PACKETS
 from one_machine.plan import UPGRADE_FROM, inflict, sleep_until, upgrade
 from one_machine.shapes import Shape
 from one_machine.tools import shell
-from record import FAULTS
+from record import FAULTS, UPGRADED
 
 MAIN = Path(__file__).parent.parent / "main.py"
 WORKLOAD = MAIN.parent.parent.parent / "workloads/real-phones.toml"
@@ -111,6 +111,7 @@ def suffer(
     judge = client if shape.stories else start_judge(cluster.folder)
     if shape.is_upgraded:
         upgrade(cluster, tally)
+        (cluster.folder / "record" / UPGRADED).touch()
         print(f"{UPGRADE_FROM:5.1f} to {time.time() - start:5.1f} s: upgrade", flush=True)
     sleep_until(start + shape.first_fault)
     if bench.poll() is not None:

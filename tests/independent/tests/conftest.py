@@ -13,6 +13,7 @@ from local_network import NODES, LocalNetwork
 
 from checks.findings import Findings
 from main import judge
+from record import UPGRADED
 
 MAIN = Path(__file__).parent.parent / "main.py"
 SEED = 1
@@ -44,6 +45,7 @@ def short_run(tmp_path_factory: pytest.TempPathFactory) -> ShortRun:
                 time.sleep(CALM_SECONDS)
                 if old:
                     network.upgrade(tally)
+                    (record / UPGRADED).touch()
                     time.sleep(CALM_SECONDS)
                 network.suffer(random.Random(SEED))
                 assert client.wait() == 0
