@@ -209,6 +209,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The independent check on one machine](independent-check-6.md)
 - [The independent check of the notary, the register and the leaps](independent-check-7.md)
 - [The check on one machine, after those changes](independent-check-8.md)
+- [The independent check of mirrors, regions, holds and policies](independent-check-9.md)
 - [The bugs of 675d7b9a, before and after](bugs-before-and-after.md)
 - [After an outage](after-an-outage.md)
 - [The live page](live-page.md)
@@ -234,6 +235,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Tests that the fixes since 04ffbbc changed](changed-tests-3.md)
 - [Tests that changed after 72cfdfea](changed-tests-4.md)
 - [Tests that changed between 675d7b9a and 616ae2d6](changed-tests-5.md)
+- [Tests that changed after 844fb97e](changed-tests-6.md)
 - [Fresh tests of the fixes](fresh-tests/README.md)
   - [A fresh test of the fixes under "Accepted"](fresh-tests/accepted.md)
   - [A fresh test of the wallet's command line, payouts, HTTP API and Python binding](fresh-tests/clients.md)

@@ -1,0 +1,63 @@
+# The independent check of mirrors, regions, holds and policies
+
+A model that wrote none of the product's code ran `tests/independent/check one-machine`. It read the source only to trace violations.
+The check gained four networks, and six stories that the program's own wallets play. [Its README](../tests/independent/README.md) describes them.
+
+## Runs while the changes landed
+
+Each had four hardware threads, 90 to 100% busy when sampled, of a machine whose load average was 25 to 200. The generator was late in all of them. So they check answers well, and limits in seconds badly.
+
+| Network | Program | Transactions/s | Checked | Verdict |
+|---|---|---|---|---|
+| `regions` | 27e21e2c | Not measured | Nothing | **Unfinished**, by a bug of the check |
+| `wallets` | 27e21e2c | 190 | 4,474 commands | **Failed:** rulebook-1, a bug of one story, and 5 late outcomes |
+| `upgrade` | 675d7b9a to 27e21e2c | 560 | 3,866 commands; all 98,708 taps were paid | Passed |
+| `regions` | 27e21e2c | 205 | 71,662 calls | **Failed:** 90 late outcomes |
+| `five` | bacae49e | 414 | 202,865 calls | **Failed:** 18 stalls of up to 7.6 s, and 166 late outcomes |
+| `changing` | 675d7b9a to bacae49e | 417 | 206,540 calls | **Failed:** holds-1, and 13 stalls, of which the longest listed is 10.9 s |
+| `eras` | b6a07333 | 196 | 20,590 calls, in 14 eras | **Failed:** 62 late outcomes |
+| `upgrade`, beside it | 675d7b9a to b6a07333 | 192 | 1,998 commands; all 32,952 taps were paid | Passed |
+
+No run lost a receipt, spent a note twice, paid a key twice, read backward or crashed, and none ended with an alarm.
+
+Every late outcome came just after an outage of all replicas. In the four runs that had any, the worst was 0.8, 0.7, 2.9 and 6.7 s late, while the generator itself was 3.0, 2.6, 3.9 and 8.5 s late. That points to the machine, and does not prove it.
+
+## Bugs of the product
+
+| Bug | Seen | Cause | Now |
+|---|---|---|---|
+| rulebook-1 | Just after an outage, `tier add` called a fresh certificate "not in force". That wallet's file held no tiers | Replicas answered `GetGenesis` with the first rulebook, whatever was in force. A gateway that is behind passes that call on. A direct call showed serial 2 at gateways and 1 at replicas | Mended in c0b4f192, with a test. The direct call gives 2 everywhere |
+| holds-1 | 264 honest calls were refused as bad witnesses, all before the upgrade had ended | Provers of 0.4.0 cannot read a hold. The real wallet stays `unknown`, and its next payment waits behind it | The manual now says to upgrade first. It is a [known issue](../docs/known-issues.md) |
+
+The first guesses for rulebook-1 were the leap, and a command that had been killed part-way. Sixteen tries of those showed nothing.
+
+## Accepted payments that did not commit
+
+[The last check](independent-check-8.md) left 5,520 of these untraced, and its records are gone. The benchmark now lists them, and the check fails on any whose life met no outage.
+All 2,128 of `five`, 1,202 of `changing` and 451 of `eras` met one fault: the 16 s in which every replica has no power. The workload gives up after 20 s, and that outage ends with a leap, as [the guarantees](../docs/guarantees.md#assumptions) allow.
+No loss of a gateway, of every gateway, of a zone or of the pool cost one in those runs.
+
+Gateways go on saying `accepted` while no block comes, to payments with 20 s to live. That is within the manual's words, but it makes `accepted` weakest when it is most needed.
+
+## Bugs of the check
+
+| Seen | Cause | Change |
+|---|---|---|
+| A replica got I/O errors from its folder after a loss of power | By the timing, `ip -n` still held a copy of the dead mount, and the new mount shared it | Unmounting waits for the loop device |
+| A shop had 68 more than its story expected | A `pay LINK` that was killed and repeated says `repeat`, as the manual has it, and the story left that sale out | It asks again by key |
+| holds-1 failed every run of `changing` | The client made holds on servers of 0.4.0 | It waits for the rolling restart, which ends before the first fault. Another model reviewed this |
+
+## Other runs
+
+| What | Result |
+|---|---|
+| Two zones of two gateways behind balancers on loopback (bacae49e): before the shared key, with it, with a gateway and a zone dead, and with a new key that wallets lack | 716 commands, and no violation |
+| Five stories beside `country.toml` on 97 machines, through the cut of a region (0bca2540) | 5,137 commands, and no violation |
+| The same beside 30,000 taps a second on 38 machines (5ee93841) | A shop had 56 too much. That fits the story's bug above, but the record was lost |
+
+## Not checked
+
+- The full peak on one machine, and the Python judge on separate machines.
+- Backups, restores, a resume after a loss of blocks, S3, the scaler, view keys, outside signers and the bindings.
+- The pool's line in a long overload. These runs queue only after faults.
+- Ledgers of over 600,000 accounts, and whether the `eras` run wrote any patch. Its settings should make it.
