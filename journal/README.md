@@ -138,6 +138,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Sharing provers and jobs among active dispatchers](pool-routing.md)
 - [Voids wait behind payments](voids-wait.md)
 - [Sizing the pool](scaler.md)
+- [32,000 provers on real links](many-provers.md)
 - [Fewer proofs for each payment](fewer-proofs.md)
 - [A provider that is slow, hangs, fails or lies](unreliable-providers.md)
 - [Proving in the gateway's zone, and leaving the silent sooner](pool-zones.md)

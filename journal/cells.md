@@ -14,7 +14,7 @@ Only the last was built.
 | Fixed pairs that both serve | The survivor's load doubles |
 | **Each prover ranks the dispatchers by rendezvous hashing, and links to the first two** | Nothing is assigned. A lost dispatcher's provers spread over its whole zone. The old balancing runs unchanged within each pair |
 
-With 32,000 names and 33 dispatchers in three zones, each dispatcher gets between 1,750 and 2,150 links. That is counted, and was not run on real links.
+With 32,000 names and 33 dispatchers in three zones, each dispatcher gets between 1,750 and 2,150 links. That is counted. [Later runs](many-provers.md) had as many provers on real links.
 On real links, `pool_load --provers 2000 --slots 1 --dispatchers 6 --rate 2000 --seconds 10 --fault kill` proved all 20,000 jobs, with a p99 of 379 ms in the second of the kill.
 One dispatcher of the six took 47 µs for each job of the whole pool, so about 280 µs for each of its own. That is one run of a development build on four busy cores, and far from the aim of 20 µs.
 
