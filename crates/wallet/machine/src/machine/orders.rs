@@ -105,6 +105,11 @@ impl Pending {
         }
     }
 
+    /// Whether this doomed order's next answer comes from a read of the account, and not from a void.
+    pub fn awaits_a_read(&self) -> bool {
+        !self.voiding.is_due() || self.void_time == VoidTime::AfterExpiry
+    }
+
     /// Whether a cancel, a void or a withdrawal has decided if its key is to be voided.
     pub fn was_stopped(&self) -> bool {
         matches!(self.limit, Limit::Cancelled | Limit::Withdrawn)

@@ -198,7 +198,7 @@ impl Step<'_> {
         for key in &settled.voided {
             self.voided(key, own);
         }
-        if self.work.orders.doomed().any(|it| !it.voiding.is_due()) {
+        if self.work.orders.doomed().any(|it| it.awaits_a_read()) {
             self.work.account.read_by(self.now);
         }
     }

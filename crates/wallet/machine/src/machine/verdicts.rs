@@ -197,9 +197,7 @@ impl Step<'_> {
             self.core.progress.exposure = Exposure::default();
         }
         self.narrow_exposure();
-        let waits_for_time = |it: &&Pending| {
-            it.since <= call && (!it.voiding.is_due() || it.void_time == VoidTime::AfterExpiry)
-        };
+        let waits_for_time = |it: &&Pending| it.since <= call && it.awaits_a_read();
         let doomed = self.work.orders.doomed().filter(waits_for_time);
         if let Some(deadline_ms) = doomed.map(|it| it.exposure.deadline_ms).min() {
             let at = self.time_to_look_for(deadline_ms, asked_at);

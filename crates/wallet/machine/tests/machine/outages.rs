@@ -245,3 +245,25 @@ fn an_order_that_expires_as_the_outage_ends_defers_its_void_too() {
     let failed = time_until(&mut world, &mut phone, |it| it.outcome("0").is_some());
     assert!(told <= 3 * SECOND && (5 * SECOND..41 * SECOND).contains(&failed));
 }
+
+#[test]
+fn after_a_restart_more_orders_than_a_record_can_void_fail_without_waiting_for_a_patient_one() {
+    let mut world = World::new();
+    let (mut payer, to) = (world.device(0), world.keys(1).address());
+    world.pay(&mut payer, "first", to, 1);
+    payer.spoil_attempts(usize::MAX, || Fate::Swallow);
+    let pay = || Action::Pay(Payment::new(to, 1));
+    world.order_until(&mut payer, "patient", pay(), 3600 * SECOND);
+    world.run(1, &mut [&mut payer]);
+    let names = Vec::from_iter((0..40).map(|it| format!("a hurried payment {it}")));
+    for name in &names {
+        world.order_until(&mut payer, name, pay(), 5 * SECOND);
+    }
+    world.run(1, &mut [&mut payer]);
+    world.pass(10 * SECOND);
+    let mut payer = payer.restarted();
+    world.run(100, &mut [&mut payer]);
+    for name in &names {
+        assert_eq!(payer.outcome(name), Some(Err(Failure::GaveUp)), "{name}");
+    }
+}
