@@ -14,7 +14,7 @@ Now most devices listen, and each plans a hold's end as it finds it, often at th
 
 ## What it found
 
-No seed made or lost value, or broke a limit. All four bugs stopped a wallet from going on.
+No seed made or lost value, or broke a limit. All five bugs stopped a wallet from going on.
 
 | Bug | Features that met | The mend |
 |---|---|---|
@@ -22,6 +22,9 @@ No seed made or lost value, or broke a limit. All four bugs stopped a wallet fro
 | An order never ended if its role could make no void, as with an heir after a leap, or a clerk at its daily count | Voids, roles | It is refused, and its key stays unused |
 | A claim that the balance cap refused held up every cancel and overdraft for a minute | Voids, caps | Only a refused void pauses voids |
 | A phone that proves in 5 s could never start a recovery with a short delay, since each attempt lived for under 5 s | Recovery, own proofs | The attempt's life counts the device's proof too |
+| After a restart, orders that had given up got no answer for an hour. They share the longest deadline of any order, and a record voids only about a dozen | Restarts, voids. It needs no business, only its many failures | A commit now prompts the read that ends them |
+
+With the first four mended, 997 of 1,000 seeds passed at cc9aa8a3, with 115,502 transactions. Seeds 963 and 980 showed the fifth. Seed 426 shows capture-1, a late answer, which is [open](../docs/known-issues.md).
 
 The third first passed as a slow seed, because the draft allowed that minute. The business storm now has the ordinary 90 s.
 
