@@ -69,7 +69,7 @@ The table has the median MB of each role's largest node.
 | 40 | 566 | 356 | 131 | 62 | 78 |
 | 45 | 577 | 368 | 133 | 64 | 77 |
 
-**That is not flat.** Other runs shared its three cores, so it is invalid too, and its audit failed with 569 outcomes learnt late.
+**That is not flat.** Other runs shared its three cores, so it is invalid too, and its audit failed with 569 outcomes learnt late. All of those were tapped within 4 s, while the overloaded run below shared the cores.
 
 Two runs of four minutes looked for the cause, without huge pages. Both were invalid, and the first was overloaded and failed its audit in the same way.
 
@@ -77,3 +77,14 @@ Two runs of four minutes looked for the cause, without huge pages. Both were inv
 - We next suspected checkpoints, since both runs had gained about 4 MB for each. With ten times as many, a mirror levelled off at 105 MB.
 
 Our guess is that bounded pools fill slowly at such a low rate. The trees' spare nodes may take a few hundred megabytes, and the log caches 64 MiB.
+
+A last run had its cores to itself, but for builds: 13 minutes at 951 transactions a second, with 5,000 wallets, about 19 eras, patches and 1 MB of recent blocks. Its audit was clean, and its generator was late in 15 seconds.
+
+| Until second | Replica | Mirror | Gateway | Dispatcher | Provers |
+|---|---|---|---|---|---|
+| 141 | 266 | 155 | 85 | 56 | 58 |
+| 353 | 366 | 179 | 102 | 58 | 74 |
+| 565 | 383 | 188 | 100 | 58 | 75 |
+| 778 | 392 | 202 | 100 | 58 | 76 |
+
+Gateways, dispatchers and provers level off. Replicas and mirrors still gain 3 to 4 MB a minute, so the guess is unproved. A heap profile of a mirror would settle it.
