@@ -40,7 +40,7 @@ Only the last was built.
 The hint is not proved, so a wallet caps it at 40 s and obeys it once. Payments, `claim`, claims of 8 notes or more and notes that can be taken back never wait.
 The generator's phones claim as a watcher does. An app that calls `claim` for each note, or a wallet of 0.4.0, is not spread.
 
-The price is that the backlog's claims commit up to 40 s later, and so do those of the next 8 s.
+The price is that the backlog's claims go out up to 40 s later, and so do those of the next 8 s.
 
 Three changes in the client went with it.
 
@@ -48,3 +48,40 @@ Three changes in the client went with it.
 - **A phone waits for its outcome by datagram,** unless the wait is over 30 s. Each cold payer had opened a session. At 30,000 taps a second on separate machines, a stall of 1.1 s thus began 4,000 connections a second at one gateway, and the network never recovered.
   Waiting by datagram always would let a surge's waiters fill the places that new payments need.
 - **A gateway that has just answered a datagram gets 0.4 s more before a phone dials it.** A door that was late by little more than a round trip had cost a handshake from each waiting phone.
+
+## Results
+
+Two runs of 4f08251e with `--pace-ms 4`, on the same kind of machine. That program also has cheaper gateways and a smaller ledger, so **no change's gain is known alone**.
+The host was far busier than before: the machine's CPUs waited 445 s for it in the short run and 279 s in the whole one, against 1 s in the run above. Both are **invalid**, and both audits **fail**, on late outcomes alone.
+
+| | Target | The whole workload: after 12 s | After 45 s | The 45 s outage alone |
+|---|---|---|---|---|
+| First block, s | 2 | 1.16 | 1.15 | **4.5** |
+| New taps are calm, s after it | 5 | 2.8 | **10.8** | **Not within the run's 10 s** |
+| p99 of taps 5 to 15 s after it, ms | 1,000 | 545 | **1,735** | **Unpaid** |
+| The busiest second's calls against calm | 2 | 1.76 | **2.56** | **3.09** |
+| "Expired": p50; p99; the latest, s | 5 | | 3.9; **6.0**; **11.5** | **13; 22**; 13 were never told |
+| Late outcomes, in the whole run | 0 | | **36,187** | **315,130** |
+| Seconds in which the generator was late | 2 in all | 3 | 8 | 19 |
+
+In the whole run the latest `failed` took 48 s and every claim finished. Claims' p99 was 75 s, which includes those that fell due in an outage.
+The short run is worse than any before the change. We put that down to the host, but made no run on a quiet one to show it. On starved cores the network still does not recover in time.
+
+## What is left
+
+These are the whole run's seconds after the long outage, in thousands.
+
+| Second | Committed | Calls | Submissions | For outcomes | Accounts | Mailboxes | Refusals | Handshakes |
+|---|---|---|---|---|---|---|---|---|
+| 124 | 0 | 95 | 11 | 10 | 58 | 5 | 32 | 1.1 |
+| 126 | 33 | 111 | 31 | 7 | 57 | 2.4 | 23 | 0.5 |
+| 128 | 26 | 76 | 11 | 4 | 29 | 20 | 19 | 5 |
+| 130 | 6 | 121 | 11 | 16 | 37 | 39 | 77 | 1.1 |
+| 133 | 20 | 115 | 26 | 7 | 32 | 41 | 1.6 | 1.5 |
+| 145 | 25 | 73 | 25 | 9 | 30 | 8 | 0.4 | 0 |
+
+- **The rush of claims is gone.** In seconds 128 to 131, submissions were 11,000 to 14,000, where they had been up to 41,000.
+- **Mailbox reads are now the excess.** They come while the payers' reads are being answered, and we infer that they are shed and come again. They should wait in their lane, as kept reads do.
+- **New taps wait behind the payers' reads.** Only 5,000 to 6,000 transactions committed in seconds 129 and 130.
+- **The extra submissions of second 126 remain,** so our inference that they were voids may be wrong. We did not trace them.
+- **The generator was late again in seconds 134 to 137,** just as the hint's 8 s ended. Mailbox reads that were shed may come back too late for it. It should probably last until reads are no longer shed.

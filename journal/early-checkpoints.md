@@ -42,3 +42,8 @@ and the runs committed 99 and 936 transactions a second. Both were invalid, and 
 
 So no real replica has been seen to write an early checkpoint. The gain in a restart, and the cost at the evening peak, still need a quiet machine.
 To compare, set `WORTH_SAVING` to `u64::MAX`.
+
+## A later run
+
+In [one run of `outage.toml` at full size](deferred-claims.md#results), all replicas were killed at second 80, just after block 591. They loaded checkpoints of blocks 521, 556 and 567 in 0.3 to 0.4 s, so none replayed over about 10 s of the peak.
+The first new block came 1.15 s after their start, and 1.16 s after the run's earlier outage. The run was invalid for its generator, and there was none without early checkpoints beside it.

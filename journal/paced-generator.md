@@ -22,4 +22,7 @@ A phone's client is also made without a round through JSON, and numbers its zone
 
 ## What is left
 
-The generator is still far above its floor of about 420 µs. Key agreements in vector lanes would need the calls of eight phones at once, and each phone runs the product's own wallet, one call at a time.
+The generator is still above its floor of about 420 µs. Key agreements in vector lanes would need the calls of eight phones at once, and each phone runs the product's own wallet, one call at a time.
+
+At full size on a quiet machine of 32 threads, 25 s of `cold-evening.toml` were valid and clean at 4f08251e, with the generator at **565 µs** a transaction and 9 busy threads. [An earlier run](outage-runs.md#the-generator-with-cold-phones) took 859.
+Cheaper sealing came in between too, and the two did not run side by side. After an outage the generator is [still late](deferred-claims.md#results).
