@@ -23,12 +23,12 @@ Several bugs had a passing test that cannot be built against 675d7b9a, and nobod
 | 6 | client-7 | `test_mended.py`. Its expected failure still fails, as the limit that a key given afresh after its void was lost can pay |
 | 6 | till-1, a frozen shop | Two scripts |
 | 6 | shop-10, wallet-6 | Its expected failures, replaced by tests of the new rules |
-| 6 | A list that mixes unfinished and new keys | **Never.** 675d7b9a has lists only in its library |
+| 6 | A list that mixes unfinished and new keys | Today's test, copied into its tree, fails where the list should be refused |
 | 6 | Two tills and one id, the page's search, its buckets | `test_mended.py` |
 | 7 | counter-2, a bank's columns | `test_mended.py`, and a script |
 | 8 | coda-1, client-2 | Its expected failures, which now pass |
 | 10 | basket-5, phone-4, payer-1, clerk-2 | Its expected failures, replaced by tests of `uncertain` rows and of the migration |
-| 10 | grocer-3's remainder | **Never** |
+| 10 | grocer-3's remainder | Today's test of the bindings, copied into its tree and taking any error, fails since the request is paid |
 | 11 | A readable history | `test_mended.py` |
 
 The case for client-7 first passed on 675d7b9a too. A device that was killed in `tally wallet pay` does not resume its order there, and one that was killed in `serve` does.

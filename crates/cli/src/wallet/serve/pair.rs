@@ -117,8 +117,20 @@ impl Pair {
         };
         tokio::select! {
             stopped = self.elect() => stopped,
+            stopped = self.renew_lead(wallet) => stopped,
             stopped = self.send_requests(wallet) => stopped,
             stopped = follow => stopped,
+        }
+    }
+
+    async fn renew_lead(&self, wallet: &OpenWallet) -> Result<()> {
+        let mut election = self.election.subscribe();
+        loop {
+            election.changed().await?;
+            let until = Instant::now() + 2 * SILENCE;
+            if matches!(self.role(), Role::Leader | Role::Alone) {
+                wallet.lead_until(until).await?;
+            }
         }
     }
 

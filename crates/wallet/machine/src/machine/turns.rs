@@ -22,8 +22,6 @@ const TAKE_OVER_AFTER: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_millis(125);
 /// What a try takes beside its round trips: a proof and a block, with room to spare.
 const SHORTEST_PAUSE: Duration = PROOF.saturating_mul(4);
-/// One lost race does not show that its device will try again: it may only have woken for a moment.
-const LONGEST_FIRST_PAUSE: Duration = Duration::from_secs(2);
 /// Enough for the slowest link. A note that its sender can take back sooner is claimed regardless.
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 /// A minute of transactions, at one in each block.
@@ -58,6 +56,8 @@ struct KnownState {
 #[derive(Clone, Default)]
 pub(super) struct Turns {
     role: Role,
+    /// Past this, another device may have been told to claim.
+    leads_until: Option<Time>,
     pub is_kept: bool,
     /// The note that was next to be claimed when another device's transaction was read.
     first_due: Option<u64>,
@@ -88,6 +88,7 @@ impl Turns {
     pub fn forget_states(&mut self) {
         *self = Self {
             role: self.role,
+            leads_until: self.leads_until,
             is_kept: self.is_kept,
             ..Self::default()
         };
@@ -115,6 +116,12 @@ impl Wallet {
             true => Role::Following,
             false => Role::Claiming,
         };
+    }
+
+    /// A watching wallet claims nothing past this time, until it is moved. So one that wakes from a
+    /// pause loses no race to its successor, which would stop to make way for it.
+    pub fn lead_until(&mut self, time: Time) {
+        self.work.get_or_insert_default().turn.leads_until = Some(time);
     }
 }
 
@@ -146,17 +153,13 @@ impl Step<'_> {
             // The loser's view of the account was about that old when its try arrived.
             let length = SHORTEST_PAUSE + 2 * self.now.saturating_sub(won_at);
             let turn = &mut self.work.turn;
-            turn.answered_through = self.core.nonce();
+            turn.answered_through = race.nonce;
             if self.now > turn.keeps_until + LONGEST_PAUSE {
                 turn.too_short = Duration::ZERO;
             }
-            let longest = match turn.too_short.is_zero() {
-                true => LONGEST_FIRST_PAUSE,
-                false => LONGEST_PAUSE,
-            };
             turn.pause = Some(Pause {
                 nonce: race.nonce,
-                length: length.max(2 * turn.too_short).min(longest),
+                length: length.max(2 * turn.too_short).min(LONGEST_PAUSE),
                 from: self.now.max(turn.keeps_until),
             });
         }
@@ -222,7 +225,8 @@ impl Step<'_> {
                 self.work.turn.role = Role::Claiming;
             }
         }
-        let leaves_them = self.work.turn.role != Role::Claiming;
+        let has_lapsed = self.work.turn.leads_until.is_some_and(|it| it < self.now);
+        let leaves_them = has_lapsed || self.work.turn.role != Role::Claiming;
         if leaves_them {
             self.look_at_account();
         }

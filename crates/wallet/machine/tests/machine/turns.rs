@@ -98,18 +98,16 @@ fn a_follower_reads_every_claim_and_makes_none_until_it_is_told_to() {
 }
 
 #[test]
-fn a_device_that_wakes_loses_once_and_tries_no_more_stops_a_till_only_briefly() {
+fn a_leader_that_wakes_after_its_lead_has_lapsed_does_not_stop_its_successor() {
     let mut shop = Shop::new();
-    let (mut till, mut sleeper) = (shop.till(), shop.till());
-    shop.trade(8, &mut [&mut sleeper]);
-    shop.world.run(8, &mut [&mut sleeper]);
-    sleeper.set_watching(false);
-    shop.trade(80, &mut [&mut till]);
-    let to = shop.world.keys(2).address();
-    shop.world.tap(&mut sleeper, "stale", to, 1);
-    shop.world.exchange(&mut sleeper);
-    let waited = shop.trade(160, &mut [&mut till]);
-    assert!((8..=24).contains(&waited), "{waited}");
+    let (mut sleeper, mut successor) = (shop.till(), shop.till());
+    sleeper.lead_until(shop.world.now + 24 * BLOCK);
+    assert!(shop.trade(8, &mut [&mut sleeper]) <= 2);
+    shop.trade(80, &mut [&mut successor]);
+    shop.trade(2, &mut [&mut successor, &mut sleeper]);
+    sleeper.set_following(true);
+    let waited = shop.trade(160, &mut [&mut successor, &mut sleeper]);
+    assert!(waited <= 2, "{waited}");
 }
 
 /// The same bytes with one bit changed, so many bytes before the end.

@@ -81,6 +81,15 @@ impl OpenWallet {
             .await
     }
 
+    /// See [`Wallet::lead_until`](crate::Wallet::lead_until).
+    pub async fn lead_until(&self, time: std::time::Instant) -> Result<(), Error> {
+        self.change(move |driver| {
+            let until = driver.now() + time.duration_since(std::time::Instant::now());
+            driver.wallet.lead_until(until);
+        })
+        .await
+    }
+
     /// [`Book::arrivals`](crate::Book::arrivals), after catching up the first time, and if the file cannot answer.
     pub async fn arrivals(&self, after: Option<&str>, limit: usize) -> Result<Vec<Arrival>, Error> {
         let read = || {
