@@ -43,6 +43,21 @@ The replicas' runtime takes 27, their home threads 18, the trees 17 and the read
 Profiles at a lower load are flat: outside the kernel, no function has over 6% of a role. Most of the time goes to waking threads, to system calls and to memory that is no longer in a cache.
 Halving it needs fewer messages and wake-ups in all three roles. Sending a cold payment's packets alone is a quarter of its cost in the gateway.
 
+## Again, without the four lanes
+
+c8f3cffd and 675d7b9a ran three times each in turn, on another such machine. The new program also has changes to the phones, which this does not separate.
+The host was noisy in the first old run and in the second new one.
+
+| | 675d7b9a | c8f3cffd |
+|---|---|---|
+| Receipts a second, offered 18,000 or 65,000 | 13,344; 13,821; 12,823 | 60,894; 58,883; 62,639 |
+| Offered 40,000, with none refused or unanswered, and a p99 of 390 to 392 ms | | 40,245; 38,127; 40,312 |
+| Cold evening at 0.7 for 14 s: gateways' µs | 289; 218; 239 | 176; 241; 168 |
+| All servers' µs | 446; 348; 376 | 297; 404; 283 |
+| Cold p99, ms | 541; 519; 522 | 521; 522; 520 |
+
+The median cost of a cold transaction is 79% of the old one, and the ranges overlap. One run at the full load for 24 s, on the noisy host, had a cold p99 of 549 ms. Its generator was late in one second, so it is invalid.
+
 ## What failed
 
 a36748c7 sent a reply's two copies through the kernel as one, with UDP segmentation, and 0df4129d removes that. In three pairs at 10,000 a second on four busy cores, a payment took 95, 105 and 88 µs without it, and 95, 102 and 102 with it.

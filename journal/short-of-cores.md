@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Lanes](gateway-lanes.md) were tuned without counting what real phones do to a slow gateway. With a tenth of the phones cold and a little over twice the limit offered, two gateways committed
+[Lanes](gateway-lanes.md) do not limit what phones' new connections cost a slow gateway. With a tenth of the phones cold and a little over twice the limit offered, two gateways committed
 **nothing** from 12 s into the overload until the run ended, 12 s after the load had fallen. The runtime that makes handshakes had 39% of their CPU, the doors 38% and the table 23%.
 
 A phone whose datagram is acknowledged late opens a connection. The system shares a core evenly among threads, and blocks come in on the same runtime as handshakes.
@@ -11,7 +11,7 @@ So the gateway fell behind the chain, turned its callers away, and got still mor
 ## How it was measured
 
 `twice-the-limit.toml --pin gateway=0` ran with 24 s of overload, 510,000 wallets and deadlines of 10 s. A real-time loop took part of the gateways' core, and everything else had three cores of a very busy machine.
-**The generator was late in some seconds of every run below, so none is valid.**
+**The generator was late in some seconds of every such run, so none is valid.**
 
 Runs in turn misled us: one program committed 2,365 a second and then 3,954 with the same settings. So each row here is two networks at once, each with one gateway, and both gateways on the same core.
 Compare only within a row.
@@ -36,11 +36,16 @@ A lower priority for those threads would need less code. We did not try it, sinc
 so the lane stays full and fair. It helps in a flood of reads. We expected it to help when payments are the overload too, and it does not.
 
 **A round is 1,024 reads' work on any number of cores**, where it was up to 3,072. With the longer rounds, `flood.toml` moved the p99 from 515 to 571 ms on 32 quiet threads, in one invalid run in which both home threads were full.
+At c8f3cffd, with all these changes, one valid run moved it from 514 to 536 ms. Both floods lasted 8 s.
 `bench-ledger` on four busy cores made 42,150 and 46,074 a second before these changes, and 46,759 and 43,002 after.
 
 **Reads have their first share again while no job is shed.** That restores the flood test's first limit of 4,500 answers. It was not timed.
 
 ## What is not met
+
+One valid run of c8f3cffd on 32 quiet threads is worse than the small ones. Both gateways shared one whole core, on which a ramp had reached 14,700 transactions a second.
+At twice that for 18 s, with a tenth of the phones cold, they committed 11,761, 8,032, 6,491, 5,962, 4,250 and 4,382 a second in spans of 3 s. The plateau's mean was **44% of the limit**.
+58,222 outcomes came late, and taps 3 to 8 s after the fall had a median of 4.8 s. We have no profile of that run. The figures below are from the small runs.
 
 - **90% at twice the limit.** In the third row, a ramp just before had reached 930 to 1,100 a second, so about 70% committed. The rate sags once deadlines pass, when each shed payment brings a read of its account and a void.
 - **Calm within 3 s.** Shed claims and their mailbox reads keep the gateway full for 10 s or more. New taps' median was 0.6 to 0.8 s by then, but every second's p99 was under 1 s only after 4 to 11 s, or later.
