@@ -53,3 +53,16 @@ None of their limits was changed.
 - `nice` did not protect tests from builds in other terminals. Linux groups processes by terminal session first, if `kernel.sched_autogroup_enabled` is set. Lanes use affinity instead.
 - In a profile of two end-to-end tests, 13% of the CPU went to AWS-LC gathering entropy from jitter. Turning that off changes the product's source of randomness, so it was left.
 - `tests/known-issues` has a case that needs 16 cores. Its lane has that many only on a machine of 32.
+
+## One network for each core
+
+With two end-to-end tests on each core, a run on a slow virtual machine, with other work beside it, took 779 s for that lane. Six tests of the store took about 370 s each: they restore every backup, and a slow test has more of them.
+An idle network still makes blocks, so crowding adds work. The lane now runs one test for each core, and starts those six first. That run failed six tests:
+
+| Test | Cause |
+|---|---|
+| A payment gets its turn beside a device that claims | A real regression, [now removed](taking-turns.md#wrong-guesses) |
+| Two approvers agree; the API charges a later period | Each expected one device to see another's commit at once, though a read may be 1.5 s old. They now wait for that, and the first also checks the paying device at once |
+| Every number at an end of its range | The clock had leapt by block 3 of a new network, so its first payment expired. **Not traced.** A guess: the leader changed, and its successor took readings from before the first block to mean that nobody could measure |
+| A spent note reaches the log only once | It was rejected twice. **Not traced.** A guess: a batch was offered again after a late answer |
+| Every archive is deleted | A replica stayed at "catching up" for over 30 s while its height rose. **Not traced** |

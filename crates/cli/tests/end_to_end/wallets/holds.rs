@@ -261,6 +261,12 @@ async fn the_api_charges_a_later_period_only_under_a_new_key() {
         .iter()
         .map(|it| it["captured"].as_u64().unwrap());
     assert_eq!(Vec::from_iter(charged.filter(|it| *it > 0)), [20, 20]);
+    let is_seen = async || {
+        let path = format!("GET /v1/holds?hold={id}");
+        let seen = biller.ok(&path, Value::Null).await;
+        (seen["holds"].as_array()?.last()?["status"] == "cancelled").then_some(())
+    };
+    eventually("the biller sees the cancel", is_seen).await;
 
     let hold = json!({"to": gym.address, "amount": 9, "key": "towel", "expires_in_seconds": 3600});
     let towel = id_of(&payer.ok("POST /v1/holds", hold).await);

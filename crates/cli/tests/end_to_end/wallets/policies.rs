@@ -197,7 +197,11 @@ async fn a_payment_above_the_limit_is_made_once_two_approvers_agree() {
         .json(&["approve", &town.write("signed", signed.stdout())])
         .await;
     server.ok("POST /v1/payments", payment("desk", 900)).await;
-    assert_eq!(firm.money().await, [3000, 0, 0]);
+    let left = server.ok("GET /v1/balance", Value::Null).await;
+    assert_eq!(left["balance"], 3000);
+    // Another device's gateway can be a block behind.
+    let agrees = async || (firm.money().await == [3000, 0, 0]).then_some(());
+    eventually("the firm's device agrees", agrees).await;
 }
 
 #[tokio::test]
