@@ -1,6 +1,6 @@
 # Tests that changed after 844fb97e
 
-A model that wrote none of the changes read every hunk that alters or deletes a line of a test, of its rig or of a simulation, commit by commit up to 6ea3e05b.
+A model that wrote none of the changes read every hunk that alters or deletes a line of a test, of its rig or of a simulation, commit by commit up to c8f3cffd, and in cca8dfc6 and c0f124a8.
 That includes tests which were added and then changed within the range. It looked for eased limits, timing, workloads and seeds, and for lost coverage.
 It did not read wholly new tests, and ran none of the Rust tests. [The review before](changed-tests-5.md) ended at 616ae2d6.
 
@@ -29,6 +29,9 @@ It did not read wholly new tests, and ran none of the Rust tests. [The review be
 | The storm with businesses (6f848829, 3e0fa793), new | No ordinary order must commit, and a phone's proof may be forbidden | The other storms keep both rules |
 | `a_gateway_of_71001ba_is_told…` (175d8204) | Deleted with the field that it read | Only gateways before 0.4.0 read that field |
 | record-3's expected failure (6c137e79) | A new payment had 5 s after an outage of the pool, and failed. Now the backlog's first has 5 s, and the new one has the backlog's 8.5 s more | The bug became a stated limit. It is not a fix |
+| Two approvers agree; the API charges a later period (c0f124a8) | Another device had to see a commit at once, and is now waited for | P3 allows an old read. The wait is far longer than the 1.5 s that a replica's answer may lag |
+| The `end-to-end` lane (c0f124a8) | It runs one test on each core, where it ran two | The set-up is easier. [Three failures](fast-ci.md#one-network-for-each-core) under the old one are untraced, and a pass now does not clear them |
+| `a_device_that_wakes_loses_once…` (cca8dfc6) | Replaced by a test of a pair's lease, with a bound of 2 blocks for 24 | It no longer bounds a till's pause when a device outside a pair loses one race |
 
 ## Stricter
 
@@ -39,6 +42,7 @@ It did not read wholly new tests, and ran none of the Rust tests. [The review be
 | The scaler's `provider.rs` | The alarm is due at 60 s again |
 | The expected failures of admin-2, record-11, merchant-12, clerk-5, the slowest phone in `voids.rs`, and the thief of several dispatchers | They must pass |
 | gateway-4's case | It must pass with 1,024 notes. A new expected failure has the remainder, with 8 |
+| `bench.rs` (8f0aafd4) | Servers must notice their payments too |
 | `mirrors.rs` | A wiped mirror must have block 0 and no alarm |
 | `monitoring.rs`, `ports.rs`, `live_page.rs` and the Python bindings' tests | They check the dashboard, three more services, more of the page, and each error's code while the leader is killed |
 

@@ -3,6 +3,26 @@
 A model that wrote none of the product's code ran `tests/independent/check one-machine`. It read the source only to trace violations.
 The check gained four networks, and six stories that the program's own wallets play. [Its README](../tests/independent/README.md) describes them.
 
+## The last run, on c8f3cffd
+
+**It fails, on limits of time. No answer was wrong.** Six networks shared 32 hardware threads. The machine was meant to be quiet, but the run was started while CI still ran, for want of time.
+CI overlapped the first 200 s or so of the load, with a load average of up to 620, and some builds ran later. So no run on a quiet machine has been made. The program lacks cca8dfc6, the lease of a pair's leader.
+
+| Network | Scale; transactions/s | Checked | Verdict |
+|---|---|---|---|
+| `five` | 0.05; 999 | 408,901 calls | **Failed:** 92 stalls of up to 17 s, 6 listeners told late, and 11,825 late outcomes |
+| `changing` | 0.05; 993 | 393,867 calls | **Failed:** 78 stalls of up to 28 s, 8 listeners told late, and 6,142 late outcomes |
+| `regions` | 0.02; 390 | 73,656 calls | **Failed:** 2 stalls of up to 7.3 s, and 83 late outcomes |
+| `upgrade` | 0.02; 374 | 2,743 commands; all 65,991 taps were paid | **Failed:** 60 late outcomes |
+| `wallets` | 0.01 | 3,791 commands and calls, with no violation until then | **Unfinished:** replicas came back so slowly that the faults outlasted the load |
+| `eras`, after CI had ended | 0.02; 404 | 53,910 calls, in 29 eras | Passed |
+
+Every late outcome of `five`, `changing` and `upgrade` fell due in the first 197 s, beside CI. None did later, not even after the outages of all replicas. Their stalls were not all dated.
+Two things are **not** explained by CI, and are untraced:
+
+- `regions` failed at seconds 309 to 337, around its two outages of all replicas, with the generator at most 2 s late.
+- In `five`, two listeners were held for over 120 s past their notes. That began beside CI, but it is far longer than any stall, and could be a lost wake-up.
+
 ## Runs while the changes landed
 
 Each had four hardware threads, 90 to 100% busy when sampled, of a machine whose load average was 25 to 200. The generator was late in all of them. So they check answers well, and limits in seconds badly.
@@ -17,6 +37,7 @@ Each had four hardware threads, 90 to 100% busy when sampled, of a machine whose
 | `changing` | 675d7b9a to bacae49e | 417 | 206,540 calls | **Failed:** holds-1, and 13 stalls, of which the longest listed is 10.9 s |
 | `eras` | b6a07333 | 196 | 20,590 calls, in 14 eras | **Failed:** 62 late outcomes |
 | `upgrade`, beside it | 675d7b9a to b6a07333 | 192 | 1,998 commands; all 32,952 taps were paid | Passed |
+| `eras` | 6ea3e05b | 396 | 45,748 calls, in 28 eras, with 85 patch files on its disks when counted | Passed |
 
 No run lost a receipt, spent a note twice, paid a key twice, read backward or crashed, and none ended with an alarm.
 
@@ -52,7 +73,9 @@ Gateways go on saying `accepted` while no block comes, to payments with 20 s to 
 | What | Result |
 |---|---|
 | Two zones of two gateways behind balancers on loopback (bacae49e): before the shared key, with it, with a gateway and a zone dead, and with a new key that wallets lack | 716 commands, and no violation |
+| 3,000 payments in bursts of 500, of which 912 had a spoilt signature in the proof or the witness (6ea3e05b, with vector lanes) | Each of those was refused, and every other committed |
 | Five stories beside `country.toml` on 97 machines, through the cut of a region (0bca2540) | 5,137 commands, and no violation |
+| The same beside 30,000 taps a second on 75 machines (8b52effa), as its operator reported | 2,291 commands, and no violation |
 | The same beside 30,000 taps a second on 38 machines (5ee93841) | A shop had 56 too much. That fits the story's bug above, but the record was lost |
 
 ## Not checked
@@ -60,4 +83,4 @@ Gateways go on saying `accepted` while no block comes, to payments with 20 s to 
 - The full peak on one machine, and the Python judge on separate machines.
 - Backups, restores, a resume after a loss of blocks, S3, the scaler, view keys, outside signers and the bindings.
 - The pool's line in a long overload. These runs queue only after faults.
-- Ledgers of over 600,000 accounts, and whether the `eras` run wrote any patch. Its settings should make it.
+- Ledgers of over 600,000 accounts.
