@@ -32,7 +32,7 @@ The example shop had passed at 60 sales a second. At 2,000 it showed four faults
 | Each post of 20 kB, about 55 payments, read the wallet once and wrote to the disk three times | Posts go in rounds, with one read and one saved place | Webhooks' p99 of 19 to 22 s | 1.0 to 2.8 s, with the next row |
 | A new request was checked three times, each in its own read | One look-up | Links' p99 of 11 to 18 s | 0.3 to 2.0 s, with the row above |
 | A caller whose request was already saved still wrote those that had come since. Callers arrive in turn, so nearly each paid for its own sync | It writes only while its own is unsaved | Links' p50 of 306 ms, and 4,006 ms with the leader paused | 47 and 65 ms; 64 and 136 ms |
-| A paused leader woke, sent one claim from its old state, and began to follow. The new leader made way for a device with a view 10 s old | [A leader claims on a lease](taking-turns.md#wrong-guesses) | No claim or webhook for 15 s, in two runs of three | No stop in virtual time. The four runs that showed none on real processes had an earlier fix |
+| A paused leader woke, sent one claim from its old state, and began to follow. The new leader made way for a device with a view 10 s old | [A leader claims on a lease](taking-turns.md#wrong-guesses) | No claim or webhook for 15 s, in two runs of three | No stop in virtual time, but [it remains on real processes](#the-lease-is-not-enough) |
 
 The first two were only measured together. For the third, I first took the survivor for short of CPU. Its wallet's thread was busy for under half of the time, and the profile's disk calls gave the cause away.
 
@@ -45,3 +45,8 @@ Three runs of 30 s on a quiet machine of 32 threads, at 27e21e2c, which has only
 | Tap to webhook | 2,615; 2,589; 2,896 | 2,265; 2,301; 2,377 | 835; 840; 909 |
 
 The first column's webhooks include the sales just before the kill, which wait for the take-over. The survivor wasted 5 of 285, 6 of 277 and 3 of 273 transactions.
+
+## The lease is not enough
+
+At 08361c49, with the leader paused for 8 s, the longest wait for a webhook was 14.0, 2.4 and 13.8 s in three runs. So the lease did not end the stop, although the first fix, which hurt phones, had shown none in four runs.
+My guess is that the sleeper builds no new claim, but sends again one that it had built before the pause. The test in virtual time has no such claim under way. It is open as pair-1.
