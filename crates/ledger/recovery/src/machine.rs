@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 
 use crate::{
-    Contents, Decision, Head, Origin, Phase, Problem, Record, Report, Reports, Stage, Term, Tip,
-    named_by,
+    Contents, Decision, Head, Origin, Phase, Problem, Record, Report, Reports, Stage, Term, Terms,
+    Tip, named_by,
 };
 
 const EMPTIED: &str = "it is empty of tips, though it has been used";
@@ -91,6 +91,8 @@ pub struct Recovery {
     write_failure: Option<String>,
     /// This process has found that the disk lacks nothing, or was told to go on regardless.
     is_cleared: bool,
+    /// The height of a tip that nothing on this disk could be compared with.
+    uncompared: Option<u64>,
     peers: Reports,
     log: Log,
     /// Of the ledger.
@@ -115,6 +117,7 @@ impl Recovery {
             reading: Err("it has not answered".to_owned()),
             write_failure: None,
             is_cleared: false,
+            uncompared: None,
             peers: Reports::default(),
             log: Log::Closed,
             height: 0,
@@ -235,13 +238,19 @@ impl Recovery {
         }
     }
 
-    /// The hash of this replica's [`wanted_block`](Self::wanted_block).
-    pub fn handle_block(&mut self, height: u64, hash: [u8; 32]) {
-        match self.verdict() {
-            Verdict::Lacks(tip) if tip.height != height || self.log == Log::Closing => {}
-            Verdict::Lacks(tip) if tip.hash == hash => self.is_cleared = true,
-            Verdict::Lacks(_) => self.enter(Stage::Diverged),
-            _ => {}
+    /// The hash of this replica's [`wanted_block`](Self::wanted_block), unless it lacks that block.
+    /// The id of the block's term then decides, since one leader closes one block at each height.
+    pub fn handle_block(&mut self, height: u64, hash: Option<[u8; 32]>) {
+        let tip = match self.verdict() {
+            Verdict::Lacks(tip) if tip.height == height && self.log != Log::Closing => tip,
+            _ => return,
+        };
+        let notarized = Terms(Vec::from_iter(tip.term));
+        match hash {
+            Some(hash) if hash == tip.hash => self.is_cleared = true,
+            Some(_) => self.enter(Stage::Diverged),
+            None if self.record.terms.agrees_at(&notarized, height) => self.is_cleared = true,
+            None => self.uncompared = Some(height),
         }
     }
 
@@ -325,6 +334,9 @@ impl Recovery {
         let is_settled = all.chain_to_join().is_some() && !all.need_resume();
         problems.extend(match self.verdict() {
             Verdict::Unknown(why) => Some(Problem::NeedsNotary(why)),
+            Verdict::Lacks(tip) if self.uncompared == Some(tip.height) => {
+                Some(Problem::Uncompared(tip.height))
+            }
             _ if !is_settled => None,
             Verdict::Superseded(newest) => Some(Problem::Superseded { own, newest }),
             Verdict::Diverged => Some(Problem::Diverged),

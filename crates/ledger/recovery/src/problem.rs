@@ -35,6 +35,12 @@ pub enum Problem {
          you cannot, `tally backup resume --force` on the operator's machine goes on without it"
     )]
     NeedsNotary(String),
+    #[display(
+        "only block {_0}, the notary's newest, can show whether this replica was rolled back, and it \
+         lacks that block. If no peer has it either, `tally backup resume --force` on the operator's \
+         machine goes on without it"
+    )]
+    Uncompared(u64),
     #[display("a rollback of the newest blocks would go unnoticed, since the notary fails: {_0}")]
     NotNotarized(String),
     #[display(

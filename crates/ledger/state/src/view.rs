@@ -79,6 +79,11 @@ impl View {
         self.0.summary.recent[0]
     }
 
+    /// `None` unless the block is one of the last [`LIFETIME_BLOCKS`].
+    pub fn recent_hash(&self, height: u64) -> Option<Hash> {
+        self.0.summary.recent_hash(height)
+    }
+
     /// The same block and register, with no account and no spent note. It takes this view's place
     /// while a later state is loaded, and must answer no question.
     pub fn without_trees(&self) -> Self {

@@ -200,6 +200,7 @@ impl World {
             let read = self.processes[replica].as_ref().unwrap().tip;
             let notarys = read.filter(|_| self.lacks(Without::ComparingTheTip));
             let hash = notarys.map_or(blocks[height as usize - 1].hash(), |it| it.hash);
+            let hash = (height as usize > self.disks[replica].forgotten).then_some(hash);
             self.tell(replica, |it| it.handle_block(height, hash));
         }
     }

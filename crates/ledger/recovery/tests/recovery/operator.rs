@@ -249,7 +249,8 @@ impl World {
                 _ => matches!(it, Problem::Superseded { .. } | Problem::Diverged),
             });
             let needs_resume = having(|it| matches!(it, Problem::NeedsResume | Problem::NoBlocks));
-            let needs_force = having(|it| matches!(it, Problem::NeedsNotary(_)));
+            let needs_force =
+                having(|it| matches!(it, Problem::NeedsNotary(_) | Problem::Uncompared(_)));
             let used = self
                 .members()
                 .into_iter()

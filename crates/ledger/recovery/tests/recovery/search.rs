@@ -109,6 +109,7 @@ impl Run {
             }
             25 | 26 => world.step_resume(),
             27 if world.random.random() => world.resume = Resume::Idle,
+            27 if has_operator => world.lose_archives(),
             28 if has_operator && world.random.random_bool(0.2) => self.lose_the_notary(),
             29..32 if has_operator => self.spoil_disks(replica),
             32 if world.faults == Faults::UnnoticedRollbacks => self.fork()?,

@@ -66,6 +66,8 @@ pub struct Disk {
     pub blocks: Vec<Block>,
     /// It has yet to fetch this many of the oldest.
     pub unfetched: usize,
+    /// It has lost this many of the oldest with its archive, and no peer may have them.
+    pub forgotten: usize,
 }
 
 impl Disk {
@@ -181,6 +183,13 @@ impl World {
         self.kill(replica);
         self.disks[replica] = disk;
         self.compared.clear();
+    }
+
+    /// Each checkpoint keeps its own block.
+    pub fn lose_archives(&mut self) {
+        for disk in &mut self.disks {
+            disk.forgotten = disk.blocks.len().saturating_sub(1);
+        }
     }
 
     pub fn start(&mut self, replica: usize) {

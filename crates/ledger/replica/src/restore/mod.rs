@@ -226,12 +226,10 @@ impl Restore {
                 machine.wanted_block()
             });
             if let Some(height) = wanted.await? {
-                let blocks = self.blocks.clone();
-                if let Some(hash) =
-                    spawn_blocking(move || with_remote_reads(|| blocks.hash(height))).await?
-                {
-                    self.tell(move |it| it.handle_block(height, hash.0)).await?;
-                }
+                let (blocks, recent) = (self.blocks.clone(), told.view.recent_hash(height));
+                let read = move || recent.or_else(|| with_remote_reads(|| blocks.hash(height)));
+                let hash = spawn_blocking(read).await?.map(|it| it.0);
+                self.tell(move |it| it.handle_block(height, hash)).await?;
             }
             followed.send_replace(told);
             tokio::select! {

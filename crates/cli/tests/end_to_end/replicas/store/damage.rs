@@ -183,10 +183,7 @@ async fn replicas_serve_and_raise_an_alarm_once_every_archive_is_deleted() {
     let replicas = Replicas::start_with(settings(None)).await;
     replicas.pay_often().await;
     replicas.pass_blocks(25).await;
-    replicas.kill_all();
-    for replica in ALL {
-        fs::remove_dir_all(replicas.data(replica).join("archive")).unwrap();
-    }
+    replicas.delete_archives();
     replicas.restart_all().await;
     let (intent, _) = replicas.pay(1).await;
     for replica in ALL {

@@ -141,6 +141,14 @@ impl Replicas {
         self.wait_ready(&ALL).await.unwrap();
     }
 
+    /// Kills every node first.
+    fn delete_archives(&self) {
+        self.kill_all();
+        for replica in ALL {
+            fs::remove_dir_all(self.data(replica).join("archive")).unwrap();
+        }
+    }
+
     fn edit_store_settings(&self, change: impl Fn(&mut toml::Table)) {
         for replica in ALL {
             let mut folder = self.folder(replica).unwrap();

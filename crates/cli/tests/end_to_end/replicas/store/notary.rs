@@ -5,6 +5,7 @@ use std::{fs, time::Duration};
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
 use tally_history::{NotaryStore, Settings};
 use tally_node::{FirstStart, NodeFolder};
+use tally_protocol::LIFETIME_BLOCKS;
 use tokio::time::sleep;
 
 use super::{ALL, Paid, Replicas, files_under, settings};
@@ -254,6 +255,62 @@ async fn disks_of_a_history_that_was_given_up_unnoticed_serve_nobody_whatever_th
         }
         (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
     }
+}
+
+#[tokio::test]
+async fn replicas_with_no_archive_serve_however_old_the_notarys_tip_is() {
+    let replicas = Replicas::start_with(keeping_the_log()).await;
+    replicas.pay(1).await;
+    replicas.notarize_the_tip().await;
+    let earlier = Snapshot::of(&replicas);
+    replicas.restart_all().await;
+    replicas.pass_blocks(2 * LIFETIME_BLOCKS).await;
+    replicas.delete_archives();
+    // As if it had been down since.
+    earlier.put_back("notary");
+    replicas.restart_all().await;
+    replicas.pay(1).await;
+    assert_eq!(replicas.tip().await.restored_ms, 0);
+}
+
+#[tokio::test]
+async fn disks_of_a_history_that_was_given_up_serve_nobody_without_their_archives_either() {
+    let mut replicas = Replicas::start_with(keeping_the_log()).await;
+    let earlier = Snapshot::of(&replicas);
+    replicas.restart_all().await;
+    replicas.pay(1).await;
+    replicas.notarize_the_tip().await;
+    let notarized = Snapshot::of(&replicas);
+    let folder = replicas.folder(ALL[0]).unwrap();
+    let notary = NotaryStore::open(&folder, &Settings::of(&folder).unwrap(), None).unwrap();
+    let (term, index) = notary.head().unwrap().unwrap().tip.unwrap().position;
+    earlier.roll_back_unnoticed();
+    replicas.forget_heights();
+    // Their logs must end after the notary's tip, or that alone would show it.
+    replicas.restart_all().await;
+    while replicas.status(ALL[0]).await.unwrap().details["term"].as_u64() < Some(term) {
+        replicas.restart_all().await;
+    }
+    replicas.pass_blocks(index + 2 * LIFETIME_BLOCKS).await;
+    replicas.delete_archives();
+    notarized.put_back("notary");
+    (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
+
+    // Now they have neither the block nor its term's id.
+    replicas.kill_all();
+    for replica in ALL {
+        fs::remove_file(replicas.data(replica).join("recovery")).unwrap();
+    }
+    (replicas.assert_start_and_serve_nobody("it lacks that block")).await;
+    replicas.force_resume().await;
+    replicas.pay(1).await;
+}
+
+/// No replica then needs a peer's checkpoint, so each sees every term begin.
+fn keeping_the_log() -> toml::Table {
+    let mut settings = settings(Some("none"));
+    settings["retained_log_bytes"] = (1 << 30).into();
+    settings
 }
 
 #[tokio::test]
