@@ -63,6 +63,6 @@ An idle network still makes blocks, so crowding adds work. The lane now runs one
 |---|---|
 | A payment gets its turn beside a device that claims | A real regression, [now removed](taking-turns.md#wrong-guesses) |
 | Two approvers agree; the API charges a later period | Each expected one device to see another's commit at once, though a read may be 1.5 s old. They now wait for that, and the first also checks the paying device at once |
-| Every number at an end of its range | The clock had leapt by block 3 of a new network, so its first payment expired. **Not traced.** A guess: the leader changed, and its successor took readings from before the first block to mean that nobody could measure |
+| Every number at an end of its range | The clock had leapt by block 3 of a new network, so its first payment expired. The first change of leader, [now mended](bugs/leap-4-a-new-networks-clock-jumps.md) |
 | A spent note reaches the log only once | It was rejected twice. **Not traced.** A guess: a batch was offered again after a late answer |
-| Every archive is deleted | A replica stayed at "catching up" for over 30 s while its height rose. It fits [notary-5](../docs/known-issues.md) |
+| Every archive is deleted | A replica stayed at "catching up" for over 30 s while its height rose. It was [notary-5](bugs/notary-5-no-archive-has-the-tip.md) |

@@ -158,6 +158,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - latest-1: [A note that is read from its marks is listed twice, or only after `watch`](latest-1-notes-from-marks.md)
 - latest-3: [A memo such as `401k` needs quotation marks](latest-3-memo-of-three-digits-and-a-word.md)
 - leap-1: [A standby that puts a job back keeps its nonce held](leap-1-standby-keeps-a-hold-that-it-put-back.md)
+- leap-4: [A new network's clock jumped at its first change of leader](leap-4-a-new-networks-clock-jumps.md)
 - ledger-1: [Replicas that were rolled back to snapshots went on with no alarm and no record](ledger-1-rollback-goes-unrecorded.md)
 - ledger-2: [One restart while most dates were wrong moved the chain clock by the whole error](ledger-2-dates-ahead-at-a-restart.md)
 - ledger-3: [Two lost disks of five began a second chain](ledger-3-minority-starts-a-second-chain.md)
@@ -201,6 +202,11 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - merchant-22: [A hundred odd memos jammed the webhook](merchant-22-memos-jam-webhooks.md)
 - merchant-23: [A reusable link had no check](merchant-23-reusable-link-has-no-check.md)
 - merchant-24: [A payroll's guards let through a second currency and decimal commas](merchant-24-payroll-guards-let-through.md)
+- notary-1: [A forced resume left revocations and freezes undone](notary-1-forced-resume-undoes-restrictions.md)
+- notary-2: [A notary that was lost got its tips back a minute before its orders](notary-2-tips-return-before-orders.md)
+- notary-3: [A revoked officer's old freeze stopped a resume](notary-3-revoked-officer-stops-a-resume.md)
+- notary-4: [Real replicas served from a drill's data](notary-4-drills-data-is-served.md)
+- notary-5: [Nobody was served once no archive had the notary's tip](notary-5-no-archive-has-the-tip.md)
 - opening-1: [The register's opening undid a later control](opening-1-the-opening-undid-a-later-control.md)
 - operator-1: [After a network shrank, a new folder could not start](operator-1-moved-replica-cannot-start.md)
 - operator-2: [A rebuilt replica waited for ever for replicas that were up](operator-2-rebuilt-replica-waits-for-ever.md)

@@ -19,4 +19,4 @@ A hash still decides wherever there is one. The ids cannot tell apart two copies
 A replica that has neither the block nor the term's id still serves nobody. Its alarm now says why, and names a forced resume.
 
 **Tests.** [Two on real processes](../../crates/cli/tests/end_to_end/replicas/store/notary.rs) delete every archive beside a tip that is 120 blocks old. The replicas serve if it is of their history, and do not if it is of another, with their records or without.
-The simulation now deletes archives too.
+On the unmended program the first fails just as the older test did. That test then passed 30 times of 30, six at once on three busy cores. The simulation now deletes archives too.

@@ -130,9 +130,7 @@ impl Replica {
         let Signed { hash, own, .. } = self.attesting.own[&header.height];
         self.may_leap |= block.view.register().rulebook().is_some();
         (self.timeline).handle_block(block.closed.seen_at, header, from);
-        if let Some(sequencer) = &mut self.lead.sequencer {
-            sequencer.handle_applied(&mut self.timeline);
-        }
+        (self.lead).handle_applied(block.closed.position.term, &mut self.timeline);
         (self.attesting.quorum).handle_applied(hash, own, (block, summary));
         self.release_blocks(now);
     }

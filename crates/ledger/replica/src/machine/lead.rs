@@ -7,7 +7,7 @@ use tally_consensus::Position;
 use tally_protocol::{Change, Entry, Header};
 
 use super::{Offer, Output, Replica};
-use crate::rules::{Closer, LOOK_EVERY, NoCredit, Outage, Sequencer, StreamId};
+use crate::rules::{Closer, LOOK_EVERY, NoCredit, Outage, Sequencer, StreamId, Timeline};
 
 /// The last term that this replica was elected in. It may lose the lead and regain it in that term.
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub struct Lead {
     term: u64,
     elected_at: Duration,
     pub sequencer: Option<Sequencer>,
+    /// Of the last sequencer that was stopped, whose closes may yet commit.
+    stopped: Option<Closer>,
     /// The entries that the sequencer has taken and the log has not delivered, in the log's order.
     checked: VecDeque<Entry>,
     is_recalling: bool,
@@ -35,6 +37,15 @@ impl Lead {
 
     pub fn due_at(&self) -> Option<Duration> {
         self.sequencer.as_ref()?.due_at()
+    }
+
+    /// The last block of `timeline` was closed in `term`.
+    pub fn handle_applied(&mut self, term: u64, timeline: &mut Timeline) {
+        match (&mut self.sequencer, &mut self.stopped) {
+            (Some(sequencer), _) => sequencer.handle_applied(timeline),
+            (None, Some(closer)) if term == self.term => closer.handle_applied(timeline),
+            (None, _) => {}
+        }
     }
 
     pub fn take(&mut self, now: Duration, stream: StreamId, entry: Entry) -> Result<(), NoCredit> {
@@ -116,8 +127,7 @@ impl Replica {
         if lead.is_recalling || !knows_its_closes || now < lead.resume_at {
             return;
         }
-        let outage =
-            (self.health.clocks).outage(now, self.timeline.last().clock(), lead.elected_at);
+        let outage = (self.health.clocks).outage(now, self.timeline.last(), lead.elected_at);
         let must_leap = self.timeline.needs_outage() && outage == Some(Outage::Unmeasured);
         self.lead.awaits_upgrade = must_leap && !self.may_leap;
         if self.lead.awaits_upgrade {
@@ -131,7 +141,8 @@ impl Replica {
     }
 
     pub(super) fn stop_leading(&mut self, now: Duration) {
-        if self.lead.sequencer.take().is_some() {
+        if let Some(sequencer) = self.lead.sequencer.take() {
+            self.lead.stopped = Some(sequencer.into_closer());
             self.lead.checked.clear();
             self.lead.resume_at = now + LOOK_EVERY;
             self.end_taken_streams();

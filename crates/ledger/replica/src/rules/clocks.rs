@@ -6,20 +6,24 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_consensus::ReplicaSet;
-use tally_protocol::{CLOCK_TOLERANCE_MS, ChainTime};
-use tally_timing::READING_LIFE;
+use tally_protocol::{CLOCK_TOLERANCE_MS, Header};
+use tally_timing::{READING_LIFE, SLOWEST_ANSWER, STALL};
 
 use super::Outage;
 use crate::wire::Reckoning;
 
 /// An older reading may be of a clock that has been put right since.
 const READING_LASTS: Duration = READING_LIFE.saturating_mul(2);
+/// The last leader may be the only one that can measure an outage, and may have lost the lead by a stall.
+const WAIT_FOR_ALL: Duration = STALL.saturating_add(SLOWEST_ANSWER);
 
 /// One replica's word on the time.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
     pub date_ms: u64,
     pub reckoning: Option<Reckoning>,
+    /// It had applied this block.
+    pub height: u64,
 }
 
 #[derive(Debug, Default)]
@@ -58,17 +62,19 @@ impl Clocks {
         agree(own_ms, dates.collect(), self.majority, tip_ms)
     }
 
-    /// The time since the block whose clock read `last`, or `None` while a replica that could measure it
-    /// may yet answer. All get some time from `elected_at`, and then a majority will do.
-    pub fn outage(&self, now: Duration, last: ChainTime, elected_at: Duration) -> Option<Outage> {
+    /// The time since the `last` block, or `None` while a replica may yet measure it. One that lacked that
+    /// block when it answered may have closed it. All get some time from `elected_at`, and then a majority
+    /// will do.
+    pub fn outage(&self, now: Duration, last: &Header, elected_at: Duration) -> Option<Outage> {
         let peers =
             (self.recent(now)).filter_map(|(it, came_at)| Some(it.reckoning?.after(now - came_at)));
-        let outage = Outage::since(last, peers.chain(self.recalled(now)));
-        let quorum = match now < elected_at + READING_LIFE {
-            true => self.members,
-            false => self.majority,
+        let outage = Outage::since(last.clock(), peers.chain(self.recalled(now)));
+        let (quorum, height) = match now < elected_at + WAIT_FOR_ALL {
+            true => (self.members, last.height),
+            false => (self.majority, 0),
         };
-        (outage != Outage::Unmeasured || self.recent(now).count() + 1 >= quorum).then_some(outage)
+        let heard = self.recent(now).filter(|(it, _)| it.height >= height);
+        (outage != Outage::Unmeasured || heard.count() + 1 >= quorum).then_some(outage)
     }
 
     fn recent(&self, now: Duration) -> impl Iterator<Item = (Reading, Duration)> {

@@ -91,6 +91,10 @@ impl Sequencer {
         }
     }
 
+    pub fn into_closer(self) -> Closer {
+        self.closer
+    }
+
     /// `id` has not been used before.
     pub fn handle_opened(&mut self, id: StreamId) {
         self.admission.handle_opened(id);

@@ -49,6 +49,7 @@ impl Timeline {
     pub fn handle_block(&mut self, seen_at: Duration, header: Header, paced_from: Option<u64>) {
         let reckoned_ms = match header.version {
             FIRST_VERSION => 0,
+            _ if self.counts_from_its_start() => 0,
             _ => self.reckon(seen_at).saturating_sub(DRIFT_MS_PER_BLOCK),
         };
         self.reckoned_ms = reckoned_ms.max(self.genesis.clock_at(&header));
@@ -69,6 +70,9 @@ impl Timeline {
     /// A peer has just said what the chain clock reads.
     pub fn handle_reckoning(&mut self, now: Duration, reckoning: Reckoning) {
         if let Outage::Measured(age) = Outage::since(self.last.clock(), [reckoning]) {
+            if self.counts_from_its_start() {
+                self.seen_at = self.seen_at.max(now.saturating_sub(age));
+            }
             let age_when_seen = age.saturating_sub(now.saturating_sub(self.seen_at));
             self.go_live(self.last.clock_ms + age_when_seen.as_millis() as u64);
         }
@@ -130,6 +134,11 @@ impl Timeline {
     /// No deadline or window is older than the first block, and version 1 counts both in blocks.
     pub fn needs_outage(&self) -> bool {
         !self.is_live && self.last.height > 0 && self.last.version != FIRST_VERSION
+    }
+
+    /// Only the first leader's start sets the chain clock going. This replica's may be long before it.
+    fn counts_from_its_start(&self) -> bool {
+        !self.is_live && self.last.height == 0
     }
 
     fn reckon(&self, now: Duration) -> u64 {

@@ -127,6 +127,7 @@ fn first_close(restart: Restart) -> Option<(u64, ChainTime)> {
                 Output::Probe(peer) => {
                     let answer = ProgressResponse {
                         signed: Some(1),
+                        attested: 1,
                         clock_ms: date_ms,
                         chain_clock: (restart.a_peer_stayed_up && peer == 2).then_some(Reckoning {
                             since_ms: 125,

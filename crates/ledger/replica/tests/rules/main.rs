@@ -1,5 +1,6 @@
 //! The replica's state machines, in virtual time.
 
+mod beginning;
 mod closing;
 mod credits;
 mod leading;
