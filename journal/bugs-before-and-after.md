@@ -17,7 +17,7 @@ Several bugs had a passing test that cannot be built against 675d7b9a, and nobod
 | 3 | seal-3, seal-5, steward-3, last-1, locks-2, warden-3 | Its expected failures, replaced by tests of the register |
 | 3 | One name twice; a resume that lifts a freeze | A script; `test_mended.py` |
 | 4 | ledger-2, anvil-1, ferry-2 | Its expected failures, replaced by tests of leaps |
-| 4 | The note of the clock is never synced | **Never.** It was found by reading, and the new clock takes no harm from an old note |
+| 4 | The note of the clock is never synced | [`test_outages.py`](../tests/known-issues/test_outages.py). With the notes lost and the leader's date 50 s ahead, 675d7b9a counts 0.8 s across an outage of 20 s. With the notes kept it passes |
 | 5 | wallet-3, wallet-10 | Its three expected failures, which now pass |
 | 5, 10 | record-7 | One expected failure now passes. The other, that a wrongly sealed note cannot be found, is **still true**, and became a limit |
 | 6 | client-7 | `test_mended.py`. Its expected failure still fails, as the limit that a key given afresh after its void was lost can pay |

@@ -22,7 +22,7 @@ Four families of 675d7b9a's bugs were closed by new designs: (1) [the notary](no
 | 3 | A resume revives a key | [`a_resume_from_an_old_copy_revives_no_key_and_lifts_no_freeze`](../crates/cli/tests/end_to_end/key_changes/register.rs) |
 | 4 | ledger-2, anvil-1 | [`on_new_machines_the_chain_clock_leaps_by_itself_and_counts_no_wrong_date`](../crates/cli/tests/end_to_end/replicas/faults.rs), [`after_every_machine_has_restarted_the_clock_leaps_and_counts_no_date`](../crates/ledger/replica/tests/rules/leading.rs) |
 | 4 | ferry-2 | [`a_leap_ends_every_deadline_and_no_reclaim_window`](../crates/cli/tests/end_to_end/leaps.rs), [`one_machine_that_has_stayed_up_measures_an_outage_of_any_length`](../crates/ledger/replica/tests/rules/outages.rs) |
-| 4 | The note of the clock is never synced | [`a_note_from_long_before_the_last_block_is_not_used`](../crates/ledger/replica/tests/rules/outages.rs), [`an_uptime_from_another_boot_or_an_unnamed_one_measures_nothing`](../crates/ledger/replica/tests/rules/outages.rs) |
+| 4 | The note of the clock is never synced | [`test_a_power_cut_that_loses_the_clocks_notes_extends_no_deadline`](../tests/known-issues/test_outages.py), [`a_note_from_long_before_the_last_block_is_not_used`](../crates/ledger/replica/tests/rules/outages.rs), [`an_uptime_from_another_boot_or_an_unnamed_one_measures_nothing`](../crates/ledger/replica/tests/rules/outages.rs) |
 
 The tests whose names begin with `test_` take any program, and fail on 675d7b9a. The others link this release's crates, so they cannot be built against it.
 There, each named bug was a listed known issue, most with a test that was expected to fail. The two unnamed ones of family 3 were [run on it by hand](register.md#the-problem).
