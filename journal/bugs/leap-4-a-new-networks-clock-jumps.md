@@ -17,3 +17,5 @@ The leader used to wait one second for every peer, and now waits four: a stall, 
 Our first fix of the third fault dropped the count at block 1 whatever its source. An older test showed that this lost a measure that had come from a peer just before.
 
 **What is left.** If the first leader dies or stalls for over four seconds before any peer has heard the time from it, the clock leaps. Nobody can measure that outage, so this is right.
+
+**A test that changed.** With these fixes the storm's twelve seeds still kept every promise, but none of them stretched a block, which the test demands. It now runs those twelve, and then more until every case has come up. That took 15.

@@ -12,10 +12,23 @@ fn run(seeds: Range<u64>) -> Vec<Summary> {
     seeds.map(run).collect()
 }
 
+/// Runs the first `seeds`, and then more until each case has come up. Every one must pass. Any change to a
+/// machine changes what a seed does, so no fixed few always reach the rarest cases.
+fn assert_reaches(cases: &[&str], seeds: u64, run: fn(u64, bool) -> anyhow::Result<Summary>) {
+    let mut unreached = cases.to_vec();
+    for seed in 0..5 * seeds {
+        let summary = run(seed, false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        unreached.retain(|case| !summary.counts.contains_key(case));
+        if unreached.is_empty() && seed + 1 >= seeds {
+            return println!("it took {} seeds", seed + 1);
+        }
+    }
+    panic!("no seed reached: {unreached:?}");
+}
+
 #[test]
 fn the_promises_hold_through_a_storm_and_everything_settles_after_it() {
-    let totals = Summary::total_counts(&run(0..12));
-    for reached in [
+    let cases = [
         "orders committed",
         "orders failed",
         "tries expired",
@@ -39,9 +52,8 @@ fn the_promises_hold_through_a_storm_and_everything_settles_after_it() {
         "dispatchers left",
         "jobs refused",
         "blocks that promise a longer interval",
-    ] {
-        assert!(totals.contains_key(reached), "no seed reached: {reached}");
-    }
+    ];
+    assert_reaches(&cases, 12, tally_sim::run);
 }
 
 #[test]
@@ -111,12 +123,7 @@ fn payments_go_on_when_the_leaders_region_is_cut_off_and_its_return_brings_no_se
 
 #[test]
 fn holds_roles_recovery_caps_and_fees_keep_their_promises_through_a_storm() {
-    let run = |seed| {
-        let outcome = tally_sim::business_in_a_storm(seed, false);
-        outcome.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
-    };
-    let totals = Summary::total_counts(&Vec::from_iter((0..8).map(run)));
-    for reached in [
+    let cases = [
         "holds captured",
         "holds released",
         "holds taken back after their expiry",
@@ -128,7 +135,6 @@ fn holds_roles_recovery_caps_and_fees_keep_their_promises_through_a_storm() {
         "recoveries vetoed",
         "accounts inherited",
         "fees charged",
-    ] {
-        assert!(totals.contains_key(reached), "no seed reached: {reached}");
-    }
+    ];
+    assert_reaches(&cases, 8, tally_sim::business_in_a_storm);
 }
