@@ -16,7 +16,7 @@ use tally_protocol::{
 use crate::{
     accounts::{Accounts, State},
     block::Notes,
-    limits::{FRESH_FOR, LONG_OUTAGE, RECENT_BLOCKS, RECENT_NOTE_BYTES, SILENCE},
+    limits::{FAR_AHEAD, FRESH_FOR, LONG_OUTAGE, RECENT_BLOCKS, RECENT_NOTE_BYTES, SILENCE},
     placed::Placed,
     replicas::Replicas,
 };
@@ -28,6 +28,8 @@ pub(crate) struct Chain {
     /// The tip, encoded once.
     pub signed: Bytes,
     pub tip_came: Instant,
+    /// How far it trailed the replicas then, beyond what one large block explains.
+    pub lag: Duration,
     /// The tip is no lower than that of a replica which was asked at this time.
     confirmed: Option<Instant>,
     /// At this time no replica in reach was further, though none may have vouched for the tip.
@@ -49,6 +51,7 @@ impl Chain {
             note_bytes: 0,
             signed,
             tip_came: now,
+            lag: Duration::ZERO,
             confirmed: None,
             unsurpassed: None,
             paths: None,
@@ -121,6 +124,12 @@ impl Chain {
     pub fn compare(&mut self, now: Instant, replicas: &Replicas) {
         self.confirmed = self.confirmed.max(replicas.confirmed(self.height()));
         self.unsurpassed = (self.unsurpassed).max(replicas.none_ahead(now, self.height()));
+    }
+
+    /// Call it as a block comes. Probes are small, so they may be quick while every block is late.
+    pub fn measure_lag(&mut self, replicas: &Replicas) {
+        let lacked = (replicas.highest().unwrap_or(0)).saturating_sub(self.height() + FAR_AHEAD);
+        self.lag = Duration::from_millis(lacked.saturating_mul(self.tip().interval_ms.into()));
     }
 
     /// The tip is fresh, or is the last one before an outage.

@@ -13,8 +13,8 @@ use tally_timing::STALL;
 
 use crate::{
     limits::{
-        BLOCKS_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_BLOCK, LONGEST_COMMIT,
-        LONGEST_PROBATION, PEER_FAR_AHEAD, PROVERS_COME_WITHIN, SENDING_AWAY_STEP, SILENCE, TICK,
+        BLOCKS_AHEAD, FAR_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_BLOCK, LONGEST_COMMIT,
+        LONGEST_PROBATION, PROVERS_COME_WITHIN, SENDING_AWAY_STEP, SILENCE, TICK,
     },
     peers::Standing,
 };
@@ -240,7 +240,7 @@ impl Fitness {
                 now >= since + SILENCE && (!is_after_outage || now >= since + LONGEST_BLOCK)
             });
             let pool_is_ahead = has_had_time && self.pool.height > Some(height + BLOCKS_AHEAD / 2);
-            let peer_is_ahead = signs.peers_height > Some(height + PEER_FAR_AHEAD);
+            let peer_is_ahead = signs.peers_height > Some(height + FAR_AHEAD);
             now > overdue && (reaches_nobody || pool_is_ahead || peer_is_ahead)
         });
         // A log that works off a backlog stores each gateway's part in turn.

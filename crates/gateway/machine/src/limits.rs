@@ -256,8 +256,8 @@ pub const SILENCE: Duration = part(STALL, 1, 2);
 pub const PROVERS_COME_WITHIN: Duration = part(STALL, 5, 4);
 /// The longest that a busy gateway takes to receive a block that holds an outage's backlog.
 pub const LONGEST_BLOCK: Duration = part(SILENCE, 3, 1);
-/// A peer with so many more blocks got the first of them about `LONGEST_BLOCK` ago.
-pub const PEER_FAR_AHEAD: u64 = 3 * BLOCKS_AHEAD;
+/// A peer or a replica with so many more blocks got the first of them about `LONGEST_BLOCK` ago.
+pub const FAR_AHEAD: u64 = 3 * BLOCKS_AHEAD;
 /// An outage this long may be a partition that left this gateway no replica, if a peer is silent too.
 pub const LONG_OUTAGE: Duration = part(RESTART, 2, 1);
 /// A tip counts as the newest for this long after a replica was no further.

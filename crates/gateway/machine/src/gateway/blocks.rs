@@ -107,6 +107,7 @@ impl<C: Caller> Gateway<C> {
         self.jobs.peers.may_be_more = !self.has_gateway_list
             || (charter.added_gateways.iter()).any(|it| it.datagram_key != self.datagram_key);
         chain.compare(now, &self.replicas);
+        chain.measure_lag(&self.replicas);
         _ = chain.accounts.merge(height, &block.changes);
         self.jobs.peers.block_came(height, &block.changes);
         let foreign = self.jobs.settle(chain, out, &block);

@@ -164,9 +164,10 @@ impl<C: Caller> Gateway<C> {
                 .others_delay_ms
                 .map(|ms| Duration::from_millis(ms.into()));
             // One that is slow for the load that it carries would only swamp another.
-            let others =
-                others.filter(|_| !(self.is_full(now) && self.jobs.admission.keeps_its_rate()));
-            (self.fitness).hear_of_others(now, others, self.replicas.own_delay());
+            let carries_its_load =
+                self.jobs.admission.keeps_its_rate() && self.feed_lag().is_zero();
+            let others = others.filter(|_| !(self.is_full(now) && carries_its_load));
+            (self.fitness).hear_of_others(now, others, self.own_delay());
         }
     }
 
@@ -334,7 +335,7 @@ impl<C: Caller> Gateway<C> {
         let spacing = self.offers.batch_spacing(now);
         // No other gateway should send its wallets to one that has no room.
         let has_room = self.fitness.unfit().is_none() && !self.is_full(now);
-        let delay = has_room.then(|| self.replicas.own_delay());
+        let delay = has_room.then(|| self.own_delay());
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));
         }
@@ -372,6 +373,15 @@ impl<C: Caller> Gateway<C> {
             || self.intake.payments_wait(now) > BACKLOG / 2
     }
 
+    /// What this gateway adds to a payment.
+    fn own_delay(&self) -> Duration {
+        self.replicas.own_delay() + self.feed_lag()
+    }
+
+    fn feed_lag(&self) -> Duration {
+        (self.chain.as_ref()).map_or(Duration::ZERO, |it| it.lag)
+    }
+
     pub fn figures(&self, now: Instant) -> Figures {
         let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         Figures {
@@ -386,7 +396,7 @@ impl<C: Caller> Gateway<C> {
             usable_replicas: self.replicas.usable().len(),
             feed_from: self.feed.source(),
             offers_to: self.offers.target(),
-            delay: self.replicas.own_delay(),
+            delay: self.own_delay(),
             pool_slots: self.fitness.pool_slots(),
             shared_delay: self.shared_delay(now),
             is_shedding: self.intake.sheds_jobs(),
@@ -430,7 +440,7 @@ impl<C: Caller> Gateway<C> {
                 .is_some_and(|it| peers.most_were_lost_at(it.tip_came)),
             hears_all_peers: peers.are_all_heard(),
             peers_height: peers.highest(),
-            delay: self.replicas.own_delay(),
+            delay: self.own_delay(),
             stuck_since: self.offers.stuck_since(),
             log_answers: self.offers.is_answered(self.out.now),
             fruitless_since: self.jobs.fruitless_since,

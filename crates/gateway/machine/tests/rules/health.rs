@@ -4,7 +4,7 @@ use tally_api::{Call, Cause};
 use tally_gateway_machine::{Config, Trouble, Unfit};
 use tally_protocol::Tag;
 
-use crate::world::{Phone, World, config};
+use crate::world::{BLOCK, Phone, World, config};
 
 /// Pays every 50 ms for so long. Returns the longest wait for a receipt, in ms.
 fn keep_paying(world: &mut World, ms: u64) -> u64 {
@@ -203,6 +203,28 @@ fn a_gateway_that_runs_a_tenth_of_the_time_sends_its_wallets_away() {
     assert_eq!(changes_of_mind(&mut world, 2000, |it| it.freeze(90)), 1);
     assert_eq!(changes_of_mind(&mut world, 25_000, |it| it.freeze(90)), 0);
     assert_eq!(world.figures().unfit, Some(Unfit::Slow));
+}
+
+#[test]
+fn a_gateway_that_falls_ever_further_behind_the_blocks_sends_its_wallets_away_until_it_is_level() {
+    for (others, unfit) in [(Some(1), Some(Unfit::Slow)), (None, None)] {
+        let mut world = World::new();
+        (world.block_time, world.others_delay_ms) = (2 * BLOCK, others);
+        assert_eq!(changes_of_mind(&mut world, 6000, |_| {}), 0);
+        // By then it is 4 s behind, though no block has been overdue and no probe slow.
+        world.run(2000);
+        assert_eq!(world.figures().unfit, unfit);
+        assert_eq!(changes_of_mind(&mut world, 15_000, |_| {}), 0);
+        let payer = world.submit(&world.first(1));
+        world.run(5);
+        assert_eq!(
+            (!payer.waits()).then(|| payer.cause()),
+            unfit.and(Some(Cause::Unavailable))
+        );
+        world.block_time = Duration::ZERO;
+        world.run(4000);
+        assert!(keep_paying(&mut world, 1000) <= 150);
+    }
 }
 
 #[test]

@@ -120,6 +120,9 @@ pub struct World {
     pub leader: usize,
     pub makes_blocks: bool,
     pub feed_is_frozen: bool,
+    /// How long each block occupies the way to the gateway.
+    pub block_time: Duration,
+    feed_free: Instant,
     /// Offers are lost on every route.
     pub stores_nothing: bool,
     pub credit_per_block: u64,
@@ -175,6 +178,8 @@ impl World {
             leader: 0,
             makes_blocks: true,
             feed_is_frozen: false,
+            block_time: Duration::ZERO,
+            feed_free: now,
             stores_nothing: false,
             credit_per_block: 2 << 20,
             log_time: Duration::ZERO,

@@ -127,7 +127,9 @@ impl World {
             && next <= self.height_at(replica)
             && !self.replicas[replica].is_cut
             && !self.feed_is_frozen
+            && self.feed_free <= self.now
         {
+            self.feed_free = self.now + self.block_time;
             let mut summary = self.ledger.blocks[next as usize].summary.clone();
             summary.leader = Some(self.leader as u32);
             summary.notes.truncate(if notes { usize::MAX } else { 0 });
