@@ -61,3 +61,19 @@ The two comparisons now come from `tally-health`, and gateways do dial each othe
   whose probe is overdue, move at once on word of a new leader, and find their connections already open.
 - **A far leader was always stalled.** Half a second of silence was a stall even with a round trip of 600 ms, so the stream flapped. The
   simulation showed it once its gateways had different feeds: 111 of 197 proofs committed. The round trip is now added.
+
+## Blocks that come, but late
+
+In [a run on 97 machines](three-regions.md), a gateway on a starved host took up to 12 s for a receipt, and kept its wallets. Neither rule could see that. "Cut off" needs an overdue block, and blocks kept coming.
+"Slow" goes by probes and timers, and the feed is megabytes a second on other threads, so it can fall behind while those are quick.
+
+Each block is now compared with the replicas' heights as it comes. What it lacks beyond 24 blocks adds to the gateway's delay. Such a gateway is also no longer excused for being full.
+In virtual time, a gateway whose feed runs at half speed sends its wallets away before it is 4 s behind, and takes them back when it is level. We have not repeated the run.
+
+| Other option | Why not |
+|---|---|
+| Call it cut off as soon as a peer is 24 blocks ahead | That lets every job and listener go at once, whether or not the others have room. After an outage it could swamp the one gateway that is ahead |
+| Count the whole lag | The block after an outage takes up to 3 s, and not the same time everywhere |
+| Measure the lag at every tick | We built that first. A feed that stopped for 1.4 s and then jumped 200 blocks made the gateway rest for 2 s when it was already level, which a test of listeners showed |
+
+A gateway that is behind still keeps its wallets while most others are full.

@@ -18,10 +18,11 @@ CI overlapped the first 200 s or so of the load, with a load average of up to 62
 | `eras`, after CI had ended | 0.02; 404 | 53,910 calls, in 29 eras | Passed |
 
 Every late outcome of `five`, `changing` and `upgrade` fell due in the first 197 s, beside CI. None did later, not even after the outages of all replicas. Their stalls were not all dated.
-Two things are **not** explained by CI, and are untraced:
+One thing is **not** explained by CI, and is untraced: `regions` failed at seconds 309 to 337, around its two outages of all replicas, with the generator at most 2 s late.
 
-- `regions` failed at seconds 309 to 337, around its two outages of all replicas, with the generator at most 2 s late.
-- In `five`, two listeners were held for over 120 s past their notes. That began beside CI, but it is far longer than any stall, and could be a lost wake-up.
+The verdict of `five` also says that two listeners were "held" for 122.7 and 120.7 s past their notes. **We took that for a lost wake-up, and were wrong.** In the record, those calls lasted 5.18 and 5.21 s, where the limit is 5.
+Each had a wait of 0.3 s and read a mailbox from a position two minutes old, and the check's message counted from the note's block. One came from a reader that was paging through old notes, while the same mailbox's listener was far ahead.
+So they are two more stalls beside CI. A reading of [listeners.rs](../crates/gateway/machine/src/listeners.rs) found no way to lose a wake-up either.
 
 ## Runs while the changes landed
 
