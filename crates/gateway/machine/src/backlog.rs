@@ -1,23 +1,26 @@
-//! Tells wallets to put off their claims and voids while an outage's backlog is cleared.
+//! Knows whether an outage's backlog is being cleared, and meanwhile has wallets put off claims and voids.
 //!
 //! Each payment that an outage has held brings a claim or a void within seconds of its end. Those would
 //! be shed and come again, just when payers need their answers. See `journal/deferred-claims.md`.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use tally_api::{MAX_DEFER, ReplyBody};
 use tally_protocol::Header;
 use tally_timing::STALL;
 
 use crate::{
-    limits::{DEFER_FOR_A_CALL, DEFER_IS_TOLD_FOR},
+    limits::{DEFER_FOR_A_CALL, LONGEST_CLEARING, SHORTEST_CLEARING},
     offers::millis,
 };
 
 #[derive(Default)]
 pub(crate) struct Backlog {
     defer: Duration,
-    told_until: Option<Instant>,
+    clearing: Option<Range<Instant>>,
 }
 
 impl Backlog {
@@ -28,14 +31,26 @@ impl Backlog {
         // Over twice the outage's length, its claims add half to their usual rate.
         let defer = (2 * outage).min(DEFER_FOR_A_CALL * waiting as u32);
         if outage.min(defer) >= STALL {
-            (self.defer, self.told_until) = (defer.min(MAX_DEFER), Some(now + DEFER_IS_TOLD_FOR));
+            self.defer = defer.min(MAX_DEFER);
+            self.clearing = Some(now..now + SHORTEST_CLEARING);
+        }
+    }
+
+    pub fn is_clearing(&self, now: Instant) -> bool {
+        self.clearing.as_ref().is_some_and(|it| now < it.end)
+    }
+
+    /// Calls are still queueing or being shed, so some of the backlog's wallets have yet to be told.
+    pub fn prolong(&mut self, now: Instant) {
+        if let Some(it) = self.clearing.as_mut().filter(|it| now < it.end) {
+            it.end = (now + STALL).clamp(it.end, it.start + LONGEST_CLEARING);
         }
     }
 
     /// A mailbox's page leads to a claim, and an account's proof to a void.
     pub fn mark(&self, now: Instant, reply: &mut ReplyBody) {
         match reply {
-            _ if self.told_until < Some(now) => {}
+            _ if !self.is_clearing(now) => {}
             ReplyBody::Notes(page) => page.defer_ms = millis(self.defer),
             ReplyBody::Account(proof) => proof.defer_ms = millis(self.defer),
             _ => {}

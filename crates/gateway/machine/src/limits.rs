@@ -97,7 +97,11 @@ pub const SHED_REMEMBERED: usize = 1 << 20;
 /// After an outage, wallets spread their claims and voids over this long for each call that was waiting.
 pub const DEFER_FOR_A_CALL: Duration = Duration::from_millis(1);
 /// By then the backlog's payers have their answers, and most of its payees have looked for their notes.
-pub const DEFER_IS_TOLD_FOR: Duration = part(STALL, 4, 1);
+pub const SHORTEST_CLEARING: Duration = part(STALL, 4, 1);
+/// A queue that outlasts this is an overload like any other.
+pub const LONGEST_CLEARING: Duration = part(SHORTEST_CLEARING, 3, 1);
+/// Meanwhile so many more calls for outcomes follow each new job. That is two thirds of the work.
+pub const OUTCOMES_WHILE_CLEARING: usize = 16;
 
 // Standing by for other gateways.
 
@@ -169,9 +173,13 @@ pub const CLIENT_READ_WINDOW: usize = READ_WINDOW / 8;
 /// The window of new reads, and that of the reads which an outage has kept, until those are answered. A payment waits
 /// behind both each time that it passes through the gateway. Each lets 80,000 a second through, at 20 ms a read.
 pub const RECOVERY_READ_WINDOW: usize = READ_WINDOW / 4;
-/// The kept reads' window at first, while the outage's receipts go out.
+/// That of the payers' kept reads. A full gateway relays one window for each round of new calls, so this
+/// is also their share of it.
+pub const PAYERS_READ_WINDOW: usize = RECOVERY_READ_WINDOW * 3 / 2;
+/// The kept reads' window at first, while the outage's receipts go out, and that of all but the payers'
+/// while new calls wait.
 pub const NARROW_READ_WINDOW: usize = READ_WINDOW / 32;
-/// That lasts this long after the feed has caught up.
+/// Receipts go first for this long after the feed has caught up.
 pub const RECEIPTS_FIRST_FOR: Duration = part(STALL, 1, 2);
 /// Replicas may serve before they have a leader. Payers' kept reads wait this long for its first block.
 pub const FIRST_BLOCK_WAIT: Duration = part(ELECTION, 3, 1);

@@ -85,6 +85,11 @@ impl<C> Intake<C> {
         (Lane::ALL.into_iter()).any(|it| it.makes_jobs() && self.shedding[it as usize].is_some())
     }
 
+    pub fn is_behind(&self, now: Instant) -> bool {
+        let has_queue = |lane| self.lanes.wait(now, lane) >= LANE_WAIT;
+        self.shedding.iter().any(Option::is_some) || Lane::ALL.into_iter().any(has_queue)
+    }
+
     fn has_shed(&self, payment: &Placed) -> bool {
         self.shed.contains(payment.short_id())
     }
@@ -176,6 +181,7 @@ impl<C: Caller> Gateway<C> {
     /// Serves the calls whose turn has come, and sheds those that are overdue.
     pub(super) fn run_lanes(&mut self) {
         let sheds_jobs = self.intake.sheds_jobs();
+        self.intake.lanes.is_clearing = self.out.backlog.is_clearing(self.out.now);
         while self.intake.work_left > 0
             && !self.intake.lanes.is_empty()
             && let Some((lane, arrival)) =
@@ -190,6 +196,7 @@ impl<C: Caller> Gateway<C> {
                 _ => self.shed(lane, arrival),
             }
         }
+        (self.out.reads).set_calls_wait(!self.intake.lanes.is_empty());
     }
 
     /// A gateway that sends everyone away makes no job, and its callers should hear that at once.

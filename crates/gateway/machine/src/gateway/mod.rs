@@ -266,6 +266,9 @@ impl<C: Caller> Gateway<C> {
         }
         self.steer();
         self.intake.tick(now, self.out.reads.is_outage());
+        if self.intake.is_behind(now) {
+            self.out.backlog.prolong(now);
+        }
         self.out.tick();
         let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());

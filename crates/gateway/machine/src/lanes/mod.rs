@@ -19,7 +19,7 @@ use self::queue::Queue;
 pub(crate) use self::recent::Recent;
 use crate::{
     Client,
-    limits::{LANE_WAIT, LONGEST_READ_WAIT},
+    limits::{LANE_WAIT, LONGEST_READ_WAIT, OUTCOMES_WHILE_CLEARING},
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,10 +50,11 @@ impl Lane {
     }
 
     /// How long its calls wait in an overload. One who is refused an outcome is soon back, and an answer
-    /// would have cost little more and ended that.
-    fn longest_wait(self) -> Duration {
+    /// would have cost little more and ended that. The same holds for the reads of a rush that will pass.
+    fn longest_wait(self, is_clearing: bool) -> Duration {
         match self {
             Self::Outcomes => LONGEST_READ_WAIT,
+            Self::Reads if is_clearing => LONGEST_READ_WAIT,
             _ => LANE_WAIT,
         }
     }
@@ -119,6 +120,10 @@ pub(crate) struct Lanes<T> {
     /// The next places in `ROUND` and `JOB_ROUND`.
     turn: usize,
     job_turn: usize,
+    /// An outage's backlog is being cleared.
+    pub is_clearing: bool,
+    /// So many outcomes may go before the next turn.
+    outcomes_owed: usize,
 }
 
 impl<T> Default for Lanes<T> {
@@ -127,6 +132,8 @@ impl<T> Default for Lanes<T> {
             queues: Default::default(),
             turn: 0,
             job_turn: 0,
+            is_clearing: false,
+            outcomes_owed: 0,
         }
     }
 }
@@ -163,6 +170,10 @@ impl<T> Lanes<T> {
         if !Lane::ALL.into_iter().any(can_go) {
             return None;
         }
+        if self.outcomes_owed > 0 && can_go(Lane::Outcomes) {
+            self.outcomes_owed -= 1;
+            return self.pop_from(Lane::Outcomes);
+        }
         (0..ROUND.len() * JOB_ROUND.len()).find_map(|_| {
             let turn = ROUND[self.turn];
             self.turn = (self.turn + 1) % ROUND.len();
@@ -181,7 +192,7 @@ impl<T> Lanes<T> {
         let overdue = |lane: Lane| {
             Some((
                 lane,
-                self.queues[lane as usize].pop_overdue(now, lane.longest_wait())?,
+                self.queues[lane as usize].pop_overdue(now, lane.longest_wait(self.is_clearing))?,
             ))
         };
         Lane::ALL.into_iter().find_map(overdue)
@@ -190,7 +201,9 @@ impl<T> Lanes<T> {
     fn pop_job(&mut self) -> Option<(Lane, T)> {
         let lane = JOB_ROUND[self.job_turn];
         self.job_turn = (self.job_turn + 1) % JOB_ROUND.len();
-        (self.pop_from(lane)).or_else(|| self.pop_from(Lane::Payments))
+        let job = (self.pop_from(lane)).or_else(|| self.pop_from(Lane::Payments))?;
+        self.outcomes_owed = OUTCOMES_WHILE_CLEARING * usize::from(self.is_clearing);
+        Some(job)
     }
 
     fn pop_from(&mut self, lane: Lane) -> Option<(Lane, T)> {
@@ -226,10 +239,11 @@ mod tests {
     #[test]
     fn every_call_leaves_once_in_its_clients_order_and_in_time() {
         const STEP: Duration = Duration::from_millis(10);
-        for seed in 0..20 {
+        for seed in 0..30 {
             let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
             let (start, mut lanes) = (Instant::now(), Lanes::default());
             let (mut pushed, mut left) = ([[0; 8]; Lane::COUNT], [[0; 8]; Lane::COUNT]);
+            lanes.is_clearing = seed >= 20;
             let capacity = rng.random_range(1..40);
             for step in 0..2000 {
                 let now = start + STEP * step;
@@ -249,7 +263,7 @@ mod tests {
                 calls.extend(std::iter::from_fn(|| lanes.pop_overdue(now)));
                 for (lane, (client, number, came)) in calls {
                     assert!(
-                        now <= came + LANE_BURST.max(lane.longest_wait()),
+                        now <= came + LANE_BURST.max(lane.longest_wait(lanes.is_clearing)),
                         "seed {seed}"
                     );
                     assert_eq!(number, left[lane as usize][client], "seed {seed}");

@@ -108,6 +108,10 @@ impl<P> Reads<P> {
         self.pace.is_outage()
     }
 
+    pub fn set_calls_wait(&mut self, calls_wait: bool) {
+        self.pace.calls_wait = calls_wait;
+    }
+
     /// Gives `purpose` back if the client has used up its share.
     pub fn push(
         &mut self,

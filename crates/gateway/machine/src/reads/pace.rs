@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use super::ReadKind;
 use crate::{
     limits::{
-        FIRST_BLOCK_WAIT, LONGEST_READ_WAIT, NARROW_READ_WINDOW, READ_WINDOW, RECEIPTS_FIRST_FOR,
-        RECOVERY_READ_WINDOW,
+        FIRST_BLOCK_WAIT, LONGEST_READ_WAIT, NARROW_READ_WINDOW, PAYERS_READ_WINDOW, READ_WINDOW,
+        RECEIPTS_FIRST_FOR, RECOVERY_READ_WINDOW,
     },
     replicas::Replicas,
 };
@@ -76,6 +76,8 @@ pub(super) struct Pace {
     resumed: Option<Instant>,
     /// The last block before it, while no replica has a later one. That block shows no payer anything.
     stalled_at: Option<u64>,
+    /// New calls are waiting in the lanes, and only payers' kept reads are more urgent.
+    pub calls_wait: bool,
 }
 
 impl Pace {
@@ -117,7 +119,11 @@ impl Pace {
     }
 
     pub fn line_for(&self, kind: ReadKind, audience: Audience) -> Line {
-        let is_kept = self.is_outage() && !matches!(audience, Audience::Gateway);
+        let is_kept = match audience {
+            Audience::Gateway => false,
+            Audience::Payer => self.is_outage() || self.stalled_at.is_some(),
+            Audience::Other => self.is_outage(),
+        };
         match (kind, is_kept, audience) {
             (ReadKind::Outcome, ..) => Line::Outcomes,
             (ReadKind::Small, false, _) => Line::Small,
@@ -135,6 +141,8 @@ impl Pace {
             (Phase::Held(_), _) => 0,
             (_, Line::KeptPayers) if self.stalled_at.is_some() => 0,
             (Phase::Narrow(_), _) if Line::KEPT.contains(&line) => NARROW_READ_WINDOW,
+            (_, Line::KeptPayers) => PAYERS_READ_WINDOW,
+            (_, Line::KeptSmall | Line::KeptPaged) if self.calls_wait => NARROW_READ_WINDOW,
             (Phase::Narrow(_) | Phase::Clearing, _) => RECOVERY_READ_WINDOW,
             (Phase::Full, _) => READ_WINDOW,
         }

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use tally_api::{Call, Cause};
-use tally_gateway_machine::{Client, limits::LONGEST_READ_WAIT};
+use tally_gateway_machine::{Client, Lane, limits::LONGEST_READ_WAIT};
 use tally_protocol::AccountId;
 use tally_timing::{HICCUP, RETRY_PAUSE, backoff};
 
-use crate::world::{MS, Phone, World};
+use crate::{
+    lanes::paying,
+    world::{MS, Phone, World},
+};
 
 const STEP_MS: u64 = 50;
 /// One gateway of two at the evening peak: 5,000 taps a second, and three other reads for each.
@@ -238,4 +241,108 @@ fn only_an_outage_that_held_a_crowd_has_wallets_defer_and_only_for_a_while() {
         assert_eq!(defer_after(8000), Duration::ZERO);
         assert!(phones.iter().all(|it| it.reply().is_ok()));
     }
+}
+
+/// The first block has come after an outage that kept 20,000 bystanders' reads. Account 1 paid in it.
+fn clearing() -> (World, Vec<Phone>) {
+    let mut world = World::new();
+    (world.replicas.iter_mut()).for_each(|it| it.delay = 40 * MS);
+    world.others_delay_ms = None;
+    set_ledger_up(&mut world, false);
+    world.run(4000);
+    world.prove(&world.first(1));
+    let (kept, last_height) = (read(&mut world, 2, 20_000), world.figures().height);
+    set_ledger_up(&mut world, true);
+    while world.figures().height == last_height {
+        world.run(10);
+    }
+    (world, kept)
+}
+
+fn read(world: &mut World, account: u32, count: usize) -> Vec<Phone> {
+    let call = Call::Account(world.first(account).account());
+    (0..count).map(|_| world.call(call.clone())).collect()
+}
+
+#[test]
+fn the_rush_after_an_outage_waits_for_its_reads_and_is_told_to_defer_however_late_it_is_served() {
+    let (mut world, _) = clearing();
+    world.run(4000);
+    world.gateway.allow_work(0);
+    let readers = read(&mut world, 3, 10);
+    world.run(7000);
+    assert!(readers.iter().all(Phone::waits));
+    world.gateway.allow_work(usize::MAX);
+    world.run(100);
+    assert!(
+        readers
+            .iter()
+            .all(|it| !it.reply().unwrap().defer.is_zero())
+    );
+    world.run(2000);
+    let later = read(&mut world, 3, 1);
+    world.run(100);
+    assert!(later[0].reply().unwrap().defer.is_zero());
+}
+
+#[test]
+fn an_overload_that_began_with_an_outage_is_in_the_end_shed_like_any_other() {
+    let (mut world, _) = clearing();
+    world.gateway.allow_work(0);
+    for second in 0..30 {
+        let reader = read(&mut world, 3, 1);
+        world.run(1000);
+        assert!(second != 22 || reader[0].waits());
+        assert!(second < 25 || world.figures().lanes[Lane::Reads as usize].waiting <= 1);
+    }
+}
+
+#[test]
+fn after_an_outage_outcomes_get_most_of_a_full_gateway_and_no_lane_starves() {
+    let (mut world, _) = clearing();
+    world.gateway.allow_work(0);
+    let served = |world: &World| world.figures().lanes.map(|it| it.served);
+    let before = served(&world);
+    read(&mut world, 1, 1000);
+    read(&mut world, 3, 1000);
+    (10..200).for_each(|account| _ = world.prove(&paying(&world, &world.first(account))));
+    world.gateway.allow_work(1000);
+    world.run(1);
+    let [outcomes, payments, reads] = [Lane::Outcomes, Lane::Payments, Lane::Reads]
+        .map(|it| served(&world)[it as usize] - before[it as usize]);
+    assert!(
+        outcomes >= 600 && payments >= 30 && reads >= 30,
+        "{outcomes}, {payments}, {reads}"
+    );
+}
+
+#[test]
+fn bystanders_kept_reads_make_way_while_new_calls_wait() {
+    let [hurried, at_leisure] = [usize::MAX, 0].map(|work| {
+        let (mut world, kept) = clearing();
+        world.gateway.allow_work(work);
+        read(&mut world, 3, 1);
+        world.run(2000);
+        let answered = kept.iter().filter(|it| !it.waits()).count();
+        world.run(4000);
+        assert!(kept.iter().all(|it| it.reply().is_ok()));
+        answered
+    });
+    assert!(hurried == 20_000 && at_leisure < 12_000, "{at_leisure}");
+}
+
+#[test]
+fn a_payer_who_asks_between_the_replicas_return_and_their_first_block_is_shown_that_block() {
+    let mut world = World::new();
+    set_ledger_up(&mut world, false);
+    world.run(1000);
+    let last_height = world.ledger.height();
+    world.prove(&world.first(1));
+    (world.replicas.iter_mut()).for_each(|it| it.is_cut = false);
+    world.run(1000);
+    let payer = read(&mut world, 1, 1);
+    world.run(500);
+    world.makes_blocks = true;
+    world.run(300);
+    assert!(payer[0].reply().unwrap().height > last_height);
 }

@@ -17,7 +17,7 @@ struct Narrow {
     accounts: RangeFrom<u32>,
 }
 
-fn paying(world: &World, intent: &Intent) -> Intent {
+pub fn paying(world: &World, intent: &Intent) -> Intent {
     world.changed(intent, |it| {
         it.outputs = vec![Output {
             commitment: it.new_commitment,
