@@ -55,7 +55,6 @@ impl Lane {
         match self {
             Self::Outcomes => LONGEST_READ_WAIT,
             Self::Reads if is_clearing => LONGEST_READ_WAIT,
-            _ if is_clearing => 10 * LANE_WAIT,
             _ => LANE_WAIT,
         }
     }
