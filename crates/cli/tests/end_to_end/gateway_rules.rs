@@ -1,6 +1,6 @@
 //! The gateway's rules on real processes. `tally-gateway-machine` tests each of them in more detail.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use futures::future::join_all;
 use serde_json::Value;
@@ -10,7 +10,7 @@ use tally_node::{
     Peer, Role,
     testing::{Conditions, Proxy},
 };
-use tally_protocol::{NeverReason, Outcome};
+use tally_protocol::{Entry, IntentId, NeverReason, Outcome};
 
 use crate::harness::{Account, Network, eventually, never, outcome_of, settle};
 
@@ -30,6 +30,27 @@ async fn detail_becomes(network: &Network, name: &str, is_right: impl Fn(&Value)
         is_right(&status.details[name]).then_some(())
     };
     eventually(&format!("the gateway's {name} is right"), check).await;
+}
+
+/// What the ledger has rejected, in order. A gateway whose stream to the log stalls offers its
+/// unconfirmed batches again, byte for byte, so the log may hold copies. Each batch counts once.
+async fn rejected(network: &Network) -> Vec<IntentId> {
+    let (mut batches, mut rejected) = (HashSet::new(), Vec::new());
+    let audit = network.tally(&["audit", "--json"]).await.json();
+    let top = network.wait_for_height(audit["height"].as_u64().unwrap());
+    for height in 1..=top.await.height {
+        let read = async || network.reader.block(height).await.ok();
+        for judged in eventually("the block can be read", read).await.entries {
+            if let Entry::Batch(batch) = &judged.entry
+                && batches.insert(batch.bytes().to_vec())
+            {
+                let intents = batch.intents().iter().enumerate();
+                let lost = intents.filter(|(index, _)| !judged.is_accepted(*index));
+                rejected.extend(lost.map(|(_, intent)| intent.id()));
+            }
+        }
+    }
+    rejected
 }
 
 /// Restarts gateway 0 with a proxy before each replica.
@@ -66,10 +87,8 @@ async fn a_chain_commits_in_order_when_sent_backward_or_through_two_gateways() {
         assert!(places.iter().rev().is_sorted());
     }
     let audit = network.tally(&["audit", "--json"]).await.json();
-    assert_eq!(
-        (&audit["transactions"], &audit["rejected"]),
-        (&16.into(), &0.into())
-    );
+    assert_eq!(audit["transactions"], 16);
+    assert_eq!(rejected(&network).await, []);
     network.finish().await;
 }
 
@@ -99,15 +118,17 @@ async fn a_made_up_state_never_reaches_the_log_and_a_spent_note_only_once() {
     let paid = network.send(&mut sender, note, &recipient).await;
     let reclaim = sender.sign(network.consuming(&sender, &[&paid]).await);
     network.commit(&reclaim).await;
+    let mut claims = Vec::new();
     for _ in 0..4 {
         let claim = recipient.sign(network.consuming(&recipient, &[&paid]).await);
         let outcome = settle(&gateway, network.prove(&claim)).await.unwrap();
         assert!(matches!(never(&outcome), Some(NeverReason::NoteSpent(_))));
+        claims.push(claim.intent.id());
     }
-    assert_eq!(
-        network.tally(&["audit", "--json"]).await.json()["rejected"],
-        1
-    );
+    let mut rejected = rejected(&network).await;
+    // Their client gives a second gateway a copy when the first is slow.
+    rejected.retain(|id| ![paid.intent.id(), reclaim.intent.id()].contains(id));
+    assert_eq!(rejected, claims[..1]);
     network.finish().await;
 }
 
