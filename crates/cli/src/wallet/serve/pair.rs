@@ -117,20 +117,22 @@ impl Pair {
         };
         tokio::select! {
             stopped = self.elect() => stopped,
-            stopped = self.renew_lead(wallet) => stopped,
+            stopped = self.watch_for_returns(wallet) => stopped,
             stopped = self.send_requests(wallet) => stopped,
             stopped = follow => stopped,
         }
     }
 
-    async fn renew_lead(&self, wallet: &OpenWallet) -> Result<()> {
+    /// A partner that wakes sends the claims that it had under way, and wants no turn for them.
+    async fn watch_for_returns(&self, wallet: &OpenWallet) -> Result<()> {
         let mut election = self.election.subscribe();
         loop {
-            election.changed().await?;
-            let until = Instant::now() + 2 * SILENCE;
-            if matches!(self.role(), Role::Leader | Role::Alone) {
-                wallet.lead_until(until).await?;
+            for role in [Role::Alone, Role::Leader] {
+                election
+                    .wait_for(|it| it.role(Instant::now()) == role)
+                    .await?;
             }
+            wallet.forget_lost_races().await?;
         }
     }
 

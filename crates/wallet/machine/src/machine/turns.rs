@@ -56,8 +56,6 @@ struct KnownState {
 #[derive(Clone, Default)]
 pub(super) struct Turns {
     role: Role,
-    /// Past this, another device may have been told to claim.
-    leads_until: Option<Time>,
     pub is_kept: bool,
     /// The note that was next to be claimed when another device's transaction was read.
     first_due: Option<u64>,
@@ -88,7 +86,6 @@ impl Turns {
     pub fn forget_states(&mut self) {
         *self = Self {
             role: self.role,
-            leads_until: self.leads_until,
             is_kept: self.is_kept,
             ..Self::default()
         };
@@ -118,10 +115,13 @@ impl Wallet {
         };
     }
 
-    /// A watching wallet claims nothing past this time, until it is moved. So one that wakes from a
-    /// pause loses no race to its successor, which would stop to make way for it.
-    pub fn lead_until(&mut self, time: Time) {
-        self.work.get_or_insert_default().turn.leads_until = Some(time);
+    /// Makes no way for a device that has lost a nonce so far, even if the news is still to come. It is
+    /// for a leader whose partner has returned, and may send what it had built before it stood still.
+    /// A device that does want a turn gets it with its next try.
+    pub fn forget_lost_races(&mut self) {
+        let turn = &mut self.work.get_or_insert_default().turn;
+        turn.answered_through = self.core.nonce();
+        (turn.pause, turn.paused_since) = (None, None);
     }
 }
 
@@ -225,8 +225,7 @@ impl Step<'_> {
                 self.work.turn.role = Role::Claiming;
             }
         }
-        let has_lapsed = self.work.turn.leads_until.is_some_and(|it| it < self.now);
-        let leaves_them = has_lapsed || self.work.turn.role != Role::Claiming;
+        let leaves_them = self.work.turn.role != Role::Claiming;
         if leaves_them {
             self.look_at_account();
         }

@@ -98,16 +98,26 @@ fn a_follower_reads_every_claim_and_makes_none_until_it_is_told_to() {
 }
 
 #[test]
-fn a_leader_that_wakes_after_its_lead_has_lapsed_does_not_stop_its_successor() {
-    let mut shop = Shop::new();
-    let (mut sleeper, mut successor) = (shop.till(), shop.till());
-    sleeper.lead_until(shop.world.now + 24 * BLOCK);
-    assert!(shop.trade(8, &mut [&mut sleeper]) <= 2);
-    shop.trade(80, &mut [&mut successor]);
-    shop.trade(2, &mut [&mut successor, &mut sleeper]);
-    sleeper.set_following(true);
-    let waited = shop.trade(160, &mut [&mut successor, &mut sleeper]);
-    assert!(waited <= 2, "{waited}");
+fn a_claim_from_before_a_leaders_pause_does_not_stop_a_successor_that_is_told_of_its_return() {
+    // The successor is told so many blocks after the claim has arrived.
+    for (told_after, expected) in [(0, 0..=2), (4, 3..=6), (160, 100..=130)] {
+        let mut shop = Shop::new();
+        let (mut sleeper, mut successor) = (shop.till(), shop.till());
+        shop.trade(8, &mut [&mut sleeper]);
+        sleeper.spoil_attempts(1, || Fate::Swallow);
+        shop.trade(1, &mut [&mut sleeper]);
+        shop.trade(80, &mut [&mut successor]);
+        sleeper.set_following(true);
+        sleeper.break_connection(shop.world.now);
+        while shop.world.chain.lost_races.borrow().is_empty() {
+            shop.trade(1, &mut [&mut successor, &mut sleeper]);
+        }
+        let both = &mut [&mut successor, &mut sleeper];
+        let before = shop.trade(told_after, both);
+        both[0].forget_lost_races();
+        let waited = before.max(shop.trade(160, both));
+        assert!(expected.contains(&waited), "{told_after}: {waited}");
+    }
 }
 
 /// The same bytes with one bit changed, so many bytes before the end.

@@ -81,13 +81,10 @@ impl OpenWallet {
             .await
     }
 
-    /// See [`Wallet::lead_until`](crate::Wallet::lead_until).
-    pub async fn lead_until(&self, time: std::time::Instant) -> Result<(), Error> {
-        self.change(move |driver| {
-            let until = driver.now() + time.duration_since(std::time::Instant::now());
-            driver.wallet.lead_until(until);
-        })
-        .await
+    /// See [`Wallet::forget_lost_races`](crate::Wallet::forget_lost_races).
+    pub async fn forget_lost_races(&self) -> Result<(), Error> {
+        self.change(|driver| driver.wallet.forget_lost_races())
+            .await
     }
 
     /// [`Book::arrivals`](crate::Book::arrivals), after catching up the first time, and if the file cannot answer.
