@@ -206,9 +206,13 @@ pub enum Forbidden {
     BadCertificate,
     #[error("so many small and recent notes cannot be taken back in one transaction")]
     BulkReclaim,
-    /// Only a wallet gives this.
+    /// Only a wallet gives this and the next.
     #[error("the signer declined, or gave no signature by its key")]
     Declined,
+    #[error(
+        "the provers refuse it, as those of 0.4.0 refuse every hold and policy: try again once the operator has upgraded them"
+    )]
+    Unprovable,
 }
 
 pub(crate) fn require(holds: bool, or_else: Forbidden) -> Result<(), Forbidden> {

@@ -4,17 +4,23 @@
 use std::time::Duration;
 
 use tally_api::{Call, Cause, MAX_WAIT_MS, Refusal};
+use tally_kernel::Forbidden;
 use tally_protocol::{CheckedHeader, NeverReason, Outcome, Receipt, decode};
 use tally_timing::{HICCUP, RETRY_PAUSE, SLOWEST_ANSWER};
 
 use super::{
-    Event, Exposure,
+    Event,
     build::FIRST_ATTEMPT,
     calls::{Lane, Question, millis},
     chain::{Attempt, Device, EARLIER_RUN, Goal, Serial},
     clock::to_ms,
     verdicts::DEADLINE_SLACK,
     work::{Step, unsound},
+};
+use crate::{
+    Action, Failure,
+    Governance::{AddTier, SetPolicy},
+    Key,
 };
 
 /// Gateways drop a claim once a payment for its nonce is accepted. One that had left for the log just
@@ -66,13 +72,10 @@ impl Step<'_> {
         let Some(attempt) = work.chain.get(serial).filter(|it| !it.keys.is_empty()) else {
             return;
         };
-        let exposure = Exposure {
-            nonce: attempt.signed.intent.nonce(),
-            deadline_ms: attempt.signed.intent.deadline(),
-        };
+        let (exposure, first) = (attempt.exposure(), work.chain.attempts[0].exposure());
         for key in &attempt.keys {
             work.orders.update(key, |pending| {
-                pending.exposure.widen(exposure);
+                pending.expose(exposure, first);
                 pending.sent_in = serial;
             });
         }
@@ -280,19 +283,34 @@ impl Step<'_> {
                 self.consider_device(serial, Duration::ZERO, None);
             }
             cause if from_device => self.proof_refused(serial, cause),
-            _ => {
-                let can_switch = !self.work.chain.pool_refused && self.own_proof_time().is_some();
-                self.work.chain.pool_refused = true;
-                self.check_anchor(serial);
-                self.abandon(
-                    serial,
-                    if can_switch {
-                        Duration::ZERO
-                    } else {
-                        RETRY_PAUSE
-                    },
-                );
-            }
+            cause => self.pool_refused(serial, cause),
+        }
+    }
+
+    /// A first refusal may be a lie, or come from an old rulebook or a lost block. If a hold or a policy
+    /// is built anew and refused again, the provers are taken to be too old for it. A capture or a veto
+    /// goes on trying, since some prover has proved what it answers.
+    fn pool_refused(&mut self, serial: Serial, cause: Cause) {
+        let can_switch = self.work.chain.pool_refused.is_none() && self.own_proof_time().is_some();
+        let (chain, orders) = (&mut self.work.chain, &self.work.orders);
+        let newest = chain.last_serial();
+        let is_repeat = serial > *chain.pool_refused.get_or_insert(newest);
+        let hopeless = (chain.get(serial)).filter(|_| is_repeat && cause == Cause::BadWitness);
+        let is_of_a_new_kind = |key: &&Key| {
+            matches!(
+                orders.get(key).map(|it| &it.order.action),
+                Some(Action::Hold(_) | Action::Govern(SetPolicy(_) | AddTier(_)))
+            )
+        };
+        let keys = hopeless.iter().flat_map(|it| &it.keys);
+        let unprovable = Vec::from_iter(keys.filter(is_of_a_new_kind).cloned());
+        self.check_anchor(serial);
+        if unprovable.is_empty() {
+            self.abandon(serial, RETRY_PAUSE * u32::from(!can_switch));
+        }
+        for key in unprovable {
+            let failure = Failure::Forbidden(Forbidden::Unprovable);
+            self.work.refuse(self.core, &key, failure);
         }
     }
 

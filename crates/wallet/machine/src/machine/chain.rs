@@ -107,6 +107,13 @@ impl Attempt {
         self.signed.intent.id()
     }
 
+    pub fn exposure(&self) -> Exposure {
+        Exposure {
+            nonce: self.signed.intent.nonce(),
+            deadline_ms: self.signed.intent.deadline(),
+        }
+    }
+
     pub fn positions(&self) -> &[u64] {
         self.inputs.as_ref().map_or(&[], |it| &it.positions)
     }
@@ -170,7 +177,8 @@ pub(super) struct Chain {
     pub outrun: u32,
     pub outrun_at: Time,
     pub device_refused: bool,
-    pub pool_refused: bool,
+    /// The last attempt that had been built when the pool first refused one.
+    pub pool_refused: Option<Serial>,
     /// Rivals may have pushed an attempt out of a gateway, so each now shows whose it is.
     pub shows_pass: bool,
     /// From the start of a proof on the device until it was refused as too late.
@@ -298,7 +306,7 @@ impl Step<'_> {
         }
         chain.outrun = serial.map_or(chain.outrun.saturating_add(lost_a_race.into()), |_| 0);
         (chain.setbacks, chain.needs_pause, chain.not_before) = Default::default();
-        (chain.device_refused, chain.pool_refused) = (false, false);
+        (chain.device_refused, chain.pool_refused) = (false, None);
         self.note_turn(serial.is_some());
         serial
     }

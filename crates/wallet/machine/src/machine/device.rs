@@ -58,7 +58,7 @@ impl Step<'_> {
 
     pub fn prefers_device(&self) -> bool {
         let by_choice = self.core.always_proves && !self.is_outrun();
-        (by_choice || self.work.chain.pool_refused) && self.proof_time().is_some()
+        (by_choice || self.work.chain.pool_refused.is_some()) && self.proof_time().is_some()
     }
 
     fn is_outrun(&self) -> bool {

@@ -62,6 +62,9 @@ pub(super) struct Pending {
     /// The first call that was made after the order came, or after it was doomed.
     pub since: CallId,
     pub exposure: Exposure,
+    /// Each attempt with it can commit only after one of this wallet's with this nonce, whose deadline is
+    /// no later than this. It is zero if they have no such nonce in common.
+    pub ancestor: Exposure,
     /// The last attempt that took it from the device.
     pub sent_in: Serial,
 }
@@ -88,6 +91,7 @@ impl Pending {
             is_bare: false,
             since,
             exposure: Exposure::default(),
+            ancestor: Exposure::default(),
             sent_in: 0,
         }
     }
@@ -102,6 +106,24 @@ impl Pending {
             limit: Limit::Cancelled,
             is_bare: true,
             ..Self::new(nothing, since, Voiding::Owed)
+        }
+    }
+
+    /// It leaves the device in `attempt`, whose chain begins with `first`.
+    pub fn expose(&mut self, attempt: Exposure, first: Exposure) {
+        if self.exposure.nonce == 0 || self.ancestor.nonce == first.nonce {
+            self.ancestor.widen(first);
+        } else {
+            self.ancestor = Exposure::default();
+        }
+        self.exposure.widen(attempt);
+    }
+
+    /// If the account still has `nonce` at this time on the chain clock, no attempt with it can commit.
+    pub fn attempts_end_ms(&self, nonce: u64) -> u64 {
+        match nonce < self.ancestor.nonce {
+            true => self.exposure.deadline_ms.min(self.ancestor.deadline_ms),
+            false => self.exposure.deadline_ms,
         }
     }
 

@@ -176,11 +176,11 @@ impl Step<'_> {
     /// The answer to `call` showed that the wallet had read every transaction up to a block with
     /// this clock. Every later block is later on the clock too.
     pub fn give_verdicts(&mut self, call: CallId, clock_ms: u64, asked_at: Time) {
+        let nonce = self.core.nonce();
         let is_dead = |pending: &&Pending| {
-            let Pending { exposure, .. } = pending;
             pending.since <= call
-                && (!self.is_at_large(*exposure, pending.sent_in)
-                    || exposure.deadline_ms <= clock_ms)
+                && (!self.is_at_large(pending.exposure, pending.sent_in)
+                    || pending.attempts_end_ms(nonce) <= clock_ms)
         };
         let dead = self.work.orders.doomed().filter(is_dead);
         let (mut failed, mut expired) = (Vec::new(), Vec::new());
@@ -199,7 +199,7 @@ impl Step<'_> {
         self.narrow_exposure();
         let waits_for_time = |it: &&Pending| it.since <= call && it.awaits_a_read();
         let doomed = self.work.orders.doomed().filter(waits_for_time);
-        if let Some(deadline_ms) = doomed.map(|it| it.exposure.deadline_ms).min() {
+        if let Some(deadline_ms) = doomed.map(|it| it.attempts_end_ms(nonce)).min() {
             let at = self.time_to_look_for(deadline_ms, asked_at);
             self.work.account.read_by(at);
         }

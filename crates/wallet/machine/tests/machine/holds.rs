@@ -5,8 +5,8 @@ mod ruled;
 
 use std::{sync::Arc, time::Duration};
 
-use tally_api::Call;
-use tally_kernel::Address;
+use tally_api::{Call, Cause, Refusal};
+use tally_kernel::{Address, Forbidden};
 use tally_wallet_machine::{
     Action, Authorisation, Capture, Event, Failure, HeldNote, Schedule, hold_id,
 };
@@ -113,6 +113,68 @@ fn a_capture_that_is_kept_back_past_the_expiry_never_commits() {
     world.chain.order(hotel.attempts()[0].intent.clone());
     world.close(1);
     assert_eq!(world.balance_after_claim(&mut guest), OPENING_BALANCE);
+}
+
+#[test]
+fn a_payment_that_was_built_on_a_new_accounts_capture_ends_when_the_capture_expires() {
+    let (mut world, guest, mut hotel) = World::with_hold(Schedule::Firm((2 * SECOND).into()));
+    let action = capture(&holds_of(&hotel)[0], 50);
+    world.chain.pool_wait = Some(SECOND);
+    world.order(&mut hotel, "bill", action);
+    world.tap(&mut hotel, "tip", guest.address(), 5);
+    world.run(8, &mut [&mut hotel]);
+    assert_eq!((hotel.attempts().len(), hotel.outcome("tip")), (2, None));
+    world.run(32, &mut [&mut hotel]);
+    assert_eq!(
+        ["bill", "tip"].map(|it| hotel.outcome(it)),
+        [Some(Err(Failure::Unfunded)); 2]
+    );
+    for attempt in hotel.attempts() {
+        world.chain.order(attempt.intent.clone());
+    }
+    world.close(1);
+    assert_eq!(world.notes_made(), 1);
+}
+
+#[test]
+fn a_hold_that_the_pool_cannot_read_is_refused_and_holds_up_no_payment() {
+    let mut world = World::new();
+    let (mut guest, hotel) = (world.device(0), world.keys(1).address());
+    let room = hold(hotel, 50, Schedule::Firm(MINUTE.into()));
+    let unreadable = || Fate::refuse(Refusal::new(Cause::BadWitness, "it does not open"));
+    guest.spoil_attempts(2, unreadable);
+    world.order(&mut guest, "room", room.clone());
+    world.tap(&mut guest, "coffee", hotel, 3);
+    world.run(24, &mut [&mut guest]);
+    assert_eq!(
+        guest.outcome("room"),
+        Some(Err(Failure::Forbidden(Forbidden::Unprovable)))
+    );
+    assert_eq!(guest.balance(), OPENING_BALANCE - 3);
+
+    // Its key is unused, and one refusal alone may be a lie.
+    guest.events.clear();
+    guest.spoil_attempts(1, unreadable);
+    world.try_order(&mut guest, "room", room).unwrap();
+}
+
+#[test]
+fn a_chain_of_holds_that_is_refused_as_a_whole_is_tried_again() {
+    let mut world = World::new();
+    let (mut guest, hotel) = (world.device(0), world.keys(1).address());
+    guest.spoil_attempts(2, || Fate::Swallow);
+    for name in ["first", "second"] {
+        let room = hold(hotel, 50, Schedule::Firm(MINUTE.into()));
+        world.order(&mut guest, name, room);
+        world.exchange(&mut guest);
+    }
+    let after = guest.next_call();
+    for call in [after - 1, after - 2] {
+        let refusal = Refusal::new(Cause::BadWitness, "the rulebook has changed");
+        guest.handle_reply(world.now, &world.headers, call, Err(refusal));
+    }
+    world.run(32, &mut [&mut guest]);
+    assert_eq!(guest.balance(), OPENING_BALANCE - 100);
 }
 
 #[test]
