@@ -195,7 +195,7 @@ fn a_bad_payroll_names_the_row_and_the_cause() {
     }
     let counted: String = (1..300).map(|row| format!("@1,5,{row}\n")).collect();
     sheet(&format!("address,amount,memo\n{counted}")).unwrap();
-    assert_eq!(sheet("@1,5\n"), Err(SheetError::NoHeader));
+    assert_eq!(sheet("@1,5\n"), Err(SheetError::NoHeader("address")));
     let message = |text| sheet(text).unwrap_err().to_string();
     assert!(message("@1,5\naddress,amount\n@2,5").starts_with("row 1: an address stands above"));
     let dittos = "team,address,amount\nsales,@1,5\n\",@2,6\n\",@1,7\n";

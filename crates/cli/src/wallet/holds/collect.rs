@@ -2,11 +2,13 @@
 
 use std::{collections::HashMap, fmt::Write, path::PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use serde::Serialize;
-use tally_node::files;
 use tally_protocol::Hash;
-use tally_wallet::{Charge, Charged, Error, payout::parse_amount};
+use tally_wallet::{
+    Charge, Charged, Error,
+    payout::{parse_amount, read_charges},
+};
 
 use super::terms;
 use crate::wallet::{
@@ -16,11 +18,14 @@ use crate::wallet::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// It has the columns `mandate` and `amount`, under a header row.
+    /// A CSV file with the columns mandate and amount (in minor units).
     file: PathBuf,
     /// The run's name, such as 2027-05. Under one name, each mandate is charged at most once.
     #[arg(long, value_name = "NAME")]
     key: String,
+    /// Charge nothing unless all the file's charges come to this sum, in minor units.
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, allow_negative_numbers = true)]
+    total: Option<u64>,
     /// Try the charges again that have failed or were cancelled.
     #[arg(long)]
     again: bool,
@@ -38,14 +43,16 @@ struct Summary {
 
 #[derive(Serialize)]
 struct Uncharged {
-    row: u64,
+    row: usize,
     mandate: Hash,
     #[serde(flatten)]
     why: ErrorReport,
 }
 
 pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
-    let rows = read(&files::read_text(&args.file)?, &args.key).context("nothing was charged")?;
+    let file = args.file.display();
+    let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
+    let rows = read(&bytes, args.total, &args.key).context("nothing was charged")?;
     let charges = Vec::from_iter(rows.iter().map(|(_, charge)| charge.clone()));
     let outcomes =
         wallet.with(async |open| Ok(open.capture_each(terms(args.again), charges).await?));
@@ -76,7 +83,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
 }
 
 impl Summary {
-    fn add(&mut self, row: u64, mandate: Hash, outcome: Result<Charged, Error>) {
+    fn add(&mut self, row: usize, mandate: Hash, outcome: Result<Charged, Error>) {
         match outcome {
             Ok(Charged { commit, .. }) if commit.repeat => self.repeats += 1,
             Ok(Charged { amount, .. }) => {
@@ -91,41 +98,41 @@ impl Summary {
     }
 }
 
-/// Each charge with its line. A row with more cells than the header is refused, since `12,50` makes one.
-fn read(text: &str, name: &str) -> Result<Vec<(u64, Charge)>> {
-    let mut table = csv::ReaderBuilder::new()
-        .trim(csv::Trim::All)
-        .from_reader(text.as_bytes());
-    let header = table.headers()?.clone();
-    let column = |title: &str| {
-        let found =
-            Vec::from_iter((0..header.len()).filter(|it| header[*it].eq_ignore_ascii_case(title)));
-        ensure!(
-            found.len() == 1,
-            "the first row must name one column {title:?}, between commas"
-        );
-        Ok(found[0])
-    };
-    let (mandate, amount) = (column("mandate")?, column("amount")?);
-    let (mut rows, mut lines) = (Vec::new(), HashMap::new());
-    for cells in table.records() {
-        let cells = cells?;
-        let line = cells.position().map_or(0, csv::Position::line);
-        let hold: Hash = cells[mandate]
-            .parse()
-            .with_context(|| format!("row {line} has no mandate's id"))?;
-        let amount = parse_amount(&cells[amount]).with_context(|| format!("row {line}"))?;
-        if let Some(earlier) = lines.insert(hold, line) {
-            bail!("rows {earlier} and {line} have the same mandate");
+/// Each charge with its row's number.
+fn read(bytes: &[u8], total: Option<u64>, name: &str) -> Result<Vec<(usize, Charge)>> {
+    let (mut rows, mut numbers) = (Vec::new(), HashMap::new());
+    for row in read_charges(bytes, total)? {
+        let (number, hold, amount) = (row.number, row.mandate, Some(row.amount));
+        if let Some(earlier) = numbers.insert(hold, number) {
+            bail!("rows {earlier} and {number} have the same mandate");
         }
-        let (key, amount) = (Charge::key_in_run(name, &hold)?, Some(amount));
-        rows.push((line, Charge { key, hold, amount }));
+        let key = Charge::key_in_run(name, &hold)?;
+        rows.push((number, Charge { key, hold, amount }));
     }
     Ok(rows)
 }
 
 #[test]
+fn a_file_gives_the_same_charges_however_a_spreadsheet_saves_it() {
+    let (one, other) = (Hash([0xab; 32]), Hash([2; 32]));
+    for text in [
+        format!("name;mandate;amount\nZoë;{one};1 250\nBo;{other};5\n"),
+        format!("name\tmandate\tamount\r\nZoë\t{one}\t1250\r\n \r\nBo\t{other}\t5\r\n\t\t\r\n"),
+        format!("sep=,\nMay\n\nMandate,Amount\n{one},1250\n{other},5\nTotal,1255\n"),
+    ] {
+        let latin_1 = Vec::from_iter(text.chars().map(|it| it as u8));
+        let rows = read(&latin_1, Some(1255), "may").unwrap();
+        assert_eq!(
+            Vec::from_iter(rows.iter().map(|(_, it)| (it.hold, it.amount))),
+            [(one, Some(1250)), (other, Some(5))]
+        );
+        assert!(read(&latin_1, Some(1250), "may").is_err());
+    }
+}
+
+#[test]
 fn a_file_that_can_be_misread_is_refused_whole() {
+    let read = |text: &str, name| read(text.as_bytes(), None, name);
     let (one, other) = (Hash([1; 32]), Hash([2; 32]));
     let rows = read(
         &format!("\u{feff}Name,Amount,mandate\r\nAnn, 12 ,{one}\r\nBo,5,{other}\r\n"),
@@ -148,5 +155,12 @@ fn a_file_that_can_be_misread_is_refused_whole() {
             "{rest}"
         );
     }
-    assert!(read("mandate,amount,amount\n", "may").is_err());
+    for text in [
+        format!("mandate,amount,amount\n{one},1,a"),
+        format!("mandate,amount,note\n{one},1,250"),
+        format!("mandate,amount,currency\n{one},1,EUR\n{other},1,USD"),
+        format!("mandate,amount,name\n{one},1,\"Ann\n{other},1,Bo"),
+    ] {
+        assert!(read(&text, "may").is_err(), "{text}");
+    }
 }

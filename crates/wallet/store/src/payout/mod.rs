@@ -5,6 +5,7 @@ mod cells;
 mod currency;
 mod earlier;
 mod error;
+mod formats;
 mod marks;
 mod row_numbers;
 mod sheet;
@@ -21,8 +22,9 @@ use tally_timing::unix_time;
 pub use self::{
     amount::{AmountError, parse_amount},
     error::{Objection, PayoutError},
+    formats::{ChargeRow, Row, read_charges, read_sheet},
     row_numbers::RowNumbers,
-    sheet::{Problems, Row, SheetError, read_sheet},
+    sheet::{Problems, SheetError},
 };
 pub(crate) use self::{
     earlier::payout_of,

@@ -1,12 +1,11 @@
-//! Reads a payroll from a CSV file as a spreadsheet saves it.
+//! Reads a list of payments or charges from a CSV file as a spreadsheet saves it.
 
 use std::{collections::HashMap, fmt};
 
+use borsh::BorshSerialize;
 use encoding_rs::Encoding;
 use rayon::prelude::*;
-use tally_kernel::{Address, MAX_MEMO_BYTES};
-use tally_protocol::{NetworkId, encode};
-use unicode_normalization::UnicodeNormalization;
+use tally_protocol::encode;
 
 use super::{
     cells::{self, Cells},
@@ -14,27 +13,42 @@ use super::{
     parse_amount,
     totals::{Sums, is_labelled},
 };
-use crate::{MAX_ORDERS, OrderError, Payment, PaymentRequest, RequestError};
+use crate::MAX_ORDERS;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many rows.
 const TITLE_ROWS: usize = 50;
 const PROBLEMS_SHOWN: usize = 20;
-const NO_ADDRESS: &str = "the address is missing: if this is a total, write \"Total\" in its place";
 
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Row {
-    /// As a spreadsheet numbers it.
-    pub number: usize,
-    pub payment: Payment,
+type Numbered<T> = Vec<(usize, T)>;
+
+/// What one kind of list has beside its amounts.
+pub(super) trait Format: Sync {
+    type Item: BorshSerialize + Send;
+    /// The header of the column that names each row's other party, and what one cell of it is called.
+    const PARTY: &str;
+    const A_PARTY: &str;
+
+    /// Whether the cell may name one, even if that is mistyped.
+    fn names_a_party(cell: &str) -> bool;
+    fn read(&self, row: Fields) -> Result<Self::Item, String>;
+    fn amount(item: &Self::Item) -> u64;
+}
+
+pub(super) struct Fields<'a> {
+    pub party: &'a str,
+    pub amount: Result<u64, String>,
+    pub memo: &'a str,
+    /// Some bytes of the file are no text in its encoding.
+    pub is_garbled: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SheetError {
     #[error("{0:?} is not a known text encoding")]
     UnknownEncoding(String),
-    #[error("the file needs a header row that names the columns \"address\" and \"amount\"")]
-    NoHeader,
+    #[error("the file needs a header row that names the columns {0:?} and \"amount\"")]
+    NoHeader(&'static str),
     #[error("the file has no payment in it")]
     Empty,
     #[error("the file has over {MAX_ORDERS} payments")]
@@ -63,9 +77,10 @@ impl fmt::Display for Problems {
     }
 }
 
-struct Columns {
+struct Columns<'a, F> {
+    format: &'a F,
     header: Cells,
-    address: usize,
+    party: usize,
     amount: usize,
     memo: Option<usize>,
     /// Whether a number with a comma in it could pass for two cells.
@@ -73,30 +88,29 @@ struct Columns {
 }
 
 /// What a row of the file is.
-enum Line {
-    Payment(Payment),
+enum Line<T> {
+    Payment(T),
     Total(u64),
-    /// An amount with no address and no other text.
+    /// An amount with no party and no other text.
     Amount(u64),
 }
 
-/// Checks every row. `encoding` is a label such as `utf-8`, and a byte-order mark overrides it.
-/// The payments must come to `total`, if that is given.
-pub fn read_sheet(
+/// Checks every row, and gives each with its number as a spreadsheet has it.
+pub(super) fn read_rows<F: Format>(
+    format: &F,
     bytes: &[u8],
     encoding: &str,
     total: Option<u64>,
-    network: &NetworkId,
-) -> Result<Vec<Row>, SheetError> {
+) -> Result<Numbered<F::Item>, SheetError> {
     let known = Encoding::for_label(encoding.as_bytes());
     let known = known.ok_or_else(|| SheetError::UnknownEncoding(encoding.to_owned()))?;
     let (text, _, garbled) = known.decode(bytes);
     let find_header = |delimiter| {
         let mut top = cells::rows(&text, delimiter).take(TITLE_ROWS);
-        top.find_map(|cells| Some((delimiter, Columns::named_by(cells)?)))
+        top.find_map(|cells| Some((delimiter, Columns::named_by(format, cells)?)))
     };
     let header = DELIMITERS.into_iter().find_map(find_header);
-    let (delimiter, mut columns) = header.ok_or(SheetError::NoHeader)?;
+    let (delimiter, mut columns) = header.ok_or(SheetError::NoHeader(F::PARTY))?;
     let header_row = columns.header.number;
     if let Err(why) = columns.check_header() {
         return Err(SheetError::Rows(Problems(vec![(header_row, why)])));
@@ -104,7 +118,7 @@ pub fn read_sheet(
 
     let mut headers = Vec::new();
     let wanted = |cells: &Cells| match cells.number < header_row {
-        true => cells.iter().any(has_address),
+        true => cells.iter().any(F::names_a_party),
         false if cells.iter().eq(columns.header.iter()) => {
             headers.push(cells.number);
             false
@@ -119,16 +133,16 @@ pub fn read_sheet(
     // A split would change the sum, and would push a later address out of its column.
     columns.may_split_numbers = delimiter == b','
         && total.is_none()
-        && columns.address < columns.amount
+        && columns.party < columns.amount
         && !counts_the_rows(&records, &columns);
     let read = |cells: &Cells| match cells.number < header_row {
-        true => Err("an address stands above the header row".to_owned()),
-        false => columns.read(cells, garbled, network),
+        true => Err(format!("{} stands above the header row", F::A_PARTY)),
+        false => columns.read(cells, garbled),
     };
     let lines: Vec<_> = records.par_iter().map(|it| (it.number, read(it))).collect();
-    records.retain(|it| has_address(it.get(columns.address)));
+    records.retain(|it| F::names_a_party(it.get(columns.party)));
     let second_currency = find_second_currency(&columns.header, &records);
-    let (rows, found, mut problems) = add_up(lines);
+    let (rows, found, mut problems) = add_up::<F>(lines);
     if problems.0.is_empty() {
         problems.0.extend(second_currency);
     }
@@ -144,14 +158,16 @@ pub fn read_sheet(
 }
 
 /// The payments and their sum, and the rows that could not be read or whose total is wrong.
-fn add_up(lines: Vec<(usize, Result<Line, String>)>) -> (Vec<Row>, u128, Problems) {
+fn add_up<F: Format>(
+    lines: Numbered<Result<Line<F::Item>, String>>,
+) -> (Numbered<F::Item>, u128, Problems) {
     let (mut rows, mut sums, mut problems) = (Vec::new(), Sums::default(), Vec::new());
     let last = lines.last().map(|(number, _)| *number);
     for (number, line) in lines {
         let checked = match line {
             Ok(Line::Payment(payment)) => {
-                sums.add(payment.amount);
-                rows.push(Row { number, payment });
+                sums.add(F::amount(&payment));
+                rows.push((number, payment));
                 Ok(())
             }
             // The sum lacks the rows that could not be read.
@@ -160,7 +176,7 @@ fn add_up(lines: Vec<(usize, Result<Line, String>)>) -> (Vec<Row>, u128, Problem
             Ok(Line::Amount(amount)) if last == Some(number) && sums.is_grand_total(amount) => {
                 Ok(())
             }
-            Ok(Line::Amount(_)) => Err(NO_ADDRESS.to_owned()),
+            Ok(Line::Amount(_)) => Err(no_party::<F>()),
             Err(why) => Err(why),
         };
         problems.extend(checked.err().map(|why| (number, why)));
@@ -169,10 +185,10 @@ fn add_up(lines: Vec<(usize, Result<Line, String>)>) -> (Vec<Row>, u128, Problem
 }
 
 /// Whether the column after the amounts numbers the payments from 0 or 1, and so is no end of them.
-fn counts_the_rows(rows: &[Cells], columns: &Columns) -> bool {
+fn counts_the_rows<F: Format>(rows: &[Cells], columns: &Columns<F>) -> bool {
     let payments = rows
         .iter()
-        .filter(|it| has_address(it.get(columns.address)));
+        .filter(|it| F::names_a_party(it.get(columns.party)));
     let cells = payments.map(|it| it.get(columns.amount + 1));
     let counts_from = |first: usize| {
         cells
@@ -184,9 +200,9 @@ fn counts_the_rows(rows: &[Cells], columns: &Columns) -> bool {
 }
 
 /// Finds a row that stands again under a second header, as when a file was appended to itself.
-fn find_copy(rows: &[Row], headers: &[usize]) -> Option<(usize, String)> {
+fn find_copy(rows: &[(usize, impl BorshSerialize)], headers: &[usize]) -> Option<(usize, String)> {
     let mut first_rows = HashMap::new();
-    rows.iter().find_map(|Row { number, payment }| {
+    rows.iter().find_map(|(number, payment)| {
         let first = *first_rows.entry(encode(payment)).or_insert(*number);
         let part = |row| headers.partition_point(|it| *it < row);
         let why = || format!("it repeats row {first} under another header row: remove the copy, or that header if both are to be paid");
@@ -198,12 +214,15 @@ fn splits_a_number(next_cell: &str) -> bool {
     next_cell.starts_with(char::is_numeric)
 }
 
-fn has_address(cell: &str) -> bool {
-    cell.to_ascii_lowercase().contains("tally1")
+fn no_party<F: Format>() -> String {
+    format!(
+        "the {} is missing: if this is a total, write \"Total\" in its place",
+        F::PARTY
+    )
 }
 
-fn check_quoting(cells: &Cells) -> Result<(), String> {
-    if cells.of_several_lines().any(has_address) {
+fn check_quoting<F: Format>(cells: &Cells) -> Result<(), String> {
+    if cells.of_several_lines().any(F::names_a_party) {
         Err("a quotation mark is not closed, and has swallowed the rows after it".into())
     } else if cells.broken {
         Err("a quotation mark is not closed, or its cell goes on after it".into())
@@ -212,11 +231,12 @@ fn check_quoting(cells: &Cells) -> Result<(), String> {
     }
 }
 
-impl Columns {
-    fn named_by(header: Cells) -> Option<Self> {
+impl<'a, F: Format> Columns<'a, F> {
+    fn named_by(format: &'a F, header: Cells) -> Option<Self> {
         let find = |name| header.iter().position(|it| it.eq_ignore_ascii_case(name));
         Some(Self {
-            address: find("address")?,
+            format,
+            party: find(F::PARTY)?,
             amount: find("amount")?,
             memo: find("memo"),
             may_split_numbers: false,
@@ -225,14 +245,14 @@ impl Columns {
     }
 
     fn check_header(&self) -> Result<(), String> {
-        check_quoting(&self.header)?;
+        check_quoting::<F>(&self.header)?;
         let count = |name| {
             self.header
                 .iter()
                 .filter(|it| it.eq_ignore_ascii_case(name))
                 .count()
         };
-        let mut names = ["address", "amount", "memo"].into_iter();
+        let mut names = [F::PARTY, "amount", "memo"].into_iter();
         let repeated = names.find(|name| count(*name) > 1);
         repeated.map_or(Ok(()), |name| {
             Err(format!("two columns are named {name:?}"))
@@ -241,7 +261,7 @@ impl Columns {
 
     /// Refuses a row whose cells may not be the ones that its writer meant.
     fn check_shape(&self, cells: &Cells) -> Result<(), String> {
-        check_quoting(cells)?;
+        check_quoting::<F>(cells)?;
         // An unquoted 1,000 or a comma in a memo shifts every cell after it.
         let (amount, next) = (self.amount, cells.get(self.amount + 1));
         let stray = |index| self.header.get(index).is_empty() && !cells.get(index).is_empty();
@@ -267,51 +287,24 @@ impl Columns {
         }
     }
 
-    fn read(&self, cells: &Cells, garbled: bool, network: &NetworkId) -> Result<Line, String> {
+    fn read(&self, cells: &Cells, is_garbled: bool) -> Result<Line<F::Item>, String> {
         self.check_shape(cells)?;
         let amount = || parse_amount(cells.get(self.amount)).map_err(|why| why.to_string());
         let is_alone = (0..cells.len()).all(|at| at == self.amount || cells.get(at).is_empty());
-        if !cells.iter().any(has_address) && is_labelled(cells) {
+        if !cells.iter().any(F::names_a_party) && is_labelled(cells) {
             amount().map(Line::Total)
         } else if is_alone {
             amount().map(Line::Amount)
-        } else if cells.get(self.address).is_empty() {
-            Err(NO_ADDRESS.to_owned())
+        } else if cells.get(self.party).is_empty() {
+            Err(no_party::<F>())
         } else {
-            self.payment(cells, garbled, network).map(Line::Payment)
+            let row = Fields {
+                party: cells.get(self.party),
+                amount: amount(),
+                memo: self.memo.map_or("", |at| cells.get(at)),
+                is_garbled,
+            };
+            self.format.read(row).map(Line::Payment)
         }
-    }
-
-    fn payment(
-        &self,
-        cells: &Cells,
-        garbled: bool,
-        network: &NetworkId,
-    ) -> Result<Payment, String> {
-        let cell = |index| cells.get(index);
-        let to = Address::parse(network, cell(self.address)).map_err(|why| why.to_string())?;
-        let amount = parse_amount(cell(self.amount)).map_err(|why| why.to_string())?;
-        // However the file was saved, it must come to the same payments, and so to the same name.
-        let memo: String = self
-            .memo
-            .map_or("", cell)
-            .replace("\r\n", "\n")
-            .nfc()
-            .collect();
-        if garbled && memo.contains(char::REPLACEMENT_CHARACTER) {
-            return Err("the memo is in another text encoding: save as \"CSV UTF-8\", or name the encoding, such as windows-1252".into());
-        }
-        if memo.len() > MAX_MEMO_BYTES {
-            return Err(OrderError::MemoTooLong(memo.len()).to_string());
-        }
-        if PaymentRequest::without_ids(&memo) != memo {
-            return Err(RequestError::MarkInMemo.to_string());
-        }
-        let payment = Payment {
-            memo,
-            ..Payment::new(to, amount)
-        };
-        payment.check_sealable().map_err(|why| why.to_string())?;
-        Ok(payment)
     }
 }
