@@ -24,7 +24,7 @@ No seed made or lost value, or broke a limit. All five bugs stopped a wallet fro
 | A phone that proves in 5 s could never start a recovery with a short delay, since each attempt lived for under 5 s | Recovery, own proofs | The attempt's life counts the device's proof too |
 | After a restart, orders that had given up got no answer for an hour. They share the longest deadline of any order, and a record voids only about a dozen | Restarts, voids. It needs no business, only its many failures | A commit now prompts the read that ends them |
 
-With the first four mended, 997 of 1,000 seeds passed at cc9aa8a3, with 115,502 transactions. Seeds 963 and 980 showed the fifth. Seed 426 shows capture-1, a late answer, which is [open](../docs/known-issues.md).
+With the first four mended, 997 of 1,000 seeds passed at cc9aa8a3, with 115,502 transactions. Seeds 963 and 980 showed the fifth. Seed 426 showed capture-1, [a late answer](holds.md#a-payment-behind-an-expired-capture).
 
 The third first passed as a slow seed, because the draft allowed that minute. The business storm now has the ordinary 90 s.
 

@@ -90,3 +90,29 @@ Three runs of each in turn, on one file with 40,000 mandates, in debug builds: `
 A collection's profile is otherwise flat, with X25519 at 16%.
 
 The timings moved to `business_timings.py`. Its one run on a quiet machine did not end within the 230 s that it was given, and left no figures. It made its 120,000 mandates from 1,600 threads of one interpreter, and now uses processes.
+
+## A payment behind an expired capture
+
+This was capture-1. A new account captured a hold, and built a payment on that attempt. The capture expired, which left the account with no money. The payment's attempt had left the device, and an account with no money cannot take the nonce from it, so the wallet waited for its deadline.
+
+But an attempt commits only after its ancestors. Each order now remembers the nonce and the latest deadline of the first attempts in the chains that carried it. If the account lacks that nonce at that deadline, the order has ended.
+I first meant to declare all of the wallet's earlier attempts dead at that moment. That needs a full list of them, and the list is bounded, and is reset after a loss of blocks. The order's own bound needs neither.
+In virtual time the answer now comes within 3 s of the expiry. A first capture that a cancel spoils has no early deadline, and still waits.
+
+## Provers that are too old
+
+This was holds-1. A prover of 0.4.0 cannot decode a hold's witness, and calls it bad. The wallet built it again until its give-up time, and later payments shared the transaction.
+
+| Option | Verdict |
+|---|---|
+| Refuse at the first `BAD_WITNESS` | A new rulebook gives the same refusal, as can one dishonest prover |
+| Look for the old prover's message | It decides on an error's text, and a replaced pool key gives that text too |
+| The pool tells its provers' versions | Dispatchers and gateways of 0.4.0 would not pass them on |
+| **Refuse once an attempt that was built after a refusal is refused too** | Built. The hold is refused within 3 s in virtual time, and the payment behind it takes its nonce |
+
+Counting refusals would not do, since a new rulebook has a whole chain refused at once. Captures and vetoes are never refused in this way: they may be urgent, and some prover has already proved what they answer.
+
+## A biller's file
+
+`mandate collect` had a CSV reader of its own. Of 61 forms in which a spreadsheet or a person might save one file, it read 39 as the clean one, where `payout` read 47. It refused semicolons, tabs, titles and totals.
+Worse, under the header `mandate,amount,note` it took an unquoted `1,250` for a charge of 1. Both commands now share the payroll's reader.
