@@ -170,6 +170,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [What a replica spends, and how long a close takes](replica-costs.md)
 - [Three regions, and the loss of one](regions.md)
 - [The country's evening on separate machines](three-regions.md)
+- [The country's evening, on a fleet that is sized by packets](country-again.md)
 
 ## State and storage
 

@@ -32,7 +32,7 @@ class Fleet:
 
     @staticmethod
     def read(path: Path, hosts: list[str]) -> "Fleet":
-        file = tomllib.loads(path.read_text())
+        file = keys_of(path)
         places = [place for group in file["machines"] for place in places_of(group)]
         if len(hosts) != len(places):
             raise SystemExit(f"{path} has {len(places)} machines, and --hosts names {len(hosts)}")
@@ -60,6 +60,12 @@ class Fleet:
         return [
             f"{role}-{self.of(role).index(machine)}" for role in SERVERS if role in machine.roles
         ]
+
+
+def keys_of(path: Path) -> dict[str, Any]:
+    """A file takes the keys that it lacks from its `base`, which is in the same folder."""
+    file = tomllib.loads(path.read_text())
+    return keys_of(path.with_name(file["base"])) | file if "base" in file else file
 
 
 def places_of(group: dict[str, Any]) -> list[tuple[str, tuple[str, ...]]]:
