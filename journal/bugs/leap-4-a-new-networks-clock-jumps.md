@@ -7,11 +7,12 @@ We put three replicas' machines through that in virtual time, and found three fa
 
 | Fault | Fix |
 |---|---|
-| The next leader took answers from before block 1 to mean that nobody could measure the time since it | Such an answer counts only from a peer that had the last block |
+| The next leader took answers from before block 1 to mean that nobody could measure the time since it | Such an answer counts only from a peer that had the last block, or that is still starting after the election |
 | A leader that lost the lead before it had applied its close forgot that the close was its own. Then nobody knew the time | It keeps the times of its closes until it is elected again |
 | Each replica counted the clock from its own start, and kept the greater of that and a block's. One that was started an hour before the first leader added 3,599.999 s when it came to lead. That ends reclaim windows early | The first leader's count replaces a replica's own |
 
-The leader used to wait one second for every peer, and now waits four: a stall, and then an answer. That costs time only after every machine has restarted, and only if a replica is silent or behind.
+The leader waits one second for every peer. In a network's first 60 blocks it now waits four: a stall, and then an answer.
+At first it always waited four, and for a replaying peer too. A reviewer saw that after a loss of all power some peer is usually still replaying, so the first block would have come four seconds late.
 
 **Wrong guesses.** We first meant to let every replica know the time once it had caught up at block 0. But their counts begin at different moments, so one that was then cut off could leave out an outage.
 Our first fix of the third fault dropped the count at block 1 whatever its source. An older test showed that this lost a measure that had come from a peer just before.

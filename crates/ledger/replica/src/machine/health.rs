@@ -156,7 +156,7 @@ impl Replica {
         let reading = Reading {
             date_ms: answer.clock_ms,
             reckoning: answer.chain_clock,
-            height: answer.attested,
+            height: answer.signed.map(|_| answer.attested),
         };
         (health.clocks).handle_reading(now, peer, asked_at, reading);
         if let Some(reckoning) = answer.chain_clock

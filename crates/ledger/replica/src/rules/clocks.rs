@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_consensus::ReplicaSet;
-use tally_protocol::{CLOCK_TOLERANCE_MS, Header};
+use tally_protocol::{CLOCK_TOLERANCE_MS, Header, LIFETIME_BLOCKS};
 use tally_timing::{READING_LIFE, SLOWEST_ANSWER, STALL};
 
 use super::Outage;
@@ -14,16 +14,16 @@ use crate::wire::Reckoning;
 
 /// An older reading may be of a clock that has been put right since.
 const READING_LASTS: Duration = READING_LIFE.saturating_mul(2);
-/// The last leader may be the only one that can measure an outage, and may have lost the lead by a stall.
-const WAIT_FOR_ALL: Duration = STALL.saturating_add(SLOWEST_ANSWER);
+/// In a new network only the first leader may know the time, and it may have lost the lead by a stall.
+const WAIT_FOR_FIRST_LEADER: Duration = STALL.saturating_add(SLOWEST_ANSWER);
 
 /// One replica's word on the time.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
     pub date_ms: u64,
     pub reckoning: Option<Reckoning>,
-    /// It had applied this block.
-    pub height: u64,
+    /// It had applied this block. `None` while it is starting, and so has closed none that was served.
+    pub height: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -66,21 +66,27 @@ impl Clocks {
     /// block when it answered may have closed it. All get some time from `elected_at`, and then a majority
     /// will do.
     pub fn outage(&self, now: Duration, last: &Header, elected_at: Duration) -> Option<Outage> {
-        let peers =
-            (self.recent(now)).filter_map(|(it, came_at)| Some(it.reckoning?.after(now - came_at)));
+        let peers = (self.recent(now))
+            .filter_map(|(it, [_, came_at])| Some(it.reckoning?.after(now - came_at)));
         let outage = Outage::since(last.clock(), peers.chain(self.recalled(now)));
-        let (quorum, height) = match now < elected_at + WAIT_FOR_ALL {
-            true => (self.members, last.height),
-            false => (self.majority, 0),
+        let wait = match last.height {
+            ..=LIFETIME_BLOCKS => WAIT_FOR_FIRST_LEADER,
+            _ => READING_LIFE,
         };
-        let heard = self.recent(now).filter(|(it, _)| it.height >= height);
-        (outage != Outage::Unmeasured || heard.count() + 1 >= quorum).then_some(outage)
+        let is_final = |(it, [asked_at, _]): &(Reading, [Duration; 2])| {
+            (it.height).map_or(*asked_at >= elected_at, |height| height >= last.height)
+        };
+        let (heard, quorum) = match now < elected_at + wait {
+            true => (self.recent(now).filter(is_final).count(), self.members),
+            false => (self.recent(now).count(), self.majority),
+        };
+        (outage != Outage::Unmeasured || heard + 1 >= quorum).then_some(outage)
     }
 
-    fn recent(&self, now: Duration) -> impl Iterator<Item = (Reading, Duration)> {
+    fn recent(&self, now: Duration) -> impl Iterator<Item = (Reading, [Duration; 2])> {
         (self.readings.values())
             .filter(move |(_, [asked_at, _])| now < *asked_at + READING_LASTS)
-            .map(|(reading, [_, came_at])| (*reading, *came_at))
+            .copied()
     }
 }
 

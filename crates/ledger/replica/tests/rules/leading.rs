@@ -26,6 +26,7 @@ const ERRORS_MS: [[i64; 2]; 6] = [
 struct Restart {
     errors_ms: [i64; 2],
     a_peer_stayed_up: bool,
+    a_peer_is_replaying: bool,
     /// When the operator offers the first rulebook.
     rulebook_at_ms: Option<u64>,
 }
@@ -36,7 +37,7 @@ fn a_leader_that_has_only_replayed_old_blocks_counts_the_outage_that_a_peer_has_
         let (at_ms, moved) = first_close(Restart {
             errors_ms,
             a_peer_stayed_up: true,
-            rulebook_at_ms: None,
+            ..Restart::default()
         })
         .unwrap();
         // It hears the peer before it applies the block, which takes off a millisecond for drift.
@@ -52,8 +53,8 @@ fn after_every_machine_has_restarted_the_clock_leaps_and_counts_no_date() {
     for errors_ms in ERRORS_MS {
         let (at_ms, moved) = first_close(Restart {
             errors_ms,
-            a_peer_stayed_up: false,
             rulebook_at_ms: Some(0),
+            ..Restart::default()
         })
         .unwrap();
         assert_eq!((moved.leaps(), moved.measured()), (1, ms(at_ms)));
@@ -69,6 +70,17 @@ fn after_an_unmeasured_outage_no_block_is_closed_before_the_first_rulebook() {
     })
     .unwrap();
     assert!(at_ms >= 5000 && moved.leaps() == 1);
+}
+
+#[test]
+fn a_leap_does_not_wait_for_a_peers_replay() {
+    let (at_ms, moved) = first_close(Restart {
+        a_peer_is_replaying: true,
+        rulebook_at_ms: Some(0),
+        ..Restart::default()
+    })
+    .unwrap();
+    assert!(at_ms <= 250 && moved.leaps() == 1, "{at_ms} ms");
 }
 
 /// When the new leader closes its first block, and how far that moves the chain clock.
@@ -125,9 +137,10 @@ fn first_close(restart: Restart) -> Option<(u64, ChainTime)> {
                     replica.handle_log(now, status(true));
                 }
                 Output::Probe(peer) => {
+                    let signed = (!restart.a_peer_is_replaying || peer == 1).then_some(1);
                     let answer = ProgressResponse {
-                        signed: Some(1),
-                        attested: 1,
+                        signed,
+                        attested: signed.unwrap_or(0),
                         clock_ms: date_ms,
                         chain_clock: (restart.a_peer_stayed_up && peer == 2).then_some(Reckoning {
                             since_ms: 125,
