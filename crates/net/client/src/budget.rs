@@ -4,6 +4,9 @@
 //! client in debt, and the debt has a limit. So when every server is in trouble, a client sends about
 //! a tenth more than it is asked to. When only one is, the tries that succeed elsewhere are refunded,
 //! and its calls leave as fast as the others answer them.
+//!
+//! A phone also owes for the packets and dials that it adds on meeting silence. They are counted apart, so
+//! that they never use up the try that would take a call away from a dead server.
 
 use std::time::Duration;
 
@@ -25,7 +28,17 @@ const MOVES_A_SECOND: f64 = 500.0;
 /// A tenth of the calls that a gateway takes from one connection.
 const RESUBSCRIPTIONS_A_SECOND: f64 = 5000.0;
 
-/// Why a call is sent once more.
+/// A phone may send so many further packets at once, which is about what a calm payment takes.
+const SPARE_PACKETS: f64 = 4.0;
+/// Enough for a link that loses one packet in ten each way.
+const PACKETS_EARNED_BY_A_CALL: f64 = 0.5;
+/// A phone that hears nothing sends no more often than one that is kept waiting.
+const PACKET_EVERY: Duration = Duration::from_secs(1);
+/// The second is for a network that blocks datagrams on the day that a gateway is dead. They come back
+/// as slowly as tries, since the system repeats each one's packets.
+const SPARE_DIALS: f64 = 2.0;
+
+/// What is sent beyond a call's first try.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Extra {
     /// Its server is alive and may yet answer. These get half the limit, and leave the rest for retries.
@@ -36,11 +49,17 @@ pub(crate) enum Extra {
     Move,
     /// The same for a subscription. Other calls pile up in an outage, but a wallet has only one of these.
     Resubscribe,
+    /// A datagram is repeated, or a further gateway is probed.
+    Packet,
+    /// A connection is opened because datagrams go unanswered.
+    Dial,
 }
 
 pub(crate) struct Budget {
     reserve: f64,
     debt: f64,
+    packets_owed: f64,
+    dials_owed: f64,
     /// In these three, each one fades in about a second.
     recent_calls: f64,
     recent_moves: f64,
@@ -53,6 +72,8 @@ impl Budget {
         Self {
             reserve: reserve.into(),
             debt: 0.0,
+            packets_owed: 0.0,
+            dials_owed: 0.0,
             recent_calls: 0.0,
             recent_moves: 0.0,
             recent_resubscriptions: 0.0,
@@ -63,7 +84,7 @@ impl Budget {
     pub fn handle_new_call(&mut self, now: Duration) {
         self.advance(now);
         self.recent_calls += 1.0;
-        self.pay_off(EARNED_BY_A_CALL);
+        self.pay_off(EARNED_BY_A_CALL, PACKETS_EARNED_BY_A_CALL);
     }
 
     /// Returns whether the try may be made.
@@ -75,6 +96,8 @@ impl Budget {
             Extra::Retry => (&mut self.debt, limit),
             Extra::Move => (&mut self.recent_moves, limit / 2.0 + MOVES_A_SECOND),
             Extra::Resubscribe => (&mut self.recent_resubscriptions, RESUBSCRIPTIONS_A_SECOND),
+            Extra::Packet => (&mut self.packets_owed, SPARE_PACKETS),
+            Extra::Dial => (&mut self.dials_owed, SPARE_DIALS),
         };
         let has_room = *used + 1.0 <= limit;
         *used += f64::from(has_room);
@@ -83,7 +106,7 @@ impl Budget {
 
     /// A try has cost the servers nothing extra: it never went out, or it did another's work.
     pub fn refund(&mut self) {
-        self.pay_off(1.0);
+        self.pay_off(1.0, 0.0);
     }
 
     fn advance(&mut self, now: Duration) {
@@ -93,10 +116,13 @@ impl Budget {
         self.recent_calls *= kept;
         self.recent_moves *= kept;
         self.recent_resubscriptions *= kept;
-        self.pay_off(passed.div_duration_f64(TRY_EVERY));
+        let [tries, packets] = [TRY_EVERY, PACKET_EVERY].map(|it| passed.div_duration_f64(it));
+        self.pay_off(tries, packets);
+        self.dials_owed = (self.dials_owed - tries).max(0.0);
     }
 
-    fn pay_off(&mut self, tries: f64) {
+    fn pay_off(&mut self, tries: f64, packets: f64) {
+        self.packets_owed = (self.packets_owed - packets).max(0.0);
         self.debt = (self.debt - tries).max(0.0);
     }
 }
@@ -174,6 +200,15 @@ mod tests {
         assert_eq!(spend_all(&mut budget, ms(0), Extra::Retry), 2);
         budget.refund();
         assert_eq!(spend_all(&mut budget, ms(0), Extra::Retry), 1);
+    }
+
+    #[test]
+    fn packets_leave_room_for_every_dial_and_try() {
+        let mut budget = Budget::new(ms(0), PHONE_RESERVE);
+        let kinds = [Extra::Packet, Extra::Dial, Extra::Retry];
+        assert_eq!(kinds.map(|it| spend_all(&mut budget, ms(0), it)), [4, 2, 2]);
+        let packets = (0..=10_500).map(|now| spend_all(&mut budget, ms(now), Extra::Packet));
+        assert_eq!(packets.sum::<usize>(), 10);
     }
 
     #[test]

@@ -125,14 +125,16 @@ impl Servers {
         self.expects_money.load(Relaxed)
     }
 
-    /// How many other gateways a phone probes as it sends a payment to `first`. One in another
-    /// zone outlives any one failure.
-    pub fn scouts_for(&self, first: usize) -> usize {
-        match &self.memory {
-            Some(memory) if !self.link(first).was_heard_within(READING_LIFE) => {
-                1 + usize::from(self.links.len() > 3 && !memory.lock().knows_zones())
-            }
-            _ => 0,
+    /// Whether a phone probes other gateways as it sends a payment to `first`.
+    pub fn wants_scouts(&self, first: usize) -> bool {
+        self.can_scout() && !self.link(first).was_heard_within(READING_LIFE)
+    }
+
+    /// One in another zone outlives any one failure.
+    pub fn scouts_at_once(&self) -> usize {
+        match self.memory.as_ref().filter(|_| self.can_scout()) {
+            Some(memory) => 1 + usize::from(self.links.len() > 3 && !memory.lock().knows_zones()),
+            None => 0,
         }
     }
 

@@ -23,8 +23,6 @@ use crate::{
 
 /// A call whose only copies are on silent servers goes round the others again this often.
 const ROUND: Duration = RETRY_PAUSE.checked_div(2).unwrap();
-/// How many more gateways a phone probes each time that one leaves it waiting.
-const SCOUTS_ON_SILENCE: usize = 3;
 /// A server that has been late for this long is not just busy. Each call may leave one such server
 /// even in debt, since a long wait for a note or an outcome earns no refund.
 const GONE_AFTER: Duration = STALL.checked_div(2).unwrap();
@@ -83,12 +81,22 @@ impl Copy {
     }
 }
 
-/// What the next copy costs.
+/// What the next copy or scout costs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Charge {
     /// No live server has worked on this call, or a listener wants it at two.
     Free,
     Budget(Extra),
+}
+
+impl Charge {
+    /// Returns false if the budget is spent.
+    fn pay(self, servers: &Servers) -> bool {
+        match self {
+            Self::Free => true,
+            Self::Budget(extra) => servers.spend(extra),
+        }
+    }
 }
 
 enum Next {
@@ -140,8 +148,8 @@ impl Delivery {
         }
         delivery.step(|servers, progress| {
             let next = delivery.go_on(servers, progress, Charge::Free);
-            if delivery.wait == Wait::SmallPayment {
-                delivery.scout(servers, progress, servers.scouts_for(delivery.order[0]));
+            if delivery.wait == Wait::SmallPayment && servers.wants_scouts(delivery.order[0]) {
+                delivery.scout(servers, progress, Charge::Free);
             }
             next
         });
@@ -204,9 +212,9 @@ impl Delivery {
         self.wait == Wait::Subscription && !servers.expects_money()
     }
 
-    /// Whether a link may send this call again, after a refusal.
-    pub fn may_retry(&self) -> bool {
-        (self.servers.upgrade()).is_some_and(|servers| servers.spend(Extra::Retry))
+    /// Whether a link may send something more for this call.
+    pub fn spend(&self, extra: Extra) -> bool {
+        (self.servers.upgrade()).is_some_and(|servers| servers.spend(extra))
     }
 
     /// Called at each check for as long as the server is silent.
@@ -222,8 +230,10 @@ impl Delivery {
             }
             let next = self.go_round(servers, progress);
             let newest = progress.copies.last().map(|it| servers.link(it.server));
-            if is_news && !newest.is_some_and(|it| it.has_just_answered()) {
-                self.scout(servers, progress, SCOUTS_ON_SILENCE);
+            // A copy probes its own gateway, which is enough for one failure.
+            let is_second = progress.copies.iter().filter(|it| it.is_silent()).count() > 1;
+            if is_news && is_second && !newest.is_some_and(|it| it.has_just_answered()) {
+                self.scout(servers, progress, Charge::Budget(Extra::Packet));
             }
             next
         });
@@ -406,10 +416,11 @@ impl Delivery {
     }
 
     /// A phone probes the next gateways, so that it knows where to go if it must.
-    fn scout(&self, servers: &Servers, progress: &mut Progress, count: usize) {
+    fn scout(&self, servers: &Servers, progress: &mut Progress, charge: Charge) {
         let is_new = |server: &usize| !progress.scouts.iter().any(|it| it.0 == *server);
-        let next = progress.untried.iter().copied().filter(is_new).take(count);
-        let scouts: Vec<_> = (next.filter(|_| servers.can_scout()))
+        let next = progress.untried.iter().copied().filter(is_new);
+        let scouts: Vec<_> = (next.take(servers.scouts_at_once()))
+            .take_while(|_| charge.pay(servers))
             .map(|server| (server, servers.link(server).scout()))
             .collect();
         progress.scouts.extend(scouts);
@@ -423,7 +434,7 @@ impl Delivery {
         racing: bool,
         among: Among,
     ) -> Copied {
-        if matches!(charge, Charge::Budget(extra) if !servers.spend(extra)) {
+        if !charge.pay(servers) {
             return Copied::OverBudget;
         }
         let is_charged = matches!(charge, Charge::Budget(Extra::Hedge | Extra::Retry));

@@ -9,10 +9,10 @@ use tally_api::{
 };
 use tally_health::Rest;
 use tally_protocol::{SealingKey, SignedCharter};
-use tally_timing::{RoundTrip, SLOWEST_ROUND_TRIP};
+use tally_timing::{RoundTrip, SLOWEST_ROUND_TRIP, STALL};
 use tokio::time::Instant;
 
-use crate::{Gateways, black_hole::BlackHole, names};
+use crate::{Gateways, black_hole::BlackHole, link::LINGER, names};
 
 /// Below this, a change of round trip is not worth a write.
 const NOTICEABLE: Duration = Duration::from_millis(20);
@@ -21,6 +21,12 @@ const DIRECTORY_LIFE: Duration = Duration::from_secs(24 * 3600);
 const MAX_ZONE_BYTES: usize = 32;
 /// Any network carries a datagram of this size, so a reply that fits shows nothing of larger ones.
 const SMALL_DATAGRAM_BYTES: usize = 512;
+/// A phone that has heard no datagram for this long may be on a network that blocks them. With less, a
+/// spike's queue brings so many dials that it never drains: see `journal/full-links.md`.
+const BLOCKED_AFTER: Duration = STALL.checked_div(2).unwrap();
+/// If only probes are answered for this long, its requests may be too large for their path. Such paths
+/// are rare, and a full link often keeps a phone waiting for half of this.
+const NARROW_AFTER: Duration = STALL.saturating_mul(4);
 
 /// What a phone keeps from one process to the next. Losing it costs a round trip or two.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +37,7 @@ pub struct Learned {
     round_trip_ms: Option<u32>,
     /// The last datagram got no answer, although TCP did.
     udp_blocked: bool,
-    /// The last call by datagram was answered, and none of its packets was missed.
+    /// A call by datagram has been answered since a session last had to take one over.
     udp_is_sure: bool,
     /// A gateway's reply was lost though its small packets arrived, and no large one has come since.
     loses_replies: bool,
@@ -84,6 +90,8 @@ pub(crate) struct Memory {
     pub black_hole: BlackHole,
     /// From any gateway.
     pub datagram_heard_at: Option<Instant>,
+    /// When a request by datagram was first missed, if none has arrived since.
+    requests_missed_since: Option<Instant>,
     /// What a gateway last said, and when.
     pub shared_delay: Option<(Instant, Duration)>,
     round_trip: RoundTrip,
@@ -108,6 +116,7 @@ impl Memory {
             silent_since: None,
             black_hole: BlackHole::default(),
             datagram_heard_at: None,
+            requests_missed_since: None,
             shared_delay: None,
             least_round_trip: None,
             round_trip: RoundTrip::guess(round_trip),
@@ -153,13 +162,40 @@ impl Memory {
         self.learned.udp_blocked || self.learned.loses_replies
     }
 
-    /// A call by datagram needs no connection beside it until a packet is missed.
-    pub fn is_udp_sure(&self) -> bool {
-        self.learned.udp_is_sure
+    /// A missed packet is then put down to a busy or dead gateway, which a connection would not help.
+    pub fn trusts_datagrams(&self) -> bool {
+        (self.learned.udp_is_sure || self.heard_datagram_within(LINGER)) && !self.doubts_datagrams()
     }
 
-    pub fn set_udp_sure(&mut self, is_sure: bool) {
-        self.set(|it| &mut it.udp_is_sure, is_sure);
+    pub fn heard_datagram_within(&self, time: Duration) -> bool {
+        self.datagram_heard_at.is_some_and(|at| at.elapsed() < time)
+    }
+
+    /// A request by datagram is still unanswered. Returns whether it is time to try a session.
+    pub fn miss_request(&mut self) -> bool {
+        let since = *self.requests_missed_since.get_or_insert_with(Instant::now);
+        since.elapsed()
+            >= match self.heard_datagram_within(NARROW_AFTER) {
+                true => NARROW_AFTER,
+                false => BLOCKED_AFTER,
+            }
+    }
+
+    pub fn misses_requests(&self) -> bool {
+        self.requests_missed_since.is_some()
+    }
+
+    /// A whole request has reached some gateway.
+    pub fn request_arrived(&mut self) {
+        self.requests_missed_since = None;
+    }
+
+    /// A gateway has shaken hands, and has not answered the datagram before that.
+    pub fn fell_back_on_a_session(&mut self) {
+        self.set(|it| &mut it.udp_is_sure, false);
+        if !self.heard_datagram_within(LINGER) {
+            self.set_udp_blocked(true);
+        }
     }
 
     pub fn lost_reply(&mut self) {
@@ -167,6 +203,7 @@ impl Memory {
     }
 
     pub fn got_reply(&mut self, bytes: usize) {
+        self.set(|it| &mut it.udp_is_sure, true);
         if bytes > SMALL_DATAGRAM_BYTES {
             self.set(|it| &mut it.loses_replies, false);
         }

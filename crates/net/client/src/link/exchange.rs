@@ -20,20 +20,26 @@ use super::{
     Shared, Wait,
     state::{Carrier, NewDatagram, State},
 };
-use crate::sockets::Datagrams;
+use crate::{budget::Extra, sockets::Datagrams};
 
-/// After this many unanswered packets in a row, no more are sent.
-const MAX_UNANSWERED: u32 = 2;
-/// `Received` is not authenticated, so no number of them keeps a call from the session.
-const MAX_SENDS: usize = 6;
-/// The same in a long wait, where they are a second apart. A gateway answers within 10 s.
-const MAX_SENDS_IN_A_LONG_WAIT: usize = MAX_SENDS + 10;
-/// A call is in a long wait if all gateways share this much delay. A session would not be quicker.
+/// A phone that trusts datagrams repeats an unanswered packet so many times, which outlasts its link.
+const MAX_REPEATS: u32 = 8;
+/// A call that has been acknowledged so many times is in a long wait, where probes are a second apart.
+const QUICK_ACKNOWLEDGEMENTS: u32 = 4;
+/// `Received` is not authenticated, so no number of them keeps a call from the session. A gateway
+/// answers within 10 s.
+const MAX_ACKNOWLEDGEMENTS: u32 = 16;
+/// A full link loses packets of every size. So a path is taken to drop large ones only once it has lost
+/// so many replies in a row, and nothing else.
+const LOST_REPLIES_OF_A_NARROW_PATH: u32 = 5;
+/// The word that a reply is lost is not authenticated, so it too holds a call for a bounded time.
+const MAX_LOST_REPLIES: u32 = 12;
+/// A call is in a long wait at once if all gateways share this much delay. A session would not be quicker.
 const LONG_DELAY: Duration = HICCUP.saturating_mul(5);
 /// `Wait` is not authenticated either, and one more than this counts as a refusal for overload.
 const MAX_WAITS: u32 = 3;
 /// Behind a balancer each repeat may reach another gateway, which answers with its own nonce.
-const MAX_PARTIAL_REPLIES: usize = MAX_SENDS;
+const MAX_PARTIAL_REPLIES: usize = 1 + MAX_REPEATS as usize;
 
 /// Never returns. The link has one waker, so every exchange is polled whenever it wakes.
 pub(super) async fn run_all(link: &Shared) {
@@ -82,7 +88,9 @@ enum Outcome {
     Pad(u8),
     Wait(Duration),
     /// The gateway has finished with the request, and its reply has not come.
-    Lost,
+    Lost {
+        missed_others: bool,
+    },
     UseSession,
 }
 
@@ -90,11 +98,11 @@ async fn ask(link: &Shared, call: &NewDatagram) -> io::Result<Option<ReplyBody>>
     let key = link.state.lock().key.ok_or(io::ErrorKind::NotFound)?;
     let mut socket = link.dialer.sockets.datagrams(&link.dialer.address).await?;
     if call.probes_first {
-        link.probe(&mut *socket).await?;
+        link.probe(&mut *socket, link.most_repeats()).await?;
         link.greet();
         link.spare_the_session(call);
     }
-    let (mut packets, mut was_lost, mut waits) = (1, false, 0);
+    let (mut packets, mut lost, mut lost_alone, mut waits) = (1, 0, 0, 0);
     while link.state.lock().begin_sending(call.id) {
         let sealed = datagram::seal_request(&key, link.for_datagram(call.body.clone()), packets);
         let (sealed, reply_key) = sealed.map_err(io::Error::other)?;
@@ -107,7 +115,7 @@ async fn ask(link: &Shared, call: &NewDatagram) -> io::Result<Option<ReplyBody>>
         };
         match exchange.run(&mut *socket).await? {
             Outcome::Reply(reply) if is_overloaded(&reply) => {
-                return Ok(link.unless_retried(call, *reply));
+                return Ok(link.unless_retried(*reply));
             }
             Outcome::Wait(pause) if waits < MAX_WAITS => {
                 waits += 1;
@@ -118,15 +126,20 @@ async fn ask(link: &Shared, call: &NewDatagram) -> io::Result<Option<ReplyBody>>
                     Cause::Overloaded,
                     "the gateway is too busy to open the call",
                 );
-                return Ok(link.unless_retried(call, refusal.with_retry_after(MAX_WAIT).into()));
+                return Ok(link.unless_retried(refusal.with_retry_after(MAX_WAIT).into()));
             }
             Outcome::Reply(reply) => return Ok(Some(*reply)),
             Outcome::Pad(more) if more > packets => packets = more,
-            Outcome::Lost if !mem::replace(&mut was_lost, true) => {
-                link.memory.lock().lost_reply();
-                link.change(|state| offer_to_session(state, call));
+            Outcome::Lost { missed_others } if lost < MAX_LOST_REPLIES => {
+                lost += 1;
+                lost_alone = if missed_others { 0 } else { lost_alone + 1 };
+                if lost_alone == LOST_REPLIES_OF_A_NARROW_PATH {
+                    link.memory.lock().lost_reply();
+                    break;
+                }
+                link.until_a_packet_is_allowed().await;
             }
-            Outcome::Pad(_) | Outcome::Lost | Outcome::UseSession => break,
+            Outcome::Pad(_) | Outcome::Lost { .. } | Outcome::UseSession => break,
         }
     }
     Ok(None)
@@ -144,11 +157,16 @@ impl Shared {
 
     /// Anyone can forge an address and fill the datagrams' share. A session has its own, so the call
     /// goes there if the budget allows.
-    fn unless_retried(&self, call: &NewDatagram, refusal: ReplyBody) -> Option<ReplyBody> {
-        let delivery = self.state.lock().deliveries_among(vec![call.id]).pop();
-        delivery
-            .is_some_and(|it| !it.0.may_retry())
-            .then_some(refusal)
+    fn unless_retried(&self, refusal: ReplyBody) -> Option<ReplyBody> {
+        (!self.spend(Extra::Retry)).then_some(refusal)
+    }
+
+    /// A phone that does not trust datagrams is opening a session already.
+    fn most_repeats(&self) -> u32 {
+        match &*self.memory.lock() {
+            memory if memory.trusts_datagrams() => MAX_REPEATS,
+            memory => (!memory.is_udp_blocked()).into(),
+        }
     }
 
     /// Lets half to all of `pause` pass. Probes show meanwhile that the gateway is alive.
@@ -156,7 +174,7 @@ impl Shared {
         let probing = async {
             loop {
                 sleep(self.patience.quiet).await;
-                self.probe(socket).await?;
+                self.probe(socket, 0).await?;
                 self.greet();
             }
         };
@@ -198,27 +216,28 @@ impl Exchange<'_> {
         let mut replies = BTreeMap::<u16, Parts>::new();
         let mut space = vec![0; MAX_PACKET_BYTES];
         let mut next_step = sleep(Duration::ZERO).boxed();
-        let (mut is_due, mut is_spent, mut most_sends) = (true, false, MAX_SENDS);
-        let mut has_missed = false;
+        let (mut is_due, mut is_spent, mut is_held) = (true, false, false);
+        let mut acknowledged = 0;
         loop {
             if mem::take(&mut is_due) {
-                if unanswered > 0 {
-                    has_missed = true;
-                    self.link.memory.lock().set_udp_sure(false);
+                if acknowledged >= MAX_ACKNOWLEDGEMENTS {
+                    return Ok(Outcome::UseSession);
                 }
-                let may_send = !is_spent && self.may_send(sent_at.len() < most_sends, unanswered);
+                let may_send = !is_spent && (unanswered == 0 || self.may_repeat(unanswered));
                 if !may_send && (is_spent || self.link.state.lock().is_open) {
                     return Ok(Outcome::UseSession);
                 }
                 is_spent = !may_send;
-                next_step = if may_send {
+                next_step = if is_spent {
+                    // The session is being opened, and a slow link may yet bring the reply first.
+                    sleep(2 * SLOWEST_ROUND_TRIP).boxed()
+                } else if unanswered == 0 || self.link.spend(Extra::Packet) {
                     self.send(socket, sent_at.len() as u16 | OBEYS_WAIT, has_arrived)?;
                     sent_at.push(Instant::now());
                     unanswered += 1;
-                    self.unacknowledged(sent_at.len() == 1).boxed()
+                    self.unacknowledged(sent_at.len() == 1, unanswered).boxed()
                 } else {
-                    // The session is being opened, and a slow link may yet bring the reply first.
-                    sleep(2 * SLOWEST_ROUND_TRIP).boxed()
+                    sleep(HICCUP).boxed()
                 };
             }
             let mut packet = ReadBuf::new(&mut space);
@@ -229,6 +248,7 @@ impl Exchange<'_> {
             }
             let packet = Packet::decode(packet.filled()).filter(|it| it.call == self.number);
             let Some(packet) = packet else { continue };
+            self.link.memory.lock().request_arrived();
             let copy = packet.copy & !OBEYS_WAIT;
             let sent = sent_at.get(usize::from(copy));
             if let (Kind::Received | Kind::UseSession | Kind::Wait, Some(sent)) =
@@ -245,8 +265,11 @@ impl Exchange<'_> {
                     let is_delayed = packet
                         .condition()
                         .is_some_and(|it| it.shared_delay >= LONG_DELAY);
-                    next_step = if most_sends > MAX_SENDS || self.is_long_wait(is_delayed) {
-                        most_sends = MAX_SENDS_IN_A_LONG_WAIT;
+                    acknowledged += 1;
+                    is_held |= is_delayed
+                        || acknowledged >= QUICK_ACKNOWLEDGEMENTS
+                        || Wait::of(&self.call.body) == Wait::Outcome;
+                    next_step = if is_held {
                         (self.link.state.lock()).set_carrier(self.call.id, Carrier::HeldDatagram);
                         sleep_until(sent + self.link.patience.quiet_in_a_long_wait).boxed()
                     } else {
@@ -259,7 +282,6 @@ impl Exchange<'_> {
                 {
                     let whole = replies.entry(packet.copy).or_default().add(&packet);
                     if let Some(reply) = whole.and_then(|it| self.open(&it)) {
-                        self.link.memory.lock().set_udp_sure(!has_missed);
                         return Ok(Outcome::Reply(reply.into()));
                     }
                 }
@@ -268,30 +290,20 @@ impl Exchange<'_> {
                     self.link.spare_the_session(self.call);
                     return Ok(Outcome::Wait(pause));
                 }
-                Kind::UseSession if copy > 0 => return Ok(Outcome::Lost),
+                Kind::UseSession if copy > 0 => {
+                    let missed_others = sent_at.len() as u32 > acknowledged + 1;
+                    return Ok(Outcome::Lost { missed_others });
+                }
                 Kind::UseSession => return Ok(Outcome::UseSession),
                 _ => {}
             }
         }
     }
 
-    fn is_long_wait(&self, is_delayed: bool) -> bool {
-        match Wait::of(&self.call.body) {
-            // It hears "accepted" within a second.
-            Wait::SmallPayment => false,
-            Wait::Read => is_delayed,
-            Wait::Outcome | Wait::Subscription => true,
-        }
-    }
-
-    /// Offers the call to the session as well, once a packet is missing or too many have been sent.
-    fn may_send(&self, has_sends_left: bool, unanswered: u32) -> bool {
-        if unanswered == 0 && has_sends_left {
-            return true;
-        }
+    /// Offers the call to the session as well.
+    fn may_repeat(&self, unanswered: u32) -> bool {
         let is_of_use = self.link.change(|state| offer_to_session(state, self.call));
-        let is_blocked = self.link.memory.lock().is_udp_blocked();
-        is_of_use && !is_blocked && unanswered < MAX_UNANSWERED && has_sends_left
+        is_of_use && unanswered <= self.link.most_repeats()
     }
 
     fn send(&self, socket: &mut dyn Datagrams, copy: u16, has_arrived: bool) -> io::Result<()> {
@@ -321,7 +333,7 @@ impl Exchange<'_> {
     ///
     /// A cold phone's stored round trip may be from another network, so it goes by the TCP
     /// connection that it opens beside its first copy. A slow link then costs no repeat.
-    async fn unacknowledged(&self, is_first: bool) {
+    async fn unacknowledged(&self, is_first: bool, unanswered: u32) {
         let (link, sent) = (self.link, Instant::now());
         let is_settled =
             |state: &State| state.is_open || !state.unwritten.contains_key(&self.call.id);
@@ -331,7 +343,7 @@ impl Exchange<'_> {
         });
         let connected_in = connected.await;
         let round_trip = connected_in.unwrap_or_else(|| link.memory.lock().round_trip().smoothed());
-        sleep_until(sent + round_trip + round_trip / 8 + HICCUP / 10).await;
+        sleep_until(sent + link.lost_after(round_trip, unanswered)).await;
     }
 
     /// From the acknowledgement of what was `sent`.

@@ -28,20 +28,21 @@ use tally_timing::{HICCUP, READING_LIFE, backoff};
 use tokio::{
     runtime::Handle,
     sync::Notify,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 pub use self::liveness::Patience;
 use self::{
     liveness::HEDGE,
-    state::{LINGER, Outlook, State},
+    state::{Outlook, State},
 };
 pub(crate) use self::{
     probe::Scout,
-    state::{Caller, Wait},
+    state::{Caller, LINGER, Wait},
 };
 use crate::{
     Dialer, Learned, Sent,
+    budget::Extra,
     memory::Memory,
     sockets::{PacketSizes, Segments},
     wire::TrustEnded,
@@ -272,8 +273,7 @@ impl Shared {
         let outlook = on_demand.then(|| {
             let (has_just_answered, memory) = (self.has_just_answered(), self.memory.lock());
             Outlook {
-                doubts_datagrams: memory.doubts_datagrams(),
-                is_udp_sure: memory.is_udp_sure(),
+                trusts_datagrams: memory.trusts_datagrams(),
                 round_trip: memory.round_trip().smoothed(),
                 has_just_answered,
             }
@@ -289,6 +289,18 @@ impl Shared {
 
     pub fn cancel(&self, id: u64) {
         drop(self.change(|state| state.cancel(id)));
+    }
+
+    /// Whether the client's budget allows it. What a link does with no call in flight is free.
+    fn spend(&self, extra: Extra) -> bool {
+        let delivery = self.state.lock().oldest_delivery();
+        delivery.is_none_or(|it| it.0.spend(extra))
+    }
+
+    async fn until_a_packet_is_allowed(&self) {
+        while !self.spend(Extra::Packet) {
+            sleep(HICCUP).await;
+        }
     }
 
     fn start(self: &Arc<Self>, state: &mut State) {

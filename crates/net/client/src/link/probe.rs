@@ -4,7 +4,11 @@
 use std::{future::poll_fn, io, sync::Arc, time::Duration};
 
 use tally_api::datagram::{MAX_PACKET_BYTES, Packet};
-use tokio::{io::ReadBuf, time::Instant};
+use tally_timing::{HICCUP, RETRY_PAUSE, backoff};
+use tokio::{
+    io::ReadBuf,
+    time::{Instant, sleep},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Shared;
@@ -22,22 +26,55 @@ impl Shared {
     /// The same as [`probe`](Self::probe), on a socket of its own.
     pub(super) async fn probe_anew(&self) -> io::Result<()> {
         let mut socket = self.dialer.sockets.datagrams(&self.dialer.address).await?;
-        self.probe(&mut *socket).await
+        self.probe(&mut *socket, 0).await
     }
 
-    /// Returns once the gateway has answered, which may be never.
-    pub(super) async fn probe(&self, socket: &mut dyn Datagrams) -> io::Result<()> {
-        let (call, sent) = (rand::random(), Instant::now());
-        socket.send(&Packet::probe(call, 0))?;
+    /// Returns once the gateway has answered, which may be never. It repeats the probe up to so many
+    /// times, as the budget allows.
+    pub(super) async fn probe(&self, socket: &mut dyn Datagrams, repeats: u32) -> io::Result<()> {
+        let (call, mut sent_at) = (rand::random(), Vec::new());
         let mut space = vec![0; MAX_PACKET_BYTES];
         loop {
-            let mut packet = ReadBuf::new(&mut space);
-            poll_fn(|context| socket.poll_recv(context, &mut packet)).await?;
-            if let Some(answer) = Packet::decode(packet.filled()).filter(|it| it.call == call) {
-                self.note_answer(&answer, sent.elapsed());
-                return Ok(());
+            socket.send(&Packet::probe(call, sent_at.len() as u16))?;
+            sent_at.push(Instant::now());
+            let unanswered = sent_at.len() as u32;
+            let answered = async {
+                loop {
+                    let mut packet = ReadBuf::new(&mut space);
+                    poll_fn(|context| socket.poll_recv(context, &mut packet)).await?;
+                    if let Some(answer) = Packet::decode(packet.filled())
+                        && answer.call == call
+                        && let Some(sent) = sent_at.get(usize::from(answer.copy))
+                    {
+                        self.note_answer(&answer, sent.elapsed());
+                        return Ok(());
+                    }
+                }
+            };
+            let may_repeat = async {
+                let round_trip = self.memory.lock().round_trip().smoothed();
+                sleep(self.lost_after(round_trip, unanswered)).await;
+                self.until_a_packet_is_allowed().await;
+            };
+            tokio::select! {
+                biased;
+                answered = answered => return answered,
+                () = may_repeat, if unanswered <= repeats => {}
             }
         }
+    }
+
+    /// When the last of so many `unanswered` packets is taken for lost. Each further one gets longer,
+    /// since a full link is then the likelier cause.
+    pub(super) fn lost_after(&self, round_trip: Duration, unanswered: u32) -> Duration {
+        let memory = self.memory.lock();
+        // A stored round trip knows of no queue, and the call is about to try another gateway anyway.
+        let is_guess = memory.trusts_datagrams() && memory.datagram_heard_at.is_none();
+        let slack = match unanswered + u32::from(is_guess && !self.dialer.is_alone) {
+            ..=1 => HICCUP / 10,
+            doublings => backoff(2 * HICCUP, RETRY_PAUSE, doublings, rand::random()),
+        };
+        round_trip + round_trip / 8 + slack
     }
 
     /// Takes what an answer to a probe or a request shows.

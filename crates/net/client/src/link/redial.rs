@@ -12,7 +12,7 @@ use super::{
     Shared,
     state::{LINGER, State},
 };
-use crate::wire::Wire;
+use crate::{budget::Extra, wire::Wire};
 
 /// The time that each connection gets before the next, or two round trips if that is longer.
 const STAGGER: Duration = HICCUP.saturating_mul(4);
@@ -53,17 +53,11 @@ async fn race(link: &Shared) -> Box<Wire> {
             Some(attempt) = attempts.next() => if let Ok(wire) = attempt {
                 return Box::new(wire);
             },
-            _ = turns.tick() => if attempts.len() < MOST_AT_ONCE && can_afford(link) {
+            _ = turns.tick() => if attempts.len() < MOST_AT_ONCE && link.spend(Extra::Retry) {
                 attempts.push(dial(link));
             }
         }
     }
-}
-
-/// With no call in flight, this is only a link's own dialling, which is free.
-fn can_afford(link: &Shared) -> bool {
-    let delivery = link.state.lock().oldest_delivery();
-    delivery.is_none_or(|it| it.0.may_retry())
 }
 
 async fn dial(link: &Shared) -> io::Result<Wire> {

@@ -18,7 +18,7 @@ use tally_api::{
     },
     pb,
 };
-use tally_timing::{HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, SLOWEST_ANSWER, STALL, backoff};
+use tally_timing::{HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, SLOWEST_ANSWER, backoff};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::{Instant, sleep_until, timeout},
@@ -30,14 +30,12 @@ use super::{
     redial,
     state::{Carrier, LINGER, State},
 };
-use crate::{dial::NO_ROOM, wire::Wire};
+use crate::{budget::Extra, dial::NO_ROOM, wire::Wire};
 
 /// A TLS record.
 const READ_BYTES: usize = 16 << 10;
 /// What a gateway takes to open a datagram, beyond what its kernel takes to accept a connection.
 const OPENING_TIME: Duration = Duration::from_millis(3);
-/// A gateway drops a datagram that it has not opened in less time than this.
-const BUSY_DOOR: Duration = HICCUP.saturating_mul(4);
 /// A gateway with no room for a spare is not asked again for up to this long. Its places come free
 /// about as slowly as idle connections end.
 const SPARE_PAUSE: Duration = IDLE_CONNECTION.checked_div(5).unwrap();
@@ -100,7 +98,8 @@ async fn open(link: &Shared) -> io::Result<Wire> {
     loop {
         link.state.lock().connected_in = None;
         link.until(|state| is_needed(state).then_some(())).await;
-        if datagram_was_only_late(link).await {
+        let was_trusting = link.memory.lock().trusts_datagrams();
+        if datagram_was_only_late(link, || link.spend(Extra::Dial)).await {
             continue;
         }
         link.state.lock().is_crowded = false;
@@ -112,7 +111,11 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         let start = Instant::now();
         let stream = link.dialer.connect(packets).await?;
         let acknowledged_by = start + time_for_a_datagram(link, start.elapsed());
-        if link.state.lock().has_datagrams && !link.memory.lock().doubts_datagrams() {
+        if was_trusting {
+            if datagram_was_only_late(link, || true).await {
+                continue;
+            }
+        } else if link.state.lock().has_datagrams && !link.memory.lock().doubts_datagrams() {
             tokio::select! {
                 biased;
                 () = link.until(|state| (!is_needed(state)).then_some(())) => continue,
@@ -121,36 +124,46 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         }
         // A frozen gateway's system still takes connections. That is no sign of life to a phone
         // whose datagrams get through to others.
-        let udp_works =
-            || (link.memory.lock().datagram_heard_at).is_some_and(|at| at.elapsed() < LINGER);
+        let udp_works = || link.memory.lock().heard_datagram_within(LINGER);
         if !(udp_works() && link.state.lock().has_datagrams) {
             link.progress();
         }
         let connected = Instant::now();
         let wire = link.dialer.secure(stream, FILLER, hello(link)).await?;
         link.memory.lock().observe(connected.elapsed());
-        let is_unanswered =
-            |state: &State| state.has_datagrams && state.datagram_heard_at.is_none();
-        if !udp_works() && is_unanswered(&link.state.lock()) {
-            link.memory.lock().set_udp_blocked(true);
+        let misses_requests = link.memory.lock().misses_requests();
+        let is_unanswered = |state: &State| {
+            state.has_datagrams && (misses_requests || state.datagram_heard_at.is_none())
+        };
+        if is_unanswered(&link.state.lock()) {
+            link.memory.lock().fell_back_on_a_session();
         }
         mark_open(link);
         return Ok(wire);
     }
 }
 
-/// A gateway that has just answered datagrams is more likely busy than out of their reach, and a
-/// handshake from each waiting phone would keep it so.
-async fn datagram_was_only_late(link: &Shared) -> bool {
-    let was_heard = (link.state.lock().datagram_heard_at).is_some_and(|at| at.elapsed() < STALL);
-    if !was_heard || link.memory.lock().doubts_datagrams() {
-        return false;
+/// Where datagrams are known to pass, a silent gateway is more likely busy or dead than out of their
+/// reach, and a handshake from each waiting phone would keep a busy one so. This waits until the
+/// phone has lost patience with datagrams and `may_go_on`.
+async fn datagram_was_only_late(link: &Shared, may_go_on: impl Fn() -> bool) -> bool {
+    loop {
+        let needs_session = link.state.lock().has_call_by(Carrier::Session);
+        if needs_session || !link.memory.lock().trusts_datagrams() {
+            return false;
+        }
+        let has_lost_patience = link.memory.lock().miss_request();
+        if has_lost_patience && may_go_on() {
+            return false;
+        }
+        let verdict = link.until(|state| {
+            let is_spared = state.unwritten.is_empty();
+            (is_spared || state.has_call_by(Carrier::Session)).then_some(is_spared)
+        });
+        if let Ok(is_spared) = timeout(HICCUP, verdict).await {
+            return is_spared;
+        }
     }
-    let verdict = link.until(|state| {
-        let is_spared = state.unwritten.is_empty();
-        (is_spared || state.has_call_by(Carrier::Session)).then_some(is_spared)
-    });
-    timeout(BUSY_DOOR, verdict).await.unwrap_or(false)
 }
 
 /// Meanwhile the link may be late, so that its calls try other servers, but it is not given up.

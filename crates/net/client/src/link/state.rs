@@ -23,7 +23,7 @@ const MAX_DATAGRAMS_AT_ONCE: usize = 4;
 /// The same for calls that follow each other within a second.
 const MAX_DATAGRAMS_IN_A_ROW: u32 = 16;
 /// A phone keeps an unused session, or its trust that UDP gets through, for this long.
-pub(super) const LINGER: Duration = SLOWEST_ROUND_TRIP.saturating_mul(10);
+pub(crate) const LINGER: Duration = SLOWEST_ROUND_TRIP.saturating_mul(10);
 /// A phone that expects money pings this often, on each of its two connections in turn. One covers
 /// the other's gateway, so this is for a router that forgets both, which may cost 6 s in all.
 pub(super) const EXPECTING_PING: Duration = Duration::from_millis(3500);
@@ -119,8 +119,7 @@ pub(super) struct NewDatagram {
 
 /// What a phone knows as it adds a call.
 pub(super) struct Outlook {
-    pub doubts_datagrams: bool,
-    pub is_udp_sure: bool,
+    pub trusts_datagrams: bool,
     pub round_trip: Duration,
     pub has_just_answered: bool,
 }
@@ -294,9 +293,7 @@ impl State {
             self.unwritten.insert(id, body);
             return id;
         };
-        let heard_within = |time| self.datagram_heard_at.is_some_and(|at| now - at < time);
-        let udp_works = outlook.is_udp_sure || heard_within(LINGER);
-        if !heard_within(READING_LIFE) {
+        if (self.datagram_heard_at).is_none_or(|at| now - at >= READING_LIFE) {
             self.datagrams_in_a_row = 0;
         }
         let shuns_session =
@@ -324,7 +321,7 @@ impl State {
                 probes_first,
             });
         }
-        if !by_datagram || !udp_works || probes_first || outlook.doubts_datagrams {
+        if !by_datagram || !outlook.trusts_datagrams || probes_first {
             self.unwritten.insert(id, body);
         }
         if wait == Wait::SmallPayment && self.is_open && !self.is_fresh(now) {
@@ -594,6 +591,7 @@ impl State {
         self.new_datagrams.clear();
         for (&id, flight) in &mut self.flights {
             (flight.is_written, flight.is_sent) = (false, false);
+            flight.carrier = Carrier::Session;
             let body = flight.caller.delivery().map(|it| it.0.body.clone());
             self.unwritten.extend(body.map(|body| (id, body)));
         }

@@ -29,6 +29,7 @@ impl Shared {
 
     /// What was true of the network before may no longer be.
     pub fn woke(&self) {
+        self.memory.lock().datagram_heard_at = None;
         self.change(|state| {
             (state.heard_at, state.datagram_heard_at) = (None, None);
             (state.has_met_silence, state.missed_probes) = (false, 0);

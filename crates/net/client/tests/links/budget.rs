@@ -158,7 +158,11 @@ async fn a_phone_whose_read_is_held_pings_about_once_a_second() {
     /// An empty message in a TLS record, each way.
     const PING_BYTES: usize = 2 * 27;
     let network = Network::serve([Script::Holds]).await;
-    let proxy = Proxy::to(&network.addresses[0], Conditions::default());
+    let conditions = Conditions {
+        blocks_udp: true,
+        ..Conditions::default()
+    };
+    let proxy = Proxy::to(&network.addresses[0], conditions);
     let phone = network.phone(std::slice::from_ref(&proxy.address), None);
     phone.send(Call::TIP.at_least(0).into(), drop);
     sleep(Duration::from_secs(4)).await;

@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -75,11 +75,23 @@ async fn any_one_lost_packet_is_made_good() {
 }
 
 #[derive(Default)]
-struct CountedDials(AtomicUsize);
+pub struct CountedDials {
+    count: AtomicUsize,
+    pub are_lost: AtomicBool,
+}
+
+impl CountedDials {
+    pub fn count(&self) -> usize {
+        self.count.load(Relaxed)
+    }
+}
 
 impl Sockets for CountedDials {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        self.0.fetch_add(1, Relaxed);
+        self.count.fetch_add(1, Relaxed);
+        if self.are_lost.load(Relaxed) {
+            return std::future::pending().boxed();
+        }
         System.connect(address)
     }
 
@@ -104,7 +116,7 @@ async fn a_phone_whose_datagrams_passed_last_time_dials_only_once_one_is_missed(
         let dials = Arc::new(CountedDials::default());
         let phone = Client::phone_over(&gateways, learned.clone(), dials.clone());
         assert_eq!(send(&phone, payment(900)).await, receipt(1000));
-        assert_eq!(dials.0.load(Relaxed), expected);
+        assert_eq!(dials.count(), expected);
     }
 }
 

@@ -5,6 +5,7 @@ mod charters;
 mod clock;
 mod datagrams;
 mod failover;
+mod full_links;
 mod hang_ups;
 mod listening;
 mod one_failure;

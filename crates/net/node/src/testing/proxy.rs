@@ -32,7 +32,8 @@ pub struct Conditions {
     /// The datagrams to lose on the way to the server, counted from 0.
     pub lose_up: Vec<usize>,
     pub lose_down: Vec<usize>,
-    /// Larger datagrams are lost on the way back.
+    /// Larger datagrams are lost on the way to the server.
+    pub largest_up: Option<usize>,
     pub largest_down: Option<usize>,
 }
 
@@ -165,8 +166,11 @@ impl Path {
             UP => (&mut traffic.datagrams_up, &conditions.lose_up),
             _ => (&mut traffic.datagrams_down, &conditions.lose_down),
         };
-        let is_too_large =
-            direction == DOWN && conditions.largest_down.is_some_and(|it| packet.len() > it);
+        let largest = match direction {
+            UP => conditions.largest_up,
+            _ => conditions.largest_down,
+        };
+        let is_too_large = largest.is_some_and(|it| packet.len() > it);
         let is_cut = conditions.blocks_udp || self.has_vanished.load(Relaxed);
         if !is_cut && !is_too_large && !lost.contains(&seen.len()) {
             let (socket, packet) = (socket.clone(), packet.to_vec());
