@@ -27,7 +27,7 @@ pub(crate) struct Asker<C> {
 /// What a replica's answer is for.
 pub(crate) enum Purpose<C> {
     Relay(C, Client),
-    /// The same, for a payer's account. That is how a wallet makes sure that a payment has failed.
+    /// The same, for a payer's account or its transactions, which show whether a payment committed.
     RelayToPayer(C, Client),
     /// The part of a mailbox that is older than the blocks at hand.
     Listen(Listener<C>),

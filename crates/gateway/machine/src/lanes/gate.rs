@@ -67,7 +67,7 @@ impl Gate {
         self.0.lock().payers.insert(short(account));
     }
 
-    /// That is how a wallet makes sure that a payment has failed.
+    /// That is how a wallet that has given up learns whether its payment committed.
     pub(crate) fn is_payers_read(&self, call: &Call) -> bool {
         self.0.lock().is_payers_read(call)
     }
@@ -79,7 +79,10 @@ impl Gate {
 
 impl State {
     fn is_payers_read(&self, call: &Call) -> bool {
-        matches!(call, Call::Account(account) if self.payers.contains(short(&key_of(account))))
+        let (Call::Account(account) | Call::Transactions { account, .. }) = call else {
+            return false;
+        };
+        self.payers.contains(short(&key_of(account)))
     }
 }
 

@@ -26,6 +26,8 @@ pub(crate) enum Audience {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Line {
     Outcomes,
+    /// A payment that committed as its wallet gave up is found in these.
+    PayersPages,
     Small,
     Paged,
     KeptPayers,
@@ -35,8 +37,9 @@ pub(super) enum Line {
 
 impl Line {
     /// An earlier line is served first.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Outcomes,
+        Self::PayersPages,
         Self::Small,
         Self::Paged,
         Self::KeptPayers,
@@ -126,6 +129,7 @@ impl Pace {
         };
         match (kind, is_kept, audience) {
             (ReadKind::Outcome, ..) => Line::Outcomes,
+            (ReadKind::Paged, _, Audience::Payer) => Line::PayersPages,
             (ReadKind::Small, false, _) => Line::Small,
             (ReadKind::Paged, false, _) => Line::Paged,
             (ReadKind::Small, true, Audience::Payer) => Line::KeptPayers,
@@ -139,6 +143,7 @@ impl Pace {
             (Phase::Outage, _) => 0,
             (_, Line::Outcomes) => READ_WINDOW,
             (Phase::Held(_), _) => 0,
+            (_, Line::PayersPages) => READ_WINDOW,
             (_, Line::KeptPayers) if self.stalled_at.is_some() => 0,
             (Phase::Narrow(_), _) if Line::KEPT.contains(&line) => NARROW_READ_WINDOW,
             (_, Line::KeptPayers) => PAYERS_READ_WINDOW,

@@ -346,3 +346,22 @@ fn a_payer_who_asks_between_the_replicas_return_and_their_first_block_is_shown_t
     world.run(300);
     assert!(payer[0].reply().unwrap().height > last_height);
 }
+
+#[test]
+fn a_wallet_whose_payment_committed_as_it_gave_up_finds_it_ahead_of_the_crowds_pages() {
+    let (mut world, _) = clearing();
+    let history = |world: &World, account| Call::Transactions {
+        account: world.first(account).account(),
+        block: world.ledger.height(),
+        from_nonce: 1,
+    };
+    // One crowd waits for the replicas, and the other in its lane.
+    let crowds = [usize::MAX, 0].map(|work| {
+        world.gateway.allow_work(work);
+        Vec::from_iter((0..1000).map(|_| world.call(history(&world, 3))))
+    });
+    let payer = world.call(history(&world, 1));
+    world.gateway.allow_work(10);
+    world.run(200);
+    assert!(payer.reply().is_ok() && crowds.iter().all(|it| it[500].waits()));
+}
