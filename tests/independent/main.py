@@ -7,6 +7,7 @@ import json
 import sys
 from pathlib import Path
 
+from checks.excerpt import excerpt
 from checks.findings import Findings
 from checks.replay import replay
 from checks.verdict import check_record
@@ -19,8 +20,13 @@ NEVER = 1 << 30
 def judge(folder: Path, *, follow: bool, processes: int) -> Findings:
     setting, findings = Setting.load(folder), Findings()
     blocks = read_blocks(folder, follow=follow)
-    chain = replay(setting, read_funded(folder), blocks, findings, processes.bit_length() - 1)
-    check_record(setting, chain, Record.load(folder), findings)
+    if setting.is_excerpt:
+        headers, record = list(blocks), Record.load(folder)
+        chain = excerpt(setting, headers, record.histories, findings)
+    else:
+        chain = replay(setting, read_funded(folder), blocks, findings, processes.bit_length() - 1)
+        record = Record.load(folder)
+    check_record(setting, chain, record, findings)
     return findings
 
 
@@ -34,6 +40,8 @@ def main() -> int:
     record.add_argument("--households", type=int, default=100, help="pairs of wallets")
     record.add_argument("--seed", type=int, default=0)
     record.add_argument("--patience", type=float, default=120, help="seconds allowed for closing")
+    record.add_argument("--excerpt", action="store_true", help="copy nobody else's transactions")
+    record.add_argument("--gateways-in-a-zone", type=int, help="call only so many of each zone")
     check = commands.add_parser("judge", help="hold a record against the promises")
     check.add_argument("folder", type=Path)
     check.add_argument("--follow", action="store_true", help="keep up with a run until it ends")

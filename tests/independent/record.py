@@ -90,6 +90,17 @@ class Copy:
 
 
 @dataclass
+class History:
+    """All that a replica proved of one account when a run had ended."""
+
+    account: bytes
+    state: bytes
+    """A GetAccountResponse."""
+    transactions: list[bytes]
+    """Each is a CommittedTransaction."""
+
+
+@dataclass
 class Trouble:
     """Something that the client could not finish."""
 
@@ -114,7 +125,7 @@ class Fault:
     """One of `EFFECTS`, which README.md explains."""
 
 
-Event = Exchange | Traffic | Stray | Attempt | Copy | Trouble | Clock
+Event = Exchange | Traffic | Stray | Attempt | Copy | History | Trouble | Clock
 EVENT_KINDS = {kind.__name__: kind for kind in get_args(Event)}
 
 
@@ -136,12 +147,14 @@ class Setting:
     """The client's own accounts and mailboxes, whose history the checks keep."""
     nodes: dict[str, str]
     """Each one's zone, which may be empty."""
+    is_excerpt: bool
+    """The record holds the blocks' headers and the client's own histories, and no other entries."""
 
     @classmethod
     def load(cls, folder: Path) -> Self:
         saved = json.loads((folder / SETTING).read_text())
         accounts, boxes = ({*map(bytes.fromhex, saved[key])} for key in ("accounts", "mailboxes"))
-        return cls(Genesis(saved["genesis"]), accounts, boxes, saved["nodes"])
+        return cls(Genesis(saved["genesis"]), accounts, boxes, saved["nodes"], saved["excerpt"])
 
     def save(self, folder: Path) -> None:
         saved = {
@@ -149,6 +162,7 @@ class Setting:
             "accounts": [*self.accounts],
             "mailboxes": [*self.mailboxes],
             "nodes": self.nodes,
+            "excerpt": self.is_excerpt,
         }
         (folder / SETTING).write_text(json.dumps(saved, default=bytes.hex))
 
@@ -157,7 +171,7 @@ class Recorder:
     def __init__(self, folder: Path, setting: Setting, funded: Path) -> None:
         folder.mkdir(parents=True)
         setting.save(folder)
-        if setting.genesis.header.supply:
+        if setting.genesis.header.supply and not setting.is_excerpt:
             shutil.copy(funded, folder / FUNDED)
         (folder / FAULTS).touch()
         self._events = (folder / EVENTS).open("w")
@@ -190,6 +204,7 @@ class Record:
     strays: list[Stray] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
     copies: list[Copy] = field(default_factory=list)
+    histories: list[History] = field(default_factory=list)
     troubles: list[Trouble] = field(default_factory=list)
     clocks: list[Clock] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)

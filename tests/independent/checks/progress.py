@@ -165,7 +165,10 @@ def check_subscriptions(
         came = next((seen[bisect_right(ends, position)] for position in due), math.inf)
         empty = each.answered and not answer.notes and not answer.more
         if ended - max(came, sent) > PROMPT_SECONDS:
-            findings.add(Check.SUBSCRIPTION, f"{each}, held {ended - came:.1f} s past its note")
+            findings.add(
+                Check.SUBSCRIPTION,
+                f"{each}, took {ended - sent:.1f} s, to {ended - came:.1f} s past its note",
+            )
         elif empty and ended - sent < (1 - CLOCK_RATE_TOLERANCE) * asked.wait_ms / 1000:
             findings.add(Check.SUBSCRIPTION, f"{each}, empty after {ended - sent:.1f} s")
     findings.figures["subscriptions"] = checked

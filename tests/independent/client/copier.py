@@ -3,15 +3,16 @@
 import asyncio
 import random
 import time
+from collections.abc import Awaitable, Callable
+from itertools import takewhile
 from pathlib import Path
+from typing import NamedTuple
 
 from tally.v1 import public_pb2 as api
 
 from client.servers import Network, Server
 from client.tasks import is_wanted
 from record import Copy, Recorder, block_digest
-
-READERS_PER_REPLICA = 4
 
 
 async def fetch_block(server: Server, height: int) -> api.GetBlockResponse | None:
@@ -25,8 +26,27 @@ async def fetch_block(server: Server, height: int) -> api.GetBlockResponse | Non
     return block
 
 
+async def fetch_header(server: Server, height: int) -> api.GetBlockResponse | None:
+    reply, _ = await server.unary(api.Call(get_header=api.GetHeaderRequest(block=height)), 5)
+    return api.GetBlockResponse(header=reply.header.header) if reply.HasField("header") else None
+
+
+class Part(NamedTuple):
+    """What is copied of each block, and of how many at once."""
+
+    fetch: Callable[[Server, int], Awaitable[api.GetBlockResponse | None]]
+    from_a_gateway: int
+    from_a_replica: int
+
+
+BLOCKS, HEADERS = Part(fetch_block, 1, 4), Part(fetch_header, 8, 32)
+
+
 class Copier:
-    def __init__(self, network: Network, recorder: Recorder, rng: random.Random) -> None:
+    def __init__(
+        self, network: Network, recorder: Recorder, rng: random.Random, part: Part
+    ) -> None:
+        self.part = part
         self._network = network
         self._recorder = recorder
         self._rng = rng
@@ -36,10 +56,12 @@ class Copier:
         """Takes each block from a gateway as soon as one serves it."""
         gateway = self._network.gateways[0]
         while is_wanted():
-            if block := await fetch_block(gateway, self.copied):
+            heights = range(self.copied, self.copied + self.part.from_a_gateway)
+            fetched = await asyncio.gather(*(self.part.fetch(gateway, at) for at in heights))
+            for block in filter(None, takewhile(bool, fetched)):
                 self._recorder.add_block(block)
                 self.copied += 1
-            else:
+            if not all(fetched):
                 gateway = self._rng.choice(self._network.gateways)
                 await asyncio.sleep(0.1)
 
@@ -48,11 +70,13 @@ class Copier:
         while is_wanted():
             await asyncio.sleep(2)
             height = self._rng.randrange(max(self.copied, 1))
-            if block := await fetch_block(replica, height):
+            if block := await self.part.fetch(replica, height):
                 self._recorder.add(Copy(replica.name, height, block_digest(block), closing=False))
 
 
-def reread(folder: Path, name: str, address: str, blocks: int, patience: float) -> list[Copy]:
+def reread(
+    folder: Path, name: str, address: str, part: Part, blocks: int, patience: float
+) -> list[Copy]:
     """Runs in a process of its own. It gives up after `patience` seconds with no block."""
 
     async def read_all() -> list[Copy]:
@@ -64,14 +88,14 @@ def reread(folder: Path, name: str, address: str, blocks: int, patience: float) 
         async def read() -> None:
             nonlocal progressed
             for height in heights:
-                while not (block := await fetch_block(replica, height)):
+                while not (block := await part.fetch(replica, height)):
                     if time.monotonic() > progressed + patience:
                         return
                     await asyncio.sleep(0.5)
                 copies.append(Copy(replica.name, height, block_digest(block), closing=True))
                 progressed = time.monotonic()
 
-        await asyncio.gather(*(read() for _ in range(READERS_PER_REPLICA)))
+        await asyncio.gather(*(read() for _ in range(part.from_a_replica)))
         await network.close()
         return copies
 

@@ -12,7 +12,8 @@ from pathlib import Path
 
 from client import controls, forgeries, holds, scenarios, watchers
 from client.caller import Caller
-from client.copier import Copier, reread
+from client.copier import BLOCKS, HEADERS, Copier, reread
+from client.histories import record_histories
 from client.household import Household
 from client.registration import register_devices
 from client.servers import Network
@@ -71,6 +72,8 @@ class Options:
     seed: int
     patience: float
     """How long the network may take to finish everything, once `seconds` are over."""
+    excerpt: bool
+    gateways_in_a_zone: int | None
 
 
 def is_offered(scenario: Scenario, options: Options) -> bool:
@@ -95,7 +98,7 @@ async def play(home: Household, until: float, options: Options) -> None:
 class Run:
     def __init__(self, options: Options) -> None:
         self.options = options
-        self.network = network = Network(options.network)
+        self.network = network = Network(options.network, options.gateways_in_a_zone)
         if network.genesis.header.version == 1:
             raise SystemExit("This network began at version 1. A run needs a new network.")
         self.rng = random.Random(options.seed)
@@ -105,7 +108,7 @@ class Run:
         self.wallets = [Wallet(network.genesis, network.authority, owner) for owner in owners]
         accounts = {wallet.account for wallet in self.wallets}
         mailboxes = {mailbox for wallet in self.wallets for mailbox in wallet.next_positions}
-        setting = Setting(network.genesis, accounts, mailboxes, network.nodes)
+        setting = Setting(network.genesis, accounts, mailboxes, network.nodes, options.excerpt)
         self.recorder = Recorder(options.out, setting, network.operator / "funded.bin")
         self.recorder.add(Clock(time.time() - time.monotonic()))
         self.callers: list[Caller] = []
@@ -159,7 +162,10 @@ class Run:
         until, limit = time.monotonic() + options.seconds, options.seconds + options.patience
         paying = [play(home, until, options) for home in self.homes]
         others = self.wallets[len(self.treasury.wallets) :]
-        paying.append(controls.govern(self.treasury, others, until))
+        if options.excerpt:  # It holds no directives, by which a control's refusals are judged.
+            paying.append(self.treasury.close())
+        else:
+            paying.append(controls.govern(self.treasury, others, until))
         paying += [
             watchers.keep_paying(home, *habit, until)
             for home, habit in zip(self.payers, self.habits, strict=True)
@@ -167,19 +173,25 @@ class Run:
         await asyncio.gather(*(self.within(limit, "a household", each) for each in paying))
         await self.within(options.patience, "a watcher", stop(tasks))
 
+    async def read_histories(self) -> None:
+        caller = self.caller()
+        caller.height = max(each.height for each in self.callers)
+        await record_histories(caller, [wallet.account for wallet in self.wallets])
+
     async def copy_to_the_tip(self, copier: Copier) -> None:
         """Goes past the highest height in any answer, which also shows that blocks still come."""
         highest = max(caller.height for caller in self.callers)
         while copier.copied <= highest + 1:
             await asyncio.sleep(0.1)
 
-    async def reread_replicas(self, blocks: int) -> None:
+    async def reread_replicas(self, copier: Copier) -> None:
+        copied = copier.part, copier.copied
         names, loop = [each.name for each in self.network.replicas], asyncio.get_running_loop()
         folder, patience = self.options.network, self.options.patience
         with ProcessPoolExecutor(len(names), multiprocessing.get_context("spawn")) as pool:
             readers = [
                 loop.run_in_executor(
-                    pool, reread, folder, name, self.network.addresses[name], blocks, patience
+                    pool, reread, folder, name, self.network.addresses[name], *copied, patience
                 )
                 for name in names
             ]
@@ -190,13 +202,15 @@ class Run:
 
 async def run(options: Options) -> None:
     this = Run(options)
-    copier = Copier(this.network, this.recorder, this.rng)
+    copier = Copier(this.network, this.recorder, this.rng, HEADERS if options.excerpt else BLOCKS)
     copying = asyncio.create_task(copier.follow())
     try:
         await this.use_network(copier)
+        if options.excerpt:
+            await this.within(options.patience, "reading the histories", this.read_histories())
         await this.within(options.patience, "copying the chain", this.copy_to_the_tip(copier))
         copying.cancel()
-        await this.reread_replicas(copier.copied)
+        await this.reread_replicas(copier)
     finally:
         for gateway in this.network.gateways:
             for stray in gateway.stray_ids:

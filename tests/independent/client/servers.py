@@ -122,7 +122,7 @@ class Gateway(Server):
 class Network:
     """A test network, from the folder that `tally init` made."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, gateways_in_a_zone: int | None = None) -> None:
         self.operator = folder / "operator"
         public = json.loads((folder / "client.json").read_text())
         self.genesis = Genesis(public["genesis"])
@@ -143,6 +143,7 @@ class Network:
         ]
         nodes = json.loads((self.operator / "nodes.json").read_text())
         self.nodes: dict[str, str] = {node["node"]: node.get("zone", "") for node in nodes}
+        self._keep_gateways(gateways_in_a_zone)
         self.addresses = {
             node["node"]: f"{node['host']}:{node['port']}"
             for node in nodes
@@ -158,6 +159,15 @@ class Network:
             Server(name + UNCERTIFIED, at, name, as_anyone) for name, at in self.addresses.items()
         ]
         """The replicas again, dialled with no certificate."""
+
+    def _keep_gateways(self, in_a_zone: int | None) -> None:
+        """As in a phone's list, a gateway's next is in another zone."""
+        if in_a_zone:
+            zones = defaultdict(list)
+            for gateway in self.gateways:
+                zones[self.nodes[gateway.name]].append(gateway)
+            turns = itertools.islice(itertools.zip_longest(*zones.values()), in_a_zone)
+            self.gateways = [gateway for turn in turns for gateway in turn if gateway]
 
     def learn(self, charter: Charter) -> None:
         if charter.serial < self.genesis.charter.serial:
