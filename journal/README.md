@@ -233,6 +233,8 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The list of bugs](bugs/README.md), with an entry for each one that was fixed or tried
 - [What the fixes cost](cost-of-the-fixes.md)
 - [What 0.5.0 costs in calm](calm-cost-of-0.5.md)
+- [The final timings of 0.5.0](final-timings.md)
+- [The figures of releases 0.1.0 to 0.3.0](older-figures.md)
 - [Tests that changed since 71001ba](changed-tests-2.md)
 - [Tests that the fixes since 04ffbbc changed](changed-tests-3.md)
 - [Tests that changed after 72cfdfea](changed-tests-4.md)

@@ -49,7 +49,7 @@ with a slow gateway after its payments had left, so that 65 claims took 5 to 19 
 
 ## The full runs
 
-8ea3229, for 430 s with each fault held for a minute. Four networks ran side by side, each with its own seed, and [performance.md](../docs/performance.md#through-one-failure) has the
+8ea3229, for 430 s with each fault held for a minute. Four networks ran side by side, each with its own seed, and [older-figures.md](older-figures.md#through-one-failure) has the
 table. The zone was partitioned and then killed, without a loss of power, and held the leader in two of the runs. All four were valid and clean, with every tap paid and no election that a fault did not cause.
 
 - The thin and the lossy link cost more in their first 10 s than at f5b8cf8: 1,025 to 1,090 ms against 777, and 851 to 974 against 721. In between, a back end became slower to call a gateway late, which ended

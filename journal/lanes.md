@@ -82,7 +82,7 @@ copies take it away. Lanes did not double any row, and copies did, with less cod
 
 ## What ships
 
-[performance.md](../docs/performance.md#throughput) has the final runs. The slow three made 355,791 a second in their first, about 142,000 by a replica's counter in their second, and 118,853 in their third.
+[older-figures.md](older-figures.md#throughput) has the final runs. The slow three made 355,791 a second in their first, about 142,000 by a replica's counter in their second, and 118,853 in their third.
 In the second the replicas were mostly idle and their blocks prompt, so we suspect the gateways' links, but we did not find the cause. A third run on the fast three was made, but its figure was not collected.
 The five-minute run deleted old segments to fit its disks, and so could not be audited.
 

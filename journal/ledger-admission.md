@@ -26,4 +26,4 @@ through it. The cap on each block makes them share.
 **Bytes alone fit one machine.** On a slow one the same bytes outlast a transaction's 15 s. The limit on age costs
 3% of the rate there. We kept both limits.
 
-The model has no network and no cost for a refusal. [performance.md](../docs/performance.md) has the real figure.
+The model has no network and no cost for a refusal. [older-figures.md](older-figures.md) has the real figure.

@@ -8,7 +8,7 @@ than the offer its queues fill, and full queues are that wait. A 20 s run had a 
 flatter it, and we believed one for two hours.
 
 It turned out to be three limits, one behind another: page faults, CPU and the disk.
-[performance.md](../docs/performance.md) has the final figures.
+[older-figures.md](older-figures.md) has the final figures.
 
 ## The first round: profiles of 4 s
 
