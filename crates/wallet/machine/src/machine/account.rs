@@ -40,11 +40,13 @@ pub(super) struct AccountReader {
 impl AccountReader {
     /// While it is, nothing is built.
     pub fn is_behind(&self) -> bool {
-        self.needs_a_proof() || self.currency.next_read().is_some()
+        self.needs_a_proof() || self.rulebook.is_behind() || self.currency.next_read().is_some()
     }
 
+    /// One is read beside the rulebook, however long that takes to come.
     fn needs_a_proof(&self) -> bool {
-        self.checked < self.needed || self.walk.is_some() || self.rulebook.is_behind()
+        let for_rulebook = self.rulebook.is_behind() && self.checked < self.rulebook.needed;
+        self.checked < self.needed || self.walk.is_some() || for_rulebook
     }
 
     /// Whether it only goes again over what a failed walk had read.

@@ -23,7 +23,7 @@ impl Progress {
 pub(super) struct RulebookReader {
     /// The last call that brought the rulebook.
     pub checked: CallId,
-    needed: CallId,
+    pub needed: CallId,
 }
 
 impl RulebookReader {

@@ -339,7 +339,7 @@ fn run_with_a_restore(number: u64) {
 
 #[test]
 fn whatever_a_restore_loses_every_device_comes_to_agree_with_the_chain() {
-    (0..20).for_each(run_with_a_restore);
+    (0..20).chain([2511]).for_each(run_with_a_restore);
 }
 
 #[test]
