@@ -37,6 +37,7 @@ And a simulated phone treated a kernel's refusal as fatal, where the real one as
 
 - A key that was both a till's and an approver's could not refund. The wallet fetched its proof of the sale only if the till's refusal was the one reported. A new test of the HTTP API showed it.
 - Replicas told the first rulebook for ever. A wallet whose gateway passed that call on took the network to have no tiers. The independent check showed it, and the simulation could not, as its nodes share one keyring.
+- A wallet that waited for the rulebook read its account again after each answer, with no pause. Run 2511 of the machine's random restores showed it, far past the 20 that CI runs. CI now runs that one too.
 
 ## Recovery over HTTP
 

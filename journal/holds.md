@@ -116,3 +116,13 @@ Counting refusals would not do, since a new rulebook has a whole chain refused a
 
 `mandate collect` had a CSV reader of its own. Of 61 forms in which a spreadsheet or a person might save one file, it read 39 as the clean one, where `payout` read 47. It refused semicolons, tabs, titles and totals.
 Worse, under the header `mandate,amount,note` it took an unquoted `1,250` for a charge of 1. Both commands now share the payroll's reader.
+
+## Timings of a release build
+
+The script's first run on release builds took 4 minutes on three busy threads, and [the manual](../docs/business.md#how-long-calls-take) has its figures. The three interfaces are alike, and we closed none of these gaps:
+
+| Gap | Why it stays |
+|---|---|
+| A cancel of 120 small periods takes 2.0 s | The bond makes it 15 transactions, on purpose |
+| A large biller's `capture` takes 0.71 s by command and 0.29 s over HTTP | The command loads every note first. Loading them lazily would change the machine's whole store |
+| Every read of a policy takes 0.10 s | It waits for an account proof that is known to be newer than the call |

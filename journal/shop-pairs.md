@@ -32,7 +32,7 @@ The example shop had passed at 60 sales a second. At 2,000 it showed four faults
 | Each post of 20 kB, about 55 payments, read the wallet once and wrote to the disk three times | Posts go in rounds, with one read and one saved place | Webhooks' p99 of 19 to 22 s | 1.0 to 2.8 s, with the next row |
 | A new request was checked three times, each in its own read | One look-up | Links' p99 of 11 to 18 s | 0.3 to 2.0 s, with the row above |
 | A caller whose request was already saved still wrote those that had come since. Callers arrive in turn, so nearly each paid for its own sync | It writes only while its own is unsaved | Links' p50 of 306 ms, and 4,006 ms with the leader paused | 47 and 65 ms; 64 and 136 ms |
-| A paused leader woke, sent one claim from its old state, and began to follow. The new leader made way for a device with a view 10 s old | [A leader claims on a lease](taking-turns.md#wrong-guesses) | No claim or webhook for 15 s, in two runs of three | No stop in virtual time, but [it remains on real processes](#the-lease-is-not-enough) |
+| A paused leader woke, sent one claim from its old state, and began to follow. The new leader made way for a device with a view 10 s old | [A leader claims on a lease](taking-turns.md#wrong-guesses) | No claim or webhook for 15 s, in two runs of three | No stop in virtual time, but [it remained on real processes](#the-lease-is-not-enough) |
 
 The first two were only measured together. For the third, I first took the survivor for short of CPU. Its wallet's thread was busy for under half of the time, and the profile's disk calls gave the cause away.
 
@@ -49,4 +49,19 @@ The first column's webhooks include the sales just before the kill, which wait f
 ## The lease is not enough
 
 At 08361c49, with the leader paused for 8 s, the longest wait for a webhook was 14.0, 2.4 and 13.8 s in three runs. So the lease did not end the stop, although the first fix, which hurt phones, had shown none in four runs.
-My guess is that the sleeper builds no new claim, but sends again one that it had built before the pause. The test in virtual time has no such claim under way. It is open as pair-1.
+The sleeper built no new claim, but sent one that it had built before the pause. The test in virtual time had no such claim under way. With one, it shows the stop of 15 s.
+
+| Option | Verdict |
+|---|---|
+| Check the lease again before each send | A process can be paused after any check, and its client resends by itself |
+| Make no way for a lost claim | The news of a lost race does not say what kind it was, and a phone's reclaim needs its turn |
+| **When its partner returns, the leader passes over every race up to its present nonce** | Built, and the lease is deleted. It does not matter whether the claim or the heartbeat comes first. A phone that had just lost needs one more try |
+
+These are alternate runs of the example with `--seconds 18 --rate 1500 --fault pause`, on three threads of a busy machine.
+
+| Longest wait for a webhook, s | | | | | |
+|---|---|---|---|---|---|
+| With the lease, at 11e7f655 | 9.8 | 9.7 | 2.4 | 2.5 | 9.7 |
+| Passing over the races | 2.5 | 2.3 | 2.7 | 2.5 | 2.3 |
+
+At 500 sales a second neither program showed the stop, in three runs each.
