@@ -93,6 +93,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Roles in certificates](tls-roles.md)
 - [The client's copies after an outage](copies-after-an-outage.md)
 - [Claims and voids wait after an outage](deferred-claims.md)
+- [Clearing an outage's backlog in order of urgency](clearing-a-backlog.md)
 - [A generator that wakes less often](paced-generator.md)
 - [One datagram key for the gateways behind a balancer](zone-keys.md)
 
