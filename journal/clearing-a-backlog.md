@@ -66,12 +66,21 @@ Then b7c797c2, which is A, B and D, ran in turn with the program before it. Both
 
 **We built D on a wrong guess.** Most late outcomes were of payments that had committed, and we supposed that their `GetOutcome` was stuck in its lane. D emptied that lane, and they stayed.
 
-Their rows in `unresolved.csv` showed why. The sampled ones were nearly all tapped 18 to 20 s before the outage's end, so their wallets gave up in the very second in which they committed.
+Their rows in `unresolved.csv` showed why. Most of those that we sampled were tapped 18 to 20 s before the outage's end, so their wallets gave up in the very second in which they committed.
 Such a wallet drops its call, reads its account, sees a later nonce, and asks `GetTransactions` which transaction took it. That call waited in the lane of reads, and then behind up to 48,000 reads of mailboxes. Holding the reads had made that worse. Hence E (5df9f99c).
+That account comes from the rows' times and the wallet's code. A test in virtual time shows that the call now passes both queues, but **E has not been timed alone at full size.**
+
+## Cold phones at a starved gateway
+
+We tried to show E's gain at 12% of the load, in a debug build, with both gateways and three busy loops on one core. It had none there: 164 and 90 outcomes were late before it, and 99, 101, 203 and 208 with it.
+With no busy loops, one run before it had none. The rows that we read were all of cold phones that had given up, about 10 s late, so this is another cause.
+
+`GetTransactions` needs a session, and a gateway that is [short of cores](short-of-cores.md) rests after each connection that it accepts. `ss` showed 1,900 in its queue, of which about 100 left each second.
+Only about 200 were still open. The others had been given up, and each still cost a whole rest. **This is not mended.** The loop in `listener.rs` should drop a closed connection without resting.
 
 ## What is left
 
 - **Calls stay above twice calm.** The outage itself brings 91,000 a second against 53,000, as each payer's read comes again every 8 or 9 s. About 20,000 more submissions come with the first blocks. We suppose that they are second payments whose parents have expired, but have not traced them.
 - The table's first 1.2 s are a quarter of the 5 s, and all on one thread. More gateways would divide them.
-- About a hundred expiries are late in every run. Those that we looked at belong to wallets with two payments under way.
+- Between 100 and 400 expiries were late in each run of b7c797c2. We have not traced them.
 - 27e21e2c was not run beside these. Its best run, with later changes to the client, had 15,144 late outcomes and 2.93 times the calls.
