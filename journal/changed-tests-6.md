@@ -30,7 +30,7 @@ It did not read wholly new tests, and ran none of the Rust tests. [The review be
 | `a_gateway_of_71001ba_is_told…` (175d8204) | Deleted with the field that it read | Only gateways before 0.4.0 read that field |
 | record-3's expected failure (6c137e79) | A new payment had 5 s after an outage of the pool, and failed. Now the backlog's first has 5 s, and the new one has the backlog's 8.5 s more | The bug became a stated limit. It is not a fix |
 | Two approvers agree; the API charges a later period (c0f124a8) | Another device had to see a commit at once, and is now waited for | P3 allows an old read. The wait is far longer than the 1.5 s that a replica's answer may lag |
-| The `end-to-end` lane (c0f124a8) | It runs one test on each core, where it ran two | The set-up is easier. [Three failures](fast-ci.md#one-network-for-each-core) under the old one are untraced, and a pass now does not clear them |
+| The `end-to-end` lane (c0f124a8) | It runs one test on each core, where it ran two | The set-up is easier. [Three failures](fast-ci.md#one-network-for-each-core) under the old one were later traced, to two bugs and a wrong test |
 | `a_device_that_wakes_loses_once…` (cca8dfc6) | Replaced by a test of a pair's lease, with a bound of 2 blocks for 24 | It no longer bounds a till's pause when a device outside a pair loses one race |
 
 ## Stricter
@@ -51,6 +51,7 @@ It did not read wholly new tests, and ran none of the Rust tests. [The review be
 | Tests | What changed |
 |---|---|
 | Most | A new field, argument or name |
+| Two of `gateway_rules.rs` (a0a41635) | They [count each batch once](fast-ci.md#the-count-of-rejections), and one names the claim that may be rejected. They no longer see an identical batch that is repeated in calm, which a test in virtual time covers |
 | The cut-off resume (d69cdc80) | Its set-up puts back the `client.json` that it deleted |
 | `webhooks.rs` (4468a5a6) | It only adds a test |
 | `stops.rs`, `rivals.rs` | They restart with an empty disk as before, and `stops.rs` also with the journal |

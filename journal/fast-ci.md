@@ -64,5 +64,57 @@ An idle network still makes blocks, so crowding adds work. The lane now runs one
 | A payment gets its turn beside a device that claims | A real regression, [now removed](taking-turns.md#wrong-guesses) |
 | Two approvers agree; the API charges a later period | Each expected one device to see another's commit at once, though a read may be 1.5 s old. They now wait for that, and the first also checks the paying device at once |
 | Every number at an end of its range | The clock had leapt by block 3 of a new network, so its first payment expired. The first change of leader, [now mended](bugs/leap-4-a-new-networks-clock-jumps.md) |
-| A spent note reaches the log only once | It was rejected twice. **Not traced.** A guess: a batch was offered again after a late answer |
+| A spent note reaches the log only once | It was rejected twice. [The test was wrong](#the-count-of-rejections) |
 | Every archive is deleted | A replica stayed at "catching up" for over 30 s while its height rose. It was [notary-5](bugs/notary-5-no-archive-has-the-tip.md) |
+
+## Two lanes that end together
+
+A clean run then took 918 s: 306 s of builds, and 610 s for the end-to-end lane on its 12 cores. Every other lane had ended 336 s into the tests.
+
+| Stage | Sum of its tests' times | Cores before | Cores now | That sum for each core now |
+|---|---|---|---|---|
+| `end-to-end` | 7,198 s | 12 | 18 | 400 s |
+| `timed` | 1,636 s | 8 | 8 | 205 s |
+| `rest` | 1,335 s | 4 | The same 8, afterwards | 167 s |
+
+The browser and S3 tests (208 s) likewise follow the independent check (171 s) on its four cores. Every stage of `tests/run` still runs one test for each core.
+These sums predict about 710 s in all. **That is arithmetic, and no whole run was timed for this section.**
+
+| Option | Result |
+|---|---|
+| Run short stages one after another on the same cores | Chosen. It needs no new mechanism |
+| Let a test take any core that has become free | Not built. Waiting tests would count as running, and the sums show that fixed shares leave little idle |
+| Build without incremental compilation | Chosen. Twelve end-to-end tests took 101 CPU-seconds against 114, side by side in one run. Its effect on the build's time was not measured |
+| Set `MIMALLOC_ALLOW_THP=0`, since clearing pages was 7% of a profile | No gain: 103 CPU-seconds against 101 |
+
+## The search for chance failures
+
+Tests ran on 8 cores, more crowded than in CI, on a machine that other builds kept full.
+
+| Tests | At once | Runs | Failed |
+|---|---|---|---|
+| The newest end-to-end tests and the timed ones | 11 | 333 | 0 |
+| The untimed ones, without the store's searches | 13 | 491 | 0 |
+| The timed ones twice, the searches, the browser and S3 | 13 | 222 | 4, for a wrong path in our copy of the test program |
+| The untimed ones again, after notary-5 and leap-4 were mended | 18 | 506 | 0 |
+| On 5df9f99c, all but the untimed `replicas::` | 12 to 16 | 1,903 | 0 |
+
+The property tests draw new seeds on every run, and passed 51 runs. The independent check's short run passed once. It failed once on `GATEWAY_SERVES` (6.9 s), while other tests shared its cores and it took twice its usual time. That was not traced.
+
+### The count of rejections
+
+Two tests of `gateway_rules` required the audit to count exactly none and exactly one rejection. With 30 networks on 8 cores, 20 of their first 28 runs failed, and we printed every batch of those chains.
+One failure was leap-4. In the others, no second claim of the spent note had reached the log. The extra rejections were of two kinds:
+
+- The same batch was stored twice. A gateway offers its unconfirmed batches again when its stream stalls, by design. This was our guess.
+- A payment of the set-up came in two different batches. We take that to be its client copying a slow call to the second gateway. We had not guessed this.
+
+The tests now count each batch once, and the second leaves out its set-up and names the one claim that may be rejected. They passed 60 of 60 runs with 24 networks on 8 cores.
+
+### Late outcomes across three blackouts
+
+`killing_every_process_at_once_loses_no_receipted_payment` failed in a run of `cargo test` on 2 cores, with two `unresolved_payments`. We ran its workload 60 times.
+The audit was clean in all 29 runs on a calmer machine. Of 31 runs on a starved one, five had a late outcome, and four left payments unpaid because the last restart took over 10 s.
+
+The clearest case was 24 ms late. Its payment committed just before the first blackout, and its wallet learnt that only after the second. A wallet pauses up to 2 s between tries, and blocks had come for only 1.7 s in between.
+The audit had also counted the first 0.8 s of each blackout against the wallet. It stops the time while faults hold every gateway, but a blackout's record listed no gateways.
