@@ -118,3 +118,7 @@ The audit was clean in all 29 runs on a calmer machine. Of 31 runs on a starved 
 
 The clearest case was 24 ms late. Its payment committed just before the first blackout, and its wallet learnt that only after the second. A wallet pauses up to 2 s between tries, and blocks had come for only 1.7 s in between.
 The audit had also counted the first 0.8 s of each blackout against the wallet. It stops the time while faults hold every gateway, but a blackout's record listed no gateways.
+It lists them now. The audit is thus as strict as its written rule, and up to 0.875 s for each blackout looser than what ran before. An independent review accepted that as the mend of a wrong audit.
+A wallet that misses both gaps between the blackouts can still be late.
+
+That run of `cargo test --workspace` on 2 cores was of 11e7f655, already built, on a machine whose other cores were full. It took 79 minutes, and its other 2,026 tests passed.

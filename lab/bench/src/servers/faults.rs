@@ -172,15 +172,10 @@ impl Faults {
             role: fault.target,
             action,
             hit,
-            gateways: match fault.target {
-                Target::FrontDoor | Target::Zone => victims
-                    .nodes
-                    .iter()
-                    .filter(|node| node.role == Role::Gateway)
-                    .map(|node| node.index)
-                    .collect(),
-                _ => Vec::new(),
-            },
+            gateways: (victims.nodes.iter())
+                .filter(|node| node.role == Role::Gateway)
+                .map(|node| node.index)
+                .collect(),
             replica,
             undone_ms: until,
         })
