@@ -190,6 +190,14 @@ impl Memory {
         self.requests_missed_since = None;
     }
 
+    /// TCP gets through. If requests do not, the phone must be free to dial on, since a frozen
+    /// gateway's system takes connections too.
+    pub fn connected(&mut self) {
+        if self.misses_requests() {
+            self.set(|it| &mut it.udp_is_sure, false);
+        }
+    }
+
     /// A gateway has shaken hands, and has not answered the datagram before that.
     pub fn fell_back_on_a_session(&mut self) {
         self.set(|it| &mut it.udp_is_sure, false);

@@ -115,6 +115,7 @@ async fn open(link: &Shared) -> io::Result<Wire> {
             if datagram_was_only_late(link, || true).await {
                 continue;
             }
+            link.memory.lock().connected();
         } else if link.state.lock().has_datagrams && !link.memory.lock().doubts_datagrams() {
             tokio::select! {
                 biased;

@@ -134,7 +134,11 @@ async fn a_phone_still_pays_where_udp_is_newly_blocked_and_its_gateway_is_gone()
         blocks_udp: true,
         ..Conditions::default()
     };
-    let phone = Phone::meeting([Script::Pays(9), Script::Pays(9)], 0, conditions).await;
-    phone.proxies[0].vanish();
-    assert_eq!(send(&phone.client, payment(900)).await, receipt(9));
+    for call in [payment(900), Call::TIP.at_least(0).into()] {
+        let phone = Phone::meeting([(); 3].map(|()| Script::Pays(9)), 0, conditions.clone()).await;
+        phone.proxies[0].vanish();
+        // Its budget would give it another dial only after that.
+        let reply = timeout(Duration::from_secs(6), send(&phone.client, call)).await;
+        assert_eq!(reply, Ok(receipt(9)));
+    }
 }
