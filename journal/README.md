@@ -87,6 +87,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Answering a datagram once](replayed-datagrams.md)
 - [Phones through any one failure](one-failure-phones.md)
 - [One budget for a client's copies and retries](client-budget.md)
+- [Phones before a full link](full-links.md)
 - [What riding out a failure costs in calm](calm-cpu.md)
 - [Where the calm gateway's extra quarter went](calm-cpu-again.md)
 - [15,000 connections on one gateway](connections.md)

@@ -65,7 +65,7 @@ In run 3 the spike set off the same storm with no fault, at 93,000 taps a second
 | Twice the gateways, of 4 cores each (run 7) | The tunnels stayed near 0.6. Handshakes peaked at 6,200 and fell again. That run also had a newer build |
 | Choosing quiet machines by a test of 15 s | Not kept. Machines with 0.02 and 0.37 cores withheld in the test had 1.12 and 2.11 a minute later |
 
-Nothing that we built removes the loop. We would next have a phone whose datagrams passed last time back off before it dials, and have gateways ask for fewer probes when they are busy.
+None of these removes the loop. [Phones now back off before they dial](full-links.md).
 
 ## The failover
 
