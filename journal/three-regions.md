@@ -14,6 +14,8 @@ Its regions are also a proxy, which closes no path to a phone and loses no packe
 
 ## The answers
 
+[Later runs](country-again.md) follow a change to phones that ended the storm below.
+
 The recipe works, and 10,000 taps a second go through the loss of the leader's region with none unpaid.
 **At 30,000, three runs of four collapsed after the cut. The fourth held, and missed every target for waits. The spike to 100,000 collapsed in its only run.**
 What gives way first is the gateways' network, which the phones' own retries then fill.
