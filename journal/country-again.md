@@ -39,7 +39,7 @@ Run 8 is of b84ba2c5, a first form of [the phones' change](full-links.md) on top
 
 ## The phones' storm
 
-| All 18 gateways, each second | Calm | Worst after the cut | 6 to 10 s after it |
+| All 18 gateways, each second | Calm | Worst after the cut | 10 s after it |
 |---|---|---|---|
 | Datagrams in: run 6; run 8 | 136,000; 124,000 | 263,000; 178,000 | 233,000; 134,000 |
 | New connections: run 6; run 8 | 226; 37 | 27,700; 2,500 | 27,700; 1,100 |
@@ -109,7 +109,7 @@ A gateway in run 7 took 108 bytes of its machine's memory for each account. [The
 
 - The flight from the mirrors is open, as region-4. So 100,000 taps a second have never been carried, and a region's return under load has held only without mirrors.
 - While a region is gone, cold phones have a p99 of 1.05 to 1.27 s, where warm ones have 765 to 864 ms. Listeners' notices have a p99 of about 30 s in the first 10 s. Of the listeners, 98% are in the background.
-- In run 12 one gateway's host withheld half of its 4 cores. From 135 to 147 s its receipts took 4.0 s on average, against 0.5 to 0.6 elsewhere. The 19 late outcomes that we read all fall in those seconds.
+- In run 12 one gateway's host withheld half of its 4 cores. From 135 to 147 s its receipts took 4.0 s on average, against 0.5 to 0.6 elsewhere. The 19 late outcomes that we read all fall in those seconds. It sent wallets away from 132 s, took some back, and refused them all from 144 s. Its last receipts took 7 s.
 - The three most starved survivors of that run were also the three idlest, with 5,700 to 9,000 calls a second. The other 13 had 10,200 to 13,300, which is still more than a fifth apart.
-- Hosts withheld up to 5 of a load machine's 8 cores for a whole run. Waits count from a tap's scheduled time, so a late generator adds to them. Choosing machines by 90 s under load brought run 12 within two late seconds of being valid.
+- Hosts withheld up to 5 of a load machine's 8 cores for a whole run. Waits count from a tap's scheduled time, so a late generator adds to them. Choosing machines by 90 s under load may be why run 12 had only four late seconds.
 - Not run: cold reads in the spike, more than 50 million accounts or 100,000 listeners, a store for backups, and packets of 1,500 bytes.
