@@ -63,7 +63,7 @@ The client had a machine of its own, and called two gateways of each region. The
 |---|---|---|
 | 8: an earlier build, at 30,000 taps a second, with a region cut off | 26,549 calls and 749 forgeries, beside 4,276,873 transactions | The client found no violation. The longest wait was 2.3 s |
 | 9: `country.toml` on 145 machines, with a region cut off and then a spike to 100,000 | 104,055 calls and 2,904 forgeries, beside 15,091,123 transactions | **Failed:** 18 stalls of up to 8.7 s |
-| 10: the same with no cut | 95,867 calls and 2,866 forgeries, beside 16,930,682 transactions | **Failed:** 34 stalls of up to 14 s, and 5 listeners told late. Every listed stall was in the spike |
+| 10: `announced.toml`, with that spike and no cut | 95,867 calls and 2,866 forgeries, beside 16,930,682 transactions | **Failed:** 34 stalls of up to 14 s, and 5 listeners told late. Every listed stall was in the spike |
 | 12: 30,000 taps a second on 67 machines, with no mirrors and a region cut off | 57,922 calls and 1,753 forgeries, beside 8,787,320 transactions | The client found no violation, and its longest wait was 2.6 s. The benchmark's audit, as its operator reported, **failed** on 48 late outcomes |
 
 The records of runs 9, 10 and 12 were too large to fetch, so each was judged on its own machine. Only the verdicts and the calls' times came back.
