@@ -167,6 +167,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Catching up over a slow link](catching-up.md)
 - [Rebuilding a replica](rebuilding-a-replica.md)
 - [Restarts, rebuilds, backups and audits of a large ledger](upkeep-at-size.md)
+- [Why replicas and mirrors grow under a steady load](growing-memory.md)
 - [Bodies through the leader, or straight to each replica](direct-bodies.md)
 - [Lanes against copies](lanes.md)
 - [What a replica spends, and how long a close takes](replica-costs.md)

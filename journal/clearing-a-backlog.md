@@ -84,3 +84,8 @@ Only about 200 were still open. The others had been given up, and each still cos
 - The table's first 1.2 s are a quarter of the 5 s, and all on one thread. More gateways would divide them.
 - Between 100 and 400 expiries were late in each run of b7c797c2. We have not traced them.
 - 27e21e2c was not run beside these. Its best run, with later changes to the client, had 15,144 late outcomes and 2.93 times the calls.
+
+## With every change
+
+16a0cbe7 played the whole of `outage.toml` [three times](final-timings.md#outages), on a busy host. After the longer outage it was calm in 16.7, 6.7 and 6.7 s, and 108,949, 268 and 2 outcomes were late.
+All three runs are invalid. The two better ones have far fewer late outcomes than the thousands above, but the schedule and the machine differ.

@@ -87,4 +87,4 @@ A last run had its cores to itself, but for builds: 13 minutes at 951 transactio
 | 565 | 383 | 188 | 100 | 58 | 75 |
 | 778 | 392 | 202 | 100 | 58 | 76 |
 
-Gateways, dispatchers and provers level off. Replicas and mirrors still gain 3 to 4 MB a minute, so the guess is unproved. A heap profile of a mirror would settle it.
+Gateways, dispatchers and provers level off. Replicas and mirrors still gain 3 to 4 MB a minute, so the guess is unproved. [Heap profiles](growing-memory.md) later bore it out.
