@@ -122,3 +122,11 @@ It lists them now. The audit is thus as strict as its written rule, and up to 0.
 A wallet that misses both gaps between the blackouts can still be late.
 
 That run of `cargo test --workspace` on 2 cores was of 11e7f655, already built, on a machine whose other cores were full. It took 79 minutes, and its other 2,026 tests passed.
+
+## Whole runs, and the manual followed
+
+With the two lanes, `.ci/run` passed its first three runs, each in a clean clone on 32 idle hardware threads: 595 and 624 s on 9054a49a, and 592 s on 9dd548b3. The Debian packages and the crates' sources were already on the machine.
+The prediction of 710 s had assumed 306 s of builds, and they took 210 s in the first run.
+
+We installed 6a3cf8c6 twice, with `cargo install --path` from a clone and with `--git` from a local URL. With each program we followed the README's first payment, and the set-up page's steps for one machine and for several, on loopback addresses with a folder for the store.
+Every step gave what the page says. An earlier pass had found four files of a replica's folder missing from the set-up page. Its steps for S3 and Kubernetes were not followed.
