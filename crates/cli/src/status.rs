@@ -44,6 +44,10 @@ pub async fn run(args: Args) -> Result<()> {
         println!("{}.\n", survey.verdict());
         print_table(&survey.reports);
     }
+    // It must not fail the wait between two restarts of that upgrade.
+    if operator.admits_release_5()? {
+        eprintln!("\n{}", crate::upgrade::OLD_PROVERS);
+    }
     check(&operator, &survey)
 }
 
@@ -56,6 +60,7 @@ async fn survey_and_allow_leap(operator: &Operator) -> Survey {
 }
 
 fn check(operator: &Operator, survey: &Survey) -> Result<()> {
+    operator.check_none_is_shut_out(&survey.reports)?;
     let (verdict, nodes) = (survey.verdict(), survey.reports.len());
     let unwell = survey.reports.iter().filter(|it| !it.is_well()).count();
     ensure!(

@@ -5,11 +5,13 @@ use tally_protocol::VERSION;
 
 pub const UNFINISHED: &str = "Keys that only another copy of the operator's folder knows still prove. Run `tally upgrade` in each copy, and then `tally upgrade --finish`.";
 
+pub const OLD_PROVERS: &str = "The upgrade is not finished: the network still takes proofs from provers and devices of 0.5.0, with which any account can make money from nothing. Give every server this program, the provers first, and then run `tally upgrade --finish`.";
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     folder: crate::network::OperatorFolder,
-    /// Every other copy of the operator's folder has been imported, so let only registered keys prove.
+    /// Shut older servers and provers out for good, and let only registered keys prove.
     #[arg(long)]
     finish: bool,
 }
@@ -18,10 +20,21 @@ pub async fn run(args: Args) -> Result<()> {
     let operator = args.folder.open()?;
     let height = operator.upgrade().await?;
     println!("The network follows version {VERSION} as of block {height}.");
+    // The import may have brought nodes to the folder's list.
+    let operator = args.folder.open()?;
+    operator.check_none_is_shut_out(&operator.reports().await)?;
     if args.finish {
-        args.folder.open()?.require_registration().await?;
+        operator.finish_upgrade().await?;
     }
-    match operator.known_register()?.requires_registration() {
+    let register = operator.known_register()?;
+    match register.is_past_release_5() {
+        true => println!(
+            "Servers and provers need release 0.{}.0.",
+            register.least_release()
+        ),
+        false => println!("{OLD_PROVERS}"),
+    }
+    match register.requires_registration() {
         true => println!("This folder is imported, and only registered keys prove."),
         false => println!("This folder is imported. {UNFINISHED}"),
     }

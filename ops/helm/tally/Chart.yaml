@@ -1,5 +1,5 @@
 apiVersion: v2
 name: tally
 description: A Tally network, from the folders that `tally init` makes
-version: 0.5.0
+version: 0.6.0
 kubeVersion: ">=1.26.0-0"

@@ -82,7 +82,7 @@ impl Network {
         Self::start_by(|_, _| {}, start).await
     }
 
-    async fn start_by(
+    pub async fn start_by(
         adjust: impl FnOnce(&mut Shape, &mut NetworkSpec),
         start: impl AsyncFnOnce(&LocalCluster),
     ) -> Self {

@@ -227,6 +227,11 @@ impl Register {
         self.least_release
     }
 
+    /// Whether servers of 0.5.0 are shut out, so that a result may differ from theirs.
+    pub fn is_past_release_5(&self) -> bool {
+        self.least_release > 5
+    }
+
     pub fn rulebook(&self) -> Option<&Rulebook> {
         self.rulebook.as_ref()
     }

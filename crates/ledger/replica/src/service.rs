@@ -124,16 +124,22 @@ impl Replica for Service {
         &self,
         request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
-        let least = self.serving.tip.borrow().view.register().least_release();
         let is_server = matches!(
             Peer::of(&request)?.role,
             Role::Gateway | Role::Dispatcher | Role::Mirror
         );
-        if is_server && request.get_ref().release < least.into() {
-            return Err(Status::failed_precondition(
-                ApplyError::Outdated(least).to_string(),
-            ));
-        }
+        let (tip, release) = (self.serving.tip.clone(), request.get_ref().release);
+        // The least release may rise while the feed runs.
+        let check_release = move || {
+            let least = tip.borrow().view.register().least_release();
+            match is_server && release < least.into() {
+                true => Err(Status::failed_precondition(
+                    ApplyError::Outdated(least).to_string(),
+                )),
+                false => Ok(()),
+            }
+        };
+        check_release()?;
         let keyring = self.serving.keyring.clone();
         self.serving.serving_tip()?;
         _ = timeout(ELECTION, self.serving.feed.wait_for_a_block()).await;
@@ -146,6 +152,7 @@ impl Replica for Service {
             summary
         };
         let summaries = self.serving.feed.subscribe(request.into_inner())?;
+        let summaries = summaries.map(move |summary| check_release().and(summary));
         Ok(summaries.map_ok(add_charter).boxed().into())
     }
 

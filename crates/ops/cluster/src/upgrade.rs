@@ -1,4 +1,4 @@
-//! Opening the register, which raises the least release, and importing this folder into it.
+//! Opening the register, importing this folder into it, and raising its least release.
 
 use std::collections::BTreeSet;
 
@@ -100,45 +100,100 @@ impl Operator {
         self.amend_register("import", draft).await.map(drop)
     }
 
-    /// Ends the upgrade: a key that no copy has imported stops proving, until one does.
-    pub async fn require_registration(&self) -> Result<()> {
+    /// Ends the upgrade. Older programs are shut out for good, and a key that no copy has imported
+    /// stops proving until one does.
+    pub async fn finish_upgrade(&self) -> Result<()> {
+        self.raise_least_release().await?;
         let reports = self.reports().await;
         let draft = |register: &Register| {
             if register.requires_registration() {
                 return Ok(Vec::new());
             }
-            for NodeReport { node, status, .. } in &reports {
-                let keys = BTreeSet::<PublicKey>::deserialize(&status.details["prover_keys"]);
-                for key in keys.unwrap_or_default() {
-                    ensure!(
-                        register.is_registered(&key) || register.is_revoked(&key),
-                        "a prover serves {node} with the key {key}, which is not registered: run \
-                         `tally upgrade` in the copy of this folder that issued it, or revoke it \
-                         with --issued-elsewhere"
-                    );
-                }
-            }
+            self.check_all_imported(register, &reports)?;
             Ok(vec![Change::RequireRegistration])
         };
         self.amend_register("upgrade", draft).await.map(drop)
     }
 
-    /// Once the register is open, the servers themselves refuse an older one, and no status is asked.
-    async fn check_can_open(&self) -> Result<()> {
-        if !self.is_of_an_earlier_release()? {
+    /// Every node must first be seen to run this program, or be named as stopped.
+    pub async fn raise_least_release(&self) -> Result<()> {
+        if self.snapshot().await?.register.least_release() >= RELEASE {
             return Ok(());
         }
+        // The snapshot may have brought nodes that another copy of the folder has issued.
+        let mut operator = self.clone();
+        operator.go_on_as(Self::open(self.folder().path())?);
+        for report in operator.check_releases().await? {
+            operator.check_is_heard(&report)?;
+        }
+        let draft = |register: &Register| {
+            let is_below = register.least_release() < RELEASE;
+            Ok(Vec::from_iter(
+                is_below.then_some(Change::LeastRelease(RELEASE)),
+            ))
+        };
+        self.amend_register("upgrade", draft).await.map(drop)
+    }
+
+    fn check_all_imported(&self, register: &Register, reports: &[NodeReport]) -> Result<()> {
+        for NodeReport { node, status, .. } in reports {
+            let keys = BTreeSet::<PublicKey>::deserialize(&status.details["prover_keys"]);
+            for key in keys.unwrap_or_default() {
+                ensure!(
+                    register.is_registered(&key) || register.is_revoked(&key),
+                    "a prover serves {node} with the key {key}, which is not registered: run \
+                     `tally upgrade` in the copy of this folder that issued it, or revoke it \
+                     with --issued-elsewhere"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// As far as this folder has seen. One that has seen no register says nothing.
+    pub fn admits_release_5(&self) -> Result<bool> {
+        Ok(self.has_register()? && !self.cached_register()?.is_past_release_5())
+    }
+
+    /// Fails if a node runs a program that the register, as this folder last saw it, shuts out.
+    pub fn check_none_is_shut_out(&self, reports: &[NodeReport]) -> Result<()> {
+        let least = self.cached_register()?.least_release();
+        for NodeReport { node, status, .. } in reports.iter().filter(|it| it.has_answered()) {
+            ensure!(
+                status.release >= least,
+                "{node} runs an older program, which the network refuses: restart it with this one"
+            );
+        }
+        Ok(())
+    }
+
+    /// An import into an open register changes no release, and so need not wait for a rolling upgrade.
+    async fn check_can_open(&self) -> Result<()> {
+        if self.is_of_an_earlier_release()? {
+            self.check_releases().await?;
+        }
+        Ok(())
+    }
+
+    fn check_is_heard(&self, report: &NodeReport) -> Result<()> {
+        let node = report.node;
+        ensure!(
+            report.has_answered() || self.leaves_out(node),
+            "{node} does not answer, and must first be seen to run this program. If it is \
+             stopped, give --without {node}"
+        );
+        Ok(())
+    }
+
+    /// Asks every node, and fails if one is older or a replica may be.
+    async fn check_releases(&self) -> Result<Vec<NodeReport>> {
         // An older replica would part from the others, so a name excuses only its silence.
         let reports = self.clone().without(Vec::new()).reports().await;
         let mut silent_replicas = 0;
         for report in &reports {
             let (node, is_replica) = (report.node, report.node.role == Role::Replica);
             if !report.has_answered() && is_replica {
-                ensure!(
-                    self.leaves_out(node),
-                    "{node} does not answer, and must first be seen to run this program. If it is \
-                     stopped, give --without {node}"
-                );
+                self.check_is_heard(report)?;
                 silent_replicas += 1;
             } else if report.has_answered() && (is_replica || !self.leaves_out(node)) {
                 check_release(report).context("restart every server with this program first")?;
@@ -148,7 +203,7 @@ impl Operator {
             2 * silent_replicas < self.layout().of(Role::Replica).count(),
             "most replicas must first be seen to run this program: name fewer by --without"
         );
-        Ok(())
+        Ok(reports)
     }
 }
 

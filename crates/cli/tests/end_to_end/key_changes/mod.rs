@@ -2,6 +2,7 @@
 
 mod blind;
 mod copies;
+pub mod least_release;
 mod moves;
 mod reach;
 pub mod register;

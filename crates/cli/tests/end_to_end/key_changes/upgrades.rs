@@ -29,7 +29,7 @@ fn issue_unregistered(folder: &Path, name: &str, grant: Grant) -> CertifiedKey {
 }
 
 /// Joins the first dispatcher, if it is welcome. The task ends with the link.
-async fn join(
+pub(super) async fn join(
     network: &Network,
     credential: Credential,
     release: u16,
@@ -208,7 +208,7 @@ async fn an_older_prover_holds_up_the_upgrade_and_is_turned_away_after_it() {
         .await
         .unwrap_err();
     assert!(
-        refusal.message().contains("needs release 0.5.0"),
+        refusal.message().contains("needs release 0.6.0"),
         "{refusal}"
     );
 }

@@ -1,0 +1,110 @@
+//! A network whose register release 0.5.0 opened.
+
+use tally_api::pb::{FollowRequest, replica_client::ReplicaClient};
+use tally_cluster::LocalCluster;
+use tally_node::{Peer, amendments};
+use tally_protocol::{Amendment, Change, RELEASE};
+
+use super::{pose_as, register::tally, upgrades::join};
+use crate::harness::{Network, eventually};
+
+impl Network {
+    pub async fn start_at_release_5() -> Self {
+        let start = async |cluster: &LocalCluster| {
+            let authority = cluster.operator().authority().unwrap();
+            for folder in std::fs::read_dir(cluster.dir()).unwrap() {
+                let path = folder.unwrap().path().join(amendments::OPENING);
+                if path.exists() {
+                    let mut opening = Amendment::clone(&amendments::read(&path).unwrap()[0]);
+                    assert_eq!(opening.changes[0], Change::LeastRelease(RELEASE));
+                    opening.changes[0] = Change::LeastRelease(5);
+                    let opening = opening.sign(&cluster.genesis().network(), &authority);
+                    amendments::write(&path, &[opening]).unwrap();
+                }
+            }
+            cluster.start_all().await.unwrap();
+        };
+        Self::start_by(|_, _| {}, start).await
+    }
+}
+
+async fn least_release(network: &Network) -> u16 {
+    let snapshot = network.operator().snapshot().await.unwrap();
+    snapshot.register.least_release()
+}
+
+async fn status_names_the_hole(network: &Network) -> bool {
+    let status = tally(network.dir(), "status --wait 60").await;
+    let said = String::from_utf8_lossy(&status.0.stderr).into_owned();
+    status.success();
+    said.contains("money from nothing")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finishing_shuts_out_the_older_provers_and_gateways() {
+    let network = Network::start_at_release_5().await;
+    let prover = network.folder(Peer::prover(0)).unwrap();
+    let credential = prover.credential().unwrap();
+    let older = join(&network, credential, 5).await.unwrap();
+    let gateway = network.folder(Peer::gateway(0)).unwrap();
+    let mut replica = ReplicaClient::new(gateway.replica_channels().unwrap().remove(0));
+    let request = FollowRequest {
+        release: 5,
+        ..FollowRequest::default()
+    };
+    let mut feed = replica.follow(request).await.unwrap().into_inner();
+
+    tally(network.dir(), "upgrade").await.success();
+    let finish = async || tally(network.dir(), "upgrade --finish").await;
+    finish().await.fails_with("at dispatcher-0 runs an older");
+    assert_eq!(least_release(&network).await, 5);
+    assert!(status_names_the_hole(&network).await);
+
+    drop(older);
+    let finishes = async || finish().await.0.status.success().then_some(());
+    eventually("it is gone", finishes).await;
+    assert_eq!(least_release(&network).await, RELEASE);
+    assert!(!status_names_the_hole(&network).await);
+    let is_refused = async || join(&network, credential, 5).await.is_none().then_some(());
+    eventually("the dispatcher has heard", is_refused).await;
+    let end = tokio::spawn(async move {
+        loop {
+            if let Err(refusal) = feed.message().await.map(Option::unwrap) {
+                break refusal;
+            }
+        }
+    });
+    eventually("the feed ends", async || end.is_finished().then_some(())).await;
+    assert!(end.await.unwrap().message().contains("needs release 0.6.0"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finishing_asks_every_node_though_the_register_is_open() {
+    let network = Network::start_at_release_5().await;
+    let mut finish = "upgrade --finish".to_owned();
+    for node in [Peer::replica(2), Peer::gateway(1)] {
+        let mut status = network.status(node).await.unwrap();
+        status.release = 5;
+        let older = pose_as(&network, node, status).await;
+        (tally(network.dir(), &finish).await).fails_with(&format!("{node} runs an older program"));
+        drop(older);
+        eventually("it is gone", async || network.status(node).await.err()).await;
+        (tally(network.dir(), &finish).await).fails_with(&format!("{node} does not answer"));
+        finish += &format!(" --without {node}");
+    }
+    assert_eq!(least_release(&network).await, 5);
+    tally(network.dir(), &finish).await.success();
+    assert_eq!(least_release(&network).await, RELEASE);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_below_the_least_release_fails_the_status_and_every_import() {
+    let (network, gateway) = (Network::start().await, Peer::gateway(1));
+    assert_eq!(least_release(&network).await, RELEASE);
+    let mut status = network.status(gateway).await.unwrap();
+    status.release = 5;
+    let _older = pose_as(&network, gateway, status).await;
+    for command in ["status", "upgrade", "upgrade --finish"] {
+        (tally(network.dir(), command).await).fails_with("gateway-1 runs an older program");
+    }
+}
