@@ -441,6 +441,32 @@ fn a_row_of_totals_checks_the_sum_and_never_hides_a_payee() {
 }
 
 #[test]
+fn a_payee_with_no_address_is_refused_though_a_name_or_memo_holds_a_word_for_a_total() {
+    for (rows, refused) in [
+        (
+            "Ann,@1,50,Lump sum\nBen,,50,Lump sum\nCho,@2,50,Lump sum",
+            3,
+        ),
+        ("Ann,@1,50,Bonus\nSuma Rao,,50,Bonus\nCho,@2,50,Bonus", 3),
+        ("Ann,@1,50,Bonus\nSoma,,50,Bonus", 3),
+        ("Ann,@1,50,\nTotal Fitness,,50,", 3),
+        (",@1,50,Total\n,,50,Total", 3),
+        ("Ann,@1,50,\nCho,@2,50,\nSuma Rao,,100,", 4),
+        ("Ann,@1,50,\nCho,@2,50,\nBen,,100,Total", 4),
+        ("Ann,@1,50,\nCho,@2,50,\nTotal Fitness,,100,Gym", 4),
+        ("Ann,@1,50,\nCho,@2,50,\nTotal Fitness,,100,\nDi,@1,7,", 4),
+        ("Ann,@1,9,\nSubtotal,,9,\nCho,@2,50,\nSoma,,50,", 5),
+    ] {
+        let read = sheet(&format!("name,address,amount,memo\n{rows}"));
+        let why = read.expect_err(rows).to_string();
+        assert!(
+            why.starts_with(&format!("row {refused}: the address is missing")),
+            "{why}"
+        );
+    }
+}
+
+#[test]
 fn a_payroll_in_two_currencies_is_refused() {
     for (column, first, second, is_mixed) in [
         ("currency", "EUR", "JPY", true),

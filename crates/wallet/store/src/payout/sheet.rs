@@ -1,6 +1,10 @@
 //! Reads a list of payments or charges from a CSV file as a spreadsheet saves it.
 
-use std::{collections::HashMap, fmt};
+use std::{
+    collections::{HashMap, HashSet},
+    fmt,
+    sync::LazyLock,
+};
 
 use borsh::BorshSerialize;
 use encoding_rs::Encoding;
@@ -11,7 +15,7 @@ use super::{
     cells::{self, Cells},
     currency::find_second_currency,
     parse_amount,
-    totals::{Sums, is_labelled},
+    totals::{Label, Sums},
 };
 use crate::MAX_ORDERS;
 
@@ -90,7 +94,7 @@ struct Columns<'a, F> {
 /// What a row of the file is.
 enum Line<T> {
     Payment(T),
-    Total(u64),
+    Total(Label, u64),
     /// An amount with no party and no other text.
     Amount(u64),
 }
@@ -135,11 +139,16 @@ pub(super) fn read_rows<F: Format>(
         && total.is_none()
         && columns.party < columns.amount
         && !counts_the_rows(&records, &columns);
+    let payments_cells = LazyLock::new(|| {
+        let payments = (records.iter()).filter(|it| F::names_a_party(it.get(columns.party)));
+        HashSet::<_>::from_iter(payments.flat_map(|it| it.iter().enumerate()))
+    });
     let read = |cells: &Cells| match cells.number < header_row {
         true => Err(format!("{} stands above the header row", F::A_PARTY)),
-        false => columns.read(cells, garbled),
+        false => columns.read(cells, garbled, |it| payments_cells.contains(it)),
     };
     let lines: Vec<_> = records.par_iter().map(|it| (it.number, read(it))).collect();
+    drop(payments_cells);
     records.retain(|it| F::names_a_party(it.get(columns.party)));
     let second_currency = find_second_currency(&columns.header, &records);
     let (rows, found, mut problems) = add_up::<F>(lines);
@@ -163,7 +172,11 @@ fn add_up<F: Format>(
 ) -> (Numbered<F::Item>, u128, Problems) {
     let (mut rows, mut sums, mut problems) = (Vec::new(), Sums::default(), Vec::new());
     let last = lines.last().map(|(number, _)| *number);
+    let is_sum = |line: &Result<_, _>| matches!(line, Ok(Line::Total(..) | Line::Amount(_)));
+    let last_sum = lines.iter().rfind(|it| is_sum(&it.1)).map(|it| it.0);
     for (number, line) in lines {
+        // A file with subtotals has one for its last group too.
+        let is_stray = last_sum == Some(number) && last_sum != last;
         let checked = match line {
             Ok(Line::Payment(payment)) => {
                 sums.add(F::amount(&payment));
@@ -171,8 +184,11 @@ fn add_up<F: Format>(
                 Ok(())
             }
             // The sum lacks the rows that could not be read.
-            Ok(Line::Total(_)) if !problems.is_empty() => Ok(()),
-            Ok(Line::Total(amount)) => sums.check_labelled(amount),
+            Ok(Line::Total(..)) if !problems.is_empty() => Ok(()),
+            Ok(Line::Total(Label::Doubtful, amount)) if is_stray || sums.repeats(amount) => {
+                Err(no_party::<F>())
+            }
+            Ok(Line::Total(_, amount)) => sums.check_labelled(amount),
             Ok(Line::Amount(amount)) if last == Some(number) && sums.is_grand_total(amount) => {
                 Ok(())
             }
@@ -287,12 +303,22 @@ impl<'a, F: Format> Columns<'a, F> {
         }
     }
 
-    fn read(&self, cells: &Cells, is_garbled: bool) -> Result<Line<F::Item>, String> {
+    fn read<'c>(
+        &self,
+        cells: &'c Cells,
+        is_garbled: bool,
+        is_a_payments: impl Fn(&(usize, &'c str)) -> bool,
+    ) -> Result<Line<F::Item>, String> {
         self.check_shape(cells)?;
         let amount = || parse_amount(cells.get(self.amount)).map_err(|why| why.to_string());
         let is_alone = (0..cells.len()).all(|at| at == self.amount || cells.get(at).is_empty());
-        if !cells.iter().any(F::names_a_party) && is_labelled(cells) {
-            amount().map(Line::Total)
+        let texts = (cells.iter().enumerate()).filter(|it| {
+            it.0 != self.amount && it.1.contains(char::is_alphabetic) && !is_a_payments(it)
+        });
+        if !cells.iter().any(F::names_a_party)
+            && let Some(label) = Label::of_row(cells.get(self.party), texts.map(|it| it.1))
+        {
+            amount().map(|it| Line::Total(label, it))
         } else if is_alone {
             amount().map(Line::Amount)
         } else if cells.get(self.party).is_empty() {

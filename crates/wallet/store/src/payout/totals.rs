@@ -1,9 +1,8 @@
 //! Rows of totals, which check the sum of the payments above them.
 //!
 //! A payee whose address is missing can look like one. So a row counts as a total only if it says so,
-//! or says nothing else, and any other row without an address is refused.
-
-use super::cells::Cells;
+//! or says nothing else, and any other row without an address is refused. Names and memos hold the
+//! same words as labels, so a label must say little else.
 
 /// A label in another language is refused with its way out, and so is never misread.
 const LABELS: [&str; 30] = [
@@ -39,16 +38,39 @@ const LABELS: [&str; 30] = [
     "총계",
 ];
 
-/// Whether a cell that ends or begins with a word for a total labels the row.
-pub(super) fn is_labelled(cells: &Cells) -> bool {
-    cells.iter().any(|cell| {
+/// These are people's names too.
+const NAMES: [&str; 4] = ["sum", "suma", "summa", "soma"];
+const QUALIFIERS: [&str; 2] = ["grand", "sub"];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Label {
+    /// It says "total" and nothing else.
+    Plain,
+    /// As "Sales total" or "Soma". A payee might be called so.
+    Doubtful,
+}
+
+impl Label {
+    fn of_cell(cell: &str) -> Option<Self> {
         let cell = cell.to_lowercase();
-        let mut words = cell
-            .split(|it: char| !it.is_alphabetic())
-            .filter(|it| !it.is_empty());
-        let ends = [words.next(), words.next_back()];
-        ends.iter().flatten().any(|it| LABELS.contains(it))
-    })
+        let words = cell.split(|it: char| !it.is_alphabetic());
+        let words = Vec::from_iter(words.filter(|it| !it.is_empty() && !QUALIFIERS.contains(it)));
+        let ends = [words.first()?, words.last()?];
+        let is_no_name = (ends.iter()).any(|it| LABELS.contains(it) && !NAMES.contains(it));
+        match (is_no_name, words.iter().all(|it| LABELS.contains(it))) {
+            (true, true) => Some(Self::Plain),
+            (false, false) => None,
+            _ => Some(Self::Doubtful),
+        }
+    }
+
+    /// `party` stands where an address would. `texts` are the row's that no payment has in their column.
+    pub fn of_row<'a>(party: &str, mut texts: impl Iterator<Item = &'a str>) -> Option<Self> {
+        if Self::of_cell(party).is_some() {
+            return Some(Self::Plain);
+        }
+        Self::of_cell(texts.next()?).filter(|it| *it == Self::Plain || texts.next().is_none())
+    }
 }
 
 /// The sums of the payments that have been read so far.
@@ -56,14 +78,19 @@ pub(super) fn is_labelled(cells: &Cells) -> bool {
 pub(super) struct Sums {
     pub all: u128,
     since_last_total: u128,
-    payments: usize,
+    last_payment: u64,
 }
 
 impl Sums {
     pub fn add(&mut self, amount: u64) {
         self.all += u128::from(amount);
         self.since_last_total += u128::from(amount);
-        self.payments += 1;
+        self.last_payment = amount;
+    }
+
+    /// Whether the amount may as well be a second payment like the last.
+    pub fn repeats(&self, amount: u64) -> bool {
+        self.last_payment == amount
     }
 
     /// A labelled row sums all the payments above it, or those since the last such row.
@@ -80,9 +107,8 @@ impl Sums {
         Err(why + ": mend the amounts or the total")
     }
 
-    /// Whether an amount that stands alone in the last row is the total. Below a single payment it may
-    /// as well be a second one.
+    /// Whether an amount that stands alone in the last row is the total.
     pub fn is_grand_total(&self, amount: u64) -> bool {
-        self.payments > 1 && self.all == amount.into()
+        !self.repeats(amount) && self.all == amount.into()
     }
 }
