@@ -121,25 +121,49 @@ impl Driver {
         Ok(parts)
     }
 
+    /// A closing moves a sale out of the file and leaves its refunds, so a part that is `made` repeats.
+    fn plan_without_sale(
+        &self,
+        refund: Refund,
+        made: Option<u64>,
+        other_parts: u64,
+    ) -> Result<Action, Error> {
+        let key = refund.key(refund.part);
+        let order = match self.wallet.pending(&key) {
+            Some(order) => Some(order.action.clone()),
+            None => self.store.book().order(&key)?.map(|it| it.action),
+        };
+        let unknown = "this account has claimed no payment with that id and a return address, outside a closed period";
+        match (order, made) {
+            (Some(Action::Pay(payment)), Some(_)) => Ok(Action::Pay(Payment {
+                amount: refund.amount.unwrap_or(payment.amount),
+                ..payment
+            })),
+            _ if other_parts == 0 => Err(Error::NoRefund(unknown.to_owned())),
+            _ => Err(Error::NoRefund(format!(
+                "{unknown}. Its other parts have refunded {other_parts}, or are doing so"
+            ))),
+        }
+    }
+
     fn plan_refund(&self, refund: Refund) -> Result<Action, Error> {
         let book = self.store.book();
         let _snapshot = book.whole_snapshot()?;
         let refuse = |why: &str| Error::NoRefund(why.to_owned());
-        // Until it is claimed, its sender might get the refund and then take the payment back too.
-        let unknown = || {
-            refuse(
-                "this account has claimed no payment with that id and a return address, outside a closed period",
-            )
-        };
-        let held = book.refundable(&refund.note)?.ok_or_else(unknown)?;
-        let (received, paid) = (book.amount_taken(&held)?, held.note);
-        let to = paid.return_address.ok_or_else(unknown)?;
         let (key, mut parts) = (refund.key(refund.part), self.parts_of(refund)?);
         let made = parts.remove(&key);
+        if made.is_none()
+            && let Some(Fate::Failed(why)) = book.fate(&key)?.filter(|_| !refund.again)
+        {
+            return Err(Error::Failed(key, why));
+        }
+        // Until it is claimed, its sender might get the refund and then take the payment back too.
+        let sale = book.refundable(&refund.note)?;
+        let Some((to, held)) = sale.and_then(|it| Some((it.note.return_address?, it))) else {
+            return self.plan_without_sale(refund, made, parts.into_values().sum());
+        };
+        let (received, paid) = (book.amount_taken(&held)?, held.note);
         if made.is_none() {
-            if let Some(Fate::Failed(why)) = book.fate(&key)?.filter(|_| !refund.again) {
-                return Err(Error::Failed(key, why));
-            }
             for part in 1..refund.part {
                 let earlier = refund.key(part);
                 if self.wallet.pending(&earlier).is_some() || book.fate(&earlier)?.is_none() {
