@@ -35,6 +35,9 @@ pub struct ErrorReport {
     pub error: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expected_wait_ms: Option<u64>,
+    /// Where a reader goes on after a closed period.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<Box<str>>,
 }
 
 impl ErrorReport {
@@ -45,6 +48,7 @@ impl ErrorReport {
             key: None,
             error: error.to_string(),
             expected_wait_ms: None,
+            cursor: None,
         }
     }
 
@@ -63,6 +67,10 @@ impl ErrorReport {
             status,
             key: key.map(str::to_owned),
             expected_wait_ms: accepted.map(|it| it.expected.as_millis() as u64),
+            cursor: match error.downcast_ref() {
+                Some(Error::PeriodClosed { cursor }) => Some(cursor.as_str().into()),
+                _ => None,
+            },
             ..Self::new(code, format_args!("{error:#}"))
         }
     }

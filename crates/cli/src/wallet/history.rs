@@ -123,6 +123,9 @@ pub fn print_balance(wallet: &WalletArgs, balance: Balance) -> Result<()> {
             balance.lost_payments
         );
     }
+    if let Some(height) = balance.statements_void_after {
+        text += &format!("\n{}", void_statements(height));
+    }
     wallet.print(&balance, text)
 }
 
@@ -135,7 +138,9 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let period = first..=args.to.map_or(u64::MAX, |it| *it.end());
     if args.csv {
         let online = (!args.offline).then_some(wallet);
-        return write_statement(io::stdout(), online, &book, period).await;
+        return write_statement(io::stdout(), online, &book, period, u64::MAX)
+            .await
+            .map(drop);
     }
     if let Some(limit) = args.limit {
         let page = book.history_page(args.cursor.as_deref(), limit.get())?;
@@ -147,6 +152,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
             print(format_args!("For older ones, add --cursor {next}"))
         });
     }
+    book.check_is_open(&period)?;
     let mut entries = book.history()?;
     entries.retain(|entry| period.contains(&entry.time_ms.unwrap_or(u64::MAX)));
     match wallet.json {
@@ -214,18 +220,22 @@ async fn statement_page(
     Ok(book.statement(after, period.clone(), STATEMENT_PAGE)?)
 }
 
+/// Gives the number of rows.
 pub async fn write_statement(
     out: impl Write,
     online: Option<&WalletArgs>,
     book: &Book,
     period: RangeInclusive<u64>,
-) -> Result<()> {
+    last_height: u64,
+) -> Result<u64> {
     let mut page = statement_page(online, book, None, &period).await?;
     let mut out = csv::Writer::from_writer(out);
     let columns = "time,height,kind,status,amount,address,key,memo,transaction,note,request,revocable,change,balance";
     out.write_record(columns.split(','))?;
-    while let Some(last) = page.last() {
-        for row in &page {
+    let mut rows = 0;
+    while let Some(last) = page.iter().rfind(|it| it.height <= last_height) {
+        for row in page.iter().filter(|it| it.height <= last_height) {
+            rows += 1;
             out.serialize((
                 format_time(row.time_ms),
                 row.height,
@@ -259,7 +269,13 @@ pub async fn write_statement(
             "{unclaimed} is unclaimed, and enters the statement on the day that it is claimed."
         );
     }
-    Ok(())
+    Ok(rows)
+}
+
+pub fn void_statements(height: u64) -> String {
+    format!(
+        "Blocks of a closed period were lost. In the statements that you saved before that, the rows after height {height} are void."
+    )
 }
 
 /// A spreadsheet would run `=1+1` and drop the zeros of `007`. A leading apostrophe stops both.

@@ -246,9 +246,17 @@ pub async fn report_loss(open: &OpenWallet) -> Option<Loss> {
     let loss = open.take_news_of_loss().await.ok()??;
     let lost = &loss.payments;
     eprintln!("The network was restored from a backup, and has lost blocks.");
+    let void_after = open.read(Book::statements_void_after).await.ok().flatten();
+    let closed = void_after.map(|it| {
+        format!(
+            ", apart from closed periods.\n{}",
+            super::history::void_statements(it)
+        )
+    });
     eprintln!(
-        "This account's payments that were lost with them: {}",
-        lost.len()
+        "This account's payments that were lost with them: {}{}",
+        lost.len(),
+        closed.unwrap_or_default()
     );
     if !lost.is_empty() {
         let mut table = Vec::new();

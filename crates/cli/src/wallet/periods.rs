@@ -1,6 +1,7 @@
 //! `tally wallet close-period`.
 
 use std::{
+    fs::{self, File},
     ops::RangeInclusive,
     path::{Path, PathBuf},
 };
@@ -8,14 +9,15 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tally_client::CheckedReader;
-use tally_node::files::{self, beside, folder_of};
-use tally_wallet::{Closing, OpenWallet};
+use tally_node::files::{beside, folder_of};
+use tally_wallet::{Book, Closing, Error};
 use tempfile::NamedTempFile;
 
 use super::{
+    errors::ErrorReport,
     history::{parse_period, write_statement},
     open::WalletArgs,
-    serve::{Server, WEBHOOK_CURSOR},
+    serve::{Server, WEBHOOK_CURSOR, read_cursor},
 };
 
 #[derive(clap::Args)]
@@ -28,6 +30,8 @@ pub struct Args {
     out: PathBuf,
 }
 
+/// The statement is on the disk before the period ends, and gets its name only afterwards. So a run
+/// that stops loses no row and repeats none, and the same command finishes it.
 pub async fn run(wallet: &WalletArgs, Args { to, out }: Args) -> Result<()> {
     let (book, to_ms) = (wallet.book()?, *to.end());
     ensure!(
@@ -41,32 +45,70 @@ pub async fn run(wallet: &WalletArgs, Args { to, out }: Args) -> Result<()> {
         wallet.sync().await?;
     }
     wallet.sync().await?;
-    let file = NamedTempFile::new_in(folder_of(&out))
-        .with_context(|| format!("cannot write {}", out.display()))?;
-    write_statement(file.as_file(), Some(wallet), &book, 0..=to_ms).await?;
-    file.as_file().sync_all()?;
-    file.persist_noclobber(&out)?;
-    std::fs::File::open(folder_of(&out))?.sync_all()?;
-
-    let closing = match Server::of(&wallet.path) {
-        Some(server) => serde_json::from_value(
-            server
-                .call("closings", Some(json!({"to_ms": to_ms})))
-                .await?,
-        )?,
-        None => {
-            wallet
-                .with(async |open| close(open, &wallet.path, to_ms).await)
-                .await?
-        }
+    let draft = beside(&out, &format!(".closing-{to_ms}"));
+    let rows = match book.period(to_ms) {
+        Err(Error::PeriodClosed { .. }) if draft.exists() => None,
+        period => Some(write_draft(wallet, &book, period?.last_height, &draft).await?),
     };
+    let closing = match close(wallet, to_ms, rows).await {
+        Err(refusal)
+            if ErrorReport::of(&refusal).code == "invalid" && book.period(to_ms).is_ok() =>
+        {
+            fs::remove_file(&draft)?;
+            return Err(refusal);
+        }
+        closing => closing.context("the closing stopped, so run the same command again")?,
+    };
+    fs::rename(&draft, &out)?;
+    File::open(folder_of(&out))?.sync_all()?;
     let Closing { payments, cursor } = closing;
     let out = out.display();
     wallet.print(&closing, format_args!("The statement is in {out}, and {payments} payments have left the wallet's file.\nThe next ones follow the cursor {cursor}."))
 }
 
-pub async fn close(open: &OpenWallet, wallet_file: &Path, to_ms: u64) -> Result<Closing> {
-    let cursor_file = beside(wallet_file, WEBHOOK_CURSOR);
-    let delivered = cursor_file.exists().then(|| files::read_json(&cursor_file));
-    Ok(open.close_period(to_ms, delivered.transpose()?).await?)
+/// Gives the number of rows.
+async fn write_draft(
+    wallet: &WalletArgs,
+    book: &Book,
+    last_height: u64,
+    draft: &Path,
+) -> Result<u64> {
+    let file = NamedTempFile::new_in(folder_of(draft))
+        .with_context(|| format!("cannot write {}", draft.display()))?;
+    let rows = write_statement(
+        file.as_file(),
+        Some(wallet),
+        book,
+        0..=u64::MAX,
+        last_height,
+    )
+    .await?;
+    file.as_file().sync_all()?;
+    file.persist(draft)?;
+    File::open(folder_of(draft))?.sync_all()?;
+    Ok(rows)
+}
+
+async fn close(wallet: &WalletArgs, to_ms: u64, rows: Option<u64>) -> Result<Closing> {
+    if let Some(server) = Server::of(&wallet.path) {
+        let period = json!({"to_ms": to_ms, "rows": rows});
+        return Ok(serde_json::from_value(
+            server.call("closings", Some(period)).await?,
+        )?);
+    }
+    let file = beside(&wallet.path, WEBHOOK_CURSOR);
+    let delivered = file.exists().then(|| read_cursor(&file)).transpose()?;
+    let close = async |open: &tally_wallet::OpenWallet| match open
+        .close_period(to_ms, rows, delivered)
+        .await
+    {
+        Err(Error::Setup(why)) if delivered.is_some() => {
+            anyhow::bail!(
+                "{why}. If you no longer have a webhook, delete {}",
+                file.display()
+            )
+        }
+        closing => Ok(closing?),
+    };
+    wallet.with(close).await
 }

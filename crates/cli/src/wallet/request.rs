@@ -15,7 +15,7 @@ use tally_wallet::{Key, OpenWallet, PaymentRequest, check_not_stopped, payout::p
 
 use super::{errors::ErrorReport, open::WalletArgs, serve::Server};
 
-#[derive(clap::Args, serde::Deserialize, Default)]
+#[derive(clap::Args, serde::Serialize, serde::Deserialize, Default)]
 #[serde(default, deny_unknown_fields)]
 pub struct Args {
     /// In minor units. [default: the payer chooses, and may pay many times]
@@ -65,11 +65,19 @@ impl Args {
     }
 }
 
-pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
+async fn make(wallet: &WalletArgs, args: &Args) -> Result<PaymentRequest> {
+    if let Some(server) = Server::of(&wallet.path) {
+        let made = wallet.ask(&server, "requests", Some(json!(args))).await?;
+        return Ok(made["uri"].as_str().unwrap_or_default().parse()?);
+    }
     let book = wallet.book()?;
     let ledger = CheckedReader::to_network(&book.network()?)?;
     check_not_stopped(&ledger, book.address()?.account).await?;
-    let request = book.remember_request(&args.request(book.address()?)?)?;
+    Ok(book.remember_request(&args.request(book.address()?)?)?)
+}
+
+pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
+    let request = make(wallet, &args).await?;
     let uri = request.to_string();
     let code = QrCode::new(&uri).context("the request is too long for a QR code")?;
     let text = if let Some(file) = &args.svg {

@@ -190,6 +190,8 @@ pub struct Balance {
     pub held: u64,
     /// The same for mandates, which it can cancel.
     pub mandated: u64,
+    #[uniffi(default = None)]
+    pub statements_void_after: Option<u64>,
 }
 
 #[derive(uniffi::Record)]

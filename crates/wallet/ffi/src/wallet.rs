@@ -442,8 +442,10 @@ impl Wallet {
     }
 
     /// Moves the payments that were claimed up to the date `to_ms` out of the file. Save their `statement` first.
-    fn close_period(&self, to_ms: u64) -> Result<Closing> {
-        Ok(wait(self.0.get()?.close_period(to_ms, None))?.into())
+    /// With `rows`, it refuses unless the period has as many as were saved.
+    #[uniffi::method(default(rows = None))]
+    fn close_period(&self, to_ms: u64, rows: Option<u64>) -> Result<Closing> {
+        Ok(wait(self.0.get()?.close_period(to_ms, rows, None))?.into())
     }
 
     /// All of it, oldest first.

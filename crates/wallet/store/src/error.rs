@@ -35,9 +35,9 @@ pub enum Error {
     #[error("request {0:?} was paid in a closed period: give a new id")]
     RequestClosed(String),
     #[error(
-        "that begins in a closed period, which has left this wallet file. Its payments go on from the cursor {cursor}"
+        "that begins in a closed period, which has left this wallet file. Go on from the cursor {cursor}"
     )]
-    PeriodClosed { cursor: u64 },
+    PeriodClosed { cursor: String },
     #[error("the order under key {0:?} will never commit: {1}")]
     Failed(Key, Failure),
     #[error(

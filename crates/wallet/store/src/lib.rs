@@ -20,9 +20,10 @@ pub use shell::{
     check_not_stopped, look_up, request_recovery, shows_a_later_restore, supply_at,
 };
 pub use store::{
-    Arrival, Balance, Book, Closing, Commit, Entry, Fate, HistoryPage, HoldEntry, HoldStatus,
-    Incoming, Kind, Movement, MovementKind, Passphrase, Reclaimable, RequestChanges, RequestCursor,
-    RequestStatus, Requested, ShownOrder, Status, Stop, Store, StoredOrder, Unpublished, forks,
+    Arrival, Balance, Book, Closing, Commit, Copied, Entry, Fate, HistoryPage, HoldEntry,
+    HoldStatus, Incoming, Kind, Movement, MovementKind, OpenPeriod, Passphrase, Reclaimable,
+    RequestChanges, RequestSender, RequestStatus, Requested, ShownOrder, Status, Stop, Store,
+    StoredOrder, Unpublished, forks,
 };
 pub use tally_client::Connection;
 pub use tally_wallet_machine::*;

@@ -24,8 +24,10 @@ pub struct Place {
 }
 
 impl Bounded {
-    pub fn new(listener: TcpListener) -> Self {
-        let places = Arc::new(Semaphore::new(tally_node::room_for_strangers()));
+    pub fn new(listener: TcpListener, files_a_caller: usize) -> Self {
+        let places = Arc::new(Semaphore::new(
+            tally_node::room_for_strangers() / files_a_caller,
+        ));
         Self { listener, places }
     }
 }

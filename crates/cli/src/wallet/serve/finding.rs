@@ -54,6 +54,7 @@ impl Server {
         let url = format!("{}/v1/{name}", self.url);
         let call = match body {
             Some(body) => client.post(url).body(body.to_string()),
+            None if name.starts_with("requests") => client.get(url),
             // The caller reads this server's wallet file next.
             None => client.get(url).header(ANSWER_HERE, 1),
         };

@@ -26,9 +26,11 @@ use serde_json::json;
 use tally_node::files::beside;
 use tally_timing::RETRY_PAUSE;
 use tally_wallet::{Error, OpenWallet, OrderError};
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::sleep,
+};
 
-pub use self::finding::Server;
 use self::{
     access::{Tokens, read_secret},
     connections::{Bounded, Place},
@@ -36,6 +38,7 @@ use self::{
     recoveries::Member,
     webhooks::Webhook,
 };
+pub use self::{finding::Server, webhooks::read_cursor};
 use super::{
     errors::ErrorReport,
     open::{WalletArgs, report_loss},
@@ -87,6 +90,10 @@ struct Api {
     pair: Option<Pair>,
     member: Option<Member>,
     wallet_file: PathBuf,
+    /// Its file, if the server has a webhook.
+    webhook_cursor: Option<PathBuf>,
+    rewinds: mpsc::Sender<webhooks::AskedRewind>,
+    signing: monitoring::Signing,
 }
 
 type Shared = State<Arc<Api>>;
@@ -114,17 +121,26 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let url = format!("http://{}", listener.local_addr()?);
     let _announcement = Server::announce(&wallet.path, &url, &token_file)?;
 
-    let (token, account) = (read_secret(&token_file)?, open.address().await?.account);
-    let pair = (args.partner.map(|url| Pair::new(&url, token, account))).transpose()?;
+    let pair = match args.partner {
+        Some(url) => Some(Pair::new(&url, read_secret(&token_file)?, &open).await?),
+        None => None,
+    };
+    // A follower opens a second connection for each call that it passes on.
+    let listener = Bounded::new(listener, 1 + usize::from(pair.is_some()));
     tokio::spawn(monitoring::count_transactions(open.events()));
+    let signing = monitoring::Signing::watch(open.events());
     open.set_following(pair.is_some()).await?;
     match open.set_watching(true).await {
         Err(Error::Refused(OrderError::ViewOnly)) => open.set_listening(true).await?,
         watching => watching?,
     }
+    let (rewinds, asked_rewinds) = mpsc::channel(1);
     let api = Arc::new(Api {
         wallet: open,
+        webhook_cursor: webhook.is_some().then(|| file(None, WEBHOOK_CURSOR)),
         wallet_file: wallet.path.clone(),
+        rewinds,
+        signing,
         places: Semaphore::new(orders::MAX_UNDER_WAY),
         pair,
         member,
@@ -151,9 +167,9 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     // A caller that is cut off repeats its call under the same key.
     let served = tokio::select! {
         () = shutdown.cancelled() => Ok(()),
-        served = axum::serve(Bounded::new(listener), routes) => served.map_err(Into::into),
+        served = axum::serve(listener, routes) => served.map_err(Into::into),
         stopped = stopped => stopped,
-        Some(stopped) = async { Some(webhook?.run(&api).await) } => stopped,
+        Some(stopped) = async { Some(webhook?.run(&api, asked_rewinds).await) } => stopped,
         Some(stopped) = async { Some(api.pair.as_ref()?.run(&api.wallet).await) } => stopped,
     };
     api.wallet.close().await;
@@ -200,6 +216,7 @@ fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
         .route("/v1/closings", post(orders::close_period))
         .route("/pair/heartbeats", post(pair::hear_heartbeat))
         .route("/pair/requests", post(pair::hear_requests))
+        .route("/pair/rewinds", post(webhooks::hear_rewind))
         .route("/metrics", get(monitoring::metrics))
         .route_layer(middleware::from_fn_with_state(
             Arc::new(tokens),

@@ -13,29 +13,79 @@ use serde_json::json;
 use tally_node::metrics::{counter, counter_with, histogram, render, show};
 use tally_wallet::{Commit, Error, Event};
 use tokio::{
-    sync::broadcast::{Receiver, error::RecvError},
-    time::{Instant, sleep},
+    sync::{
+        broadcast::{Receiver, error::RecvError},
+        watch,
+    },
+    time::{Instant, sleep, timeout},
 };
 
 use super::{Api, Shared, answers::JsonResult, pair::Role};
 use crate::wallet::errors::ErrorReport;
 
 const READ_ACCOUNT_EVERY: Duration = Duration::from_millis(750);
+/// Longer than any ordinary write or signature. What takes longer counts as hung.
+const WORK_WITHIN: Duration = Duration::from_secs(10);
 
-/// The file can be used, the ledger has just answered, and it does not refuse the account.
-/// It needs no token, so it shows no money.
+/// Since when the signer has been asked, if it has not answered.
+pub struct Signing(watch::Receiver<Option<Instant>>);
+
+impl Signing {
+    pub fn watch(mut events: Receiver<Event>) -> Self {
+        let (since, watched) = watch::channel(None);
+        tokio::spawn(async move {
+            loop {
+                since.send_replace(match events.recv().await {
+                    Ok(Event::NeedsSignature(_)) => Some(Instant::now()),
+                    Ok(
+                        Event::Submitted { .. }
+                        | Event::Accepted { .. }
+                        | Event::Settled(_)
+                        | Event::Failed { .. }
+                        | Event::ClaimForbidden(_),
+                    )
+                    | Err(RecvError::Lagged(_)) => None,
+                    Ok(_) => continue,
+                    Err(RecvError::Closed) => return,
+                });
+            }
+        });
+        Self(watched)
+    }
+
+    fn hangs(&self) -> bool {
+        self.0.borrow().is_some_and(|it| it.elapsed() > WORK_WITHIN)
+    }
+}
+
+impl Api {
+    /// The file has just been used, the ledger has just answered, and this device can sign its
+    /// claims. Gives the ledger's height.
+    async fn check_works(&self) -> Result<u64, ErrorReport> {
+        let unavailable = |why| ErrorReport::new("unavailable", why);
+        let check = async {
+            let address = self.wallet.address().await;
+            address.map_err(|why| ErrorReport::new(why.code(), "the wallet has stopped"))?;
+            let height = self.wallet.read_control().await;
+            let height = height.map_err(|_| unavailable("the network does not answer"))?;
+            self.wallet.check_signs_claims().await?;
+            match self.signing.hangs() {
+                true => Err(unavailable("the signer does not answer")),
+                false => Ok(height),
+            }
+        };
+        let checked = timeout(WORK_WITHIN, check).await;
+        checked.map_err(|_| unavailable("the wallet's file does not answer"))?
+    }
+}
+
+/// The server works, and the ledger does not refuse the account. It needs no token, so it shows no money.
 pub async fn health(State(api): Shared) -> JsonResult {
-    api.wallet
-        .address()
-        .await
-        .map_err(|why| ErrorReport::new(why.code(), "the wallet has stopped"))?;
-    let height = api.wallet.read_control().await;
-    let height =
-        height.map_err(|_| ErrorReport::new("unavailable", "the network does not answer"))?;
+    let height = api.check_works().await?;
     api.wallet.check_can_claim().await?;
     let mut answer = json!({"status": "ok", "height": height});
     if let Some(pair) = &api.pair {
-        answer["role"] = json!(pair.role());
+        answer["role"] = json!(pair.shown_role());
     }
     Ok(Json(answer))
 }
@@ -44,10 +94,10 @@ pub async fn health(State(api): Shared) -> JsonResult {
 pub async fn watch_account(api: Arc<Api>) {
     let mut has_caught_up = false;
     loop {
-        let is_reached = api.wallet.read_control().await.is_ok();
+        let works = api.check_works().await.is_ok();
         if let Some(pair) = &api.pair {
             has_caught_up = has_caught_up || api.wallet.sync().await.is_ok();
-            pair.set_reaches_ledger(is_reached && has_caught_up);
+            pair.set_works(works && has_caught_up);
         }
         sleep(READ_ACCOUNT_EVERY).await;
     }
@@ -83,14 +133,24 @@ pub async fn metrics(State(api): Shared) -> Response {
         "Whether a control of the operator's refuses the account",
         is_refused,
     );
+    let signs = api.wallet.check_signs_claims().await.is_ok() && !api.signing.hangs();
+    show(
+        "wallet_signs",
+        "Whether its signer and its role let it claim",
+        signs,
+    );
     if let Some(pair) = &api.pair {
         show(
             "wallet_leads",
             "Whether this server of a pair leads",
             pair.leads(),
         );
-        let is_paired = matches!(pair.role(), Role::Leader | Role::Follower);
-        show("wallet_paired", "Whether its partner answers", is_paired);
+        let is_paired = matches!(pair.shown_role(), Role::Leader | Role::Follower);
+        show(
+            "wallet_paired",
+            "Whether its partner answers, and each has the other's requests",
+            is_paired,
+        );
     }
     if let Ok(it) = balance {
         show("wallet_balance", "In the account", it.balance);

@@ -146,6 +146,7 @@ paths:
     post:
       operationId: cancel
       summary: Stop an unfinished payment on every device. If it has committed, the answer is 409
+      description: A pair also voids a key that it does not know, since the other server may have its order.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Cancellation"}}}
@@ -476,6 +477,7 @@ paths:
     get:
       operationId: getStatement
       summary: Each movement of the balance, oldest first. It only grows, and an empty page is its end for now
+      description: If to_ms is less than a minute past the newest block, the call waits for a block that has passed it.
       parameters:
         - {name: cursor, in: query, description: The last page's `cursor`, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
@@ -502,11 +504,11 @@ paths:
   /health:
     get:
       operationId: getHealth
-      summary: Whether the wallet's file can be used, and the ledger answers and does not refuse the account
+      summary: Whether the wallet's file can be used, its claims can be signed, and the ledger answers and does not refuse the account
       security: []
       responses:
         "200":
-          description: Both hold
+          description: All of that holds
           content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
         default: {$ref: "#/components/responses/Refusal"}
   /metrics:
@@ -719,6 +721,7 @@ components:
             unavailable, overloaded, storage, locked_out, stopped (by a control of the operator).
         key: {type: [string, "null"]}
         error: {type: string, description: For people. Its wording may change}
+        cursor: {type: string, description: "With period_closed: the cursor from which the same call goes on"}
     Role:
       type: object
       additionalProperties: false
@@ -871,7 +874,7 @@ components:
       required: [status, height]
       properties:
         status: {type: string, enum: [ok]}
-        role: {type: string, enum: [leader, follower, alone, undecided], description: Only in a pair}
+        role: {type: string, enum: [leader, follower, alone, undecided], description: "Only in a pair. It is leader or follower only while each has all of the other's requests"}
         height: {$ref: "#/components/schemas/Whole"}
     Balance:
       type: object
@@ -890,6 +893,7 @@ components:
         stopped_by: {type: [string, "null"], description: "The operator's control, `frozen` or `no_permit`, under which nothing is spendable"}
         held: {type: integer, format: int64, description: In holds that it has given and that have not ended}
         mandated: {type: integer, format: int64, description: The same for mandates}
+        statements_void_after: {type: integer, format: int64, description: "Only if blocks of a closed period were lost. In statements saved before that, the rows after this height are void"}
     Incoming:
       type: object
       required: [cursor, amount, memo, return_address, height, time_ms, position, note, request, requested_amount, underpaid, late, duplicate_of, unreadable, hold]
@@ -971,7 +975,7 @@ components:
         height: {$ref: "#/components/schemas/Whole"}
         time_ms: {$ref: "#/components/schemas/Whole"}
         block: {type: string, description: Its hash}
-    PeriodEnd: {type: object, additionalProperties: false, required: [to_ms], properties: {to_ms: {$ref: "#/components/schemas/Whole"}}}
+    PeriodEnd: {type: object, additionalProperties: false, required: [to_ms], properties: {to_ms: {$ref: "#/components/schemas/Whole"}, rows: {$ref: "#/components/schemas/Whole", description: "How many rows of the period's statement were saved. With another number, nothing is closed"}}}
     Closing:
       type: object
       required: [payments, cursor]

@@ -7,12 +7,13 @@ use axum::{Json, extract::State};
 use futures::future::join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tally_wallet::{Action, Key, Payment, PaymentRequest, Refund, Terms};
+use tally_wallet::{Action, Error, Key, Payment, PaymentRequest, Refund, Terms};
 
 use super::{
     Api, Shared,
     answers::{Body, JsonResult},
     monitoring::count_order,
+    read_cursor,
     reads::WhichRequest,
 };
 use crate::wallet::{
@@ -41,9 +42,13 @@ pub struct Pay {
 }
 
 impl Api {
-    async fn share_requests(&self) {
-        if let Some(pair) = &self.pair {
-            pair.share_requests().await;
+    async fn change_request<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        change: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        match &self.pair {
+            Some(pair) => pair.share(change).await,
+            None => change().await,
         }
     }
 
@@ -201,7 +206,10 @@ pub struct Keyed<K = String> {
 }
 
 pub async fn cancel(State(api): Shared, Body(Keyed { key }): Body<Keyed>) -> JsonResult {
-    api.wallet.cancel(Key::new(&key)?).await?;
+    match api.pair {
+        Some(_) => api.wallet.cancel_on_every_device(Key::new(&key)?).await?,
+        None => api.wallet.cancel(Key::new(&key)?).await?,
+    }
     Ok(Json(json!({"status": "cancelled", "key": key})))
 }
 
@@ -218,8 +226,9 @@ pub async fn reclaim(
 
 pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> JsonResult {
     let request = terms.request(api.wallet.address().await?)?;
-    let request = api.wallet.remember_request(request).await?;
-    api.share_requests().await;
+    let request = api
+        .change_request(|| api.wallet.remember_request(request.clone()))
+        .await?;
     Ok(Json(request_json(&request)))
 }
 
@@ -227,22 +236,22 @@ pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> Js
 #[serde(deny_unknown_fields)]
 pub struct Period {
     to_ms: u64,
+    rows: Option<u64>,
 }
 
 pub async fn close_period(
     State(api): Shared,
-    Body(Period { to_ms }): Body<Period>,
+    Body(Period { to_ms, rows }): Body<Period>,
 ) -> JsonResult<tally_wallet::Closing> {
-    Ok(Json(
-        crate::wallet::periods::close(&api.wallet, &api.wallet_file, to_ms).await?,
-    ))
+    let delivered = api.webhook_cursor.as_deref().map(read_cursor).transpose()?;
+    Ok(Json(api.wallet.close_period(to_ms, rows, delivered).await?))
 }
 
 pub async fn withdraw_request(
     State(api): Shared,
     Body(WhichRequest { id }): Body<WhichRequest>,
 ) -> JsonResult {
-    api.wallet.withdraw_request(&id).await?;
-    api.share_requests().await;
+    api.change_request(|| api.wallet.withdraw_request(&id))
+        .await?;
     Ok(Json(withdrawn_json(&id)))
 }

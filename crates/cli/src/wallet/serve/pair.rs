@@ -1,11 +1,15 @@
 //! Two servers of one account. The leader answers every call, claims and posts the webhooks. The
 //! follower reads the ledger, and is sent the rest: the requests, and how far the webhooks have come.
 
+mod copies;
 mod election;
 mod forward;
 
 use std::{
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 
@@ -14,12 +18,14 @@ use axum::{Json, extract::State};
 use reqwest::{Client, Url};
 use serde::{Deserialize, Serialize};
 use tally_protocol::AccountId;
-use tally_wallet::{OpenWallet, RequestChanges, RequestCursor};
-use tokio::{sync::watch, time::timeout};
+use tally_timing::unix_time;
+use tally_wallet::{Book, OpenWallet};
+use tokio::sync::watch;
 use zeroize::Zeroizing;
 
 use self::election::{Candidate, Election, SILENCE};
 pub use self::{
+    copies::hear_requests,
     election::Role,
     forward::{ANSWER_HERE, to_leader},
 };
@@ -31,54 +37,76 @@ use super::{
 use crate::wallet::errors::ErrorReport;
 
 const CALL_EVERY: Duration = Duration::from_millis(200);
-const REQUESTS_A_CALL: usize = 2000;
+/// Each idle connection takes an open file, and a place at the partner.
+const IDLE_CONNECTIONS: usize = 64;
 
 pub struct Pair {
     /// The partner's, with no slash at the end.
     url: String,
     client: Client,
+    /// For callers' calls, so that no crowd of them holds up a heartbeat.
+    forwarder: Client,
     token: Zeroizing<String>,
     account: AccountId,
     election: watch::Sender<Election>,
-    /// Counts the changes to requests, and those that need no longer wait for the partner.
+    /// Counts the changes to requests, and those that the partner has answered.
     changed: watch::Sender<u64>,
     shared: watch::Sender<u64>,
-    /// This server's own while it leads, and otherwise the leader's.
+    /// Counts the answers in which the partner has refused a change.
+    refusals: AtomicU64,
+    /// See [`Book::led_at`].
+    led_at: AtomicU64,
+    partner_led_at: AtomicU64,
+    /// This server's own, while it leads.
     pub delivered: Mutex<Option<Delivered>>,
+    /// The leader's newest, with its [`Candidate::tenure`], until the webhook takes it.
+    pub leaders_delivered: Mutex<Option<((u64, u64), Delivered)>>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeat {
     account: AccountId,
     candidate: Candidate,
+    /// Its partner may lack some of its requests.
+    #[serde(default)]
+    is_ahead: bool,
     delivered: Option<Delivered>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Copies {
-    account: AccountId,
-    is_from_leader: bool,
-    changes: RequestChanges,
-}
-
 impl Pair {
-    pub fn new(url: &Url, token: Zeroizing<String>, account: AccountId) -> Result<Self> {
+    pub async fn new(url: &Url, token: Zeroizing<String>, wallet: &OpenWallet) -> Result<Self> {
+        let client = || client_for(url).context("calls to the partner hold the token");
         Ok(Self {
-            client: client_for(url)
-                .context("calls to the partner hold the token")?
-                .build()?,
+            client: client()?.build()?,
+            forwarder: client()?.pool_max_idle_per_host(IDLE_CONNECTIONS).build()?,
             url: url.as_str().trim_end_matches('/').to_owned(),
             token,
-            account,
+            account: wallet.address().await?.account,
             election: watch::Sender::new(Election::new(Instant::now(), rand::random())),
             changed: watch::Sender::default(),
             shared: watch::Sender::default(),
+            refusals: AtomicU64::default(),
+            led_at: wallet.read(Book::led_at).await?.into(),
+            partner_led_at: AtomicU64::default(),
             delivered: Mutex::default(),
+            leaders_delivered: Mutex::default(),
         })
     }
 
     pub fn role(&self) -> Role {
         self.election.borrow().role(Instant::now())
+    }
+
+    /// See [`Election::shown_role`].
+    pub fn shown_role(&self) -> Role {
+        self.election.borrow().shown_role(Instant::now())
+    }
+
+    async fn until_role(&self, is_wanted: impl Fn(Role) -> bool) {
+        let mut election = self.election.subscribe();
+        _ = election
+            .wait_for(|it| is_wanted(it.role(Instant::now())))
+            .await;
     }
 
     pub fn leads(&self) -> bool {
@@ -93,17 +121,8 @@ impl Pair {
             .await;
     }
 
-    pub fn set_reaches_ledger(&self, is_reached: bool) {
-        self.election.send_modify(|it| it.handle_ledger(is_reached));
-    }
-
-    /// Returns once the partner has saved every request so far, or cannot.
-    pub async fn share_requests(&self) {
-        self.changed.send_modify(|it| *it += 1);
-        let (wanted, mut shared) = (*self.changed.borrow(), self.shared.subscribe());
-        if self.role() != Role::Alone {
-            _ = timeout(2 * SILENCE, shared.wait_for(|it| *it >= wanted)).await;
-        }
+    pub fn set_works(&self, works: bool) {
+        self.election.send_modify(|it| it.handle_works(works));
     }
 
     /// Returns only if the wallet has stopped, or the partner is not this server's.
@@ -119,20 +138,39 @@ impl Pair {
             stopped = self.elect() => stopped,
             stopped = self.watch_for_returns(wallet) => stopped,
             stopped = self.send_requests(wallet) => stopped,
+            stopped = self.date_leads(wallet) => stopped,
             stopped = follow => stopped,
         }
     }
 
     /// A partner that wakes sends the claims that it had under way, and wants no turn for them.
     async fn watch_for_returns(&self, wallet: &OpenWallet) -> Result<()> {
-        let mut election = self.election.subscribe();
         loop {
             for role in [Role::Alone, Role::Leader] {
-                election
-                    .wait_for(|it| it.role(Instant::now()) == role)
-                    .await?;
+                self.until_role(|it| it == role).await;
             }
             wallet.forget_lost_races().await?;
+        }
+    }
+
+    /// Lets two servers that meet tell which of them answered callers last, and up to when.
+    async fn date_leads(&self, wallet: &OpenWallet) -> Result<()> {
+        let mut dated = None;
+        loop {
+            let (until, role) = (Instant::now() + SILENCE, self.role());
+            if self.shown_role() != Role::Undecided {
+                wallet.set_answers_until(until).await?;
+            }
+            if dated.replace(role) != Some(role) && matches!(role, Role::Leader | Role::Alone) {
+                let known = self
+                    .led_at
+                    .load(SeqCst)
+                    .max(self.partner_led_at.load(SeqCst));
+                let now = known.saturating_add(1).max(unix_time().as_millis() as u64);
+                self.led_at.store(now, SeqCst);
+                wallet.set_led_at(now).await?;
+            }
+            _ = tokio::time::timeout(CALL_EVERY, self.until_role(|it| it != role)).await;
         }
     }
 
@@ -142,14 +180,17 @@ impl Pair {
         loop {
             let asked_at = Instant::now();
             match self
-                .call::<Heartbeat>("heartbeats", &self.heartbeat())
+                .call::<Heartbeat>("heartbeats", &self.heartbeat(), SILENCE)
                 .await
             {
                 Ok(answer) => {
-                    self.election
-                        .send_modify(|it| it.handle_answer(asked_at, answer.candidate));
+                    self.election.send_modify(|it| {
+                        it.handle_partner_is_ahead(answer.is_ahead);
+                        it.handle_answer(asked_at, answer.candidate);
+                    });
                     if self.role() == Role::Follower {
-                        *self.delivered.lock().expect("no holder panics") = answer.delivered;
+                        *self.leaders_delivered.lock().expect("no holder panics") =
+                            answer.delivered.map(|it| (answer.candidate.tenure(), it));
                     }
                 }
                 Err(refusal) if told.is_none() && refusal.is::<ErrorReport>() => {
@@ -172,44 +213,25 @@ impl Pair {
     }
 
     fn heartbeat(&self) -> Heartbeat {
+        let election = *self.election.borrow();
         Heartbeat {
             account: self.account,
-            candidate: self.election.borrow().candidate(),
+            candidate: election.candidate(),
+            is_ahead: election.is_ahead(),
             delivered: *self.delivered.lock().expect("no holder panics"),
         }
     }
 
-    async fn send_requests(&self, wallet: &OpenWallet) -> Result<()> {
-        let (mut wanted_from, mut changed) = (RequestCursor::default(), self.changed.subscribe());
-        loop {
-            let (count, from) = (*changed.borrow_and_update(), wanted_from.clone());
-            let copies = Copies {
-                changes: wallet
-                    .read(|book| book.request_changes(from, REQUESTS_A_CALL))
-                    .await?,
-                account: self.account,
-                is_from_leader: self.role() == Role::Leader,
-            };
-            if let Ok(copied) = self.call("requests", &copies).await {
-                wanted_from = copied;
-                if copies.changes.more || wanted_from != copies.changes.to {
-                    continue;
-                }
-            }
-            self.shared.send_replace(count);
-            _ = timeout(CALL_EVERY, changed.changed()).await;
-        }
-    }
-
     /// The partner's own refusal is an [`ErrorReport`].
-    async fn call<T: serde::de::DeserializeOwned>(
+    pub async fn call<T: serde::de::DeserializeOwned>(
         &self,
         name: &str,
         body: &impl Serialize,
+        within: Duration,
     ) -> Result<T> {
         let call = (self.client.post(format!("{}/pair/{name}", self.url)))
             .bearer_auth(&*self.token)
-            .timeout(SILENCE)
+            .timeout(within)
             .body(serde_json::to_vec(body)?);
         let answer = call.send().await?;
         let (status, body) = (answer.status(), answer.bytes().await?);
@@ -239,22 +261,4 @@ pub async fn hear_heartbeat(
         )),
         false => Ok(Json(own)),
     }
-}
-
-pub async fn hear_requests(
-    State(api): Shared,
-    Body(copies): Body<Copies>,
-) -> JsonResult<RequestCursor> {
-    let pair = pair_of(&api, copies.account)?;
-    let last = (!copies.changes.more).then(|| copies.changes.to.clone());
-    let prevails = copies.is_from_leader && !pair.leads();
-    let copied = api.wallet.copy_requests(copies.changes, prevails).await?;
-    if last.as_ref() == Some(&copied) {
-        // It changes nobody's role, so no waiting call is woken.
-        pair.election.send_if_modified(|it| {
-            it.handle_all_requests_copied();
-            false
-        });
-    }
-    Ok(Json(copied))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use axum::{Json, extract::State};
+use axum::{Json, extract::State, http::HeaderMap};
 use serde::Deserialize;
 use serde_json::json;
 use tally_wallet::{Book, Error, Fate, HistoryPage, Key, SupplyAt};
@@ -13,6 +13,7 @@ use super::{
     Api, Shared,
     answers::{JsonResult, Parameters},
     orders::Keyed,
+    pair::ANSWER_HERE,
 };
 use crate::wallet::{errors::ErrorReport, request::status_json, watch::next_change};
 
@@ -82,16 +83,23 @@ pub struct WhichPayment {
 
 pub async fn payment(
     State(api): Shared,
+    headers: HeaderMap,
     Parameters(which): Parameters<WhichPayment>,
 ) -> JsonResult {
     let entry = match (which.key, which.note) {
         (Some(key), None) => {
             let key = Key::new(&key)?;
+            let wanted = key.clone();
             let find = move |book: &Book| match (book.entry_of_key(&key)?, book.fate(&key)?) {
                 (None, Some(Fate::Failed(why))) => Err(Error::Failed(key, why)),
                 (entry, _) => Ok(entry),
             };
-            api.read(find).await?
+            match (api.read(find).await?, &api.pair) {
+                (None, Some(pair)) if !headers.contains_key(ANSWER_HERE) => {
+                    return pair.partners_payment(wanted).await.map(Json);
+                }
+                (entry, _) => entry,
+            }
         }
         (None, Some(note)) => {
             let note = note.parse()?;
@@ -167,7 +175,7 @@ pub async fn statement(
 ) -> JsonResult {
     let (limit, after) = (page_size(which.limit, USUAL_PAGE)?, which.cursor.clone());
     let period = which.from_ms.unwrap_or(0)..=which.to_ms.unwrap_or(u64::MAX);
-    api.wallet.sync().await?;
+    api.wallet.sync_for_statement(*period.end()).await?;
     let movements = api.wallet.statement(after, period, limit).await?;
     let cursor = movements
         .last()

@@ -3,6 +3,7 @@
 //!
 //! Posts go out in rounds, each of which reads the wallet once and saves its place before and after.
 
+mod following;
 mod place;
 
 use std::{
@@ -23,10 +24,16 @@ use tally_node::{
 };
 use tally_timing::{RETRY_PAUSE, backoff};
 use tally_wallet::{Book, Error, Incoming, OpenWallet};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
 
-pub use self::place::Delivered;
 use self::place::Place;
+pub use self::{
+    following::{AskedRewind, hear_rewind},
+    place::{Delivered, read_cursor},
+};
 use super::{Api, access::read_or_make};
 use crate::wallet::watch::next_change;
 
@@ -65,6 +72,7 @@ pub fn client_for(url: &Url) -> Result<ClientBuilder> {
     let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
     let is_local = host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback());
     let client = Client::builder()
+        .user_agent(concat!("tally/", env!("CARGO_PKG_VERSION")))
         .dns_resolver(Names)
         .redirect(Policy::none());
     match url.scheme() {
@@ -103,23 +111,11 @@ impl Webhook {
     }
 
     /// Returns only if the wallet or the cursor's file cannot be used.
-    pub async fn run(mut self, api: &Api) -> Result<()> {
+    pub async fn run(mut self, api: &Api, rewinds: mpsc::Receiver<AskedRewind>) -> Result<()> {
         self.place.belongs_to(api.wallet.address().await?.account);
-        let Some(pair) = &api.pair else {
-            return self.deliver(api).await;
-        };
-        loop {
-            let leaders = *pair.delivered.lock().expect("no holder panics");
-            if let Some(delivered) = leaders {
-                self.place.follow(delivered).await?;
-            }
-            if pair.leads() {
-                tokio::select! {
-                    stopped = self.deliver(api) => return stopped,
-                    () = pair.until_leading_is(false) => {}
-                }
-            }
-            _ = timeout(RETRY_PAUSE, pair.until_leading_is(true)).await;
+        match &api.pair {
+            Some(pair) => self.run_in_pair(api, pair, rewinds).await,
+            None => self.deliver(api).await,
         }
     }
 
@@ -147,6 +143,13 @@ impl Webhook {
                     }
                     ("payments.lost", Vec::new(), before.min(self.place.taken))
                 }
+                Err(Error::PeriodClosed { cursor }) => {
+                    eprintln!(
+                        "the webhook's cursor is in a closed period, so it goes on from {cursor}"
+                    );
+                    self.place.skip_to(cursor.parse()?).await?;
+                    continue;
+                }
                 Err(error) if error.code() == "unavailable" => {
                     sleep(RETRY_PAUSE).await;
                     continue;
@@ -155,12 +158,13 @@ impl Webhook {
             };
             let round = self.place.begin_round(next, data.is_empty()).await?;
             let ends_at = Instant::now() + LONGEST_ROUND;
-            for (index, payments) in posts_of(&data).into_iter().enumerate() {
+            for payments in posts_of(&data) {
                 let cursor = payments.last().map_or(next, |it| it.cursor);
                 let event = json!({"type": kind, "payments": payments, "cursor": cursor});
                 tell_partner(&self.place);
-                self.post_until_taken(&format!("{round}_{index}"), &event)
-                    .await;
+                // A restart may cut the same round into other posts.
+                let id = format!("{round}_{:x}_{cursor:x}", self.place.taken);
+                self.post_until_taken(&id, &event).await;
                 self.place.taken = cursor;
                 if Instant::now() > ends_at {
                     break;

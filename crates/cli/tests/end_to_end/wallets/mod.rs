@@ -3,6 +3,7 @@
 mod answers;
 mod books;
 mod cancels;
+mod closings;
 mod controls;
 mod dates;
 mod devices;

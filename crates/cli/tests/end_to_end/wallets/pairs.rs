@@ -1,5 +1,7 @@
 //! Two servers of one shop, with `--partner`.
 
+mod returns;
+
 use std::collections::BTreeSet;
 
 use rustix::process::Signal;
@@ -23,6 +25,10 @@ impl Pair {
             token_file: town.write("token", "t".repeat(32)),
             receiver: Receiver::start().await,
         }
+    }
+
+    fn index_of(&self, server: &Server) -> u16 {
+        u16::from(!server.address.ends_with(&format!(":{}", self.port)))
     }
 
     fn spawn(&self, index: u16) -> tokio::process::Child {

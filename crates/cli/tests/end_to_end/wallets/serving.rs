@@ -17,7 +17,7 @@ const SERVE: [&str; 4] = ["serve", "--listen", "127.0.0.1:0", "--json"];
 
 pub(super) struct Server {
     process: Child,
-    address: String,
+    pub address: String,
     token: String,
 }
 
@@ -37,6 +37,10 @@ impl Server {
         shell.args(["wallet", "--wallet", text(&merchant.file)]);
         shell.args(SERVE).args(options).stdout(Stdio::piped());
         Self::of(shell.kill_on_drop(true).spawn().unwrap()).await
+    }
+
+    pub async fn kill(mut self) {
+        self.process.kill().await.unwrap();
     }
 
     pub fn signal(&self, signal: rustix::process::Signal) {

@@ -186,3 +186,19 @@ async fn every_server_flags_a_stamped_payment_that_follows_one_with_no_stamp() {
         assert_eq!(request["payments"][1]["duplicate_of"], *first);
     }
 }
+
+#[tokio::test]
+async fn a_late_payment_keeps_its_request_from_being_renewed_before_it_is_claimed() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    shop.json(&["request", "250", "--id=tea", "--expires-in=0"])
+        .await;
+    issuer
+        .pay_link(&format!("tally:{}?id=tea&amount=250", shop.address))
+        .await;
+    assert_eq!(shop.json(&["arrivals"]).await["late"], true);
+    let (_, refusal) = shop
+        .refusal(&["request", "250", "--id=tea", "--expires-in=900"])
+        .await;
+    assert_eq!(refusal["code"], "id_reused");
+}

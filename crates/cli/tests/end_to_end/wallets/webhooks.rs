@@ -33,7 +33,7 @@ impl Receiver {
         let ((posted, posts), fails) = (mpsc::unbounded_channel(), Arc::<AtomicBool>::default());
         let is_failing = fails.clone();
         let take = async move |headers: HeaderMap, body: String| {
-            let status = match is_failing.load(SeqCst) {
+            let status = match is_failing.load(SeqCst) || !headers.contains_key("user-agent") {
                 true => StatusCode::BAD_GATEWAY,
                 false => StatusCode::OK,
             };

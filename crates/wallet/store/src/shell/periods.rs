@@ -1,32 +1,92 @@
 //! Closing a period of the account's books.
 
+use tally_protocol::CLOCK_TOLERANCE_MS;
+use tokio::time::sleep;
+
 use super::OpenWallet;
-use crate::{Closing, Error};
+use crate::{Closing, Error, OpenPeriod};
+
+const ROWS_A_READ: usize = 1024;
 
 impl OpenWallet {
-    /// Moves the payments that were claimed up to the date `to_ms` out of the file, so save their
-    /// statement first. Other calls go on meanwhile, and one that was cut off can be repeated.
-    /// `delivered` is the cursor of a webhook, which must have had them all.
-    pub async fn close_period(&self, to_ms: u64, delivered: Option<u64>) -> Result<Closing, Error> {
-        self.sync().await?;
-        if self.newest_block().await?.1 <= to_ms {
+    /// Moves the payments of the [`OpenPeriod`] up to the date `to_ms` out of the file, so save its
+    /// statement first. It refuses unless that has `rows` rows. Other calls go on meanwhile, and one
+    /// that was cut off can be repeated. `delivered` is the cursor of a webhook, which must have had them all.
+    pub async fn close_period(
+        &self,
+        to_ms: u64,
+        rows: Option<u64>,
+        delivered: Option<u64>,
+    ) -> Result<Closing, Error> {
+        if !self.sync_past(to_ms).await? {
             return Err(Error::Setup(
                 "no block is dated after that time yet".to_owned(),
             ));
         }
-        self.sync().await?;
         // Afterwards nothing could tell a hidden note from one that was moved out.
         self.finish_cross_check().await?;
+        match self.read(move |book| book.period(to_ms)).await {
+            Ok(period) => {
+                self.check_is_saved(period, rows).await?;
+                self.with(move |driver| driver.store.end_period(period, delivered))
+                    .await?;
+            }
+            Err(Error::PeriodClosed { .. }) => {}
+            Err(error) => return Err(error),
+        }
         let (mut closing, mut is_done) = (Closing::default(), false);
         while !is_done {
-            let some = self.with(move |driver| {
-                Ok((
-                    driver.store.close_some(to_ms, delivered, &mut closing)?,
-                    closing,
-                ))
-            });
+            let some = self.with(move |it| Ok((it.store.move_some_out(&mut closing)?, closing)));
             (is_done, closing) = some.await?;
         }
         Ok(closing)
+    }
+
+    /// Catches up before a statement up to `to_ms` is read. The caller's clock may be ahead of the
+    /// blocks' dates, so this waits for an end that is near, or the rows would pass for all.
+    pub async fn sync_for_statement(&self, to_ms: u64) -> Result<(), Error> {
+        while !self.sync_past(to_ms).await?
+            && to_ms.saturating_sub(self.newest_block().await?.1) < CLOCK_TOLERANCE_MS
+        {
+            sleep(self.genesis().shortest_interval()).await;
+        }
+        Ok(())
+    }
+
+    /// Catches up, and says whether that has passed the date.
+    async fn sync_past(&self, to_ms: u64) -> Result<bool, Error> {
+        // A sync reads at least up to the block that was newest before it.
+        let had_passed = self.newest_block().await?.1 > to_ms;
+        self.sync().await?;
+        let has_passed = self.newest_block().await?.1 > to_ms;
+        if has_passed && !had_passed {
+            self.sync().await?;
+        }
+        Ok(has_passed)
+    }
+
+    async fn check_is_saved(&self, period: OpenPeriod, saved: Option<u64>) -> Result<(), Error> {
+        let why = match saved {
+            None if period.has_stray_dates => "a block of the period is dated outside it. Save the statement with no dates, up to the period's last row, and give the number of rows".to_owned(),
+            None => return Ok(()),
+            Some(saved) => match self.count_rows(period).await? {
+                rows if rows == saved => return Ok(()),
+                rows => format!("the period has {rows} rows, up to block {}, and {saved} were saved", period.last_height),
+            },
+        };
+        Err(Error::Setup(format!("nothing was closed: {why}")))
+    }
+
+    async fn count_rows(&self, period: OpenPeriod) -> Result<u64, Error> {
+        let (mut count, mut after) = (0, None);
+        loop {
+            let mut page = self.statement(after, 0..=u64::MAX, ROWS_A_READ).await?;
+            page.retain(|it| it.height <= period.last_height);
+            count += page.len() as u64;
+            match page.pop() {
+                Some(last) => after = Some(last.cursor),
+                None => return Ok(count),
+            }
+        }
     }
 }

@@ -3,14 +3,16 @@
 //! A payment names its request in its memo, so every device finds it in the account's history. As
 //! with [payouts](super::payouts), a device that loses a race reads the winner before it builds again.
 
+mod pairing;
+
 use std::collections::HashMap;
 
 use tally_kernel::MAX_MEMO_BYTES;
 
 use super::{OpenWallet, Terms, call, driver::Driver};
 use crate::{
-    Action, Commit, Error, Fate, Key, PaymentRequest, RequestChanges, RequestCursor, RequestStatus,
-    Requested, Subject, may_be_cut, request_of,
+    Action, Commit, Error, Fate, Key, PaymentRequest, RequestStatus, Requested, Subject,
+    may_be_cut, request_of,
 };
 
 /// Whether `paid` holds an id, and as much of `whole` as that leaves room for.
@@ -91,16 +93,6 @@ impl OpenWallet {
         self.finish_cross_check().await?;
         let id = id.to_owned();
         self.with(move |driver| driver.store.withdraw_request(&id, read_to_ms))
-            .await
-    }
-
-    /// Takes the requests of another wallet file of the account, and gives the cursor to go on from.
-    pub async fn copy_requests(
-        &self,
-        changes: RequestChanges,
-        prevails: bool,
-    ) -> Result<RequestCursor, Error> {
-        self.with(move |driver| driver.store.copy_requests(changes, prevails))
             .await
     }
 

@@ -39,6 +39,9 @@ pub struct Balance {
     pub height: u64,
     /// Sent or received in blocks that the network has lost. The history names them.
     pub lost_payments: u64,
+    /// See [`Book::statements_void_after`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub statements_void_after: Option<u64>,
     /// What new payments can count on: the balance and the final notes, less what is set aside, and
     /// less what its tier would refuse or charge.
     pub spendable: u64,
@@ -66,6 +69,7 @@ impl Balance {
             set_aside: costs.fold(0, u64::saturating_add),
             height: progress.seen.height,
             lost_payments: book.count_lost()?,
+            statements_void_after: book.statements_void_after()?,
             stopped_by: book.stop()?,
             ..Self::default()
         };

@@ -85,7 +85,9 @@ impl Book {
             }
         }
         if cursor < cursors.of(closed) {
-            return self.refuse_closed();
+            return Err(Error::PeriodClosed {
+                cursor: cursors.of(closed).to_string(),
+            });
         }
         let bare = cursor.min(cursors.bound_from - 1);
         let before =

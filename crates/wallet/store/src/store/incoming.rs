@@ -83,13 +83,16 @@ impl Book {
         {
             let body: Option<Vec<u8>> = row.get(2)?;
             match body.map(|body| unpack::<HeldNote>(&body)).transpose()? {
-                Some(held) if held.note.recipient == account && held.note.hold().is_some() => {
-                    let amount = self.amount_taken(&held)?;
-                    let whole = Incoming::new(judge.cursors.of(row.get(0)?), &held);
-                    found.extend((amount > 0).then_some(Incoming { amount, ..whole }));
-                }
-                Some(held) if held.note.recipient == account && held.note.change_of().is_none() => {
-                    found.push(judge.judge(judge.cursors.of(row.get(0)?), &held)?);
+                Some(held) => {
+                    let cursor = judge.cursors.of(row.get(0)?);
+                    match self.amount_received(&account, &held)? {
+                        Some(amount) if held.note.hold().is_some() => {
+                            let whole = Incoming::new(cursor, &held);
+                            found.push(Incoming { amount, ..whole });
+                        }
+                        Some(_) => found.push(judge.judge(cursor, &held)?),
+                        None => {}
+                    }
                 }
                 // Another device claimed it. To go on before it is read would skip it.
                 None if row.get::<_, u64>(1)? >= read_up_to => break,
@@ -97,6 +100,19 @@ impl Book {
             }
         }
         Ok(found)
+    }
+
+    /// What a consumed note brought as a sale or a capture. `None` if it was the account's own money.
+    pub(super) fn amount_received(
+        &self,
+        account: &AccountId,
+        held: &HeldNote,
+    ) -> Result<Option<u64>, Error> {
+        Ok(match held.note.hold() {
+            _ if held.note.recipient != *account || held.note.change_of().is_some() => None,
+            Some(_) => Some(self.amount_taken(held)?).filter(|it| *it > 0),
+            None => Some(held.note.amount),
+        })
     }
 
     /// The positions that were claimed between these places, and of which the file has no note.

@@ -34,7 +34,7 @@ pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
     }
     doubt_voids(db)?;
     super::cursors::forget_claims(book)?;
-    super::statement::closing::reopen(book)?;
+    super::statement::reopening::reopen(book)?;
     let sql = "REPLACE INTO lost_orders SELECT key, body FROM orders WHERE committed";
     run(db, sql, [])?;
     forget_committed(db)?;
@@ -59,6 +59,7 @@ pub(super) fn take_back_survivors(book: &Book) -> Result<(), Error> {
         let sql = "DELETE FROM lost_notes WHERE commitment = ? AND (? OR cursor IS NULL)";
         run(db, sql, params![held.commitment.0, is_safe])?;
     }
+    super::statement::reopening::close_again(book)?;
     // A reclaim of a payment that was itself lost is no loss.
     for held in book.bodies::<HeldNote>("SELECT body FROM lost_notes", [])? {
         if held.note.recipient != account {

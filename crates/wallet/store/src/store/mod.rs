@@ -43,9 +43,12 @@ pub use self::{
     history::{Entry, HistoryPage, Kind, Reclaimable, ShownOrder, Status},
     holds::{HoldEntry, HoldStatus},
     incoming::Incoming,
-    requests::{RequestChanges, RequestCursor, RequestStatus, Requested},
+    requests::{Copied, RequestChanges, RequestSender, RequestStatus, Requested},
     rows::{Commit, Fate, StoredOrder},
-    statement::{Movement, MovementKind, closing::Closing},
+    statement::{
+        Movement, MovementKind,
+        closing::{Closing, OpenPeriod},
+    },
 };
 pub(crate) use self::{holds::HoldReader, statement::UnreadableNote};
 use self::{
@@ -94,6 +97,8 @@ pub struct Store {
     pub(crate) told: Option<Key>,
     /// Also saved with the next changes.
     pub(crate) new_requests: Vec<PaymentRequest>,
+    /// Until then, a pair's callers are answered by the requests that this file has.
+    answers_until: Option<std::time::Instant>,
     pub(crate) listed: Listed,
     pub(crate) has_new_listing: bool,
     pub(crate) stop: Option<Stop>,
@@ -149,6 +154,7 @@ impl Store {
             saved_cut_off,
             told,
             new_requests: Vec::new(),
+            answers_until: None,
             listed: book.optional_setting("listed")?.unwrap_or_default(),
             has_new_listing: false,
             stop: book.stop()?,
@@ -283,6 +289,7 @@ impl Store {
                 Change::NoteLost(position) => close_note(&db, *position)?,
             }
         }
+        self.note_judged()?;
         for request in &self.new_requests {
             self.book.put_request(request)?;
         }
@@ -329,5 +336,7 @@ impl Store {
     }
 }
 
+#[cfg(test)]
+mod random_pair;
 #[cfg(test)]
 pub(crate) mod tests;

@@ -1,5 +1,6 @@
 //! The one-time requests that the account has made, and the payments under their ids.
 
+mod merging;
 mod sharing;
 
 use std::{collections::HashMap, rc::Rc};
@@ -8,18 +9,21 @@ use rusqlite::{Transaction, TransactionBehavior};
 use serde::Serialize;
 use tally_protocol::Hash;
 
-pub use self::sharing::{RequestChanges, RequestCursor};
+pub use self::sharing::{Copied, RequestChanges, RequestSender};
 use super::{
     Book, Incoming, Store,
     cursors::Cursors,
     rows::{column, pack},
     vault::Vault,
-    write::{SAFE_WRITES, run},
+    write::{SAFE_WRITES, put, run},
 };
 use crate::{Error, Generation, HeldNote, Keys, PaymentRequest, RequestTerms, StampedTerms};
 
 /// Anyone can pay a request, any number of times.
 const MOST_PAYMENTS_LISTED: usize = 1000;
+
+/// The setting that holds the highest row that a closing has deleted from `made_requests`.
+const CLOSED_ROW: &str = "closed_request_row";
 
 /// A one-time request, and what has been paid under its id.
 #[derive(Debug, Clone)]
@@ -138,8 +142,16 @@ impl RequestPayments {
         let earlier = first
             .map(|at| &self.payments[at])
             .filter(|(at, _)| *at < cursor);
+        let requested_amount = terms.and_then(|it| it.amount);
+        // A partner's closing can be all that this file knows of the request.
+        if self.closed_by == Some(held.commitment) {
+            return Incoming {
+                requested_amount,
+                ..Incoming::new(cursor, held)
+            };
+        }
         Incoming {
-            requested_amount: terms.and_then(|it| it.amount),
+            requested_amount,
             underpaid: terms.map(|it| it.is_short(amount)),
             late: terms.map(|it| self.is_late(it, held)),
             duplicate_of: self.closed_by.or(earlier.map(|(_, held)| held.commitment)),
@@ -286,7 +298,8 @@ impl Book {
         if found.withdrawn_ms.is_some() {
             return Err(Error::RequestWithdrawn(id.clone()));
         }
-        for (_, held) in &found.payments {
+        let unclaimed = self.unclaimed_payments(id)?;
+        for held in found.payments.iter().map(|it| &it.1).chain(&unclaimed) {
             match found.terms_of(held) {
                 Some(old) if old.amount != new.amount => return Err(Error::IdReused(id.clone())),
                 Some(old)
@@ -320,13 +333,45 @@ impl Book {
         self.replace_request(request)
     }
 
+    /// Moves it to the end of the table, under a number that no row has had.
     fn replace_request(&self, request: &PaymentRequest) -> Result<(), Error> {
-        let values = rusqlite::params![request.id, pack(&request.to_string())];
-        run(
-            &self.connection,
-            "REPLACE INTO made_requests VALUES (?, ?)",
-            values,
-        )
+        let sql = "REPLACE INTO made_requests (rowid, id, body)
+            VALUES (max(?, coalesce((SELECT max(rowid) FROM made_requests), 0)) + 1, ?, ?)";
+        let values = (self.closed_row()?, &request.id, pack(&request.to_string()));
+        run(&self.connection, sql, values)
+    }
+
+    fn closed_row(&self) -> Result<i64, Error> {
+        Ok(self.optional_setting(CLOSED_ROW)?.unwrap_or_default())
+    }
+
+    /// If `payment` has settled the request and is its only one, keeps no more of it than that.
+    pub(super) fn close_request(&self, id: &str, payment: Hash) -> Result<bool, Error> {
+        if self.value::<u64>("SELECT count(*) FROM requests WHERE id = ?", [id])? != 1 {
+            return Ok(false);
+        }
+        let settles = |it: Requested| {
+            it.settled_by == Some(payment) && it.status_at(0) != RequestStatus::Conflict
+        };
+        if !self.requested(id)?.is_some_and(settles) {
+            return Ok(false);
+        }
+        let db = &self.connection;
+        let sql = "SELECT coalesce((SELECT rowid FROM made_requests WHERE id = ?), 0)";
+        put(
+            db,
+            CLOSED_ROW,
+            &self.closed_row()?.max(self.value(sql, [id])?),
+        )?;
+        self.put_closed(id, payment)?;
+        run(db, "DELETE FROM requests WHERE id = ?", [id])?;
+        run(db, "DELETE FROM made_requests WHERE id = ?", [id])?;
+        Ok(true)
+    }
+
+    fn put_closed(&self, id: &str, settled_by: Hash) -> Result<(), Error> {
+        let sql = "INSERT OR IGNORE INTO closed_requests VALUES (?, ?)";
+        run(&self.connection, sql, (id, settled_by.0))
     }
 
     fn knows_id(&self, id: &str) -> Result<bool, Error> {
@@ -352,19 +397,23 @@ impl Book {
         )
     }
 
-    /// The first withdrawal of a request stands.
-    fn put_withdrawal(&self, id: &str, time_ms: u64) -> Result<(), Error> {
-        let request = self
-            .made_request(id)?
-            .ok_or_else(|| Error::NoSuchRequest(id.to_owned()))?;
-        if self.withdrawn_at(id)?.is_some() {
+    /// The first withdrawal of a request stands. It is dated `time_ms` at the earliest.
+    fn withdraw(&self, id: &str, time_ms: u64) -> Result<(), Error> {
+        let unknown = || Error::NoSuchRequest(id.to_owned());
+        let found = self.requested(id)?.ok_or_else(unknown)?;
+        if found.settled_by.is_some() || found.awaits_claim {
+            return Err(Error::RequestPaid(id.to_owned()));
+        }
+        let request = found.request.ok_or_else(unknown)?;
+        if found.is_withdrawn {
             return Ok(());
         }
-        run(
-            &self.connection,
-            "INSERT INTO withdrawn_requests VALUES (?, ?)",
-            (id, time_ms),
-        )?;
+        // A payment that has been listed does not turn late.
+        let sql = "SELECT body FROM requests JOIN notes USING (position) WHERE id = ?";
+        let listed = self.bodies::<HeldNote>(sql, [id])?;
+        let time_ms = listed.iter().map(|it| it.time_ms).fold(time_ms, u64::max);
+        let sql = "INSERT INTO withdrawn_requests VALUES (?, ?)";
+        run(&self.connection, sql, (id, time_ms))?;
         self.replace_request(&request)
     }
 
@@ -379,19 +428,7 @@ impl Store {
     pub(crate) fn withdraw_request(&mut self, id: &str, read_to_ms: u64) -> Result<(), Error> {
         let book = &self.book;
         let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
-        let found = book
-            .requested(id)?
-            .ok_or_else(|| Error::NoSuchRequest(id.to_owned()))?;
-        if found.settled_by.is_some() || found.awaits_claim {
-            return Err(Error::RequestPaid(id.to_owned()));
-        }
-        // A payment that has been listed does not turn late.
-        let unclaimed = book
-            .unclaimed_payments(id)?
-            .into_iter()
-            .map(|it| it.time_ms);
-        let listed = unclaimed.chain(found.payments.iter().map(|it| it.time_ms));
-        book.put_withdrawal(id, listed.fold(read_to_ms, u64::max))?;
+        book.withdraw(id, read_to_ms)?;
         Ok(write.commit()?)
     }
 

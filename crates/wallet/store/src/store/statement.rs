@@ -2,6 +2,7 @@
 //! grows, and every device shows the same one. A received payment enters it when it is claimed.
 
 pub(super) mod closing;
+pub(super) mod reopening;
 
 use std::ops::RangeInclusive;
 
@@ -154,11 +155,10 @@ impl Book {
             return Err(Error::NotRead);
         }
         let closed = self.closed()?;
-        let is_closed = |time_ms: &u64| (1..=closed.time_ms).contains(time_ms);
+        if after.is_none() {
+            self.check_is_open(&period)?;
+        }
         let (nonce, passed) = match after {
-            None if is_closed(period.start()) || is_closed(period.end()) => {
-                return self.refuse_closed();
-            }
             Some(cursor) if closed.nonce == 0 || cursor != closed.statement_cursor => {
                 self.find_cursor(cursor)?
             }
@@ -252,8 +252,11 @@ impl Book {
         let (Some(Ok(nonce)), Some(Ok(passed))) = (parts.next(), parts.next()) else {
             return Err(Error::UnknownPage);
         };
-        if (1..=self.closed()?.nonce).contains(&nonce.into()) {
-            return self.refuse_closed();
+        let closed = self.closed()?;
+        if (1..=closed.nonce).contains(&nonce.into()) {
+            return Err(Error::PeriodClosed {
+                cursor: closed.statement_cursor,
+            });
         }
         let summary =
             self.bodies::<StatementRow>("SELECT body FROM statement WHERE nonce = ?", [nonce])?;

@@ -13,13 +13,20 @@ pub const SILENCE: Duration = Duration::from_millis(1500);
 /// What a server tells its partner. The greater of two should lead.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Candidate {
-    /// It reaches the ledger, and has its partner's requests.
+    /// Its file, its ledger and its signer work, and it has its partner's requests.
     is_fit: bool,
     pub leads: bool,
     /// Rises with each take-over.
     term: u64,
     /// Drawn at each start.
     run: u64,
+}
+
+impl Candidate {
+    /// Stays the same for as long as one process leads.
+    pub fn tenure(&self) -> (u64, u64) {
+        (self.run, self.term)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -46,8 +53,11 @@ pub struct Election {
     partner: Partner,
     /// When the call began that `partner` rests on.
     asked_at: Instant,
-    reaches_ledger: bool,
+    works: bool,
     has_partners_requests: bool,
+    /// This server may have confirmed requests that its partner lacks, and the reverse.
+    is_ahead: bool,
+    partner_is_ahead: bool,
 }
 
 impl Election {
@@ -59,14 +69,16 @@ impl Election {
             },
             partner: Partner::Unasked,
             asked_at: now,
-            reaches_ledger: false,
+            works: false,
             has_partners_requests: false,
+            is_ahead: true,
+            partner_is_ahead: false,
         }
     }
 
     pub fn candidate(&self) -> Candidate {
         Candidate {
-            is_fit: self.reaches_ledger && (self.own.leads || self.has_partners_requests),
+            is_fit: self.works && (self.own.leads || self.has_caught_up()),
             ..self.own
         }
     }
@@ -81,8 +93,33 @@ impl Election {
         }
     }
 
-    pub fn handle_ledger(&mut self, is_reached: bool) {
-        self.reaches_ledger = is_reached;
+    /// The two are called leader and follower only while each has all of the other's requests.
+    pub fn shown_role(&self, now: Instant) -> Role {
+        match self.role(now) {
+            role if self.has_caught_up() && !self.is_ahead => role,
+            Role::Leader | Role::Alone => Role::Alone,
+            Role::Follower | Role::Undecided => Role::Undecided,
+        }
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.has_partners_requests && !self.partner_is_ahead
+    }
+
+    pub fn is_ahead(&self) -> bool {
+        self.is_ahead
+    }
+
+    pub fn handle_is_ahead(&mut self, is_ahead: bool) {
+        self.is_ahead = is_ahead;
+    }
+
+    pub fn handle_partner_is_ahead(&mut self, is_ahead: bool) {
+        self.partner_is_ahead = is_ahead;
+    }
+
+    pub fn handle_works(&mut self, works: bool) {
+        self.works = works;
     }
 
     pub fn handle_all_requests_copied(&mut self) {
@@ -105,7 +142,7 @@ impl Election {
         // One that ends far too late shows only that this process stood still.
         if now < asked_at + SILENCE + SILENCE / 4 {
             (self.partner, self.asked_at) = (Partner::Absent, asked_at);
-            self.has_partners_requests = false;
+            (self.has_partners_requests, self.is_ahead) = (false, true);
             self.lead();
         }
     }
@@ -146,7 +183,7 @@ mod tests {
                 match rng.random_range(0..8) {
                     0 => pair[one] = Election::new(now, rng.random()),
                     1 => pair[one].handle_failure(now, now),
-                    2 | 3 => pair[one].handle_ledger(rng.random()),
+                    2 | 3 => pair[one].handle_works(rng.random()),
                     // The two calls cross.
                     4 => {
                         let [first, second] = pair.map(|it| it.candidate());
@@ -163,10 +200,7 @@ mod tests {
                 [Role::Leader, Role::Follower],
                 "{seed}"
             );
-            assert!(
-                pair[leader].reaches_ledger || !pair[1 - leader].reaches_ledger,
-                "{seed}"
-            );
+            assert!(pair[leader].works || !pair[1 - leader].works, "{seed}");
             assert_eq!(heal(&mut pair, now), roles, "{seed}");
         }
     }
@@ -187,7 +221,7 @@ mod tests {
     fn a_server_that_returns_does_not_take_the_lead_back() {
         let now = Instant::now();
         let mut pair = [9, 1].map(|run| Election::new(now, run));
-        pair.iter_mut().for_each(|it| it.handle_ledger(true));
+        pair.iter_mut().for_each(|it| it.handle_works(true));
         pair[1].handle_failure(now, now);
         assert_eq!(heal(&mut pair, now), [Role::Follower, Role::Leader]);
     }

@@ -12,9 +12,11 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use serde_json::Value;
+use tally_wallet::{Error, Key};
 use tokio::time::{sleep, timeout};
 
-use super::{CALL_EVERY, Role, election::SILENCE};
+use super::{CALL_EVERY, Pair, Role, election::SILENCE};
 use crate::wallet::{
     errors::{ErrorReport, OrderStatus},
     serve::{MAX_BODY_BYTES, Shared},
@@ -62,7 +64,7 @@ pub async fn to_leader(
         }
         let path = head.uri.path_and_query().map_or("", |it| it.as_str());
         let call = (pair
-            .client
+            .forwarder
             .request(head.method.clone(), format!("{}{path}", pair.url)))
         .header(AUTHORIZATION, &head.headers[AUTHORIZATION])
         .header(FORWARDED, 1)
@@ -70,12 +72,6 @@ pub async fn to_leader(
         let answer = async {
             let answer = call.send().await?;
             reqwest::Result::Ok((answer.status(), answer.bytes().await?))
-        };
-        let partner_is_lost = async {
-            election
-                .wait_for(|it| it.role(Instant::now()) == Role::Alone)
-                .await
-                .is_ok()
         };
         let may_have_arrived = tokio::select! {
             answer = answer => match answer {
@@ -87,7 +83,7 @@ pub async fn to_leader(
                 }
                 Err(error) => !error.is_connect(),
             },
-            _ = partner_is_lost => true,
+            () = pair.until_leading_is(true) => true,
         };
         // Only the caller knows whether a repeat should still be a new try.
         if may_have_arrived && !head.method.is_safe() {
@@ -100,5 +96,33 @@ pub async fn to_leader(
             });
         }
         sleep(CALL_EVERY / 4).await;
+    }
+}
+
+impl Pair {
+    /// What the partner's own file has under `key`. A server goes on with the orders that it took
+    /// while it led, so the leader alone cannot deny one.
+    pub async fn partners_payment(&self, key: Key) -> Result<Value, ErrorReport> {
+        let text = String::from_iter(form_urlencoded::byte_serialize(key.as_str().as_bytes()));
+        let call = (self
+            .forwarder
+            .get(format!("{}/v1/payments?key={text}", self.url)))
+        .bearer_auth(&*self.token)
+        .header(ANSWER_HERE, 1)
+        .timeout(2 * SILENCE);
+        let answer = async {
+            let answer = call.send().await.ok()?;
+            let (status, body) = (answer.status(), answer.bytes().await.ok()?);
+            match status {
+                StatusCode::OK => serde_json::from_slice(&body).ok().map(Ok),
+                StatusCode::NOT_FOUND | StatusCode::CONFLICT => {
+                    serde_json::from_slice(&body).ok().map(Err)
+                }
+                _ => None,
+            }
+        };
+        let why =
+            "the other server of the pair may have it, and cannot say. A cancel stops it there too";
+        (answer.await).unwrap_or_else(|| Err(Error::Unknown(key, why.to_owned()).into()))
     }
 }

@@ -1,19 +1,34 @@
 //! How far a webhook's receiver has come. The cursor's file is the merchant's to edit, so what
 //! the server must know of its own posts is in a second file.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tally_node::files;
 use tally_protocol::AccountId;
-use tokio::task::spawn_blocking;
+use tokio::{sync::Mutex, task::spawn_blocking};
 
 pub struct Place {
     /// The receiver has answered for all up to this cursor.
     pub taken: u64,
     posts: Posts,
     cursor_file: PathBuf,
+    /// A write goes on when its caller is dropped, and must not overtake the next.
+    writing: Arc<Mutex<()>>,
+}
+
+/// The last cursor that the ledger still has, and the last that was sent after it.
+type Lost = (u64, u64);
+
+/// What a follower asks of its leader.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Rewind {
+    pub replay_from: Option<u64>,
+    pub lost: Option<Lost>,
 }
 
 /// What the other server of a pair needs to go on.
@@ -21,6 +36,7 @@ pub struct Place {
 pub struct Delivered {
     taken: u64,
     sent: Option<u64>,
+    told_loss: Option<Lost>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -29,6 +45,10 @@ struct Posts {
     /// The receiver may have booked all up to this cursor. Absent until this file is first written.
     sent: Option<u64>,
     unanswered: Option<Round>,
+    /// What the server itself last wrote into the cursor's file.
+    taken: Option<u64>,
+    /// The last that the receiver has taken.
+    told_loss: Option<Lost>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,16 +69,17 @@ fn read_or_default<T: Default + DeserializeOwned>(file: &Path) -> Result<T> {
     Ok(read.transpose()?.unwrap_or_default())
 }
 
-async fn write(file: PathBuf, value: impl Serialize + Send + 'static) -> Result<()> {
-    spawn_blocking(move || files::write_json(&file, &value)).await?
+pub fn read_cursor(file: &Path) -> Result<u64> {
+    read_or_default(file)
 }
 
 impl Place {
     pub fn read(cursor_file: PathBuf) -> Result<Self> {
         Ok(Self {
-            taken: read_or_default(&cursor_file)?,
+            taken: read_cursor(&cursor_file)?,
             posts: read_or_default(&posts_file(&cursor_file))?,
             cursor_file,
+            writing: Arc::default(),
         })
     }
 
@@ -76,15 +97,44 @@ impl Place {
         Delivered {
             taken: self.taken,
             sent: self.posts.sent,
+            told_loss: self.posts.told_loss,
         }
     }
 
     pub async fn follow(&mut self, leaders: Delivered) -> Result<()> {
-        if leaders == self.delivered() {
+        if leaders == self.delivered() && self.replay_from().is_none() {
             return Ok(());
         }
         (self.taken, self.posts.sent, self.posts.unanswered) = (leaders.taken, leaders.sent, None);
-        self.end_round().await
+        self.posts.told_loss = leaders.told_loss;
+        self.save().await
+    }
+
+    /// The cursor, if the merchant has set it back.
+    pub fn replay_from(&self) -> Option<u64> {
+        (Some(self.taken) < self.posts.taken).then_some(self.taken)
+    }
+
+    pub async fn rewind(&mut self, Rewind { replay_from, lost }: Rewind) -> Result<()> {
+        let is_untold = |(before, last): &Lost| {
+            (self.posts.told_loss).is_none_or(|told| *before < told.0 || told.1 < *last)
+        };
+        if let Some((before, last)) = lost.filter(is_untold) {
+            // As if this server had sent it.
+            (self.taken, self.posts.sent) = (self.taken.min(before), Some(last));
+        }
+        self.taken = self.taken.min(replay_from.unwrap_or(u64::MAX));
+        self.save().await
+    }
+
+    /// Passes over a closed period.
+    pub async fn skip_to(&mut self, cursor: u64) -> Result<()> {
+        (self.taken, self.posts.sent) = (cursor, self.posts.sent.max(Some(cursor)));
+        self.save().await
+    }
+
+    pub fn last_sent(&self) -> u64 {
+        self.posts.sent.unwrap_or(0)
     }
 
     pub fn sent_beyond(&self) -> Option<u64> {
@@ -112,7 +162,7 @@ impl Place {
         };
         if self.posts.sent <= Some(0) {
             // Or a crash would leave another account's cursor under this one's name.
-            write(self.cursor_file.clone(), from).await?;
+            self.write(self.cursor_file.clone(), from).await?;
         }
         self.posts.sent = self.posts.sent.max(Some(to));
         self.posts.unanswered = Some(Round {
@@ -128,13 +178,25 @@ impl Place {
     /// The receiver has answered 2xx for each post that was made.
     pub async fn end_round(&mut self) -> Result<()> {
         if let Some(loss) = self.posts.unanswered.take().filter(|it| it.is_loss) {
+            self.posts.told_loss = Some((loss.to, self.last_sent()));
             self.posts.sent = Some(loss.to);
         }
-        write(self.cursor_file.clone(), self.taken).await?;
+        self.save().await
+    }
+
+    async fn save(&mut self) -> Result<()> {
+        self.posts.taken = Some(self.taken);
+        self.write(self.cursor_file.clone(), self.taken).await?;
         self.save_posts().await
     }
 
     async fn save_posts(&self) -> Result<()> {
-        write(posts_file(&self.cursor_file), self.posts.clone()).await
+        self.write(posts_file(&self.cursor_file), self.posts.clone())
+            .await
+    }
+
+    async fn write(&self, file: PathBuf, value: impl Serialize + Send + 'static) -> Result<()> {
+        let turn = self.writing.clone().lock_owned().await;
+        spawn_blocking(move || files::write_json(&file, &value).map(|()| drop(turn))).await?
     }
 }

@@ -1,113 +1,221 @@
 //! Copies requests between two wallet files of one account. The ledger knows nothing of a request
 //! until it is paid.
+//!
+//! A pass sends every request, the closed ones first, and then each change. Nothing in a file shows
+//! that it is a backup, so each start of a sender begins a new pass, as does any gap.
+
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Transaction, TransactionBehavior};
 use serde::{Deserialize, Serialize};
+use tally_protocol::Hash;
 
+use super::merging::SharedRequest;
 use crate::{
-    Book, Error, PaymentRequest, Store,
+    Book, Error, HeldNote, Store,
     store::{rows::column, write::put},
 };
 
 const COPIED: &str = "requests_copied";
+const JUDGED_TO: &str = "judged_to";
+const LED_AT: &str = "led_at";
 
-/// A place in one file's changes to its requests. Each change moves its row to the end of the table.
+/// A place in one pass.
 #[derive(
-    Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+    Debug,
+    Clone,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
 )]
-pub struct RequestCursor {
-    file: i64,
+struct RequestCursor {
+    #[serde(rename = "file")]
+    pass: i64,
+    /// Each change moves its row to the end of the table. It is 0 while closed requests are sent.
     row: i64,
-    /// Tells a file from its backup, which has the same number.
+    /// The last closed request that was sent.
     id: String,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-struct SharedRequest {
-    uri: String,
-    withdrawn_ms: Option<u64>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RequestChanges {
     from: RequestCursor,
-    pub to: RequestCursor,
+    to: RequestCursor,
+    /// Each with the payment that settled it.
+    #[serde(default)]
+    closed: Vec<(String, Hash)>,
     requests: Vec<SharedRequest>,
-    pub more: bool,
+    more: bool,
+    /// The chain clock at the last payment that the sender read while its requests were the pair's.
+    #[serde(default)]
+    judged_to_ms: u64,
 }
 
-impl Book {
-    /// Up to `limit` of the requests that were made or changed after `from`. A cursor that this file
-    /// did not give counts as the start.
-    pub fn request_changes(
-        &self,
-        from: RequestCursor,
-        limit: usize,
-    ) -> Result<RequestChanges, Error> {
-        let file = self.value("SELECT id FROM numbering", [])?;
-        let sql = "SELECT 1 FROM made_requests WHERE id = ? AND rowid >= ?";
-        let mut to = match from.file == file && self.exists(sql, (&from.id, from.row))? {
-            true => from.clone(),
+/// The answer to [`RequestChanges`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Copied {
+    #[serde(flatten)]
+    cursor: RequestCursor,
+    /// The receiver's own form of each request of which it has refused a change.
+    #[serde(default)]
+    kept: Vec<SharedRequest>,
+}
+
+/// How far another file has this one's requests.
+#[derive(Debug, Clone, Default)]
+pub struct RequestSender {
+    /// The receiver's last word.
+    copied: RequestCursor,
+    /// That is a place in this sender's pass.
+    is_in_pass: bool,
+    /// The pass lacks none of the requests that were closed up to this row.
+    closed_row: i64,
+}
+
+impl RequestChanges {
+    /// Whether the receiver took them, since they follow what it had.
+    pub fn were_taken(&self, answer: &Copied) -> bool {
+        self.to == answer.cursor
+    }
+
+    /// Whether it now has all that the sender had.
+    pub fn were_the_last(&self, answer: &Copied) -> bool {
+        self.were_taken(answer) && !self.more
+    }
+}
+
+impl RequestSender {
+    /// Up to `limit` requests. They are given again until an answer comes.
+    pub fn poll_changes(&mut self, book: &Book, limit: usize) -> Result<RequestChanges, Error> {
+        let closed_row = book.closed_row()?;
+        self.is_in_pass &= closed_row <= self.closed_row.max(self.copied.row);
+        self.closed_row = closed_row;
+        let mut to = match self.is_in_pass {
+            true => self.copied.clone(),
             false => RequestCursor {
-                file,
+                pass: rand::random(),
                 ..RequestCursor::default()
             },
         };
-        let mut query = self.connection.prepare_cached(
-            "SELECT made.rowid, id, body, time_ms FROM made_requests made LEFT JOIN withdrawn_requests USING (id)
+        let (mut closed, mut requests) = (Vec::new(), Vec::new());
+        if to.row == 0 {
+            let sql = "SELECT id, settled_by FROM closed_requests WHERE id > ? ORDER BY id LIMIT ?";
+            let mut query = book.connection.prepare_cached(sql)?;
+            let mut rows = query.query((&to.id, limit))?;
+            while let Some(row) = rows.next()? {
+                to.id = row.get(0)?;
+                closed.push((to.id.clone(), Hash(row.get(1)?)));
+            }
+        }
+        let mut query = book.connection.prepare_cached(
+            "SELECT made.rowid, body, time_ms FROM made_requests made LEFT JOIN withdrawn_requests USING (id)
             WHERE made.rowid > ? ORDER BY made.rowid LIMIT ?",
         )?;
-        let (mut rows, mut requests) = (query.query((to.row, limit))?, Vec::new());
+        let mut rows = query.query((to.row, limit - closed.len()))?;
         while let Some(row) = rows.next()? {
-            (to.row, to.id) = (row.get(0)?, row.get(1)?);
+            to.row = row.get(0)?;
             requests.push(SharedRequest {
-                uri: column(row, 2)?,
-                withdrawn_ms: row.get(3)?,
+                uri: column(row, 1)?,
+                withdrawn_ms: row.get(2)?,
             });
         }
         Ok(RequestChanges {
-            more: requests.len() == limit,
-            from,
+            more: closed.len() + requests.len() == limit,
+            judged_to_ms: book.optional_setting(JUDGED_TO)?.unwrap_or_default(),
+            from: self.copied.clone(),
             to,
+            closed,
             requests,
         })
+    }
+
+    /// The file must have taken back what `answer` refuses.
+    pub fn handle_answer(&mut self, changes: &RequestChanges, answer: Copied) {
+        self.is_in_pass = changes.were_taken(&answer);
+        self.copied = answer.cursor;
+    }
+}
+
+impl Copied {
+    pub fn refuses_any(&self) -> bool {
+        !self.kept.is_empty()
+    }
+}
+
+impl Book {
+    /// When a server last took or kept the lead of a pair on this file, in ms since 1970, or 0.
+    pub fn led_at(&self) -> Result<u64, Error> {
+        Ok(self.optional_setting(LED_AT)?.unwrap_or_default())
     }
 }
 
 impl Store {
-    /// Gives the cursor from which the next changes are wanted. If the two files gave one id different
-    /// amounts, the other file's stands only if it `prevails`.
+    pub(crate) fn set_answers_until(&mut self, until: Option<Instant>) -> Result<(), Error> {
+        self.answers_until = until;
+        self.note_judged()
+    }
+
+    /// Call it in each write that saves notes.
+    pub(in crate::store) fn note_judged(&self) -> Result<(), Error> {
+        if self.answers_until.is_none_or(|it| it < Instant::now()) {
+            return Ok(());
+        }
+        let (book, sql) = (
+            &self.book,
+            "SELECT body FROM notes ORDER BY position DESC LIMIT 1",
+        );
+        let known = book.optional_setting(JUDGED_TO)?.unwrap_or(0);
+        match book.body::<HeldNote>(sql, [])? {
+            Some(newest) if newest.clock_ms > known => {
+                put(&book.connection, JUDGED_TO, &newest.clock_ms)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn set_led_at(&mut self, time_ms: u64) -> Result<(), Error> {
+        put(&self.book.connection, LED_AT, &time_ms)
+    }
+
+    /// Unless the sender `prevails`, this file keeps every answer that it may have given by `now_ms`.
     pub(crate) fn copy_requests(
         &mut self,
-        changes: RequestChanges,
+        changes: &RequestChanges,
         prevails: bool,
-    ) -> Result<RequestCursor, Error> {
-        let book = &self.book;
-        let copied = book.optional_setting(COPIED)?.unwrap_or_default();
-        if changes.from != copied || changes.to == copied {
-            return Ok(copied);
-        }
-        let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
-        for SharedRequest { uri, withdrawn_ms } in changes.requests {
-            let request: PaymentRequest = uri.parse()?;
-            let Some(id) = &request.id else { continue };
-            match book.made_request(id)? {
-                None if book.closed_by(id)?.is_some() => continue,
-                // Saved again, this file's own goes back to the other.
-                Some(own) if own.amount != request.amount => {
-                    book.replace_request(if prevails { &request } else { &own })?;
+        now_ms: u64,
+    ) -> Result<Copied, Error> {
+        let (book, from, mut kept) = (&self.book, &changes.from, Vec::new());
+        let mut cursor: RequestCursor = book.optional_setting(COPIED)?.unwrap_or_default();
+        // Changes whose answer was lost come again, and what it refused is refused again.
+        if from.pass == cursor.pass && *from <= cursor && *from != changes.to {
+            let write =
+                Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
+            for (id, settled_by) in &changes.closed {
+                book.take_closed(id, *settled_by, prevails)?;
+            }
+            for request in &changes.requests {
+                match prevails {
+                    true => book.yield_to(request)?,
+                    false => kept.extend(book.consider(request, changes.judged_to_ms, now_ms)?),
                 }
-                // Two links that differ only in their memos would go back and forth for ever.
-                Some(own) if own.terms() == request.terms() && !prevails => {}
-                _ => book.put_request(&request)?,
             }
-            if let Some(time_ms) = withdrawn_ms {
-                book.put_withdrawal(id, time_ms)?;
-            }
+            cursor.clone_from(&changes.to);
+            put(&write, COPIED, &cursor)?;
+            write.commit()?;
         }
-        put(&write, COPIED, &changes.to)?;
-        write.commit()?;
-        Ok(changes.to)
+        Ok(Copied { cursor, kept })
+    }
+
+    pub(crate) fn take_back_refused(&mut self, answer: &Copied) -> Result<(), Error> {
+        let book = &self.book;
+        let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
+        answer.kept.iter().try_for_each(|it| book.revert_to(it))?;
+        Ok(write.commit()?)
     }
 }

@@ -1,22 +1,30 @@
 //! Closes a period: the payments that were received in it leave the file, and their pages are used again.
 //!
+//! A period is a run of the account's transactions. One write ends it, and its payments then leave in
+//! many, so a closing that is cut off has closed all of the period or none.
+//!
 //! What keeps later answers right stays. That is every order with its key, the payment that settled
 //! each request, and all the payments of a request that was not simply paid once.
+
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Transaction, TransactionBehavior};
 use serde::{Deserialize, Serialize};
+use tally_kernel::Condition;
 
 use super::StatementRow;
 use crate::{
-    Book, Error, HeldNote, PaymentRequest, RequestStatus, Store,
+    Book, Error, HeldNote, PaymentRequest, Store,
     store::{
         arrivals::cursor_of,
+        unpack,
         write::{put, run},
     },
 };
 
-const CLOSED: &str = "closed";
+pub(super) const CLOSED: &str = "closed";
+pub(super) const PERIOD_END: &str = "period_end";
 /// One write takes some tens of milliseconds, so that the wallet goes on claiming and paying.
 const ROWS_A_WRITE: usize = 1024;
 
@@ -27,11 +35,33 @@ pub(crate) struct Closed {
     pub nonce: u64,
     pub time_ms: u64,
     pub statement_cursor: String,
-    /// Of the last note that was consumed in them.
+    /// Of the last payment that was claimed in them.
     pub place: u64,
     /// Past that of every note that has left the file.
     pub position: u64,
+    /// Of the last arrival that has.
     pub arrival_cursor: String,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct PeriodEnd {
+    /// The date up to which the last closing was asked for.
+    pub to_ms: u64,
+    /// The payments of the transactions up to this nonce have left the file.
+    pub moved_out: u64,
+}
+
+/// The transactions after the last closing, up to the last that is dated `to_ms` or earlier. A block
+/// with a wrong date thus goes with its neighbours.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct OpenPeriod {
+    to_ms: u64,
+    after_nonce: u64,
+    last_nonce: u64,
+    /// Its rows of the statement are those in the blocks up to this one.
+    pub last_height: u64,
+    /// A statement that is read by date lacks some of them.
+    pub(crate) has_stray_dates: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,40 +72,89 @@ pub struct Closing {
     pub cursor: u64,
 }
 
-/// The account is about to be read again from its start.
-pub(in crate::store) fn reopen(book: &Book) -> Result<(), Error> {
-    run(&book.connection, "DELETE FROM closed_requests", [])?;
-    run(
-        &book.connection,
-        "DELETE FROM settings WHERE name = ?",
-        [CLOSED],
-    )
-}
-
 impl Book {
     pub(crate) fn closed(&self) -> Result<Closed, Error> {
         Ok(self.optional_setting(CLOSED)?.unwrap_or_default())
     }
 
-    pub(crate) fn refuse_closed<T>(&self) -> Result<T, Error> {
-        Err(Error::PeriodClosed {
-            cursor: self.cursors()?.of(self.closed()?.place),
+    /// Release 0.5.0 saved only [`Closed`].
+    pub(super) fn period_end(&self) -> Result<PeriodEnd, Error> {
+        let closed = self.closed()?;
+        Ok(self.optional_setting(PERIOD_END)?.unwrap_or(PeriodEnd {
+            to_ms: closed.time_ms,
+            moved_out: closed.nonce,
+        }))
+    }
+
+    /// Refuses dates in a closed period. A start of 0 stands for the last closing.
+    pub fn check_is_open(&self, dates: &RangeInclusive<u64>) -> Result<(), Error> {
+        let closed = 1..=self.period_end()?.to_ms;
+        match closed.contains(dates.start()) || closed.contains(dates.end()) {
+            true => Err(Error::PeriodClosed {
+                cursor: self.closed()?.statement_cursor,
+            }),
+            false => Ok(()),
+        }
+    }
+
+    /// What a closing up to `to_ms` would close.
+    pub fn period(&self, to_ms: u64) -> Result<OpenPeriod, Error> {
+        let _snapshot = self.whole_snapshot()?;
+        self.check_is_open(&(0..=to_ms))?;
+        if self.lacks_summaries()? {
+            return Err(Error::NotRead);
+        }
+        let (after_nonce, to) = (self.closed()?.nonce, to_ms.min(i64::MAX as u64));
+        let sql = "SELECT body FROM statement WHERE nonce > ? AND time_ms <= ? ORDER BY nonce DESC LIMIT 1";
+        let last = self.body::<StatementRow>(sql, [after_nonce, to])?;
+        let (last_nonce, last_height) = last.map_or((after_nonce, 0), |it| (it.nonce, it.height));
+        let sql = "SELECT 1 FROM statement WHERE nonce > ? AND nonce <= ? AND (time_ms <= ? OR time_ms > ?)";
+        Ok(OpenPeriod {
+            to_ms,
+            after_nonce,
+            last_nonce,
+            last_height,
+            has_stray_dates: self
+                .exists(sql, [after_nonce, last_nonce, self.period_end()?.to_ms, to])?,
         })
     }
 
-    fn move_out(&self, summary: &StatementRow, closed: &mut Closed) -> Result<u64, Error> {
-        let (db, account, mut count) = (&self.connection, self.address()?.account, 0);
-        let last = self.summary(closed.nonce)?;
-        let before = last.as_ref().map_or(0, |it| it.balance);
-        if let Some(movement) = self.movements(summary, before, &mut Vec::new())?.pop() {
-            closed.statement_cursor = movement.cursor;
+    /// The place of the last payment up to the end of that transaction, or 0.
+    pub(super) fn last_payment_through(&self, summary: &StatementRow) -> Result<u64, Error> {
+        let mut query = self.connection.prepare_cached(
+            "SELECT cursor, body FROM consumed LEFT JOIN notes USING (position)
+                WHERE cursor < ? ORDER BY cursor DESC",
+        )?;
+        let (account, mut rows) = (self.address()?.account, query.query([summary.cursors.1])?);
+        while let Some(row) = rows.next()? {
+            let body: Option<Vec<u8>> = row.get(1)?;
+            match body.map(|it| unpack(&it)).transpose()? {
+                Some(held) if self.amount_received(&account, &held)?.is_none() => {}
+                _ => return Ok(row.get(0)?),
+            }
         }
+        Ok(0)
+    }
+
+    fn last_row_of(&self, period: &OpenPeriod) -> Result<Option<String>, Error> {
+        for nonce in (period.after_nonce + 1..=period.last_nonce).rev() {
+            let summary = self.summary(nonce)?.ok_or(Error::NotRead)?;
+            let before = self.summary(nonce - 1)?.map_or(0, |it| it.balance);
+            if let Some(last) = self.movements(&summary, before, &mut Vec::new())?.pop() {
+                return Ok(Some(last.cursor));
+            }
+        }
+        Ok(None)
+    }
+
+    fn move_out(&self, nonce: u64, closed: &mut Closed) -> Result<u64, Error> {
+        let (db, account, mut count) = (&self.connection, self.address()?.account, 0);
+        let summary = self.summary(nonce)?.ok_or(Error::NotRead)?;
         let sql = "SELECT body FROM consumed JOIN notes USING (position) WHERE cursor >= ? AND cursor < ?";
         for held in self.bodies::<HeldNote>(sql, summary.cursors)? {
-            if held.note.recipient != account
-                || held.note.hold().is_some()
-                || held.note.change_of().is_some()
-                || !self.close_request(&held)?
+            if held.note.hold().is_some()
+                || self.amount_received(&account, &held)?.is_none()
+                || !self.close_request_of(&held)?
             {
                 continue;
             }
@@ -90,89 +169,93 @@ impl Book {
                 "DELETE FROM note_ids WHERE commitment = ?",
                 [held.commitment.0],
             )?;
-            if held.position >= closed.position {
-                (closed.position, closed.arrival_cursor) = (held.position + 1, cursor_of(&held));
+            closed.position = closed.position.max(held.position + 1);
+            if held.note.condition == Condition::Final && held.position >= closed.after_arrivals() {
+                closed.arrival_cursor = cursor_of(&held);
             }
             count += 1;
         }
         // The newest stays for the balance that the next begins with, and one with orders for its receipt.
-        if last.is_some_and(|it| it.places.0 > it.places.1) {
-            run(db, "DELETE FROM statement WHERE nonce = ?", [closed.nonce])?;
-            run(
-                db,
-                "DELETE FROM transactions WHERE nonce = ?",
-                [closed.nonce],
-            )?;
+        if self
+            .summary(nonce - 1)?
+            .is_some_and(|it| it.places.0 > it.places.1)
+        {
+            run(db, "DELETE FROM statement WHERE nonce = ?", [nonce - 1])?;
+            run(db, "DELETE FROM transactions WHERE nonce = ?", [nonce - 1])?;
         }
-        (closed.nonce, closed.time_ms) = (summary.nonce, summary.time_ms);
-        closed.place = summary.last_place().unwrap_or(closed.place);
         Ok(count)
     }
 
     /// Whether the file can do without this payment.
-    fn close_request(&self, held: &HeldNote) -> Result<bool, Error> {
-        let (db, (_, Some(id))) = (
-            &self.connection,
-            PaymentRequest::split_memo(&held.note.memo),
-        ) else {
-            return Ok(true);
-        };
-        let is_paid_once = self.value::<u64>("SELECT count(*) FROM requests WHERE id = ?", [id])?
-            == 1
-            && self
-                .requested(id)?
-                .is_some_and(|it| it.status_at(0) == RequestStatus::Paid);
-        if is_paid_once {
-            run(
-                db,
-                "INSERT INTO closed_requests VALUES (?, ?)",
-                (id, held.commitment.0),
-            )?;
-            run(db, "DELETE FROM requests WHERE id = ?", [id])?;
-            run(db, "DELETE FROM made_requests WHERE id = ?", [id])?;
-        }
-        Ok(is_paid_once)
-    }
-}
-
-impl StatementRow {
-    fn last_place(&self) -> Option<u64> {
-        (self.cursors.0..self.cursors.1).next_back()
+    fn close_request_of(&self, held: &HeldNote) -> Result<bool, Error> {
+        let (_, id) = PaymentRequest::split_memo(&held.note.memo);
+        id.map_or(Ok(true), |id| self.close_request(id, held.commitment))
     }
 }
 
 impl Store {
-    /// Closes some more of the transactions up to `to_ms`, and says whether that was all. It refuses to
-    /// pass the cursor `delivered`.
-    pub(crate) fn close_some(
+    /// Refuses if the period has changed since it was found, or has a payment past the cursor `delivered`.
+    pub(crate) fn end_period(
         &mut self,
-        to_ms: u64,
+        period: OpenPeriod,
         delivered: Option<u64>,
-        closing: &mut Closing,
-    ) -> Result<bool, Error> {
+    ) -> Result<(), Error> {
+        let (book, refuse) = (&self.book, |why: &str| {
+            Err(Error::Setup(format!("nothing was closed: {why}")))
+        });
+        let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
+        if book.period(period.to_ms)? != period {
+            return refuse("the period has changed since its statement was read");
+        }
+        let Some(last) = book.summary(period.last_nonce)? else {
+            return Ok(());
+        };
+        let (earlier, moved_out) = (book.closed()?, book.period_end()?.moved_out);
+        let place = book.last_payment_through(&last)?.max(earlier.place);
+        if let Some(delivered) = delivered
+            && place > earlier.place
+            && book.place_of(delivered)? < place
+        {
+            return refuse("the webhook has yet to take some of the period's payments");
+        }
+        let closed = Closed {
+            nonce: last.nonce,
+            time_ms: last.time_ms,
+            statement_cursor: book
+                .last_row_of(&period)?
+                .unwrap_or(earlier.statement_cursor),
+            place,
+            ..earlier
+        };
+        put(&write, CLOSED, &closed)?;
+        put(
+            &write,
+            PERIOD_END,
+            &PeriodEnd {
+                to_ms: period.to_ms,
+                moved_out,
+            },
+        )?;
+        Ok(write.commit()?)
+    }
+
+    /// Moves some more of the closed periods' payments out, and says whether that was all.
+    pub(crate) fn move_some_out(&mut self, closing: &mut Closing) -> Result<bool, Error> {
         let book = &self.book;
         let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
         book.whole_snapshot()?;
-        let delivered = delivered.map(|it| book.place_of(it)).transpose()?;
-        let (mut closed, mut rows, mut outcome) = (book.closed()?, 0, Ok(()));
-        while rows < ROWS_A_WRITE
-            && let Some(summary) = book
-                .summary(closed.nonce + 1)?
-                .filter(|it| it.time_ms <= to_ms)
-        {
-            if delivered.is_some() && summary.last_place() > delivered {
-                let why = "the webhook has yet to take some of the period's payments, so it is closed only up to them";
-                outcome = Err(Error::Setup(why.to_owned()));
-                break;
-            }
-            let payments = book.move_out(&summary, &mut closed)?;
+        let (mut closed, mut end, mut rows) = (book.closed()?, book.period_end()?, 0);
+        while rows < ROWS_A_WRITE && end.moved_out < closed.nonce {
+            end.moved_out += 1;
+            let payments = book.move_out(end.moved_out, &mut closed)?;
             closing.payments += payments;
             rows += 1 + payments as usize;
         }
         put(&write, CLOSED, &closed)?;
+        put(&write, PERIOD_END, &end)?;
         closing.cursor = book.cursors()?.of(closed.place);
         write.commit()?;
         self.listed.floor = closed.position;
-        outcome.map(|()| rows < ROWS_A_WRITE)
+        Ok(end.moved_out >= closed.nonce)
     }
 }

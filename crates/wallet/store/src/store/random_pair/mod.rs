@@ -1,0 +1,407 @@
+//! Two files of one shop, through kills, cuts, old backups, restores, closings and lost blocks. No
+//! final answer may change, and the saved statements together must be those of a file that never closes.
+
+mod ledger;
+
+use std::{
+    collections::{HashMap, HashSet},
+    fs,
+    path::PathBuf,
+};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tempfile::TempDir;
+
+use self::ledger::Ledger;
+use super::tests::network;
+use crate::{
+    Change, Error, Keys, Movement, PaymentRequest, RequestSender, RequestStatus, Seed, Store,
+};
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+struct Server {
+    store: Store,
+    path: PathBuf,
+    sender: RequestSender,
+    height: usize,
+    /// The statements of the periods that this file has closed.
+    saved: Vec<Movement>,
+    _dir: TempDir,
+}
+
+#[derive(Clone)]
+struct Backup {
+    file: Vec<u8>,
+    height: usize,
+    saved: Vec<Movement>,
+}
+
+fn keys() -> Keys {
+    Keys::new(&Seed::from_bytes([1; 32]), &network().keyring.network())
+}
+
+impl Server {
+    /// With no backup, it is restored from the phrase.
+    fn start(backup: Option<Backup>) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("wallet");
+        match &backup {
+            Some(it) => fs::write(&path, &it.file).unwrap(),
+            None => Store::create(&path, &network(), &keys(), None).unwrap(),
+        }
+        let store = Store::open(&path, None).unwrap();
+        store
+            .book
+            .connection
+            .execute_batch("PRAGMA synchronous = OFF")
+            .unwrap();
+        let (height, saved) = backup.map(|it| (it.height, it.saved)).unwrap_or_default();
+        Self {
+            store,
+            path,
+            sender: RequestSender::default(),
+            height,
+            saved,
+            _dir: dir,
+        }
+    }
+
+    fn back_up(&self) -> Backup {
+        Backup {
+            file: fs::read(&self.path).unwrap(),
+            height: self.height,
+            saved: self.saved.clone(),
+        }
+    }
+
+    fn set_answering(&mut self, answers: bool) {
+        let far = std::time::Instant::now() + std::time::Duration::from_millis(DAY_MS);
+        self.store
+            .set_answers_until(answers.then_some(far))
+            .unwrap();
+    }
+
+    fn read(&mut self, ledger: &Ledger) {
+        if self.height < ledger.blocks.len() {
+            self.store
+                .apply(&ledger.changes_after(self.height))
+                .unwrap();
+            self.height = ledger.blocks.len();
+        }
+    }
+
+    fn read_again(&mut self, ledger: &Ledger) {
+        self.store.apply(&[Change::StartOver]).unwrap();
+        self.store.apply(&ledger.changes_after(0)).unwrap();
+        self.store.apply(&[Change::Reread]).unwrap();
+        self.height = ledger.blocks.len();
+        if self.saved.iter().any(|it| it.height > self.height as u64) {
+            let last = self.store.book.statements_void_after().unwrap();
+            self.saved
+                .retain(|it| it.height <= last.expect("the loss is named"));
+        }
+    }
+
+    /// One call. Says whether `other` is known to have everything.
+    fn send(&mut self, other: &mut Self, prevails: bool, now_ms: u64, rng: &mut StdRng) -> bool {
+        let changes = self
+            .sender
+            .poll_changes(&self.store.book, rng.random_range(1..8))
+            .unwrap();
+        let answer = other
+            .store
+            .copy_requests(&changes, prevails, now_ms)
+            .unwrap();
+        if rng.random_ratio(1, 5) {
+            return false;
+        }
+        self.store.take_back_refused(&answer).unwrap();
+        let is_done = changes.were_the_last(&answer);
+        self.sender.handle_answer(&changes, answer);
+        is_done
+    }
+
+    fn open_rows(&self) -> Vec<Movement> {
+        self.store
+            .book
+            .statement(None, 0..=u64::MAX, usize::MAX)
+            .unwrap()
+    }
+
+    fn close(&mut self, to_ms: u64, is_cut_off: bool) {
+        let period = match self.store.book.period(to_ms) {
+            Err(Error::PeriodClosed { .. }) => return,
+            period => period.unwrap(),
+        };
+        let rows = self.open_rows().into_iter();
+        self.saved
+            .extend(rows.filter(|it| it.height <= period.last_height));
+        self.store.end_period(period, None).unwrap();
+        while !is_cut_off && !self.store.move_some_out(&mut Default::default()).unwrap() {}
+        let again = self.store.book.statement(None, 0..=to_ms, 1);
+        assert!(self.saved.is_empty() || matches!(again, Err(Error::PeriodClosed { .. })));
+    }
+
+    /// Every cursor that it gives out is one that it takes.
+    fn check_cursors(&self) {
+        let (book, mut after) = (&self.store.book, None);
+        while let Some(next) = book.arrivals(after.as_deref(), 1).unwrap().pop() {
+            after = Some(next.cursor);
+        }
+        if let Err(Error::PeriodClosed { cursor }) = book.arrivals(Some("0.0"), 1) {
+            book.arrivals(Some(&cursor), 1).unwrap();
+        }
+        if let Err(Error::PeriodClosed { cursor }) = book.incoming(0, 1) {
+            book.incoming(cursor.parse().unwrap(), 1).unwrap();
+        }
+        if let Err(Error::PeriodClosed { cursor }) = book.statement(None, 1..=1, 1) {
+            let rest = book.statement(Some(&cursor), 0..=u64::MAX, usize::MAX);
+            assert_eq!(rest.unwrap(), self.open_rows());
+        }
+    }
+}
+
+struct Shop {
+    rng: StdRng,
+    ledger: Ledger,
+    leader: Server,
+    follower: Server,
+    is_paired: bool,
+    never_closed: Server,
+    backups: Vec<Backup>,
+    ids: usize,
+    links: Vec<PaymentRequest>,
+    /// A withdrawal with no answer may still take effect, if it changes no payment.
+    maybe_withdrawn: HashSet<String>,
+    /// The final answers so far, by what they are about.
+    answers: HashMap<String, String>,
+}
+
+impl Shop {
+    fn new(seed: u64) -> Self {
+        let mut shop = Self {
+            rng: StdRng::seed_from_u64(seed),
+            ledger: Ledger::new(keys().account()),
+            leader: Server::start(None),
+            follower: Server::start(None),
+            is_paired: false,
+            never_closed: Server::start(None),
+            backups: Vec::new(),
+            ids: 0,
+            links: Vec::new(),
+            maybe_withdrawn: HashSet::new(),
+            answers: HashMap::new(),
+        };
+        shop.meet();
+        shop
+    }
+
+    fn meet(&mut self) {
+        let Self {
+            leader,
+            follower,
+            ledger,
+            rng,
+            ..
+        } = self;
+        follower.read(ledger);
+        let mut are_done = [false; 2];
+        while are_done != [true; 2] {
+            match rng.random() {
+                true => are_done[0] = leader.send(follower, true, ledger.now_ms, rng),
+                false => are_done[1] = follower.send(leader, false, ledger.now_ms, rng),
+            }
+        }
+        leader.set_answering(true);
+        follower.set_answering(true);
+        self.is_paired = true;
+    }
+
+    fn request(&mut self, id: usize) -> Option<PaymentRequest> {
+        let store = &mut self.leader.store;
+        let request = store.add_request(&PaymentRequest {
+            id: Some(id.to_string()),
+            amount: Some(if self.rng.random_ratio(1, 8) { 90 } else { 250 }),
+            expires: Some(self.ledger.now_ms / 1000 + self.rng.random_range(1..12)),
+            ..PaymentRequest::new(store.book.address().unwrap())
+        });
+        store.apply(&[]).unwrap();
+        request.ok()
+    }
+
+    fn change_a_request(&mut self, is_answered: bool) {
+        let id = self.rng.random_range(self.ids.saturating_sub(3)..=self.ids);
+        self.ids = self.ids.max(id + 1);
+        let withdraws = self.rng.random_ratio(1, 3);
+        let has_changed = match withdraws {
+            true => self
+                .leader
+                .store
+                .withdraw_request(&id.to_string(), self.ledger.now_ms)
+                .is_ok(),
+            false => {
+                let link = self.request(id);
+                self.links.extend(link.clone().filter(|_| is_answered));
+                link.is_some()
+            }
+        };
+        if withdraws && !is_answered {
+            self.maybe_withdrawn.insert(id.to_string());
+        }
+        if is_answered && has_changed {
+            // The shop itself may renew or withdraw a request that has expired.
+            self.answers
+                .retain(|about, it| *about != id.to_string() || it != "Expired");
+        }
+    }
+
+    fn pay(&mut self) {
+        let back = self.rng.random_range(0..4);
+        if let Some(mut link) = self.links.iter().nth_back(back).cloned() {
+            link.stamp = link.stamp.filter(|_| self.rng.random());
+            let payment = link.payment(None).unwrap();
+            self.ledger.pay(
+                payment.amount - u64::from(self.rng.random_ratio(1, 6)),
+                payment.memo,
+            );
+        }
+    }
+
+    fn old_file(&mut self) -> Server {
+        let which = self.rng.random_range(0..=self.backups.len());
+        Server::start(self.backups.get(which).cloned())
+    }
+
+    fn step(&mut self) {
+        match self.rng.random_range(0..40) {
+            0..10 => self.change_a_request(true),
+            10..17 => self.pay(),
+            17..23 => self
+                .ledger
+                .claim(u64::from(self.rng.random_ratio(1, 8)) * DAY_MS),
+            23..27 if self.is_paired => {
+                // The leader is killed with changes that it has saved, and neither sent nor answered.
+                (0..3).for_each(|_| self.change_a_request(false));
+                let restarted = Server::start(Some(self.leader.back_up()));
+                self.leader = std::mem::replace(&mut self.follower, restarted);
+                self.is_paired = false;
+            }
+            27 => {
+                self.follower.set_answering(false);
+                self.is_paired = false;
+            }
+            28 => (self.follower, self.is_paired) = (self.old_file(), false),
+            29 => {
+                // Both stop. One starts on an old file, and sells before the last leader joins it.
+                self.follower = Server::start(Some(self.leader.back_up()));
+                self.leader = self.old_file();
+                self.leader.set_answering(true);
+                self.leader.read(&self.ledger);
+                let link = self.request(self.ids);
+                self.links.extend(link);
+                self.ids += 1;
+                self.meet();
+            }
+            30..34 => self.meet(),
+            34 => self.backups.push(self.leader.back_up()),
+            35..38 => {
+                let to_ms = self.ledger.now_ms - self.rng.random_range(1..5000);
+                let server = if self.rng.random() {
+                    &mut self.leader
+                } else {
+                    &mut self.follower
+                };
+                server.read(&self.ledger);
+                server.close(to_ms, self.rng.random_ratio(1, 4));
+            }
+            38 => self.lose_blocks(),
+            _ => self.ledger.now_ms += 2000,
+        }
+        self.leader.read(&self.ledger);
+        self.never_closed.read(&self.ledger);
+        if self.is_paired {
+            self.meet();
+        }
+    }
+
+    fn lose_blocks(&mut self) {
+        self.meet();
+        let lost = self.rng.random_range(0..12);
+        self.ledger
+            .lose_all_after(self.ledger.blocks.len().saturating_sub(lost));
+        for server in [&mut self.leader, &mut self.follower, &mut self.never_closed] {
+            server.read_again(&self.ledger);
+        }
+        self.answers.clear();
+        self.backups.clear();
+        self.links.clear();
+        self.ids += 100;
+    }
+
+    fn check(&mut self) {
+        let follower = self.is_paired.then_some(&self.follower);
+        for server in [&self.leader].into_iter().chain(follower) {
+            let mut stays = |about: String, answer: Option<String>| match answer {
+                Some(it) if it == "Withdrawn" && self.maybe_withdrawn.remove(&about) => {
+                    let earlier = self.answers.insert(about, it);
+                    assert!(matches!(
+                        earlier.as_deref(),
+                        None | Some("Expired" | "Withdrawn")
+                    ));
+                }
+                Some(it) => assert_eq!(
+                    *self.answers.entry(about.clone()).or_insert(it.clone()),
+                    it,
+                    "{about}"
+                ),
+                None => assert_eq!(self.answers.get(&about), None, "{about}"),
+            };
+            for link in &self.links {
+                let id = link.id.clone().unwrap();
+                let found = server
+                    .store
+                    .book
+                    .requested(&id)
+                    .unwrap()
+                    .expect("it was confirmed");
+                let answer = match found.status_at(self.ledger.now_ms) {
+                    RequestStatus::Open => None,
+                    RequestStatus::Paid | RequestStatus::Closed => {
+                        Some(format!("{:?}", found.settled_by))
+                    }
+                    it @ (RequestStatus::Expired | RequestStatus::Withdrawn) => {
+                        Some(format!("{it:?}"))
+                    }
+                    other => panic!("{id} reads {other:?}"),
+                };
+                stays(id, answer);
+                for it in found.payments {
+                    stays(
+                        it.note.to_string(),
+                        Some(format!("{:?}", (it.late, it.underpaid)))
+                            .filter(|_| it.duplicate_of.is_none()),
+                    );
+                }
+            }
+            assert_eq!(
+                [server.saved.clone(), server.open_rows()].concat(),
+                self.never_closed.open_rows()
+            );
+            server.check_cursors();
+        }
+    }
+}
+
+#[test]
+fn no_final_answer_of_a_pair_changes_and_each_row_is_in_one_statement() {
+    // Seed 311 has a closed request that is paid again, and a restored file.
+    for seed in (0..40).chain([311]) {
+        println!("seed {seed}");
+        let mut shop = Shop::new(seed);
+        for _ in 0..100 {
+            shop.step();
+            shop.check();
+        }
+    }
+}

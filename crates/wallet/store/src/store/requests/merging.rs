@@ -1,0 +1,191 @@
+//! Makes one request of two files' forms of it.
+//!
+//! The file that has answered callers more lately prevails, and the other takes its changes as they
+//! are. The other's may never have been confirmed, so they count as made now, and are checked so.
+//! But the first verdict on a payment stands, even if the file that prevails is an old one.
+
+use serde::{Deserialize, Serialize};
+use tally_protocol::Hash;
+
+use super::{Judge, Requested, stamped};
+use crate::{Book, Error, HeldNote, PaymentRequest, store::write::run};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct SharedRequest {
+    pub uri: String,
+    pub withdrawn_ms: Option<u64>,
+}
+
+/// All that a file holds of a request apart from the ledger.
+#[derive(Clone, PartialEq, Eq)]
+struct Form {
+    request: PaymentRequest,
+    withdrawn_ms: Option<u64>,
+}
+
+impl SharedRequest {
+    fn read(&self) -> Result<(String, Form), Error> {
+        let form = Form {
+            request: self.uri.parse()?,
+            withdrawn_ms: self.withdrawn_ms,
+        };
+        let id = form.request.id.clone().ok_or(crate::RequestError::Id)?;
+        Ok((id, form))
+    }
+}
+
+impl Form {
+    /// Whether a payment came after its expiry, and whether after its withdrawal.
+    fn lateness(&self, held: &HeldNote) -> (bool, bool) {
+        (
+            self.request.terms().has_expired_by(held.time_ms),
+            self.withdrawn_ms.is_some_and(|at| at < held.time_ms),
+        )
+    }
+
+    /// With the later expiry and the withdrawal of `other`.
+    fn joined(&self, other: &Self) -> Self {
+        let (own, others) = (&self.request, &other.request);
+        let extends = own.amount == others.amount && others.terms().outlasts(&own.terms());
+        Self {
+            request: if extends { others } else { own }.clone(),
+            withdrawn_ms: self.withdrawn_ms.or(other.withdrawn_ms),
+        }
+    }
+}
+
+impl Book {
+    /// Takes the form of a file that prevails. What this one adds to it stays until that one refuses it.
+    pub(super) fn yield_to(&self, shared: &SharedRequest) -> Result<(), Error> {
+        let (id, theirs) = shared.read()?;
+        if theirs.withdrawn_ms.is_some() {
+            run(
+                &self.connection,
+                "DELETE FROM closed_requests WHERE id = ?",
+                [&id],
+            )?;
+        }
+        let joined = self.form(&id)?.map(|own| theirs.joined(&own));
+        self.put_form(&id, &joined.unwrap_or(theirs))
+    }
+
+    /// Takes back what the other file has refused.
+    pub(super) fn revert_to(&self, shared: &SharedRequest) -> Result<(), Error> {
+        let (id, theirs) = shared.read()?;
+        self.put_form(&id, &theirs)
+    }
+
+    /// Takes as much as changes no answer up to `now_ms`. Gives its own form if it refuses anything.
+    pub(super) fn consider(
+        &self,
+        shared: &SharedRequest,
+        judged_to_ms: u64,
+        now_ms: u64,
+    ) -> Result<Option<SharedRequest>, Error> {
+        let (id, theirs) = shared.read()?;
+        let own = match self.form(&id)? {
+            Some(own) if own == theirs => return Ok(None),
+            Some(own) => own,
+            None => self.adopt(&id, &theirs.request)?,
+        };
+        let wanted = own.joined(&theirs);
+        let sql =
+            "SELECT body FROM requests JOIN notes USING (position) WHERE id = ? ORDER BY position";
+        let mut payments = self.bodies::<HeldNote>(sql, [&id])?.into_iter();
+        let disputed = payments.find(|it| own.lateness(it) != wanted.lateness(it));
+        if disputed.is_some_and(|it| it.clock_ms <= judged_to_ms) {
+            self.put_form(&id, &wanted)?;
+        } else if wanted.request != own.request
+            && !own.request.terms().has_expired_by(now_ms)
+            && passes(self.check_request(&wanted.request))?
+        {
+            self.replace_request(&wanted.request)?;
+        }
+        if let Some(time_ms) = wanted.withdrawn_ms {
+            passes(self.withdraw(&id, time_ms))?;
+        }
+        let kept = self.form(&id)?.filter(|it| theirs.joined(it) != *it);
+        Ok(kept.map(|it| SharedRequest {
+            uri: it.request.to_string(),
+            withdrawn_ms: it.withdrawn_ms,
+        }))
+    }
+
+    /// A file that has the request as paid keeps it so, until its own closing. One that has withdrawn it
+    /// may know better than a sender that closed it on a restored file.
+    pub(super) fn take_closed(
+        &self,
+        id: &str,
+        settled_by: Hash,
+        prevails: bool,
+    ) -> Result<(), Error> {
+        let stays = |it: Requested| {
+            (it.request.is_some() && it.settled_by == Some(settled_by))
+                || (it.is_withdrawn && !prevails)
+        };
+        match self.requested(id)?.is_some_and(stays) {
+            true => Ok(()),
+            false => self.put_closed(id, settled_by),
+        }
+    }
+
+    /// Saves a request that is new to this file, under the terms by which its payments have been judged.
+    fn adopt(&self, id: &str, theirs: &PaymentRequest) -> Result<Form, Error> {
+        let (judge, mut request) = (Judge::new(self)?, theirs.clone());
+        if !passes(self.check_request(theirs))?
+            && let Some(terms) = judge.payments_of(id)?.first_stamped
+        {
+            (request.amount, request.expires) = (terms.amount, terms.expires);
+            request = stamped(
+                &request,
+                judge.keys.as_deref().map(|(keys, at)| (keys, *at)),
+            );
+        }
+        let form = Form {
+            request,
+            withdrawn_ms: None,
+        };
+        self.put_form(id, &form).map(|()| form)
+    }
+
+    fn form(&self, id: &str) -> Result<Option<Form>, Error> {
+        let withdrawn_ms = self.withdrawn_at(id)?;
+        Ok(self.made_request(id)?.map(|request| Form {
+            request,
+            withdrawn_ms,
+        }))
+    }
+
+    fn put_form(&self, id: &str, form: &Form) -> Result<(), Error> {
+        let stays = match self.form(id)? {
+            Some(own) => own == *form,
+            None => self.closed_by(id)?.is_some(),
+        };
+        if stays {
+            return Ok(());
+        }
+        let db = &self.connection;
+        match form.withdrawn_ms {
+            Some(at) => run(
+                db,
+                "REPLACE INTO withdrawn_requests VALUES (?, ?)",
+                (id, at),
+            )?,
+            None => run(db, "DELETE FROM withdrawn_requests WHERE id = ?", [id])?,
+        }
+        self.replace_request(&form.request)
+    }
+}
+
+fn passes(check: Result<(), Error>) -> Result<bool, Error> {
+    match check {
+        Err(
+            Error::IdReused(_)
+            | Error::PaidLate(_)
+            | Error::RequestWithdrawn(_)
+            | Error::RequestClosed(_)
+            | Error::RequestPaid(_),
+        ) => Ok(false),
+        other => other.map(|()| true),
+    }
+}
