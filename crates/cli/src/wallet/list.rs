@@ -3,9 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tally_wallet::{Action, Key, OpenWallet, payout::read_sheet};
+use tally_wallet::{Action, Key, OpenWallet, Terms, payout::read_sheet};
 
-use super::{open::WalletArgs, pay::commit_json};
+use super::{
+    open::WalletArgs,
+    pay::{ask_if_repeat, commit_json, typed, unprinted},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -14,9 +17,19 @@ pub struct Args {
     /// Names the list. Payment n has the idempotency key NAME/n.
     #[arg(long, value_name = "NAME")]
     key: String,
+    /// Pay what was refused as a possible repeat.
+    #[arg(long)]
+    again: bool,
 }
 
-pub async fn run(wallet: &WalletArgs, Args { file, key: name }: Args) -> Result<()> {
+pub async fn run(
+    wallet: &WalletArgs,
+    Args {
+        file,
+        key: name,
+        again,
+    }: Args,
+) -> Result<()> {
     let bytes = std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let network = wallet.book()?.network()?.keyring.network();
     let rows = read_sheet(&bytes, "utf-8", None, &network);
@@ -28,14 +41,23 @@ pub async fn run(wallet: &WalletArgs, Args { file, key: name }: Args) -> Result<
         ));
     }
     let pay = async |open: &OpenWallet| {
-        let commits = open.order_all(orders.clone()).await?;
+        let terms = typed(Terms {
+            again,
+            ..Terms::default()
+        });
+        let commits = open
+            .order_all_on(terms, orders.clone())
+            .await
+            .map_err(ask_if_repeat)?;
         let text = match commits.iter().filter(|it| !it.repeat).count() {
             0 => "Nothing moved now: this is a repeat, and all were paid before.".to_owned(),
             paid => format!("Paid {paid} in one transaction."),
         };
         let answers = (orders.iter().zip(&commits))
             .map(|((key, action), commit)| commit_json(open, key, action, commit));
-        wallet.print(&Vec::from_iter(answers), text)
+        wallet
+            .print(&Vec::from_iter(answers), text)
+            .map_err(|why| unprinted(&orders[0].0, &commits[0], why))
     };
     wallet.with(pay).await
 }

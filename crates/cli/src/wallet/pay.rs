@@ -204,14 +204,14 @@ pub async fn order(
 }
 
 /// People type these keys, and `Invoice-17` for `invoice-17` would pay twice.
-fn typed(terms: Terms) -> Terms {
+pub fn typed(terms: Terms) -> Terms {
     Terms {
         is_typed: true,
         ..terms
     }
 }
 
-fn ask_if_repeat(error: Error) -> anyhow::Error {
+pub fn ask_if_repeat(error: Error) -> anyhow::Error {
     let Error::Repeat(key, commit) = &error else {
         return error.into();
     };
@@ -273,8 +273,14 @@ fn print_commit(
     };
     let mut text = format!("{done}\nKey: {key}\nTransaction: {id}");
     text.extend(json["hold"].as_str().map(|id| format!("\nId: {id}")));
-    wallet.print(&json, text).map_err(|why| {
-        let why = format!("its block is {height}, but the answer could not be printed: {why}");
-        Error::Unknown(key.clone(), why).into()
-    })
+    wallet
+        .print(&json, text)
+        .map_err(|why| unprinted(key, commit, why))
+}
+
+/// The order is carried out, so the command must not exit as one that did nothing.
+pub fn unprinted(key: &Key, commit: &Commit, why: anyhow::Error) -> anyhow::Error {
+    let height = commit.height;
+    let why = format!("its block is {height}, but the answer could not be printed: {why}");
+    Error::Unknown(key.clone(), why).into()
 }

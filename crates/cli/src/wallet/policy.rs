@@ -43,13 +43,21 @@ pub enum Command {
         /// The idempotency key.
         #[arg(long, global = true)]
         key: Option<Key>,
+        /// Carry out what was refused as a possible repeat.
+        #[arg(long, global = true)]
+        again: bool,
         #[command(subcommand)]
         order: ProposedOrder,
     },
     /// Show what a proposal would do. It needs no wallet.
     Proposal { file: PathBuf },
     /// Approve a proposal. It is carried out if that is enough, or else printed for the next approver.
-    Approve { file: PathBuf },
+    Approve {
+        file: PathBuf,
+        /// Approve what was refused as a possible repeat.
+        #[arg(long)]
+        again: bool,
+    },
     /// Show the caps and the fee that the operator has set for the account.
     Limits,
     /// Move the account to another tier.
@@ -176,7 +184,7 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
             open.close().await;
             print_balance(wallet, balance?)
         }
-        Command::Propose { key, order } => {
+        Command::Propose { key, again, order } => {
             let key = key.context("give a --key, under which the order is made at most once")?;
             let propose = async |open: &OpenWallet| {
                 let action = match order {
@@ -187,8 +195,9 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
                     ProposedOrder::Mint { amount } => Action::Mint(amount),
                     ProposedOrder::Redeem { amount } => Action::Redeem(amount),
                 };
-                propose(open, key, action).await
+                propose(open, typed_terms(again), key, action).await
             };
+            let propose = async |open: &OpenWallet| tally_wallet::as_one_call(propose(open)).await;
             print_approved(wallet, wallet.with(propose).await?)
         }
         Command::Limits => show_limits(
@@ -198,7 +207,13 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
         Command::Tier(TierCommand::Add { certificate, key }) => {
             let action = Action::Govern(Governance::AddTier(read_document(&certificate)?));
             let add = async |open: &OpenWallet| {
-                propose(open, key.unwrap_or_else(Key::random), action).await
+                propose(
+                    open,
+                    Terms::default(),
+                    key.unwrap_or_else(Key::random),
+                    action,
+                )
+                .await
             };
             print_approved(wallet, wallet.with(add).await?)
         }
@@ -206,12 +221,12 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
             let shown = WrittenProposal::of(&read_document(&file)?)?;
             wallet.print(&shown, serde_json::to_string_pretty(&shown)?)
         }
-        Command::Approve { file } => {
+        Command::Approve { file, again } => {
             let proposed = read_document(&file)?;
             print_approved(
                 wallet,
                 wallet
-                    .with(async |open| approve(open, proposed).await)
+                    .with(async |open| approve(open, typed_terms(again), proposed).await)
                     .await?,
             )
         }
@@ -283,18 +298,30 @@ pub async fn govern(open: &OpenWallet, key: Option<Key>, action: Action) -> Resu
     Ok(commit_json(open, &key, &action, &commit))
 }
 
-pub async fn propose(open: &OpenWallet, key: Key, action: Action) -> Result<Value> {
-    let approved = open.propose(key.clone(), action.clone()).await?;
+fn typed_terms(again: bool) -> Terms {
+    super::pay::typed(Terms {
+        again,
+        ..Terms::default()
+    })
+}
+
+pub async fn propose(open: &OpenWallet, terms: Terms, key: Key, action: Action) -> Result<Value> {
+    let approved = open
+        .propose_on(terms, key.clone(), action.clone())
+        .await
+        .map_err(super::pay::ask_if_repeat)?;
     Ok(approved_json(open, &key, &action, approved))
 }
 
-pub async fn approve(open: &OpenWallet, proposed: Proposed) -> Result<Value> {
+pub async fn approve(open: &OpenWallet, terms: Terms, proposed: Proposed) -> Result<Value> {
     let (key, action) = (proposed.key.clone(), proposed.action.clone());
     Ok(approved_json(
         open,
         &key,
         &action,
-        open.approve(proposed).await?,
+        open.approve_on(terms, proposed)
+            .await
+            .map_err(super::pay::ask_if_repeat)?,
     ))
 }
 

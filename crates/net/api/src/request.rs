@@ -17,6 +17,8 @@ pub struct Request {
     pub call: Call,
     /// Only with a `Prove` or a `Submit`.
     pub pass: Option<Box<Pass>>,
+    /// Only with `Notes`: that field of the newest header that the client has seen.
+    pub restored_ms: Option<u64>,
 }
 
 /// `public.proto` says what each call means. Intents stay bytes, as decoding one needs its network.
@@ -79,6 +81,7 @@ impl Call {
             min_height,
             call: self,
             pass: None,
+            restored_ms: None,
         }
     }
 }
@@ -88,16 +91,18 @@ impl Call {
 macro_rules! calls {
     ($(
         $body:ident($message:ident) =
-        $call:ident $(($only:ident))? $({ $($field:ident),* })? $(and $pass:ident)?;
+        $call:ident $(($only:ident))? $({ $($field:ident),* })? $(and $pass:ident)?
+        $(with $restored:ident)?;
     )*) => {
         impl From<Request> for CallBody {
-            fn from(Request { min_height, call, pass }: Request) -> Self {
+            fn from(Request { min_height, call, pass, restored_ms }: Request) -> Self {
                 match call {$(
                     Call::$call $(($only))? $({ $($field),* })? => Self::$body(pb::$message {
                         min_height,
                         $($only: $only.to_wire(),)?
                         $($($field: $field.to_wire(),)*)?
                         $($pass: pass.map_or_else(Bytes::new, |it| to_bytes(&it)),)?
+                        $($restored: restored_ms,)?
                     }),
                 )*}
             }
@@ -107,6 +112,7 @@ macro_rules! calls {
             Ok(match body {$(
                 CallBody::$body(message) => Request {
                     $($pass: decode_pass(&message.$pass)?,)?
+                    $($restored: message.$restored,)?
                     ..Call::$call
                         $((Field::from_wire(message.$only)?))?
                         $({ $($field: Field::from_wire(message.$field)?),* })?
@@ -124,7 +130,7 @@ calls! {
     GetBlock(GetBlockRequest) = Block { block, from_entry };
     GetAccount(GetAccountRequest) = Account(account);
     GetNullifiers(GetNullifiersRequest) = Nullifiers(nullifiers);
-    GetNotes(GetNotesRequest) = Notes { tag, from_position, limit, wait_ms };
+    GetNotes(GetNotesRequest) = Notes { tag, from_position, limit, wait_ms } with restored_ms;
     GetNotePositions(GetNotePositionsRequest) = NotePositions { tag, from_position };
     GetNotePaths(GetNotePathsRequest) = NotePaths(positions);
     GetTransactions(GetTransactionsRequest) = Transactions { account, block, from_nonce };

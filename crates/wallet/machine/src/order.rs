@@ -34,6 +34,13 @@ impl Key {
         Self::from(rand::random::<u64>())
     }
 
+    /// Records and old files may hold such a key, but no new order does.
+    pub fn check_unreserved(&self) -> Result<(), OrderError> {
+        (!self.is_made_up())
+            .then_some(())
+            .ok_or(OrderError::ReservedKey)
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -222,6 +229,10 @@ pub struct Order {
 pub enum OrderError {
     #[error("an idempotency key is 1 to {MAX_KEY_BYTES} bytes of text, with no control characters")]
     BadKey,
+    #[error(
+        "an idempotency key must not begin with the character U+FDD0, which wallets keep for their own use"
+    )]
+    ReservedKey,
     #[error("idempotency key {0:?} was already used with other details")]
     KeyReused(Key),
     #[error("an amount must be at least 1")]

@@ -101,7 +101,7 @@ async fn propose(State(api): Shared, Body(given): Body<Propose>) -> ApprovalResu
         _ => return Err(anyhow!("propose either a payment or a policy").into()),
     };
     Ok(with_status(
-        policy::propose(&api.wallet, key, action).await?,
+        policy::propose(&api.wallet, Default::default(), key, action).await?,
     ))
 }
 
@@ -119,7 +119,7 @@ async fn describe(
 
 async fn approve(State(api): Shared, Body(Given { proposal }): Body<Given>) -> ApprovalResult {
     Ok(with_status(
-        policy::approve(&api.wallet, proposal.parse()?).await?,
+        policy::approve(&api.wallet, Default::default(), proposal.parse()?).await?,
     ))
 }
 
@@ -138,6 +138,6 @@ async fn add_tier(State(api): Shared, Body(given): Body<AddTier>) -> ApprovalRes
     let (key, certificate) = (Key::new(&given.key)?, given.certificate.parse()?);
     let action = Action::Govern(Governance::AddTier(certificate));
     Ok(with_status(
-        policy::propose(&api.wallet, key, action).await?,
+        policy::propose(&api.wallet, Default::default(), key, action).await?,
     ))
 }

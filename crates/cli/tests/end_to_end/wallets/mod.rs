@@ -38,6 +38,7 @@ mod twice;
 mod typed;
 mod views;
 mod waits;
+mod ways_in;
 mod webhooks;
 
 use std::{fs, path::PathBuf, process::Stdio};

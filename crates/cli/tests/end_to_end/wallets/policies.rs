@@ -22,7 +22,7 @@ impl Town {
     }
 
     /// Sets the policy, and gives the kit's file.
-    async fn rule(&self, owner: &Person, policy: Value) -> String {
+    pub(super) async fn rule(&self, owner: &Person, policy: Value) -> String {
         let set = [
             "policy",
             "set",

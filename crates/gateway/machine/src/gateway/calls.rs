@@ -59,6 +59,9 @@ impl<C: Caller> Gateway<C> {
                 _,
                 chain,
             ) => {
+                // Only an answer's header shows the caller that its position may be from lost blocks.
+                let is_outdated = request.restored_ms.is_some_and(|it| it < self.restored_ms);
+                let wait_ms = if is_outdated { 0 } else { wait_ms };
                 let listener = Listener {
                     asker,
                     tag,

@@ -235,3 +235,18 @@ fn a_crowd_at_one_mailbox_is_woken_in_steps_and_misses_no_note() {
     world.run(100);
     assert!(crowd.iter().all(|it| page(it).notes.len() == 1));
 }
+
+#[test]
+fn a_listener_that_has_missed_a_restore_is_answered_at_once() {
+    let mut world = listened_to();
+    world.ledger.restored_ms = 7;
+    world.run(2000);
+    let [asleep, awake] = [0, 7].map(|restored_ms| {
+        let mut request = mailbox(0, 1024, 3_600_000).at_least(0);
+        request.restored_ms = Some(restored_ms);
+        world.request(request)
+    });
+    world.run(500);
+    assert_eq!(page(&asleep).tip.header.restored_ms, 7);
+    assert!(awake.waits());
+}

@@ -273,6 +273,7 @@ impl Step<'_> {
                 .orders
                 .update(key, |it| it.stage = Stage::Riding(serial));
         }
+        self.note_cancels(&signed.intent, &plan.voids);
         for key in &plan.voids {
             self.work
                 .orders

@@ -20,6 +20,8 @@ use crate::{Key, Time};
 
 /// Voids are spread over so many times the wait that made them pile up.
 const SPREAD_FACTOR: u32 = 4;
+/// Less is only the drift between two readings.
+const LEAST_JUMP: Duration = Duration::from_secs(1);
 
 /// When a void gets a transaction of its own. A payment takes along any of them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +43,25 @@ pub(super) struct Spread {
 }
 
 impl Wallet {
+    /// The device's clock has jumped ahead by so much, which may be a correction of its date. An order
+    /// with a deadline on the chain clock is left to that, and does not give up any sooner.
+    pub fn pass_over_jump(&mut self, by: Duration) {
+        let Some(work) = self.work.as_mut().filter(|_| by >= LEAST_JUMP) else {
+            return;
+        };
+        let dated = work.orders.all().filter_map(|it| match it.limit {
+            Limit::Deadline(deadline_ms @ 1..) => Some((it.order.key.clone(), deadline_ms)),
+            _ => None,
+        });
+        for (key, deadline_ms) in Vec::from_iter(dated) {
+            work.orders.update(&key, |it| {
+                it.order.give_up_at = it.order.give_up_at.saturating_add(by);
+                it.latest_ms = deadline_ms;
+            });
+            work.orders.unsaved.push(key);
+        }
+    }
+
     /// The time until which it puts off the voids of expired orders.
     pub fn voids_wait_until(&self) -> Option<Time> {
         self.work.as_ref()?.spread.void_at

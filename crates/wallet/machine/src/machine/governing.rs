@@ -85,7 +85,7 @@ impl Wallet {
         }
     }
 
-    /// Call it just before the order under `key` is given.
+    /// Call it as the order under `key` is given, with no poll in between.
     pub fn show(&mut self, key: Key, evidence: Evidence) {
         let work = self.work.get_or_insert_default();
         (work.account.governing.evidence).retain(|key, _| work.orders.get(key).is_some());

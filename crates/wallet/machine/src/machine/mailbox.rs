@@ -41,6 +41,7 @@ pub(super) struct Mailbox {
     pub claiming: bool,
     pub watching: bool,
     pub listening: bool,
+    pub claiming_late: bool,
     /// Notes to wait for and claim.
     pub expected: BTreeSet<Hash>,
     /// Positions whose nullifiers are still to be looked up.
@@ -86,7 +87,7 @@ impl Mailbox {
     }
 
     pub fn is_subscribed(&self) -> bool {
-        self.watching || self.listening || !self.expected.is_empty()
+        self.watching || self.listening || self.claiming_late || !self.expected.is_empty()
     }
 }
 

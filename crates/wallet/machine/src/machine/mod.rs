@@ -19,6 +19,7 @@ mod account;
 mod attempt;
 mod build;
 mod calls;
+mod cancels;
 mod chain;
 mod claims;
 mod clock;
@@ -65,6 +66,7 @@ use self::{
     work::{Step, Work},
 };
 pub use self::{
+    cancels::SentCancel,
     governing::Evidence,
     lists::List,
     precondition::{CheckedHistory, Precondition},
@@ -128,10 +130,13 @@ impl Wallet {
         wallet
     }
 
-    pub fn load(genesis: &Genesis, saved: Saved) -> Self {
+    pub fn load(genesis: &Genesis, mut saved: Saved) -> Self {
         let mut wallet = Self::new(saved.keys);
         let (account, core) = (wallet.account(), &mut wallet.core);
         core.progress = saved.progress;
+        if !saved.cancels.is_empty() {
+            core.watched.get_or_insert_default().cancels.sent = saved.cancels;
+        }
         for position in saved.consumed_ahead {
             core.notes.consume_ahead(position);
         }
@@ -146,6 +151,14 @@ impl Wallet {
         } else if !saved.orders.is_empty() {
             // An attempt from before the restart may have committed since.
             work.mark_stale(core);
+        }
+        // An earlier release took such keys, which can be neither recognised as paid nor voided.
+        for open in saved
+            .orders
+            .iter_mut()
+            .filter(|it| it.order.key.is_made_up())
+        {
+            open.limit = Limit::Withdrawn;
         }
         let broken_lists = lists::broken(&saved.orders);
         for OpenOrder { order, limit, list } in saved.orders {
@@ -173,7 +186,7 @@ impl Wallet {
                 stage,
                 exposure: core.progress.exposure,
                 sent_in: EARLIER_RUN,
-                cancelled_after: (limit == Limit::Cancelled).then_some(EARLIER_RUN),
+                awaits_own_void: limit == Limit::Cancelled,
                 ..Pending::new(order, core.next_call, voiding)
             });
         }
@@ -187,6 +200,12 @@ impl Wallet {
             keys: self.core.keys.clone(),
             progress: self.core.progress.clone(),
             orders: orders.collect(),
+            cancels: self
+                .core
+                .watched
+                .iter()
+                .flat_map(|it| it.cancels.sent.clone())
+                .collect(),
             notes: self.notes().cloned().collect(),
             consumed_ahead: self.core.notes.consumed_ahead().collect(),
         }
@@ -316,6 +335,7 @@ impl Wallet {
                     orders.wake(key, order.give_up_at);
                 }
             }
+            None if key.is_made_up() => return Err(OrderError::ReservedKey),
             None if orders.len() >= MAX_ORDERS => return Err(OrderError::TooManyOrders),
             None => orders.push(Pending {
                 precondition,

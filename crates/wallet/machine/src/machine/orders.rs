@@ -54,9 +54,9 @@ pub(super) struct Pending {
     pub stage: Stage,
     pub voiding: Voiding,
     pub void_time: VoidTime,
-    /// It was cancelled, and only a void that this wallet builds after this attempt will do. Any
-    /// other may be older than a new try on another device.
-    pub cancelled_after: Option<Serial>,
+    /// It was cancelled, and only a [`SentCancel`](super::SentCancel) will do. Any other void may be
+    /// older than a new try on another device.
+    pub awaits_own_void: bool,
     /// It is no order, and is here only to void a key whose answer the store has.
     pub is_bare: bool,
     /// The first call that was made after the order came, or after it was doomed.
@@ -87,7 +87,7 @@ impl Pending {
             stage: Stage::Waiting,
             voiding,
             void_time: VoidTime::AtOnce,
-            cancelled_after: None,
+            awaits_own_void: false,
             is_bare: false,
             since,
             exposure: Exposure::default(),

@@ -9,7 +9,9 @@ use std::collections::HashSet;
 
 use tally_protocol::AccountId;
 
-use super::{Done, Event, Settled, Wallet, orders::Voiding, tries::Tries, work::Step};
+use super::{
+    Done, Event, Settled, Wallet, cancels::Cancels, orders::Voiding, tries::Tries, work::Step,
+};
 use crate::{Key, Order, Subject, folded, may_be_cut, payout_of, request_of};
 
 /// What the caller has found in the history. Every order also rests on its key being neither paid
@@ -64,12 +66,13 @@ pub struct CheckedHistory {
     pub losses: u64,
 }
 
-/// The checks whose orders have yet to be given.
+/// The checks whose orders have yet to be given, and the voids that are awaited.
 #[derive(Clone, Default)]
 pub(super) struct Watched {
     payouts: HashSet<Subject>,
     history: CheckedHistory,
     pub tries: Tries,
+    pub cancels: Cancels,
 }
 
 impl Wallet {

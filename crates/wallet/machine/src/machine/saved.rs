@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{AccountState, Rules};
 use tally_protocol::{CheckedHeader, Genesis, LIFETIME_BLOCKS, Rulebook};
 
-use super::{HeldNote, List, Settled, clock::to_ms};
+use super::{HeldNote, List, SentCancel, Settled, clock::to_ms};
 use crate::{
     Failure, Generation, Keys, Order, Time,
     keys::{Epoch, leading},
@@ -196,6 +196,8 @@ pub enum Change {
     /// A new order, or one whose limit has changed.
     Ordered(OpenOrder),
     Failed(Order, Failure),
+    /// Replaces [`Saved::cancels`].
+    Cancels(Vec<SentCancel>),
     /// Ends its orders and consumes its notes, those that are yet to be found too.
     Settled(Arc<Settled>),
     Note(Arc<HeldNote>),
@@ -215,6 +217,8 @@ pub struct Saved {
     pub progress: Progress,
     /// The unfinished ones, oldest first.
     pub orders: Vec<OpenOrder>,
+    /// The attempts that carry a cancel and may yet commit.
+    pub cancels: Vec<SentCancel>,
     /// Those that are neither consumed nor lost, without empty change and the holds that have change.
     pub notes: Vec<Arc<HeldNote>>,
     /// Positions from the cursor on that the account has consumed.

@@ -13,7 +13,7 @@ use super::{
     work::{Step, unsound},
 };
 use crate::{
-    Failure,
+    Failure, Key,
     keys::Epoch,
     record::{Envelope, Extension, Record, take_voids},
 };
@@ -149,12 +149,13 @@ impl Step<'_> {
             self.resume_voiding();
         }
         let outdated = self.outdated_by(&settled);
-        self.end_orders(&settled, serial);
+        let cancels = self.core.take_cancels(&settled.intent);
+        self.end_orders(&settled, serial, &cancels);
         for key in outdated {
             self.work.withdraw(self.core, &key);
         }
         let clock_ms = self.genesis().clock_at(settled.receipt.header());
-        self.core.show_voids_to_tries(&settled, clock_ms);
+        self.core.show_voids_to_tries(&settled, &cancels, clock_ms);
         self.consume_notes(&settled);
         if let Some(Extension::ClaimedNote(claimed)) = opened.record.extension
             && let [position] = settled.consumed[..]
@@ -168,7 +169,7 @@ impl Step<'_> {
         true
     }
 
-    fn end_orders(&mut self, settled: &Arc<Settled>, own: Option<Serial>) {
+    fn end_orders(&mut self, settled: &Arc<Settled>, own: Option<Serial>, cancels: &[Key]) {
         let mut commitments = settled.intent.outputs().map(|output| output.commitment);
         for done in &settled.orders {
             let own_outputs = commitments.by_ref().take(done.action.output_count());
@@ -196,7 +197,7 @@ impl Step<'_> {
             });
         }
         for key in &settled.voided {
-            self.voided(key, own);
+            self.voided(key, own, cancels.contains(key));
         }
         if self.work.orders.doomed().any(|it| it.awaits_a_read()) {
             self.work.account.read_by(self.now);

@@ -40,11 +40,17 @@ impl Wallet {
     /// transaction that is built from now on voids its key, and races any attempt with it for the
     /// nonce. The order ends as `Committed` if such an attempt wins.
     pub fn cancel(&mut self, key: &Key) -> bool {
+        self.core.forget_cancels_of(key);
+        self.resume_cancel(key)
+    }
+
+    /// Goes on with a [`cancel`](Self::cancel) that the store has, whose void may be at large already.
+    pub fn resume_cancel(&mut self, key: &Key) -> bool {
         self.core.cancel_tries(key);
         let (Some(work), voiding) = (&mut self.work, self.core.voiding()) else {
             return false;
         };
-        let built = work.chain.last_serial();
+
         let known = work.orders.update(key, |it| {
             // The caller may not take a failure for final that was kept local.
             if matches!(it.stage, Stage::Doomed(_))
@@ -53,7 +59,7 @@ impl Wallet {
             {
                 it.stage = Stage::Doomed(Failure::Cancelled);
             }
-            (it.voiding, it.cancelled_after) = (voiding, Some(built));
+            (it.voiding, it.awaits_own_void) = (voiding, true);
             it.void_time = VoidTime::AtOnce;
         });
         work.orders.stop(key, Limit::Cancelled);
@@ -82,7 +88,7 @@ impl Wallet {
 
     fn line_up_void(&mut self, key: &Key, failure: Failure, push: fn(&mut Orders, Pending)) {
         let work = self.work.get_or_insert_default();
-        if work.orders.get(key).is_none() {
+        if work.orders.get(key).is_none() && !key.is_made_up() {
             let bare = Pending::bare(key.clone(), self.core.next_call);
             push(&mut work.orders, bare);
             self.core.let_tries_pass(key);

@@ -13,7 +13,6 @@ const LONGEST_WAIT: Duration = Duration::from_hours(7 * 24);
 
 #[derive(Clone, Default)]
 pub(super) struct Sweeps {
-    pub is_on: bool,
     /// The mailbox's cursor and the newest block when the waiting notes were last looked at.
     looked_at: Option<(u64, u64)>,
 }
@@ -27,11 +26,8 @@ impl Wallet {
     /// While this is on, the wallet listens, and leaves final notes to its next payment. It claims a note
     /// that could be taken back at once, and the others when 32 wait or one has waited for a week.
     pub fn set_claiming_late(&mut self, on: bool) {
-        self.set_listening(on);
-        self.work.get_or_insert_default().sweeps = Sweeps {
-            is_on: on,
-            looked_at: None,
-        };
+        self.subscription(on).claiming_late = on;
+        self.work.get_or_insert_default().sweeps = Sweeps::default();
     }
 }
 
@@ -40,7 +36,10 @@ impl Step<'_> {
         let (sweeps, progress) = (&mut self.work.sweeps, &self.core.progress);
         let read_to = (progress.cursor, progress.seen.height);
         let is_reading = self.work.mailbox.is_reading() || self.work.account.is_behind();
-        if !sweeps.is_on || is_reading || sweeps.looked_at.replace(read_to) == Some(read_to) {
+        if !self.work.mailbox.claiming_late
+            || is_reading
+            || sweeps.looked_at.replace(read_to) == Some(read_to)
+        {
             return;
         }
         let date_ms = self.core.tip.as_ref().map_or(0, |it| it.time_ms);

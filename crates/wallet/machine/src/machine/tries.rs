@@ -83,11 +83,11 @@ impl Core {
             .flat_map(|it| it.tries.open.values_mut())
     }
 
-    /// `settled` was committed at `clock_ms`.
-    pub fn show_voids_to_tries(&mut self, settled: &Settled, clock_ms: u64) {
+    /// `settled` was committed at `clock_ms`, and answers these `cancels` of this device.
+    pub fn show_voids_to_tries(&mut self, settled: &Settled, cancels: &[Key], clock_ms: u64) {
         for new_try in self.tries() {
             for key in &settled.voided {
-                if settled.own && new_try.owed.remove(key) {
+                if (settled.own || cancels.contains(key)) && new_try.owed.remove(key) {
                     new_try.start.owed_ms = clock_ms;
                 } else if new_try.keys.contains(key) {
                     new_try.start.other_ms = clock_ms;

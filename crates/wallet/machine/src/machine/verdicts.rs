@@ -226,9 +226,13 @@ impl Step<'_> {
     /// A committed transaction voids `key`. If this wallet built it, as the attempt `own`, no
     /// attempt with the key is left. Otherwise a later one, yet to be read, may have paid it on a
     /// new try.
-    pub fn voided(&mut self, key: &Key, own: Option<Serial>) {
-        let cancelled_after = self.work.orders.get(key).and_then(|it| it.cancelled_after);
-        if cancelled_after.is_some_and(|after| own.is_none_or(|serial| serial <= after)) {
+    pub fn voided(&mut self, key: &Key, own: Option<Serial>, answers_cancel: bool) {
+        let is_cancelled = self
+            .work
+            .orders
+            .get(key)
+            .is_some_and(|it| it.awaits_own_void);
+        if is_cancelled && !answers_cancel {
             return;
         }
         if own.is_some() {

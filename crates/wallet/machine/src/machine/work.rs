@@ -70,8 +70,8 @@ impl Work {
             .unwrap_or(RoundTrip::guess(PHONE_ROUND_TRIP))
     }
 
-    pub fn next_output(&mut self, core: &Core) -> Option<Output> {
-        if let Some(change) = self.saves.pop_front() {
+    pub fn next_output(&mut self, core: &mut Core) -> Option<Output> {
+        if let Some(change) = self.saves.pop_front().or_else(|| core.unsaved_cancels()) {
             return Some(Output::Save(change));
         }
         if std::mem::take(&mut self.progress_changed) {
@@ -145,6 +145,9 @@ impl<'a> Step<'a> {
                 _ => core.progress.seen.height,
             };
             let (call, mut request) = (question.id, question.call.clone().at_least(min_height));
+            if question.lane == Lane::Subscription {
+                request.restored_ms = Some(core.progress.restored_ms);
+            }
             if let (Lane::Attempt(serial), Call::Prove { .. } | Call::Submit { .. }) =
                 (question.lane, &question.call)
                 && let Some(attempt) = work.chain.get(serial).filter(|_| work.chain.shows_pass)
@@ -328,7 +331,7 @@ impl<'a> Step<'a> {
 
     fn drop_needless_calls(&mut self) {
         if self.work.orders.is_empty() && !self.core.notes.has_due() {
-            if !self.work.sweeps.is_on {
+            if !self.work.mailbox.claiming_late {
                 self.work.calls.cancel(Lane::Paths);
             }
             self.work.calls.cancel(Lane::Tip);

@@ -26,6 +26,12 @@ impl Envelope {
         let told = told.and_then(|it| Record::read(&it, intent, Some(&checked)).ok());
         let told = told.filter(|it| envelope.is_truthful(keys, it, &checked, intent));
         let mut record = told.unwrap_or_else(|| unexplained(&checked, intent));
+        // No order may pass for one that a reader makes up.
+        for (place, (key, action)) in record.orders.iter_mut().enumerate() {
+            if key.is_made_up() && *action != Action::Rotate {
+                *key = Key::made_up(&format!("order-{place}"), intent);
+            }
+        }
         (record.balance, record.consumed) = (checked.balance, checked.consumed.clone());
         if checked.fee > 0 {
             record
@@ -65,7 +71,7 @@ impl Envelope {
             && cost == checked.sent.into()
             && mints == usize::from(matches!(intent.supply(), Supply::Mint(_)))
             && orders().all(|(_, action)| is_borne_out(action))
-            && orders().all(|(key, _)| !key.is_made_up() && seen.insert(key))
+            && orders().all(|(key, _)| seen.insert(key))
     }
 }
 

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use tally_wallet_machine::{Change, HeldNote, Key, Keys, OpenOrder, Progress, Saved};
+use tally_wallet_machine::{Change, HeldNote, Key, Keys, OpenOrder, Progress, Saved, SentCancel};
 
 #[derive(Clone)]
 pub struct Store {
@@ -13,6 +13,7 @@ pub struct Store {
     progress: Progress,
     /// With their order of arrival.
     orders: BTreeMap<Key, (u64, OpenOrder)>,
+    cancels: Vec<SentCancel>,
     changes: u64,
     notes: BTreeMap<u64, Arc<HeldNote>>,
     consumed: BTreeSet<u64>,
@@ -32,6 +33,7 @@ impl Store {
             keys: saved.keys,
             progress: saved.progress,
             orders: BTreeMap::new(),
+            cancels: saved.cancels,
             changes: 0,
             notes: saved
                 .notes
@@ -69,6 +71,7 @@ impl Store {
                 self.orders.insert(open.order.key.clone(), (place, open));
             }
             Change::Failed(order, _) => _ = self.orders.remove(&order.key),
+            Change::Cancels(sent) => self.cancels = sent,
             Change::Settled(settled) => {
                 for done in &settled.orders {
                     self.orders.remove(&done.key);
@@ -105,6 +108,7 @@ impl Store {
             keys: self.keys.clone(),
             progress: self.progress.clone(),
             orders: orders.into_iter().map(|(_, open)| open).collect(),
+            cancels: self.cancels.clone(),
             notes: self.notes.values().cloned().collect(),
             consumed_ahead: self
                 .consumed

@@ -49,3 +49,21 @@ fn notes_get_a_claim_of_their_own_when_they_are_many_or_old_or_one_could_be_take
         assert_eq!((phone.submissions(), phone.notes().count()), (1, 0));
     }
 }
+
+#[test]
+fn listening_and_claiming_late_are_turned_off_apart() {
+    for keeps_claiming in [true, false] {
+        let (mut world, mut phone, mut friend) = phone_after(0);
+        phone.set_listening(true);
+        match keeps_claiming {
+            true => phone.set_listening(false),
+            false => phone.set_claiming_late(false),
+        }
+        world.tap_reclaimable(&mut friend, "deposit", phone.address(), 4000);
+        world.run(16, &mut [&mut friend, &mut phone]);
+        assert_eq!(
+            (phone.store.history.len(), phone.submissions()),
+            (1, keeps_claiming.into())
+        );
+    }
+}

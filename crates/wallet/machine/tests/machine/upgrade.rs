@@ -123,6 +123,7 @@ impl Old {
                 limit: self.0.limit(genesis),
                 list: None,
             }],
+            cancels: Vec::new(),
             notes: Vec::new(),
             consumed_ahead: Vec::new(),
         };

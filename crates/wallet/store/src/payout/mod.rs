@@ -140,15 +140,18 @@ impl<'a> Payout<'a> {
             cancelled: Problems::default(),
             uncertain: Problems::default(),
             checked: CheckedHistory::default(),
-            prepared: Prepared::default(),
+            prepared: Prepared::new(Terms::RETRY),
         };
         let (unfinished, finished_now) = finish_what_is_left(wallet).await?;
+        if finished_now > 0 {
+            payout.prepared.give_more();
+        }
         let is_own = unfinished.as_ref() == Some(&payout.summary.name);
         payout.summary.paid_now = if is_own { finished_now } else { 0 };
         let objection = async {
             wallet.sync().await?;
             // A row that only an earlier release called failed is tried again under any name.
-            payout.prepared = wallet.date_try(Terms::RETRY, new_try).await?;
+            payout.prepared = wallet.date_try(payout.prepared, new_try).await?;
             payout.check_rows(is_own).await
         };
         match objection
@@ -309,6 +312,7 @@ impl<'a> Payout<'a> {
                 }
                 Err(error) => return Err(stopped(row, error)),
             }
+            self.prepared.give_more();
             progress(summary.paid_before + summary.paid_now);
         }
         Ok(is_whole && !wallet.has_lost_blocks_since(self.checked).await)

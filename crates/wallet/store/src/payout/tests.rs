@@ -92,7 +92,14 @@ fn a_cancel_that_names_no_payment_leaves_each_unpaid_row_uncertain_until_it_is_n
     // The second row was the first when it was cancelled.
     store.put_cancel(&rows[0].0).unwrap();
     let unpaid_and_uncertain = |naming| {
-        let it = Standing::of(store.book(), "may", &rows, &naming, Terms::RETRY.into()).unwrap();
+        let it = Standing::of(
+            store.book(),
+            "may",
+            &rows,
+            &naming,
+            Prepared::new(Terms::RETRY),
+        )
+        .unwrap();
         let unpaid = Vec::from_iter(it.unpaid.iter().map(|(_, row)| row.number));
         (unpaid, Vec::from_iter(it.uncertain.0.iter().map(|it| it.0)))
     };

@@ -48,7 +48,10 @@ impl OpenWallet {
             ending.ok_or(Error::NoSuchOrder(wanted))?
         });
         let outcome = match stopped {
-            Some(stopped) => stopped.outcome().await,
+            Some(stopped) => {
+                self.check_cancel_is_saved().await?;
+                stopped.outcome().await
+            }
             None => from_the_file.await,
         };
         match outcome {
@@ -69,6 +72,16 @@ impl OpenWallet {
         }
     }
 
+    /// A job that is given after another's answer runs once that one's changes are written.
+    async fn check_cancel_is_saved(&self) -> Result<(), Error> {
+        self.with(|_| Ok(())).await.map_err(|error| match error {
+            Error::Storage(why) => {
+                Error::Storage(format!("{why}. The cancel may not be saved: repeat it"))
+            }
+            other => other,
+        })
+    }
+
     /// Catches up if one of `keys`, or a payment of one of `requests`, has ended: another device
     /// may have paid under it or taken the payment back, or the network lost its block. A new try
     /// would be ended by an old void that the wallet has yet to read. And an expired request is
@@ -82,21 +95,15 @@ impl OpenWallet {
     ) -> Result<Prepared, Error> {
         let must_look = terms.retry_failed || terms.time_left().is_zero();
         let all = [&keys[..], &requests].concat();
-        let first_look =
-            move |it: &mut Driver| Ok((it.now(), it.store.book().has_ended_any(&all)?));
-        let (given_at, has_ended) = self.with(first_look).await?;
-        let given_at = Some(given_at);
+        let prepared = Prepared::new(terms);
+        let has_ended = self
+            .with(move |it| it.store.book().has_ended_any(&all))
+            .await?;
         if !must_look && !has_ended {
-            return Ok(Prepared {
-                given_at,
-                ..terms.into()
-            });
+            return Ok(prepared);
         }
         let unreached = self.catch_up().await?;
-        let prepared = Prepared {
-            given_at,
-            ..self.date_try(terms, new_try).await?
-        };
+        let prepared = self.date_try(prepared, new_try).await?;
         let voids = self.with(move |driver| {
             driver.resume_owed_voids()?;
             for key in &keys {
@@ -153,6 +160,7 @@ impl Driver {
     /// `None` if nothing is to be stopped, as far as the file knows.
     fn cancel(&mut self, key: Key) -> Result<Option<Placed>, Error> {
         self.wallet.check_can_sign()?;
+        key.check_unreserved()?;
         if self.wallet.pending(&key).is_none()
             && let Some(action) = self.store.book().dropped(&key)?
         {
@@ -257,7 +265,7 @@ impl Driver {
             if self.wallet.pending(&owed.key).is_none() {
                 self.void(&owed.key, owed.failure);
                 if owed.is_cancel {
-                    self.wallet.cancel(&owed.key);
+                    self.wallet.resume_cancel(&owed.key);
                 } else {
                     self.owed_voids.begun.push(owed.key);
                 }

@@ -1,28 +1,46 @@
-//! One time-out for all the steps of a call. Once a step has waited it out with no answer from the
-//! network, the later ones do what they can offline, and do not wait again.
+//! One start and one time-out for all the steps of a call. Its orders' give-up time counts from that
+//! start. Once a step has waited out the time-out with no answer from the network, the later ones do
+//! what they can offline, and do not wait again.
 
 use std::cell::OnceCell;
 
-tokio::task_local! {
-    static UNREACHED: OnceCell<String>;
+use super::SystemClocks;
+
+struct Call {
+    began: SystemClocks,
+    unreached: OnceCell<String>,
 }
 
-/// Runs the `steps` as one call, or as a part of the one that is under way.
-pub(super) async fn as_one<T>(steps: impl Future<Output = T>) -> T {
-    let steps = Box::pin(steps);
-    match UNREACHED.try_with(|_| ()) {
+tokio::task_local! {
+    static CALL: Call;
+}
+
+/// Runs the `steps` as one call, or as a part of the one that is under way. The give-up time of an
+/// order among them counts from before the first.
+pub async fn as_one<T>(steps: impl Future<Output = T>) -> T {
+    since(SystemClocks::now(), Box::pin(steps)).await
+}
+
+/// Like [`as_one`], for a call that `began` before its steps are run.
+pub(super) async fn since<T>(began: SystemClocks, steps: impl Future<Output = T> + Unpin) -> T {
+    let unreached = OnceCell::new();
+    match CALL.try_with(|_| ()) {
         Ok(()) => steps.await,
-        Err(_) => UNREACHED.scope(OnceCell::new(), steps).await,
+        Err(_) => CALL.scope(Call { began, unreached }, steps).await,
     }
 }
 
+pub(super) fn began() -> SystemClocks {
+    (CALL.try_with(|it| it.began)).unwrap_or_else(|_| SystemClocks::now())
+}
+
 pub(super) fn note_unreached(why: &str) {
-    _ = UNREACHED.try_with(|it| it.set(why.to_owned()));
+    _ = CALL.try_with(|it| it.unreached.set(why.to_owned()));
 }
 
 /// Why an earlier step of this call stopped waiting.
 pub(super) fn unreached() -> Option<String> {
-    UNREACHED.try_with(|it| it.get().cloned()).ok()?
+    CALL.try_with(|it| it.unreached.get().cloned()).ok()?
 }
 
 #[cfg(test)]

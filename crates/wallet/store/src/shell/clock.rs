@@ -37,6 +37,11 @@ impl SystemClocks {
             uptime: uptime.unwrap_or_default().as_micros() as u64,
         }
     }
+
+    /// As the wallet's own time counts it.
+    pub fn elapsed(self) -> Duration {
+        Clock { time: 0, at: self }.read(Self::now())
+    }
 }
 
 /// The wallet's time at one reading. The default makes it start at the wall clock's.

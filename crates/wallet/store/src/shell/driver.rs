@@ -32,7 +32,9 @@ use super::{
     saving::Meanwhile,
     waiters::Waiters,
 };
-use crate::{Balance, CallId, Change, Error, Event, Key, OpenOrder, Output, Store, Time, Wallet};
+use crate::{
+    Balance, CallId, Change, Error, Event, Key, Limit, OpenOrder, Output, Store, Time, Wallet,
+};
 
 /// While page after page of notes comes in, they are saved together this often.
 const SAVE_PAGES_EVERY: Duration = HICCUP.saturating_mul(3);
@@ -96,6 +98,7 @@ impl Driver {
         if let Some(name) = store.book().unfinished_payout()? {
             wallet.resume_payout(&name);
         }
+        wallet.pass_over_jump(store.clock_doubt);
         wallet.stay_awake();
         if options.alone {
             wallet.set_alone();
@@ -136,6 +139,7 @@ impl Driver {
         let now = clock.read(SystemClocks::now());
         let doubt = clock.doubt_since(earlier);
         self.wallet.doubt_clock(doubt);
+        self.wallet.pass_over_jump(doubt);
         self.store.clock_doubt += doubt;
         now
     }
@@ -346,13 +350,15 @@ impl Driver {
     }
 }
 
-/// Nothing says how long the wallet was closed, so it counts as longer than any limit.
+/// Nothing says how long the wallet was closed, so it counts as longer than any limit. An order with a
+/// deadline on the chain clock needs no age.
 fn run_out_of_time(store: &mut Store) -> Result<(), Error> {
     let now = store.memory.clock.read(SystemClocks::now());
     for cut_off in &mut store.memory.cut_off {
         cut_off.repeat_until_ms = 0;
     }
     let mut orders = store.book().pending_orders()?;
+    orders.retain(|it| !matches!(it.limit, Limit::Deadline(_)));
     for OpenOrder { order, .. } in &mut orders {
         order.give_up_at = order.give_up_at.min(now);
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tally_protocol::MAX_NOTES;
 
-use super::{OpenWallet, Placed, Prepared, answers::wait_for_all, driver::Driver};
-use crate::{Action, Book, Commit, Error, Failure, Fate, Key, List, MAX_ORDERS, OrderError, Time};
+use super::{OpenWallet, Placed, Prepared, Terms, answers::wait_for_all, call, driver::Driver};
+use crate::{Action, Book, Commit, Error, Failure, Fate, Key, List, MAX_ORDERS, OrderError};
 
 enum Step {
     Placed(Vec<(Key, Placed)>),
@@ -19,9 +19,33 @@ impl OpenWallet {
     ///
     /// Keys that are paid already count as repeats. Only such a key leads to [`Error::Partly`].
     pub async fn order_all(&self, orders: Vec<(Key, Action)>) -> Result<Vec<Commit>, Error> {
+        self.order_all_on(Terms::default(), orders).await
+    }
+
+    /// Like [`order_all`](Self::order_all). Of the `terms`, a list takes only `is_typed` and `again`.
+    pub async fn order_all_on(
+        &self,
+        Terms {
+            is_typed, again, ..
+        }: Terms,
+        orders: Vec<(Key, Action)>,
+    ) -> Result<Vec<Commit>, Error> {
+        let terms = Terms {
+            is_typed,
+            again,
+            ..Terms::default()
+        };
+        call::as_one(self.carry_out_list(orders, Prepared::new(terms))).await
+    }
+
+    async fn carry_out_list(
+        &self,
+        orders: Vec<(Key, Action)>,
+        prepared: Prepared,
+    ) -> Result<Vec<Commit>, Error> {
         let mut paid = HashMap::<Key, Commit>::new();
         let cause = loop {
-            let (began, placed) = match self.place_list(&orders).await {
+            let placed = match self.place_list(&orders, prepared).await {
                 Ok(placed) => placed,
                 Err(refusal) => {
                     // The network may have lost what an earlier round paid.
@@ -47,7 +71,8 @@ impl OpenWallet {
             let Some(unpaid) = withdrawn else {
                 break cause;
             };
-            let is_late = move |it: &mut Driver| Ok(it.now() - began >= it.give_up_after);
+            let is_late =
+                move |it: &mut Driver| Ok(prepared.given_at.elapsed() >= it.give_up_after);
             if !paid.is_empty() && cause.is_none() && self.with(is_late).await? {
                 let why = format!(
                     "{} of the list's payments were made apart from it, and the network has not taken the rest in time. Repeat the list to finish it",
@@ -77,20 +102,17 @@ impl OpenWallet {
         })
     }
 
-    /// Also gives the time at which the wallet took it.
     async fn place_list(
         &self,
         orders: &[(Key, Action)],
-    ) -> Result<(Time, Vec<(Key, Placed)>), Error> {
+        prepared: Prepared,
+    ) -> Result<Vec<(Key, Placed)>, Error> {
         loop {
             self.sync().await?;
-            let orders = orders.to_vec();
-            match self
-                .with(|it| Ok((it.now(), it.place_list(orders)?)))
-                .await?
-            {
-                (now, Step::Placed(placed)) => return Ok((now, placed)),
-                (_, Step::Withdrawing(earlier)) => wait_for_all(earlier).await?,
+            let place = move |it: &mut Driver, orders| it.place_list(orders, prepared);
+            match self.admit(orders, prepared.terms, place).await? {
+                Step::Placed(placed) => return Ok(placed),
+                Step::Withdrawing(earlier) => wait_for_all(earlier).await?,
             }
         }
     }
@@ -111,7 +133,11 @@ fn still_paid(book: &Book, paid: HashMap<Key, Commit>) -> Result<HashMap<Key, Co
 }
 
 impl Driver {
-    fn place_list(&mut self, orders: Vec<(Key, Action)>) -> Result<Step, Error> {
+    fn place_list(
+        &mut self,
+        orders: Vec<(Key, Action)>,
+        prepared: Prepared,
+    ) -> Result<Step, Error> {
         if orders.iter().any(|(_, action)| action.payment().is_none()) {
             return Err(refused("only payments can share a transaction"));
         }
@@ -122,7 +148,7 @@ impl Driver {
             return Ok(Step::Withdrawing(self.wait_for_stopped(withdrawn)));
         }
         let (mut new, mut unfinished, mut dead) = (HashMap::new(), BTreeSet::new(), None);
-        for ((key, action), fate) in orders.iter().zip(self.fates(&orders, Prepared::default())?) {
+        for ((key, action), fate) in orders.iter().zip(self.fates(&orders, prepared)?) {
             if self.wallet.pending(key).is_some() {
                 unfinished.insert(key.clone());
             } else if fate.is_none() {
@@ -142,7 +168,7 @@ impl Driver {
             }
             self.balance()?.check_covers(new.values().sum())?;
         }
-        let placed = self.place(orders, Prepared::default())?;
+        let placed = self.place(orders, prepared)?;
         let list = List {
             id: rand::random(),
             size: HashSet::<&Key>::from_iter(&keys).len() as u64,

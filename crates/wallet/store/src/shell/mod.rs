@@ -1,5 +1,6 @@
 //! A wallet file, opened and connected to its network.
 
+mod admission;
 mod answers;
 mod call;
 mod claims;
@@ -55,7 +56,15 @@ use tally_protocol::{CheckedHeader, Genesis, HeaderChecker};
 use tokio::sync::{broadcast, oneshot};
 
 use self::driver::{Driver, Input};
+pub(crate) use self::{
+    admission::Prepared,
+    clock::{Clock, SystemClocks},
+    cores::Cores,
+    cross_check::Listed,
+    unnamed::CutOff,
+};
 pub use self::{
+    call::as_one as as_one_call,
     claims::Claimed,
     controls::check_not_stopped,
     holds::{Charge, Charged, HoldRefusal},
@@ -69,13 +78,6 @@ pub use self::{
     signer::Signer,
     supply::{SupplyAt, supply_at},
     tiers::Limits,
-};
-pub(crate) use self::{
-    clock::{Clock, SystemClocks},
-    cores::Cores,
-    cross_check::Listed,
-    orders::Prepared,
-    unnamed::CutOff,
 };
 use crate::{Balance, Book, Error, Event, Incoming, Keys, Passphrase, Seed, store::Unpublished};
 pub(crate) use crate::{CheckedHistory, folded, request_of};

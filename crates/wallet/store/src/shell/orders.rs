@@ -1,16 +1,16 @@
 //! Payments and other orders, each under its idempotency key.
 
-use std::{collections::HashMap, mem, slice, time::Duration};
+use std::{collections::HashMap, slice, time::Duration};
 
 use tokio::sync::{broadcast::error::RecvError, oneshot};
 
 use super::{
-    OpenWallet, call, driver::Driver, request_of, saving::LONG_WRITE, tries::NewTry,
+    OpenWallet, Prepared, call, driver::Driver, request_of, saving::LONG_WRITE, tries::NewTry,
     waiters::Caller,
 };
 use crate::{
-    Action, Commit, Error, Event, Failure, Fate, Key, Order, OrderError, Payment, Precondition,
-    Seed, Time,
+    Action, Commit, Error, Event, Failure, Fate, Governance, Key, Order, OrderError, Payment,
+    Precondition, Seed, Time,
 };
 
 /// An order that the wallet has taken. Dropping this does not cancel it.
@@ -65,34 +65,6 @@ pub struct Terms {
     pub ends_at_expiry: bool,
 }
 
-/// Terms on the wallet's own clock, once it has read what they need.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Prepared {
-    pub terms: Terms,
-    /// The chain clock when a new try began. A later void ends it, as any void ends a first try.
-    pub began_ms: Option<u64>,
-    /// When the call began. Its give-up time counts from then, and otherwise from its placing.
-    pub given_at: Option<Time>,
-    /// The orders are a payout's.
-    pub are_rows: bool,
-}
-
-impl From<Terms> for Prepared {
-    fn from(terms: Terms) -> Self {
-        Self {
-            terms,
-            ..Self::default()
-        }
-    }
-}
-
-impl Prepared {
-    /// Whether it tries a key that has failed, and whose last void, if any, came at that time.
-    pub fn passes(&self, voided_at: Option<u64>) -> bool {
-        self.terms.retry_failed && voided_at <= self.began_ms
-    }
-}
-
 impl Terms {
     pub const RETRY: Self = Self {
         retry_failed: true,
@@ -102,16 +74,14 @@ impl Terms {
         ends_at_expiry: false,
     };
 
+    pub(super) fn checks_spelling(&self) -> bool {
+        self.is_typed && !self.again
+    }
+
     pub(super) fn time_left(&self) -> Duration {
         let end = self.expires.map_or(Duration::MAX, Duration::from_secs);
         end.saturating_sub(tally_timing::unix_time())
     }
-}
-
-enum Step {
-    Placed(Vec<Placed>),
-    /// The same order stands under this key, which is spelt a little differently.
-    NearMiss(Key),
 }
 
 impl OpenWallet {
@@ -127,7 +97,15 @@ impl OpenWallet {
     pub async fn order_on(&self, terms: Terms, key: Key, action: Action) -> Result<Commit, Error> {
         call::as_one(async {
             let new_try = self.begin_try(terms, [&key]).await?;
-            self.carry_out(terms, new_try, key, action, |_, _| {}).await
+            let is_veto = action == Action::Govern(Governance::Veto);
+            let commit = self.carry_out(terms, new_try, key, action, |_, _| {}).await?;
+            if is_veto && commit.repeat && self.policy().await?.recovery.is_some() {
+                return Err(Error::Setup(format!(
+                    "nothing was vetoed, and a recovery is pending: that key was used by the veto in block {}, so veto again under a new key",
+                    commit.height
+                )));
+            }
+            Ok(commit)
         })
         .await
     }
@@ -138,10 +116,18 @@ impl OpenWallet {
         &self,
         orders: Vec<(Terms, Key, Action)>,
     ) -> Vec<impl Future<Output = Result<Commit, Error>>> {
-        let given = orders.clone();
+        let (given, given_at) = (orders.clone(), call::began());
         let placed = self.with(move |driver| {
-            let given_at = driver.now();
-            let place = |(terms, key, action)| driver.place_at_once(terms, given_at, key, action);
+            let place = |(terms, key, action)| {
+                driver.place_at_once(
+                    Prepared {
+                        given_at,
+                        ..Prepared::new(terms)
+                    },
+                    key,
+                    action,
+                )
+            };
             Ok(Vec::from_iter(given.into_iter().map(place)))
         });
         // A wallet that has stopped says so again for each.
@@ -150,7 +136,8 @@ impl OpenWallet {
             let placed = placed.next().unwrap_or(Ok(None));
             async move {
                 let Some((placed, prepared)) = placed? else {
-                    return Box::pin(self.order_on(terms, key, action)).await;
+                    return call::since(given_at, Box::pin(self.order_on(terms, key, action)))
+                        .await;
                 };
                 match only_outcome(placed).await {
                     Err(Error::Failed(_, Failure::Withdrawn)) => {
@@ -179,46 +166,23 @@ impl OpenWallet {
         self.see_through(order, prepared, note).await
     }
 
-    async fn see_through(
+    pub(super) async fn see_through(
         &self,
         order: (Key, Action),
         prepared: Prepared,
-        note: fn(&mut Driver, &Key),
+        note: impl FnOnce(&mut Driver, &Key) + Clone + Send + 'static,
     ) -> Result<Commit, Error> {
-        let terms = prepared.terms;
-        let (checks_spelling, mut has_caught_up) = (terms.is_typed && !terms.again, false);
+        let key = order.0.clone();
+        let place = move |driver: &mut Driver, orders| {
+            let placed = driver.place(orders, prepared)?;
+            note(driver, &key);
+            Ok(placed)
+        };
         loop {
-            let (key, action) = order.clone();
-            let step = self.with(move |driver| {
-                if checks_spelling
-                    && let Some(earlier) = driver.store.book().near_miss(&key, &action)?
-                {
-                    return Ok(Step::NearMiss(earlier));
-                }
-                let placed = driver.place(vec![(key.clone(), action)], prepared)?;
-                note(driver, &key);
-                Ok(Step::Placed(placed))
-            });
-            match step.await? {
-                Step::Placed(placed) => match only_outcome(placed).await {
-                    Err(Error::Failed(_, Failure::Withdrawn)) => {}
-                    outcome => return outcome,
-                },
-                // The network may have lost that payment.
-                Step::NearMiss(_) if !mem::replace(&mut has_caught_up, true) => {
-                    self.catch_up().await?;
-                }
-                Step::NearMiss(earlier) => {
-                    let plain = Terms {
-                        is_typed: false,
-                        ..terms
-                    };
-                    match Box::pin(self.order_on(plain, earlier.clone(), order.1.clone())).await {
-                        Ok(commit) => return Err(Error::Repeat(earlier, commit.into())),
-                        Err(Error::Failed(..) | Error::TakenBack(_)) => {}
-                        Err(unknown) => return Err(unknown),
-                    }
-                }
+            let placed = self.admit(slice::from_ref(&order), prepared.terms, place.clone());
+            match only_outcome(placed.await?).await {
+                Err(Error::Failed(_, Failure::Withdrawn)) => {}
+                outcome => return outcome,
             }
         }
     }
@@ -230,10 +194,14 @@ impl OpenWallet {
         orders: Vec<(Key, Action)>,
         terms: Terms,
     ) -> Result<Vec<Placed>, Error> {
-        let keys = Vec::from_iter(orders.iter().map(|(key, _)| key));
-        let new_try = self.begin_try(terms, keys).await?;
-        let prepared = self.prepare(&orders, terms, new_try).await?;
-        self.with(move |it| it.place(orders, prepared)).await
+        call::as_one(async {
+            let keys = Vec::from_iter(orders.iter().map(|(key, _)| key));
+            let new_try = self.begin_try(terms, keys).await?;
+            let prepared = self.prepare(&orders, terms, new_try).await?;
+            self.admit(&orders, terms, move |it, orders| it.place(orders, prepared))
+                .await
+        })
+        .await
     }
 
     /// Reads what the wallet must know before it takes `orders`.
@@ -253,22 +221,25 @@ impl OpenWallet {
 
     /// Shuts out every other device of the account. The address changes, and old ones still work.
     pub async fn rotate(&self, seed: &Seed) -> Result<Commit, Error> {
-        loop {
-            match self.rotate_on_this_chain(seed).await {
-                Err(Error::Failed(_, Failure::Withdrawn)) => {}
-                outcome => return outcome,
+        call::as_one(async {
+            loop {
+                match self.rotate_on_this_chain(seed).await {
+                    Err(Error::Failed(_, Failure::Withdrawn)) => {}
+                    outcome => return outcome,
+                }
             }
-        }
+        })
+        .await
     }
 
     async fn rotate_on_this_chain(&self, seed: &Seed) -> Result<Commit, Error> {
         // A device that is shut out already may have passed over notes that it could not read.
         self.sync().await?;
-        let seed = seed.clone();
+        let (seed, prepared) = (seed.clone(), Prepared::new(Terms::default()));
         let placed = self.with(move |driver| {
             driver.wallet.lend_seed(&seed)?;
             let key = Key::random();
-            let placed = driver.place(vec![(key.clone(), Action::Rotate)], Prepared::default());
+            let placed = driver.place(vec![(key.clone(), Action::Rotate)], prepared);
             driver.wallet.keep_local(&key);
             placed
         });
@@ -309,20 +280,17 @@ impl Driver {
     /// `None` if the order needs a look at the network or at other spellings first.
     fn place_at_once(
         &mut self,
-        terms: Terms,
-        given_at: Time,
+        prepared: Prepared,
         key: Key,
         action: Action,
     ) -> Result<Option<(Vec<Placed>, Prepared)>, Error> {
         let keys = Vec::from_iter(request_of(&action).into_iter().chain([key.clone()]));
+        let terms = prepared.terms;
         let is_plain = !terms.retry_failed && !terms.is_typed && terms.expires.is_none();
         if !is_plain || self.store.book().has_ended_any(&keys)? {
             return Ok(None);
         }
-        let prepared = Prepared {
-            given_at: Some(given_at),
-            ..terms.into()
-        };
+
         Ok(Some((self.place(vec![(key, action)], prepared)?, prepared)))
     }
 
@@ -353,8 +321,10 @@ impl Driver {
         }
         self.note_other_orders(&orders);
         let now = self.now();
-        let give_up_at = (prepared.given_at.unwrap_or(now)).saturating_add(self.give_up_after);
-        let give_up_at = give_up_at.min(now.saturating_add(terms.time_left()));
+        let left = self
+            .give_up_after
+            .saturating_sub(prepared.given_at.elapsed());
+        let give_up_at = now.saturating_add(left.min(terms.time_left()));
         self.outputs.holds_building |= orders.len() >= LONG_WRITE;
         let precondition = Precondition {
             request_is_unpaid: !terms.again,
@@ -439,6 +409,9 @@ impl Driver {
             if known.is_some_and(|it| it != action) || *seen.entry(key).or_insert(action) != action
             {
                 return Err(OrderError::KeyReused(key.clone()).into());
+            }
+            if known.is_none() {
+                key.check_unreserved()?;
             }
             let is_void = known.is_none() && voided_at.is_some() && !is_tried;
             let void = is_void.then_some(Fate::Failed(Failure::Voided));

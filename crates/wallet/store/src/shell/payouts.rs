@@ -8,7 +8,7 @@
 
 use tally_protocol::AccountId;
 
-use super::{OpenWallet, Placed, Prepared, driver::Driver};
+use super::{OpenWallet, Placed, Prepared, Terms, driver::Driver};
 use crate::{Action, CheckedHistory, Error, Key, payout_of};
 
 fn is_row_of(payout: Option<&str>, key: &Key) -> bool {
@@ -45,7 +45,10 @@ impl OpenWallet {
                 .into_iter()
                 .filter(|it| is_row_of(name.as_deref(), &it.order.key));
             let rows = rows.map(|it| (it.order.key, it.order.action)).collect();
-            Ok((name, driver.place_locally(rows, Prepared::default())?))
+            Ok((
+                name,
+                driver.place_locally(rows, Prepared::new(Terms::default()))?,
+            ))
         })
         .await
     }

@@ -8,13 +8,11 @@ use tally_kernel::{DAY_MS, Forbidden, Policy, Power, SignerKey, day_of};
 use tally_protocol::{CheckedHeader, Hash, Nullifier};
 
 use super::{
-    OpenWallet, Options, Terms, call, driver::Driver, key_boxes, live::unreachable,
-    orders::only_outcome,
+    OpenWallet, Options, Prepared, Terms, call, driver::Driver, key_boxes, live::unreachable,
 };
 use crate::{
-    Action, Commit, DocumentError, Error, Evidence, Failure, Fate, Governance, Key, KeyBox, Kit,
-    OrderError, PendingRecovery, PolicyStatus, PolicyTerms, Proposed, RoleUsage, Seed,
-    WrittenPolicy,
+    Action, Commit, DocumentError, Error, Evidence, Fate, Governance, Key, KeyBox, Kit, OrderError,
+    PendingRecovery, PolicyStatus, PolicyTerms, Proposed, RoleUsage, Seed, WrittenPolicy,
 };
 
 /// Long enough for an approver who is away for a weekend.
@@ -91,10 +89,21 @@ impl OpenWallet {
 
     /// Carries the order out if this device may do so alone, and otherwise starts its round of approvals.
     pub async fn propose(&self, key: Key, action: Action) -> Result<Approved, Error> {
+        self.propose_on(Terms::default(), key, action).await
+    }
+
+    pub async fn propose_on(
+        &self,
+        terms: Terms,
+        key: Key,
+        action: Action,
+    ) -> Result<Approved, Error> {
         call::as_one(async {
             self.sync_up_to_now().await?;
             if !self.is_ruled().await? {
-                return Ok(Approved::Committed(self.order(key, action).await?.into()));
+                return Ok(Approved::Committed(
+                    self.order_on(terms, key, action).await?.into(),
+                ));
             }
             let proposed = self.with(move |driver| {
                 let keyring = driver.handles.headers.keyring();
@@ -107,24 +116,30 @@ impl OpenWallet {
                     keyring.era_of(tip.first_position),
                 )?)
             });
-            self.sign_and_try(proposed.await?).await
+            self.sign_and_try(terms, proposed.await?).await
         })
         .await
     }
 
     /// Adds this device's approval, and carries the order out if that makes enough.
     pub async fn approve(&self, proposed: Proposed) -> Result<Approved, Error> {
+        self.approve_on(Terms::default(), proposed).await
+    }
+
+    pub async fn approve_on(&self, terms: Terms, proposed: Proposed) -> Result<Approved, Error> {
         call::as_one(async {
             self.sync_up_to_now().await?;
-            self.sign_and_try(proposed).await
+            self.sign_and_try(terms, proposed).await
         })
         .await
     }
 
-    async fn sign_and_try(&self, mut proposed: Proposed) -> Result<Approved, Error> {
+    async fn sign_and_try(&self, terms: Terms, mut proposed: Proposed) -> Result<Approved, Error> {
         let (key, action) = (proposed.key.clone(), proposed.action.clone());
         if self.has_ended(key.clone()).await? {
-            return Ok(Approved::Committed(self.order(key, action).await?.into()));
+            return Ok(Approved::Committed(
+                self.order_on(terms, key, action).await?.into(),
+            ));
         }
         let network = self.genesis().network();
         let signed =
@@ -132,7 +147,7 @@ impl OpenWallet {
         let (stamp, mut proposed) = signed.await?;
         self.approve_by_signer(stamp.digest, &mut proposed).await?;
         let evidence = Evidence::Approvals(proposed.approvals.clone());
-        match self.order_with(evidence, stamp, (key, action)).await {
+        match self.order_with(terms, evidence, stamp, (key, action)).await {
             Err(Error::Refused(OrderError::Forbidden(
                 Forbidden::NeedsApproval
                 | Forbidden::NoPower
@@ -161,6 +176,7 @@ impl OpenWallet {
 
     pub(super) async fn order_with(
         &self,
+        terms: Terms,
         evidence: Evidence,
         stamp: Nullifier,
         order: (Key, Action),
@@ -170,17 +186,8 @@ impl OpenWallet {
                 "these approvals have been used already".to_owned(),
             ));
         }
-        loop {
-            let (evidence, order) = (evidence.clone(), order.clone());
-            let placed = self.with(move |driver| {
-                driver.wallet.show(order.0.clone(), evidence);
-                driver.place(vec![order], Terms::default().into())
-            });
-            match only_outcome(placed.await?).await {
-                Err(Error::Failed(_, Failure::Withdrawn)) => {}
-                outcome => return outcome,
-            }
-        }
+        let show = |driver: &mut Driver, key: &Key| driver.wallet.show(key.clone(), evidence);
+        self.see_through(order, Prepared::new(terms), show).await
     }
 
     /// What a till must show, to give back the claimed payment `id` under `key`.

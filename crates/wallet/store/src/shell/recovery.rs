@@ -98,7 +98,7 @@ impl OpenWallet {
             }
         };
         let wallet = wallet.map_err(blame_a_rotation)?;
-        match wallet.claim_account(request).await {
+        match super::call::as_one(wallet.claim_account(request)).await {
             Ok(pending) => Ok((wallet, pending)),
             Err(error) => {
                 wallet.close().await;
@@ -121,7 +121,8 @@ impl OpenWallet {
         );
         // The stamp lets it commit once, and a key of its own would stay void after a give-up.
         let order = (Key::random(), Action::Govern(Governance::StartRecovery));
-        self.order_with(evidence, stamp, order).await?;
+        self.order_with(Default::default(), evidence, stamp, order)
+            .await?;
         self.policy().await?.own_recovery().ok_or(Error::Vetoed)
     }
 

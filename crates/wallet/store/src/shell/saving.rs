@@ -12,7 +12,7 @@ use super::{
     Cores, SystemClocks,
     driver::{Driver, Input},
 };
-use crate::{Change, Error, Output, Time};
+use crate::{Change, Error, Limit, Output, Time};
 
 /// So many rows take some milliseconds to write, which is worth a thread.
 pub(super) const LONG_WRITE: usize = MAX_NOTES;
@@ -40,7 +40,9 @@ impl Driver {
         } else if !changes.is_empty() || self.store.has_unsaved_memory() {
             self.note_what_was_learned();
             let is_call = |it: &mut Output| matches!(it, Output::Send { .. });
-            if held.iter_mut().any(is_call) && self.store.write_ahead(&changes)? {
+            // That takes no new room, so a cancel outlives a full disk.
+            let is_urgent = held.iter_mut().any(is_call) || changes.iter().any(is_cancel);
+            if is_urgent && self.store.write_ahead(&changes)? {
                 for output in held.extract_if(.., is_call) {
                     self.release(now, output)?;
                 }
@@ -83,6 +85,10 @@ impl Driver {
         self.store.memory.clock = clock;
         written
     }
+}
+
+fn is_cancel(change: &Change) -> bool {
+    matches!(change, Change::Ordered(it) if it.limit == Limit::Cancelled)
 }
 
 fn rows(change: &Change) -> usize {

@@ -68,13 +68,13 @@ impl OpenWallet {
     /// Call it just after catching up.
     pub(crate) async fn date_try(
         &self,
-        terms: Terms,
+        prepared: Prepared,
         new_try: Option<NewTry>,
     ) -> Result<Prepared, Error> {
         self.with(move |driver| {
             Ok(Prepared {
                 began_ms: new_try.and_then(|it| driver.end_try(it.id)),
-                ..terms.into()
+                ..prepared
             })
         })
         .await

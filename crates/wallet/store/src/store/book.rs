@@ -406,19 +406,23 @@ impl Book {
         self.bodies(sql, [request.as_str()])
     }
 
-    /// A recent order for `action` whose key differs from the unused `key` only in its capitals or
+    /// A recent order that is the same as one of `orders`, whose unused key differs only in its capitals or
     /// in spaces around it, unless that order has failed or was taken back.
-    pub(crate) fn near_miss(&self, key: &Key, action: &Action) -> Result<Option<Key>, Error> {
-        if self.order(key)?.is_some() {
-            return Ok(None);
+    pub(crate) fn near_miss(&self, orders: &[(Key, Action)]) -> Result<Option<StoredOrder>, Error> {
+        let mut wanted = std::collections::HashMap::<_, Vec<_>>::new();
+        for (key, action) in orders {
+            if self.order(key)?.is_none() {
+                wanted.entry(folded(key.as_str())).or_default().push(action);
+            }
         }
         let sql = "SELECT key, body FROM orders ORDER BY place DESC LIMIT ?";
         let mut query = self.connection.prepare_cached(sql)?;
-        let (mut rows, wanted) = (query.query([RECENT_ORDERS])?, folded(key.as_str()));
+        let mut rows = query.query([RECENT_ORDERS])?;
         while let Some(row) = rows.next()? {
-            if folded(row.get_ref(0)?.as_str().or(Err(Error::Damaged))?) != wanted {
+            let key = folded(row.get_ref(0)?.as_str().or(Err(Error::Damaged))?);
+            let Some(actions) = wanted.get(&key) else {
                 continue;
-            }
+            };
             let order: StoredOrder = column(row, 1)?;
             let stands = match &order.fate {
                 Fate::Committed(commit) => match &commit.note {
@@ -427,8 +431,8 @@ impl Book {
                 },
                 fate => !fate.has_failed(),
             };
-            if stands && order.action == *action {
-                return Ok(Some(order.key));
+            if stands && actions.contains(&&order.action) {
+                return Ok(Some(order));
             }
         }
         Ok(None)

@@ -223,6 +223,7 @@ impl Store {
         Ok(Saved {
             keys: self.keys.clone(),
             orders: self.book.pending_orders()?,
+            cancels: self.book.sent_cancels()?,
             notes: self.book.open_notes()?,
             consumed_ahead: ahead.collect::<Result<_, _>>()?,
             progress,
@@ -261,10 +262,12 @@ impl Store {
                     put_open_order(&db, &order.key, &order.action, Fate::Failed(*why))?;
                     put_list(&db, &order.key, None)?;
                 }
+                Change::Cancels(sent) => put(&db, voids::SENT_CANCELS, sent)?,
                 Change::Settled(settled) => {
                     let cancels = self.book.possible_cancels(settled)?;
                     mark.committed_keys += put_settled(&db, &self.genesis, settled)?;
                     voids::date_cancels(&db, &cancels)?;
+                    voids::answer_cancels(&self.book, settled)?;
                     dropped::forget_answered(&self.book, settled)?;
                     cursors::note_claim(&self.book, settled)?;
                     payouts::note_single_orders(&db, settled)?;

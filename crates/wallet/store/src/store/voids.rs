@@ -5,13 +5,15 @@ use std::collections::HashSet;
 use rusqlite::{Connection, params};
 
 use super::{Book, Fate, Store, StoredOrder, write::run};
-use crate::{Action, Error, Failure, Key, Limit, Settled, payout::payout_of};
+use crate::{Action, Error, Failure, Key, Limit, SentCancel, Settled, payout::payout_of};
 
 // A row's `owed`, which is 0 while the ledger has the void that the file needs.
 /// Its void was in a block that may be lost.
 const LOST: u8 = 1;
 /// A cancel waits for a void from this device.
 const CANCEL: u8 = 2;
+
+pub(super) const SENT_CANCELS: &str = "sent cancels";
 
 /// A key that this file calls failed, though the ledger may still let another device pay it.
 pub(crate) struct OwedVoid {
@@ -35,6 +37,20 @@ pub(super) fn date_cancels(db: &Connection, keys: &[&Key]) -> Result<(), Error> 
     keys.iter().try_for_each(|key| run(db, sql, [key.as_str()]))
 }
 
+/// A void that an earlier run sent answers its cancel as this run's own would.
+pub(super) fn answer_cancels(book: &Book, settled: &Settled) -> Result<(), Error> {
+    if settled.own || settled.voided.is_empty() {
+        return Ok(());
+    }
+    let (sent, sql) = (
+        book.sent_cancels()?,
+        "UPDATE voided SET owed = 0 WHERE key = ?",
+    );
+    let answered = sent.iter().filter(|it| it.attempt == settled.intent.id());
+    (answered.flat_map(|it| &it.keys))
+        .try_for_each(|key| run(&book.connection, sql, [key.as_str()]))
+}
+
 /// Until they are read again. A key that a new try has paid is not voided anew if both are lost.
 pub(super) fn doubt_voids(db: &Connection) -> Result<(), Error> {
     let paid = "DELETE FROM voided WHERE key IN (SELECT key FROM orders WHERE committed)";
@@ -52,6 +68,10 @@ impl Store {
 }
 
 impl Book {
+    pub(super) fn sent_cancels(&self) -> Result<Vec<SentCancel>, Error> {
+        Ok(self.optional_setting(SENT_CANCELS)?.unwrap_or_default())
+    }
+
     /// Whether `key` was cancelled or has failed, on any device. A new try may have followed.
     pub(crate) fn is_voided(&self, key: &Key) -> Result<bool, Error> {
         Ok(self.voided_at(key)?.is_some())
