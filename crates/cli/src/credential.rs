@@ -257,6 +257,11 @@ async fn revoke(folder: &OperatorFolder, name_or_key: &str, issued_elsewhere: bo
         let (operator, _turn) = folder.open_in_turn()?;
         announce_gateways(&operator).await?;
     }
+    if operator.lists_revoked_officer()? {
+        let why = "the revocation holds, but the officer's certificates still count";
+        operator.mend_rulebook().await.context(why)?;
+        println!("Accounts whose certificate a revoked officer issued are now in the base tier.");
+    }
     Ok(())
 }
 

@@ -70,6 +70,10 @@ fn check(operator: &Operator, survey: &Survey) -> Result<()> {
     let is_settled = survey.unsettled_gateway().is_none();
     ensure!(verdict.payments_work && is_settled, "{verdict}");
     ensure!(
+        !operator.lists_revoked_officer()?,
+        "a revoked officer's certificates still count: run `tally tier officers`"
+    );
+    ensure!(
         !operator.has_unfinished_resume()?,
         "a resume has not finished: run `tally backup resume` again"
     );

@@ -61,7 +61,7 @@ pub struct Terms {
     #[arg(
         long,
         value_name = "AMOUNT",
-        default_value_t = 1000,
+        default_value_t = Fee::USUAL_SWEEP_AT,
         requires = "collector"
     )]
     sweep_at: u64,

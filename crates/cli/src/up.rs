@@ -66,6 +66,14 @@ pub async fn run(args: Args) -> Result<()> {
     let pool = start_pool(&args, &cluster).await?;
     let serve = async {
         start(&cluster, &args.dir).await?;
+        if let Err(error) = cluster.operator().raise_least_release().await
+            && cluster.operator().admits_release_5()?
+        {
+            println!(
+                "{} It cannot finish now: {error:#}",
+                crate::upgrade::OLD_PROVERS
+            );
+        }
         print_guide(&cluster, &args.dir, page.local_addr()?);
         tokio::select! {
             served = tally_page::serve(page, cluster.operator().clone()) => served,

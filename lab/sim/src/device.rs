@@ -250,7 +250,7 @@ impl World {
                     };
                     let proof = match job.execute(self.setting.keyring()) {
                         // The wallet has learnt of a new rulebook since it built the attempt.
-                        Err(KernelError::Forbidden(_) | KernelError::Mismatch("contents"))
+                        Err(KernelError::Forbidden(_) | KernelError::OtherContents)
                             if self.business.is_some() =>
                         {
                             None

@@ -30,7 +30,7 @@ mod world;
 
 pub use accepted::leave_at_accepted;
 pub use backlog::backlog_in_trouble;
-pub use business::business_in_a_storm;
+pub use business::{business_among_forgers, business_in_a_storm};
 pub use overload::{Goodput, overload};
 pub use regions::{RegionWaits, lose_a_region};
 pub use world::{Summary, run, run_with_mirrors, slow_gateway};

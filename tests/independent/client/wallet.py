@@ -68,8 +68,13 @@ class Transaction:
         return replace(self, intent=self.intent._replace(deadline=deadline)).signed()
 
     def signed(self) -> "Transaction":
-        signature = self.plan.wallet.owners[self.witness.old.owner].sign(self.id)
-        return replace(self, witness=replace(self.witness, signature=signature))
+        keys, old, new = self.plan.wallet.owners, self.witness.old.owner, self.witness.new.owner
+        witness = replace(
+            self.witness,
+            signature=keys[old].sign(self.id),
+            countersignature=keys[new].sign(self.id) if new != old and new in keys else b"",
+        )
+        return replace(self, witness=witness)
 
 
 def build(plan: Plan, old: AccountState, now: Header, page: Page) -> Transaction:

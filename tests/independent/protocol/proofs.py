@@ -13,6 +13,7 @@ BATCH, DIRECTIVE = b"\1", b"\2"
 REVOKE, UPGRADE, RESTORED, CHARTER, CONTROL, PERMIT = (uint(kind, 1) for kind in range(6))
 AMEND, OFFICERS_PERMIT = b"\6", b"\7"
 FREEZE, UNFREEZE, CEILING, REQUIRE_PERMITS = (uint(kind, 1) for kind in range(4))
+RELEASE = 6
 # Serial 1, and two rules: leaps end no reclaim window, and the bond.
 FIRST_RULEBOOK = (
     uint(1, 4) + uint(2, 4) + uint(0, 1) + uint(1, 1) + uint(86_400_000, 8) + uint(8, 2)
@@ -46,7 +47,8 @@ class Prover:
         result = ZERO if timer else transaction
         for _ in range(0 if timer else self.genesis.work_rounds):
             result = named_hash("work", result)
-        work = uint(timer, 1) + result[:16] + named_hash("rulebook", FIRST_RULEBOOK)[:16]
+        kernel = uint(RELEASE, 8) + named_hash("rulebook", FIRST_RULEBOOK)[:16]
+        work = uint(timer, 1) + result[:8] + kernel
         return self.credential + work + self.key.sign(named_hash("proof", transaction + work))
 
 

@@ -255,6 +255,8 @@ class Witness:
     outputs: list[tuple[Note, bytes]]
     """Each with the tag in its recipient's address."""
     signature: bytes
+    countersignature: bytes = b""
+    """By the new key, in a rotation."""
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -276,6 +278,7 @@ class Witness:
             + sequence([note.encode() + path.encode() for note, path in self.inputs])
             + sequence([note.encode() + tag for note, tag in self.outputs])
             + self.signature
+            + (uint(2, 1) + self.countersignature if self.countersignature else b"")
         )
 
     def sealed_to(self, pool: bytes, intent: bytes) -> bytes:

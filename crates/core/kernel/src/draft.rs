@@ -1,8 +1,8 @@
 //! Builds an intent that the kernel will accept.
 
 use tally_protocol::{
-    AccountId, BlockPath, Genesis, Header, Intent, IntentFields, Output, PublicKey, Signature,
-    SigningKey, Supply, Tiers,
+    AccountId, BlockPath, Genesis, Header, Intent, IntentFields, Output, PublicKey, Rulebook,
+    Signature, SigningKey, Supply, Tiers,
 };
 
 use crate::{
@@ -21,7 +21,7 @@ const NOTES_PER_THREAD: usize = 64;
 pub struct Draft {
     pub account: AccountId,
     pub old: AccountState,
-    /// Differs from `old.owner` only to rotate the key.
+    /// Differs from `old.owner` only to rotate the key. The witness then needs its countersignature.
     pub new_owner: PublicKey,
     pub new_salt: Salt,
     /// On the chain clock.
@@ -38,6 +38,8 @@ pub struct Draft {
     pub ruled: Option<Ruled>,
     /// Those that the prover will apply, as far as the wallet knows.
     pub tiers: Option<Tiers>,
+    /// That of the rulebook which has `tiers`.
+    pub owed_bound: u64,
 }
 
 /// An intent that waits for its signature, which may come from outside this program.
@@ -84,6 +86,7 @@ impl Draft {
             supply: Supply::Unchanged,
             ruled: None,
             tiers: None,
+            owed_bound: Rulebook::FIRST.owed_bound(),
         }
     }
 
@@ -144,6 +147,7 @@ impl Draft {
             let transition = Transition {
                 genesis,
                 tiers: self.tiers.as_ref(),
+                owed_bound: self.owed_bound,
                 account,
                 old: self.old,
                 new_salt: self.new_salt,
@@ -197,6 +201,7 @@ impl Draft {
                 outputs: outputs.collect(),
                 signature: Signature([0; 64]),
                 ruled: self.ruled.map(Box::new),
+                countersignature: None,
             },
         })
     }

@@ -21,6 +21,14 @@ pub enum KernelError {
     NotSignedByOwner,
     #[error("the witness does not match the intent's {0}")]
     Mismatch(&'static str),
+    #[error(
+        "the new key must sign a rotation too: update the wallet to 0.6.0 or later, and rotate again"
+    )]
+    NotSignedByNewKey,
+    #[error(
+        "the intent is not what the account's rules and the rulebook give: if this lasts, update the wallet"
+    )]
+    OtherContents,
     #[error("an owner's key must be a sound Ed25519 key, not one under which anyone can sign")]
     UnsoundKey,
     #[error("an account is opened by consuming a note")]
@@ -173,7 +181,10 @@ fn run(
     limits::check_bond(genesis, rulebook, &account, witness, clock_ms.into())?;
     match ruled {
         None => check_plain(tiers, intent, witness, &spent)?,
-        Some(ruled) => check_ruled(genesis, tiers, intent, witness, ruled, &spent, span)?,
+        Some(ruled) => {
+            let terms = (tiers, rulebook.owed_bound());
+            check_ruled(genesis, terms, intent, witness, ruled, &spent, span)?;
+        }
     }
     crate::hold::check(genesis, intent, witness, &spent, clock_ms.into())?;
     let transaction = Transaction {
@@ -194,6 +205,12 @@ fn check_owner(
     }
     if !is_known_signed && !old.signed(&intent.id().into(), &witness.signature) {
         return Err(KernelError::NotSignedByOwner);
+    }
+    // Or else the new "key" could be the hash of rules that the kernel never wrote.
+    if let Some(key) = witness.next_key()
+        && !(witness.countersignature).is_some_and(|it| key.signed(&intent.id().into(), &it))
+    {
+        return Err(KernelError::NotSignedByNewKey);
     }
     Ok(())
 }
@@ -236,7 +253,7 @@ fn check_plain(
 
 fn check_ruled(
     genesis: &Genesis,
-    tiers: Option<&Tiers>,
+    (tiers, owed_bound): (Option<&Tiers>, u64),
     intent: &Intent,
     witness: &Witness,
     ruled: &Ruled,
@@ -259,6 +276,7 @@ fn check_ruled(
     let transition = Transition {
         genesis,
         tiers,
+        owed_bound,
         account: intent.account(),
         old: witness.old,
         new_salt: witness.new.salt,
@@ -272,7 +290,9 @@ fn check_ruled(
     };
     let record = crate::RuledRecord::split(intent.record());
     let effects = transition.apply(span, record.map_or(&[], |it| it.annex))?;
-    matches(effects.fields == intent.to_fields(), "contents")?;
+    if effects.fields != intent.to_fields() {
+        return Err(KernelError::OtherContents);
+    }
     if !(effects.signer).signed(&intent.id().into(), &witness.signature) {
         return Err(KernelError::NotSignedByOwner);
     }

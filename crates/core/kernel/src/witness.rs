@@ -3,7 +3,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_protocol::{
-    BlockPath, Charter, Header, IntentId, NotePath, Signature, Tag, decode, encode, hpke,
+    BlockPath, Charter, Header, IntentId, NotePath, PublicKey, Signature, Tag, decode, encode, hpke,
 };
 
 use crate::{AccountState, Note, Ruled, SealError, SealingSecret};
@@ -12,7 +12,7 @@ const SEALED_WITNESS: &[u8] = b"tally1 sealed witness\n";
 
 /// What the kernel needs beside the intent. It gives no power to spend: the owner has signed
 /// the intent's id, which fixes everything but the reference block.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Witness {
     pub old: AccountState,
     pub new: AccountState,
@@ -24,23 +24,49 @@ pub struct Witness {
     pub outputs: Vec<OutputNote>,
     /// Over the intent's id, by `old.owner` or by a ruled account's actor.
     pub signature: Signature,
-    #[borsh(serialize_with = "write_tail", deserialize_with = "read_tail")]
     pub ruled: Option<Box<Ruled>>,
+    /// Over the intent's id, by the key that a plain account rotates to.
+    pub countersignature: Option<Signature>,
 }
 
+// Each of the last two fields is a tail that begins with its byte. A witness has at most one.
 const RULED_TAIL: u8 = 1;
+const ROTATION_TAIL: u8 = 2;
 
-/// A plain account's witness ends with its signature, as it does in 0.4.0.
-fn write_tail(ruled: &Option<Box<Ruled>>, out: &mut impl io::Write) -> io::Result<()> {
-    (ruled.iter()).try_for_each(|it| (RULED_TAIL, it).serialize(out))
+impl BorshSerialize for Witness {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        (self.old, self.new, &self.anchor, &self.blocks).serialize(out)?;
+        (&self.inputs, &self.outputs, self.signature).serialize(out)?;
+        match (&self.ruled, self.countersignature) {
+            (Some(ruled), _) => (RULED_TAIL, ruled).serialize(out),
+            (None, Some(signature)) => (ROTATION_TAIL, signature).serialize(out),
+            (None, None) => Ok(()),
+        }
+    }
 }
 
-fn read_tail(input: &mut impl io::Read) -> io::Result<Option<Box<Ruled>>> {
-    let mut tag = [0];
-    match (input.read(&mut tag)?, tag) {
-        (0, _) => Ok(None),
-        (_, [RULED_TAIL]) => Ok(Some(Ruled::deserialize_reader(input)?.into())),
-        _ => Err(io::Error::other("unknown kind of tail")),
+impl BorshDeserialize for Witness {
+    fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+        let (old, new, anchor, blocks) = BorshDeserialize::deserialize_reader(input)?;
+        let (inputs, outputs, signature) = BorshDeserialize::deserialize_reader(input)?;
+        let mut tag = [0];
+        let (ruled, countersignature) = match (input.read(&mut tag)?, tag) {
+            (0, _) => (None, None),
+            (_, [RULED_TAIL]) => (Some(Ruled::deserialize_reader(input)?.into()), None),
+            (_, [ROTATION_TAIL]) => (None, Some(Signature::deserialize_reader(input)?)),
+            _ => return Err(io::Error::other("unknown kind of tail")),
+        };
+        Ok(Self {
+            old,
+            new,
+            anchor,
+            blocks,
+            inputs,
+            outputs,
+            signature,
+            ruled,
+            countersignature,
+        })
     }
 }
 
@@ -61,6 +87,11 @@ impl Witness {
     /// What the pool is told in clear, so that it can add the anchor's path to the reference block.
     pub fn anchor_height(&self) -> Option<u64> {
         self.anchor.as_ref().map(|anchor| anchor.height)
+    }
+
+    /// The key that a plain account rotates to, which must countersign.
+    pub fn next_key(&self) -> Option<PublicKey> {
+        Some(self.new.owner).filter(|it| self.ruled.is_none() && *it != self.old.owner)
     }
 
     /// Seals the witness to the pool, for this one job.

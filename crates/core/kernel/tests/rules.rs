@@ -316,6 +316,7 @@ fn only_the_first_owner_key_opens_an_account_and_only_with_a_note() {
     let (genesis, ann, bo) = cast();
     let stolen = Draft {
         old: AccountState::unopened(bo.key.public()),
+        new_owner: bo.key.public(),
         ..ann.draft(&genesis, 0, &[ann.note(7)])
     };
     assert_eq!(
@@ -335,11 +336,18 @@ fn after_a_rotation_only_the_new_key_signs() {
         new_owner: bo.key.public(),
         ..ann.draft(&genesis, 5, &[])
     };
-    let old = run(&genesis, rotation, &ann.key).unwrap().witness.new;
+    let SignedIntent {
+        intent,
+        mut witness,
+    } = rotation.sign(&genesis, &ann.key, Vec::new()).unwrap();
+    witness.countersignature = Some(bo.key.sign(&intent.id().into()));
+    execute(&genesis, &intent, &witness).unwrap();
+    let old = witness.new;
     let next = run(
         &genesis,
         Draft {
             old,
+            new_owner: old.owner,
             ..ann.draft(&genesis, 5, &[])
         },
         &bo.key,

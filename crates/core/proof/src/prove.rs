@@ -3,7 +3,8 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_protocol::{
-    Credential, Genesis, Hash, Namespace, Rulebook, RulebookId, Signature, SigningKey, TxId, encode,
+    Credential, Genesis, Hash, Namespace, RELEASE, Rulebook, RulebookId, Signature, SigningKey,
+    TxId, encode,
 };
 
 /// What one proof takes, in CPU or on a timer.
@@ -29,12 +30,19 @@ pub(crate) struct Proof {
 pub(crate) struct Body {
     pub effort: Effort,
     /// The start of the work's last hash.
-    result: [u8; 16],
+    result: [u8; 8],
+    /// That of the prover's kernel. Earlier releases have zeros here, or more of that hash.
+    release: u64,
     /// Release 0.4.0 has the rest of that hash here, which is no rulebook's id.
     pub rulebook: RulebookId,
 }
 
 impl Body {
+    /// 0 for a release before 0.6.0. To get a hash with seven zero bytes takes 2^56 proofs' work.
+    pub fn release(&self) -> u16 {
+        u8::try_from(self.release).map_or(0, u16::from)
+    }
+
     pub fn digest(&self, id: TxId) -> Hash {
         Namespace::Proof.hash(&(id, self))
     }
@@ -52,6 +60,7 @@ impl Proof {
         let body = Body {
             effort,
             result: *result.0.first_chunk().expect("a hash is longer"),
+            release: RELEASE.into(),
             rulebook,
         };
         let signature = sign(&body.digest(id));

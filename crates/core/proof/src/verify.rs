@@ -35,6 +35,7 @@ pub struct Proved {
     transaction: Transaction,
     prover: PublicKey,
     rulebook: RulebookId,
+    release: u16,
 }
 
 impl Proved {
@@ -49,6 +50,11 @@ impl Proved {
     /// The rulebook that the prover's kernel applied.
     pub fn rulebook(&self) -> RulebookId {
         self.rulebook
+    }
+
+    /// Whether a network with that least release takes the prover's kernel. Proofs name it from 0.6.0 on.
+    pub fn meets_release(&self, least: u16) -> bool {
+        least <= self.release.max(5)
     }
 }
 
@@ -102,6 +108,7 @@ impl Verifier {
                     transaction,
                     prover: credential.key,
                     rulebook: body.rulebook,
+                    release: body.release(),
                 })
             })
             .collect();

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{ChainTime, Namespace, Tiers, ids::byte_string};
+use crate::{ChainTime, Fee, Namespace, Tiers, ids::byte_string};
 
 byte_string!(
     /// The start of a rulebook's hash. A serial would not do, since a restored chain may use one again.
@@ -28,6 +28,7 @@ pub enum Rule {
     /// A leap of the chain clock brings no reclaim moment nearer. The clock never leaps without this.
     LeapsEndNoWindow,
     Bond(Bond),
+    /// The first is in force. A second is an earlier one, under which accounts may still owe more.
     Tiers(Box<Tiers>),
 }
 
@@ -71,10 +72,40 @@ impl Rulebook {
     }
 
     pub fn tiers(&self) -> Option<&Tiers> {
-        self.rules.iter().find_map(|rule| match rule {
+        self.all_tiers().next()
+    }
+
+    fn all_tiers(&self) -> impl Iterator<Item = &Tiers> {
+        self.rules.iter().filter_map(|rule| match rule {
             Rule::Tiers(tiers) => Some(&**tiers),
             _ => None,
         })
+    }
+
+    /// An account owes less than this in fees, unless the authority's certificate lets it owe more.
+    pub fn owed_bound(&self) -> u64 {
+        let fees = self.all_tiers().filter_map(|it| it.base.fee);
+        fees.map(|it| it.sweep_at)
+            .fold(Fee::USUAL_SWEEP_AT, u64::max)
+    }
+
+    /// The next rulebook, which has `tiers`. It keeps the highest [`Self::owed_bound`] of `earlier`.
+    pub fn followed_by<'a>(&self, tiers: Tiers, earlier: impl Iterator<Item = &'a Self>) -> Self {
+        let others = self.rules.iter().filter(|it| !matches!(it, Rule::Tiers(_)));
+        let mut next = Self {
+            serial: self.serial + 1,
+            rules: others.cloned().chain([Rule::Tiers(tiers.into())]).collect(),
+        };
+        let sweep_at = |it: &&Tiers| it.base.fee.map_or(0, |fee| fee.sweep_at);
+        let highest = earlier.flat_map(Self::all_tiers).max_by_key(sweep_at);
+        if let Some(Tiers { base, .. }) = highest.filter(|it| sweep_at(it) > next.owed_bound()) {
+            let kept = Tiers {
+                base: base.clone(),
+                ..Tiers::default()
+            };
+            next.rules.to_mut().push(Rule::Tiers(kept.into()));
+        }
+        next
     }
 
     pub fn may_follow(&self, in_force: Option<&Self>) -> bool {

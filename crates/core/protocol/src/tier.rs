@@ -28,6 +28,7 @@ pub struct Fee {
 
 impl Fee {
     pub const WHOLE: u16 = 10_000;
+    pub const USUAL_SWEEP_AT: u64 = 1000;
 
     /// Rounded up, so that splitting a payment saves nothing.
     pub fn on(&self, amount: u64) -> u64 {
@@ -80,8 +81,9 @@ impl TierGrant {
 }
 
 impl TierCertificate {
-    pub fn is_signed(&self, network: &NetworkId) -> bool {
-        self.signer
-            .signed(&self.grant.digest(network), &self.signature)
+    /// Whether its signer has given it to `account`.
+    pub fn is_signed_for(&self, network: &NetworkId, account: &AccountId) -> bool {
+        self.grant.account == *account
+            && (self.signer).signed(&self.grant.digest(network), &self.signature)
     }
 }

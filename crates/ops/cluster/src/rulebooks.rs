@@ -4,13 +4,47 @@ use anyhow::{Context, Result, ensure};
 use tally_kernel::day_of;
 use tally_node::Role;
 use tally_protocol::{
-    AccountId, AmendmentError, Change, Grant, Register, Rule, Rulebook, Tier, TierCertificate,
-    TierGrant, Tiers,
+    AccountId, AmendmentError, Change, Grant, Register, Rulebook, Tier, TierCertificate, TierGrant,
+    Tiers,
 };
 
 use crate::Operator;
 
+fn rulebooks(register: &Register) -> impl Iterator<Item = &Rulebook> {
+    let changes = register.history().iter().flat_map(|it| &it.changes);
+    changes.filter_map(|change| match change {
+        Change::Rulebook(rulebook) => Some(rulebook),
+        _ => None,
+    })
+}
+
+/// The next rulebook, if the one in force lists a revoked officer or doubts fees that may be owed.
+fn mended_rulebook(register: &Register) -> Option<Rulebook> {
+    let in_force = register.rulebook()?;
+    let mut tiers = in_force.tiers()?.clone();
+    tiers.officers.retain(|it| !register.is_revoked(it));
+    let next = in_force.followed_by(tiers, rulebooks(register));
+    (next.tiers() != in_force.tiers() || next.owed_bound() > in_force.owed_bound()).then_some(next)
+}
+
 impl Operator {
+    /// A kernel sees only the rulebook, so this brings that in line with the rest of the register.
+    pub async fn mend_rulebook(&self) -> Result<()> {
+        if mended_rulebook(&self.cached_register()?).is_some() {
+            let draft =
+                |it: &Register| Ok(Vec::from_iter(mended_rulebook(it).map(Change::Rulebook)));
+            self.amend_register("rulebook", draft).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a revoked officer's certificates still count, as far as this folder has seen.
+    pub fn lists_revoked_officer(&self) -> Result<bool> {
+        let register = self.cached_register()?;
+        let tiers = register.rulebook().and_then(Rulebook::tiers);
+        Ok(tiers.is_some_and(|it| it.officers.iter().any(|key| register.is_revoked(key))))
+    }
+
     /// Orders a rulebook with what `change` makes of the tiers, and returns a height at which it holds.
     pub async fn amend_tiers(&self, change: impl Fn(&mut Tiers, &Register)) -> Result<u64> {
         let is_officer = self.folder().config.role == Role::Officer;
@@ -22,14 +56,9 @@ impl Operator {
             let in_force = register.rulebook().context(unopened)?;
             let mut tiers = in_force.tiers().cloned().unwrap_or_default();
             change(&mut tiers, register);
-            let others = in_force
-                .rules
-                .iter()
-                .filter(|it| !matches!(it, Rule::Tiers(_)));
-            Ok(vec![Change::Rulebook(Rulebook {
-                serial: in_force.serial + 1,
-                rules: others.cloned().chain([Rule::Tiers(tiers.into())]).collect(),
-            })])
+            Ok(vec![Change::Rulebook(
+                in_force.followed_by(tiers, rulebooks(register)),
+            )])
         })
         .await
     }

@@ -117,7 +117,10 @@ impl Operator {
 
     /// Every node must first be seen to run this program, or be named as stopped.
     pub async fn raise_least_release(&self) -> Result<()> {
-        if self.snapshot().await?.register.least_release() >= RELEASE {
+        let register = self.snapshot().await?.register;
+        self.mend_rulebook().await?;
+        // A new network's replicas are about to open theirs at this release.
+        if !register.is_open() || register.least_release() >= RELEASE {
             return Ok(());
         }
         // The snapshot may have brought nodes that another copy of the folder has issued.

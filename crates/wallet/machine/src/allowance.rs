@@ -33,7 +33,7 @@ impl Progress {
         let rules = self.rules.as_ref();
         let granted = rules.and_then(|it| {
             it.policy
-                .certificate_on(keyring, tiers, day_of(measured_ms))
+                .certificate_on(keyring, tiers, &account, day_of(measured_ms))
         });
         let tier = granted.map_or(&tiers.base, |it| &it.grant.tier);
         let nonce = self.state.map_or(0, |it| it.nonce);

@@ -22,6 +22,9 @@ const PATIENCE: Duration = Duration::from_secs(20);
 
 impl World {
     pub(super) fn do_business(&mut self) -> Result<()> {
+        if !self.business().forgers.is_empty() && self.net.chance(0.2) {
+            self.forge()?;
+        }
         let index = self.net.rng.random_range(0..self.devices.len());
         let is_lost = index == WARD && self.business().is_phone_lost;
         if is_lost || !self.net.is_running(Node::Device(index)) {

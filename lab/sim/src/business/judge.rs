@@ -226,7 +226,11 @@ impl World {
         let mut committed = Vec::from_iter(committed);
         committed.sort_by_key(|it| (it.signed.intent.account(), it.signed.intent.nonce()));
         let mut all: BTreeMap<AccountId, Books> = BTreeMap::new();
-        FUNDED.for_each(|it| all.entry(id(it)).or_default().balance = OPENING_BALANCE);
+        let forgers = business.forgers.iter();
+        let forgers = Vec::from_iter(forgers.map(|it| it.funded_account(&self.setting)));
+        for account in FUNDED.map(id).chain(forgers.iter().copied()) {
+            all.entry(account).or_default().balance = OPENING_BALANCE;
+        }
         for it in &mut committed {
             let intent = &it.signed.intent;
             let (account, is_theft) = (intent.account(), business.thefts.contains(&intent.id()));
@@ -235,6 +239,9 @@ impl World {
             (it.check_money(books, business, is_bound))
                 .and_then(|()| it.check_role(books, account == id(SHOP), is_theft))
                 .with_context(|| format!("nonce {} in block {}", intent.nonce(), it.height))?;
+            let is_forged = forgers.contains(&account) && it.signed.witness.ruled.is_some();
+            it.kinds
+                .extend(is_forged.then_some("transactions under made-up rules"));
             it.kinds
                 .iter()
                 .for_each(|kind| self.net.note(Node::Gateway(0), kind));
@@ -249,6 +256,7 @@ impl World {
         }
         let wallets = self.devices[..ACCOUNTS].iter().map(|it| &it.wallet);
         let worth = wallets.map(|it| it.balance() + it.rules().map_or(0, |it| it.counters.owed));
+        let worth = worth.chain(business.forgers.iter().map(|it| self.worth_of(it)));
         let (held, supply) = (worth.sum::<u64>(), self.oracle.report().supply);
         ensure!(
             held == supply,

@@ -4,6 +4,7 @@
 //! has a guardian, and an heir who keeps asking for it. What committed is [judged](judge) afterwards.
 
 mod acts;
+mod forger;
 mod judge;
 mod thief;
 
@@ -21,6 +22,7 @@ use tally_wallet_machine::{
     Action, Governance, HeldNote, KeyBox, Keys, Kit, PolicyTerms, RecoveryRequest, Seed,
 };
 
+use self::forger::Forger;
 use crate::device::Device;
 use crate::network::{Network, Node};
 use crate::setting::{OPENING_BALANCE, Setting, pick};
@@ -55,6 +57,7 @@ pub struct Business {
     built: Vec<Arc<SignedIntent>>,
     places: HashMap<IntentId, usize>,
     thefts: Vec<IntentId>,
+    forgers: Vec<Forger>,
     /// Payments to the shop that its till has seen.
     sales: Vec<Arc<HeldNote>>,
     /// Nobody uses the ward's phone during the storm.
@@ -76,10 +79,25 @@ fn seed_of(device: usize) -> Seed {
 }
 
 pub fn business_in_a_storm(seed: u64, print_trace: bool) -> Result<Summary> {
+    run(seed, print_trace, false)
+}
+
+/// The same, while other accounts act under rules that they have made up.
+pub fn business_among_forgers(seed: u64, print_trace: bool) -> Result<Summary> {
+    run(seed, print_trace, true)
+}
+
+fn run(seed: u64, print_trace: bool, has_forgers: bool) -> Result<Summary> {
+    let forgers = if has_forgers {
+        forger::keys()
+    } else {
+        Vec::new()
+    };
     let mut net = Network::new(seed, print_trace);
-    let setting = Setting::draw(&mut net.rng, 0, &[])?;
+    let setting = Setting::draw(&mut net.rng, 0, &forgers)?;
+    let forgers = Forger::draw_all(&setting, &mut net.rng, forgers);
     let mut world = World::new(net, setting)?;
-    let outcome = (world.open_for_business())
+    let outcome = (world.open_for_business(forgers))
         .and_then(|()| world.storm(World::do_business))
         .and_then(|()| world.wind_up());
     let settled_after = outcome.with_context(|| format!("at {:.3?}", world.net.now))?;
@@ -91,10 +109,11 @@ impl World {
         self.business.as_mut().expect("it was opened")
     }
 
-    fn open_for_business(&mut self) -> Result<()> {
+    fn open_for_business(&mut self, forgers: Vec<Forger>) -> Result<()> {
         self.business = Some(Business {
             is_phone_lost: self.net.chance(0.5),
             basis_points: pick(&mut self.net.rng, &[1, 150, 2000]),
+            forgers,
             ..Business::default()
         });
         let seeds = self.setting.seeds.clone();

@@ -1,12 +1,14 @@
 //! A thief who has the file of the till or the clerk, and a program of its own.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use rand::prelude::*;
 use tally_api::Call;
-use tally_kernel::{Actor, Condition, Draft, InputNote, Note, Ruled, Witness};
+use tally_kernel::{Actor, Draft, InputNote, Ruled, SignedIntent, Witness};
 use tally_protocol::{Namespace, SigningKey};
 
-use super::{COLLECTOR, SHOP};
+use super::{COLLECTOR, SHOP, forger::note};
 use crate::device::Question;
 use crate::network::Node;
 use crate::setting::{GATEWAYS, millis, pick};
@@ -58,33 +60,35 @@ impl World {
                 .extend(change.filter(|_| rng.random_bool(0.8)));
         } else {
             let to = self.setting.keys[COLLECTOR].address();
-            let note = Note {
-                recipient: to.account,
-                amount: rng.random_range(1..120),
-                serial: rng.random(),
-                memo: String::new(),
-                return_address: None,
-                condition: Condition::Final,
-            };
-            draft.outputs.push((note, to));
+            draft.outputs.push(note(to, rng.random_range(1..120), rng));
         }
         let annex = vec![7; rng.random_range(0..40)];
         let Ok(signed) = draft.sign(genesis, &stolen_key(index), annex) else {
             return Ok(());
         };
-        let call = Call::Prove {
+        let call = self.job_for(&signed)?;
+        self.business().thefts.push(signed.intent.id());
+        self.send_by_hand(signed.into(), call)
+    }
+
+    pub(super) fn job_for(&self, signed: &SignedIntent) -> Result<Call> {
+        let genesis = self.setting.genesis();
+        Ok(Call::Prove {
             intent: signed.intent.bytes().clone(),
             sealed_witness: (signed.witness).seal(&genesis.first_charter(), signed.intent.id())?,
             ticket: Default::default(),
             own_proof_ms: 0,
             anchor_height: signed.witness.anchor_height(),
             patience_ms: 0,
-        };
+        })
+    }
+
+    pub(super) fn send_by_hand(&mut self, signed: Arc<SignedIntent>, call: Call) -> Result<()> {
+        let rng = &mut self.net.rng;
         let (gateway, longest_ms) = (rng.random_range(0..GATEWAYS), pick(rng, &[1, 1, 8000]));
         let delay = millis(rng, 0..longest_ms);
         (self.oracle).built((usize::MAX, 0), &signed.intent, Vec::new(), false)?;
-        self.business().thefts.push(signed.intent.id());
-        self.business().remember(signed.into());
+        self.business().remember(signed);
         self.net.after(Node::Gateway(gateway), delay, move |world| {
             world.call_arrived(gateway, 0, Question::stray(world.net.now, gateway, call))
         });

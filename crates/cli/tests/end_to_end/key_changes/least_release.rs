@@ -1,12 +1,16 @@
 //! A network whose register release 0.5.0 opened.
 
-use tally_api::pb::{FollowRequest, replica_client::ReplicaClient};
+use tally_api::{
+    Call, Cause,
+    pb::{FollowRequest, replica_client::ReplicaClient},
+};
 use tally_cluster::LocalCluster;
 use tally_node::{Peer, amendments};
-use tally_protocol::{Amendment, Change, RELEASE};
+use tally_proof::Effort;
+use tally_protocol::{Amendment, Change, Grant, Namespace, RELEASE, Rulebook, encode};
 
 use super::{pose_as, register::tally, upgrades::join};
-use crate::harness::{Network, eventually};
+use crate::harness::{Network, eventually, settle};
 
 impl Network {
     pub async fn start_at_release_5() -> Self {
@@ -107,4 +111,38 @@ async fn a_node_below_the_least_release_fails_the_status_and_every_import() {
     for command in ["status", "upgrade", "upgrade --finish"] {
         (tally(network.dir(), command).await).fails_with("gateway-1 runs an older program");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proof_by_the_older_kernel_counts_until_the_upgrade_is_finished() {
+    let network = Network::start_at_release_5().await;
+    let submit = async || {
+        let payer = network.account();
+        let keys = network
+            .operator()
+            .issue_keys(&[Grant::Device(payer.id())])
+            .await
+            .unwrap();
+        let mut other = network.account();
+        // The gateway has then seen the key.
+        network.pay(&mut other, &payer, 1).await;
+        let payment = payer.payment(&network.tip().await, &other, 1);
+        let transaction = network.bind(&payment.intent);
+        let body = (Effort::Work, [7u8; 16], Rulebook::FIRST.id());
+        let digest = Namespace::Proof.hash(&(transaction.id(), body));
+        let signature = keys[0].secret.signing_key().sign(&digest);
+        let call = Call::Submit {
+            intent: payment.intent.bytes().clone(),
+            reference: transaction.reference,
+            proof: encode(&(keys[0].credential, body, signature)).into(),
+        };
+        (settle(&network.gateway(0), call).await, payment)
+    };
+    submit().await.0.unwrap();
+    tally(network.dir(), "upgrade --finish").await.success();
+    let (outcome, payment) = submit().await;
+    let refusal = outcome.unwrap_err();
+    assert_eq!(refusal.cause(), Cause::BadProof);
+    assert!(refusal.message.contains("outdated release"), "{refusal}");
+    network.commit(&payment).await;
 }

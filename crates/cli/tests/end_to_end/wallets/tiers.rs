@@ -105,3 +105,34 @@ async fn caps_bind_everyone_and_a_merchant_with_higher_ones_pays_a_fee() {
     tier(operator, &["base"]).await.success();
     ann.json(&rent).await;
 }
+
+#[tokio::test]
+async fn revoking_an_officer_ends_its_certificates() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.funded(&issuer, "ann", 900).await;
+    let (network, officer) = (&town.network, &town.path("officer"));
+    for folder in [officer, &town.path("other")] {
+        network.operator().issue_officer(folder).await.unwrap();
+    }
+    let base = ["base", "--daily-cap", "100", "--plain-transactions", "0"];
+    tier(network.dir(), &base).await.success();
+    tier(network.dir(), &["officers"]).await.success();
+    let free = tier(officer, &["issue", &ann.address, "free"]).await;
+    ann.json(&["tier", "add", &town.write("certificate", free.stdout())])
+        .await;
+    ann.pay(&issuer, 101, &[]).await;
+
+    (network.tally(&["credential", "revoke", "officer-0"]).await).success();
+    let more = ["pay", &issuer.address, "102"];
+    assert_eq!(ann.refusal_code(&more).await, "over_limit");
+
+    // As a command that is cut off after the revocation leaves it.
+    network.operator().revoke_named("officer-1").await.unwrap();
+    let is_named = async || {
+        let said = network.tally(&["status"]).await.0.stderr;
+        String::from_utf8_lossy(&said)
+            .contains("revoked officer")
+            .then_some(())
+    };
+    crate::harness::eventually("the status names it", is_named).await;
+}

@@ -36,7 +36,9 @@ impl Transition<'_> {
             }
             return Ok(Authority::unlimited(self.old.owner.into()));
         };
-        matches(rules.owner() == self.old.owner, "old commitment")?;
+        // An account's first state is its maker's choice, so no kernel has written rules into it.
+        let are_written = self.old.nonce > 0 && rules.owner() == self.old.owner;
+        matches(are_written, "old commitment")?;
         let role_at = |place: u8| {
             let role = rules.policy.roles.get(usize::from(place));
             role.ok_or(Forbidden::NoPower)
@@ -95,6 +97,12 @@ impl Transition<'_> {
             let new_policy = self.ruled.policy.as_ref().map(|it| it.hash());
             let under = rules.policy.hash();
             let subject = Subject::transaction(under, payments.collect(), self.supply, new_policy);
+            // A subject names no condition, so the approvers have agreed to none.
+            let are_final = (self.payments()).all(|(note, _)| note.condition == Condition::Final);
+            require(
+                are_final || self.ruled.approval.is_none(),
+                Forbidden::ApprovedOnlyIfFinal,
+            )?;
             stamps.push(self.approved(role, Some(key), &subject)?);
         }
         Ok(Authority {
@@ -171,6 +179,7 @@ impl Transition<'_> {
             require(sale.recipient == self.account, Forbidden::NoRefund)?;
             require(sale.condition == Condition::Final, Forbidden::NoRefund)?;
             require(sale.return_address == Some(*to), Forbidden::NoRefund)?;
+            require(note.condition == Condition::Final, Forbidden::NoRefund)?;
             require(note.amount <= sale.amount, Forbidden::NoRefund)?;
             let nullifier = sale.nullifier(self.genesis, refund.position);
             let anchor = self.anchor.ok_or(Forbidden::NoRefund)?;

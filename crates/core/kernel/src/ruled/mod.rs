@@ -2,9 +2,13 @@
 //!
 //! A ruled account's state has the bytes of a plain one's, with the hash of its [`Rules`] in the place
 //! of the owner's key. Nobody can sign under a hash, so it never acts as a plain account again.
+//!
+//! Provers of 0.5.0 let a plain account take any hash as its key, so stored rules may be made up. Whatever
+//! in them gives more than a first policy could, the certificate and the fees owed, is checked at each use.
 
 mod approval;
 mod authority;
+mod fees;
 mod policy;
 mod record;
 mod tiers;
@@ -213,6 +217,10 @@ pub enum Forbidden {
         "the provers refuse it, as those of 0.4.0 refuse every hold and policy: try again once the operator has upgraded them"
     )]
     Unprovable,
+    #[error(
+        "approvals hold only for a final payment, and not for a hold or one that can be taken back"
+    )]
+    ApprovedOnlyIfFinal,
 }
 
 pub(crate) fn require(holds: bool, or_else: Forbidden) -> Result<(), Forbidden> {

@@ -22,6 +22,8 @@ use crate::{
 pub(crate) struct Transition<'a> {
     pub genesis: &'a Genesis,
     pub tiers: Option<&'a Tiers>,
+    /// The rulebook's.
+    pub owed_bound: u64,
     pub account: AccountId,
     pub old: AccountState,
     pub new_salt: Salt,
@@ -69,6 +71,7 @@ impl Transition<'_> {
             limits::income(&account, self.inputs, self.spent, made()),
         );
         let charge = self.charge(
+            policy,
             tier,
             &income,
             before.owed,

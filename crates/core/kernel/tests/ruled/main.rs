@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 #[allow(dead_code)]
 mod common;
+mod forged;
 mod recovery;
 mod roles;
 mod shop;

@@ -43,7 +43,7 @@ fn no_byte_of_a_ruled_intent_but_its_annex_is_the_signers_to_choose() {
         |_, it| it.new.owner = key(CLERK.1).public(),
     ];
     for change in changes {
-        assert_eq!(forged(change), Err(KernelError::Mismatch("contents")));
+        assert_eq!(forged(change), Err(KernelError::OtherContents));
     }
     assert!(forged(|_, it| it.ruled = None).is_err());
 }
@@ -387,4 +387,51 @@ fn a_till_gives_back_only_what_the_account_has_surely_received_to_its_payer_once
             .nullifiers()
             .eq([sale.refund_stamp(&shop.genesis, 0)])
     );
+}
+
+/// The same payment as one that can be taken back, and as a hold.
+fn with_conditions(shop: &Shop, draft: Draft) -> [Draft; 2] {
+    let (note, to) = draft.outputs[0].clone();
+    let hold = Note {
+        return_address: Some(shop.own.address),
+        condition: tally_kernel::Condition::Hold(tally_kernel::Hold {
+            opens_ms: 1 << 39,
+            expires_ms: 1 << 39,
+            is_cancellable: false,
+        }),
+        ..note.clone()
+    };
+    [reclaimable(note, &shop.own), hold].map(|note| Draft {
+        outputs: vec![(note, to)],
+        ..draft.clone()
+    })
+}
+
+#[test]
+fn a_tills_refund_is_final() {
+    let mut shop = Shop::open();
+    let sale = Note {
+        return_address: Some(shop.customer.address),
+        ..shop.own.note(30)
+    };
+    for draft in with_conditions(&shop, refunding(&shop, sale, 0, 30)) {
+        assert_eq!(shop.commit(draft, TILL.1), forbidden(NoRefund));
+    }
+}
+
+#[test]
+fn an_approved_payment_is_final() {
+    let mut shop = Shop::open();
+    let payments = vec![Spending {
+        to: shop.customer.address,
+        amount: 500,
+        memo: "tea",
+    }];
+    let subject = Subject::transaction(shop.policy().hash(), payments, Supply::Unchanged, None);
+    let mut approved = shop.paying(DIRECTOR, 500);
+    ruled(&mut approved).approval = Some(shop.approval(&subject, &[(1, 14)]));
+    for draft in with_conditions(&shop, approved.clone()) {
+        assert_eq!(shop.commit(draft, 13), forbidden(ApprovedOnlyIfFinal));
+    }
+    shop.commit(approved, 13).unwrap();
 }

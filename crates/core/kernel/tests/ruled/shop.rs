@@ -102,6 +102,7 @@ impl Shop {
         Draft {
             old: self.state,
             tiers: self.rulebook.tiers().cloned(),
+            owed_bound: self.rulebook.owed_bound(),
             deadline,
             ruled: Some(Ruled::new(
                 self.rules.clone(),

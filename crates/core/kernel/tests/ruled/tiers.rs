@@ -13,7 +13,7 @@ pub const OFFICER: u8 = 40;
 
 impl Shop {
     /// It is not the issuer, whom no tier binds.
-    fn under_tiers(plain_last_nonce: Option<u64>) -> Self {
+    pub fn under_tiers(plain_last_nonce: Option<u64>) -> Self {
         let mut shop = Self::plain_on(TestNetwork::default().genesis);
         let base = Tier {
             balance_cap: Some(1100),
@@ -39,7 +39,7 @@ impl Shop {
         shop
     }
 
-    fn collector(&self) -> Person {
+    pub fn collector(&self) -> Person {
         Person::new(&self.genesis, 9)
     }
 
@@ -170,10 +170,7 @@ fn a_fee_is_rounded_up_cannot_be_skipped_and_reaches_the_collector() {
         tiers: None,
         ..shop.taking(OWNER, &[shop.own.note(100)])
     };
-    assert_eq!(
-        shop.commit(skipping, 1),
-        Err(KernelError::Mismatch("contents"))
-    );
+    assert_eq!(shop.commit(skipping, 1), Err(KernelError::OtherContents));
     shop.take(
         OWNER,
         &[shop.own.note(100), shop.own.note(1), shop.reclaimable(400)],

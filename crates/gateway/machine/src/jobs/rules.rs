@@ -433,6 +433,10 @@ pub(super) fn spoiled<C>(chain: &Chain, job: &Job<C>) -> Option<Refusal> {
         let why = "the proof follows an outdated rulebook: use the pool, or update the prover";
         return Some(Refusal::new(Cause::BadProof, why));
     }
+    if !proved.meets_release(chain.requirements.least_release) {
+        let why = "the proof is of an outdated release: use the pool, or update the wallet";
+        return Some(Refusal::new(Cause::BadProof, why));
+    }
     let is_revoked = chain.refuses(proved.prover());
     is_revoked.then(|| Refusal::new(Cause::RevokedKey, Rejection::RevokedProver))
 }

@@ -93,6 +93,7 @@ impl Step<'_> {
             // The delay counts from the deadline, so a short one gets a near deadline.
             draft.deadline = draft.deadline.min(self.chain_now().saturating_add(life_ms));
         }
+        draft.owed_bound = self.core.progress.rulebook().owed_bound();
         let (sealed, mut refusal) = (envelope.seal(record), Forbidden::NoPower.into());
         for (actor, key) in self.actors(plan, &draft)? {
             let ruled = self.acting(actor, key, plan, draft.deadline);

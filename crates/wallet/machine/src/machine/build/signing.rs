@@ -63,17 +63,20 @@ impl Step<'_> {
         &self,
         unsigned: UnsignedIntent,
     ) -> Result<SignedIntent, KernelError> {
-        let keys = &self.core.keys;
+        let (keys, message) = (&self.core.keys, unsigned.intent.id().into());
+        let sign = |key| {
+            let held = keys.signer(self.core.progress.generation, &key);
+            held.map(|it| it.sign(&message))
+                .ok_or(KernelError::NotSignedByOwner)
+        };
         let signature = match unsigned.signer {
             key if keys.outside_key() == Some(key) => UNSIGNED,
-            SignerKey::Ed25519(key)
-                if let Some(held) = keys.signer(self.core.progress.generation, &key) =>
-            {
-                held.sign(&unsigned.intent.id().into())
-            }
-            _ => return Err(KernelError::NotSignedByOwner),
+            SignerKey::Ed25519(key) => sign(key)?,
+            SignerKey::P256(_) => return Err(KernelError::NotSignedByOwner),
         };
-        Ok(unsigned.signed(signature))
+        let mut signed = unsigned.signed(signature);
+        signed.witness.countersignature = signed.witness.next_key().map(sign).transpose()?;
+        Ok(signed)
     }
 
     /// Gives the attempt to the signer if it needs one, and otherwise to a prover.
