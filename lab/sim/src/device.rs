@@ -89,6 +89,7 @@ impl Store {
         let saved = &mut self.saved;
         match change {
             Change::Keys(keys) => saved.keys = keys,
+            Change::Succession(succession) => saved.succession = succession,
             Change::Progress(progress) => {
                 let seen = progress.seen.height;
                 ensure!(

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tally_kernel::SignerKey;
 use tally_node::files;
 use tally_wallet::{
-    Action, Approved, DocumentError, Governance, Key, Limits, OpenWallet, PaymentRequest,
+    Action, Approved, DocumentError, Governance, Key, Limits, OpenWallet, Origin, PaymentRequest,
     PolicyStatus, Proposed, Seed, Terms, WrittenProposal, new_phrase, payment_to_propose,
     payout::parse_amount,
 };
@@ -35,6 +35,9 @@ pub enum Command {
     Join {
         /// The output of `policy kit`.
         kit: PathBuf,
+        /// Act with the key that made the account, even if a policy has named the phrase's member key.
+        #[arg(long)]
+        as_maker: bool,
         #[command(flatten)]
         new: NewArgs,
     },
@@ -177,9 +180,15 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
             let key = SignerKey::from(read_phrase()?.member_key());
             wallet.print(&json!({"key": key.to_string()}), key)
         }
-        Command::Join { kit, new } => {
+        Command::Join { kit, as_maker, new } => {
             let (kit, (network, seed, options)) = (read_document(&kit)?, new.read(wallet)?);
-            let open = OpenWallet::join(&wallet.path, &network, &kit, &seed, options).await?;
+            let origin = if as_maker {
+                Origin::Maker
+            } else {
+                Origin::Member
+            };
+            let open =
+                OpenWallet::join_as(origin, &wallet.path, &network, &kit, &seed, options).await?;
             let balance = open.balance().await;
             open.close().await;
             print_balance(wallet, balance?)

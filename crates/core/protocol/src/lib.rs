@@ -24,6 +24,7 @@ mod recent_chain;
 mod register;
 mod restrictions;
 mod rulebook;
+mod ruled_record;
 pub mod sparse;
 mod state_proof;
 pub mod testing;
@@ -64,6 +65,7 @@ pub use outcome::{CheckedReceipt, NeverReason, Outcome, Receipt, ReceiptError, R
 pub use recent_chain::RecentChain;
 pub use register::{AmendmentError, Register, Requirements};
 pub use rulebook::{Bond, Rule, Rulebook, RulebookId};
+pub use ruled_record::RuledRecord;
 pub use state_proof::{
     AccountLeaf, AccountProof, BlockPath, NotePath, NullifierProof, ProofError, era_leaf,
     spent_leaf,

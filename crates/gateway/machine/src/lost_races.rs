@@ -50,12 +50,15 @@ impl LostRaces {
     pub fn note(&mut self, now: Instant, chain: &Chain, client: Client, intent: &Placed) {
         let (account, nonce) = intent.slot;
         let state = chain.accounts.get(&account);
-        if state.is_some_and(|it| nonce <= it.nonce && !it.has(&intent.new_commitment))
-            && !self.budget.is_spent(now, client)
-            && let Some(race) = LostRace::of(intent)
-            && self.keep(now, account, race)
-        {
+        let has_lost = state.is_some_and(|it| nonce <= it.nonce && !it.has(&intent.new_commitment));
+        if !has_lost || self.budget.is_spent(now, client) {
+            return;
+        }
+        let new = Vec::from_iter(LostRace::of(intent).filter(|it| self.keep(now, account, *it)));
+        if !new.is_empty() {
             self.budget.spend(now, client, REFUSAL_COST);
+        }
+        for race in new {
             if self.own.len() == MOST_IN_BULLETIN {
                 self.own.pop_front();
             }

@@ -2,7 +2,7 @@
 //! its nonce. So gateways tell the winner of it, and the winner makes way.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::{Hash, Intent};
+use tally_protocol::{Hash, Intent, RuledRecord};
 
 /// Enough of an intent for a holder of the account's keys to tell it from a stranger's forgery.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,12 +14,19 @@ pub struct LostRace {
 }
 
 impl LostRace {
-    /// `None` if its record is too short to be a wallet's.
-    pub fn of(intent: &Intent) -> Option<Self> {
-        Some(Self {
-            nonce: intent.nonce(),
-            new_commitment: intent.new_commitment(),
-            record_start: *intent.record().first_chunk()?,
-        })
+    /// One for each place at which the wallet's record may start. A ruled account's is the annex, and
+    /// only the account's keys tell a ruled record from a long plain one.
+    pub fn of(intent: &Intent) -> impl Iterator<Item = Self> {
+        let annex = RuledRecord::split(intent.record()).map(|it| it.annex);
+        [intent.record()]
+            .into_iter()
+            .chain(annex)
+            .filter_map(|record| {
+                Some(Self {
+                    nonce: intent.nonce(),
+                    new_commitment: intent.new_commitment(),
+                    record_start: *record.first_chunk()?,
+                })
+            })
     }
 }

@@ -2,7 +2,7 @@
 
 use tally_kernel::{Power, SignerKey};
 use tally_wallet::{
-    self as wallet, Action, Governance, Key, Kind, Limits, OpenWallet, PaymentRequest,
+    self as wallet, Action, Governance, Key, Kind, Limits, OpenWallet, Origin, PaymentRequest,
     PendingRecovery, PolicyStatus, RecoveryRequest, RoleUsage, WrittenPolicy as Policy,
     WrittenRole as Role,
 };
@@ -176,18 +176,25 @@ fn approve_recovery(network: &str, request: &str, heir: &str, phrase: &str) -> R
 #[uniffi::export]
 impl Wallet {
     /// Makes the file of a device that acts for the kit's account, in the roles that `phrase` has.
-    #[uniffi::constructor(default(options = None))]
+    /// With `as_maker` it takes the key that made the account, even if a policy has named the member key.
+    #[uniffi::constructor(default(options = None, as_maker = false))]
     fn join(
         path: &str,
         network: &str,
         kit: &str,
         phrase: &str,
         options: Option<Options>,
+        as_maker: bool,
     ) -> Result<Self> {
         let (network, kit, options) =
             (client_file(network)?, parse(kit)?, types::options(options)?);
         reseed();
-        wait(OpenWallet::join(
+        wait(OpenWallet::join_as(
+            if as_maker {
+                Origin::Maker
+            } else {
+                Origin::Member
+            },
             path.as_ref(),
             &network,
             &kit,

@@ -12,6 +12,7 @@ use tally_protocol::{AccountId, Namespace, NetworkId, PublicKey, SealingKey, Sig
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 pub(crate) use self::later::Epoch;
+pub use self::member::Origin;
 pub(crate) use self::member::{Identity, sealing_key_of};
 pub use self::view::{ViewKey, ViewKeyError};
 use self::{later::Later, view::ViewedGeneration};

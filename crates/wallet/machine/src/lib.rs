@@ -13,11 +13,11 @@ mod subject;
 
 pub use allowance::Allowance;
 pub use governance::{
-    Approvals, Certificate, DocumentError, Governance, KeyBox, Kit, PolicyTerms, Proposed,
-    RecoveryRequest,
+    Approvals, Certificate, DocumentError, Governance, KeyBox, Kit, PROPOSAL_LIFE_MS, PolicyTerms,
+    Proposed, RecoveryRequest, Succession,
 };
 pub use holds::{Authorisation, Capture, MAX_PERIODS, Period, Schedule, hold_id};
-pub use keys::{Generation, Keys, PhraseError, Seed, ViewKey, ViewKeyError, new_phrase};
+pub use keys::{Generation, Keys, Origin, PhraseError, Seed, ViewKey, ViewKeyError, new_phrase};
 pub use machine::{
     BlockMark, CallId, Change, CheckedHistory, DeviceJob, Done, Event, Evidence, Exposure,
     HeldNote, Limit, List, OpenOrder, Output, Precondition, Progress, ProgressV1, Proving, Saved,

@@ -93,18 +93,43 @@ impl WrittenPolicy {
         }
     }
 
-    pub(crate) fn terms(self, own: Option<SignerKey>) -> Result<PolicyTerms, Error> {
+    /// Of several keys that the device acts with, `self` is the one that the policy does not spell out.
+    fn own_key(&self, own: &[SignerKey]) -> Result<SignerKey, String> {
+        let is_spelt = |key: &SignerKey| {
+            let mut written = self.roles.iter().flat_map(|it| &it.keys);
+            written.any(|it| it.parse() == Ok(*key))
+        };
+        match (
+            own,
+            &Vec::from_iter(own.iter().filter(|it| !is_spelt(it)))[..],
+        ) {
+            ([], _) => Err("this device has no key".to_owned()),
+            ([only], _) | (_, &[only]) => Ok(*only),
+            ([one, other, ..], _) => Err(format!(
+                "{OWN_KEY:?} could mean {one} or {other}, so write the key out"
+            )),
+        }
+    }
+
+    pub(crate) fn terms(self, own: &[SignerKey]) -> Result<PolicyTerms, Error> {
+        let own = self.own_key(own);
         let role = |written: WrittenRole| {
             let refuse =
                 |why: String| Error::Setup(format!("in the role {:.40?}: {why}", written.name));
             let key = |text: &String| match text.as_str() {
-                OWN_KEY => own.ok_or_else(|| refuse("this device has no key".to_owned())),
+                OWN_KEY => own.clone().map_err(refuse),
                 text => text
                     .parse::<SignerKey>()
                     .map_err(|why| refuse(why.to_string())),
             };
+            let keys: Vec<_> = written.keys.iter().map(key).collect::<Result<_, Error>>()?;
+            let is_p256 = |key: &SignerKey| matches!(key, SignerKey::P256(_));
+            if written.power == Power::Recover && keys.iter().any(is_p256) {
+                let why = "a guardian needs the key of a phrase, as `member new` gives: one of P-256 could never approve a recovery";
+                return Err(refuse(why.to_owned()));
+            }
             Ok(Role {
-                keys: written.keys.iter().map(key).collect::<Result<_, Error>>()?,
+                keys,
                 name: written.name,
                 power: written.power,
                 threshold: written.threshold.unwrap_or(1),
@@ -177,5 +202,51 @@ pub fn payment_to_propose(request: &PaymentRequest, amount: Option<u64>) -> Resu
         Some(_) => Err(Error::Setup(
             "a request that expires cannot wait for approvals".to_owned(),
         )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::SigningKey;
+
+    use super::*;
+
+    fn key(number: u8) -> SignerKey {
+        SigningKey::from_seed(&[number; 32]).public().into()
+    }
+
+    fn beside_self(power: Power, other: &str) -> WrittenPolicy {
+        let role = |name: &str, power, key: &str| WrittenRole {
+            name: name.to_owned(),
+            power,
+            keys: vec![key.to_owned()],
+            threshold: None,
+            daily_amount: None,
+            daily_transactions: None,
+        };
+        WrittenPolicy {
+            roles: vec![
+                role("me", Power::Govern, OWN_KEY),
+                role("other", power, other),
+            ],
+            recovery_delay_seconds: None,
+        }
+    }
+
+    #[test]
+    fn self_is_never_a_guess_between_a_signers_key_and_the_files() {
+        let with =
+            |other| beside_self(Power::Pay, &key(other).to_string()).terms(&[key(1), key(2)]);
+        assert_eq!(with(1).unwrap().roles[0].keys, [key(2)]);
+        assert_eq!(with(2).unwrap().roles[0].keys, [key(1)]);
+        assert!(with(3).unwrap_err().to_string().contains("could mean"));
+    }
+
+    #[test]
+    fn a_guardian_who_could_never_approve_is_refused() {
+        let p256 = "p256:036b17d1f2e12c4247f8bce6e563a440f277037d812deb33a0f4a13945d898c296";
+        assert!(beside_self(Power::Pay, p256).terms(&[key(1)]).is_ok());
+        let refusal = beside_self(Power::Recover, p256).terms(&[key(1)]);
+        assert!(refusal.unwrap_err().to_string().contains("guardian"));
     }
 }

@@ -19,7 +19,7 @@ use tally_protocol::{
     Amendment, Change, Directive, Drafted, Fee, IntentId, Rule, Rulebook, Tier, Tiers,
 };
 use tally_wallet_machine::{
-    Action, Governance, HeldNote, KeyBox, Keys, Kit, PolicyTerms, RecoveryRequest, Seed,
+    Action, Governance, HeldNote, KeyBox, Keys, Kit, Origin, PolicyTerms, RecoveryRequest, Seed,
 };
 
 use self::forger::Forger;
@@ -273,7 +273,8 @@ impl World {
 
     fn keys_in_newest_box(&self, account: usize, seed: &Seed) -> Option<Keys> {
         let (kit, boxes) = self.boxes(account)?;
-        boxes.first()?.join(&kit.network, seed)
+        let mut origins = [Origin::Member, Origin::Maker].into_iter();
+        origins.find_map(|it| boxes.first()?.join(&kit.network, seed, it))
     }
 
     fn is_inherited(&self) -> bool {

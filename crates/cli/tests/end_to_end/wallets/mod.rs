@@ -31,6 +31,7 @@ mod rulebooks;
 mod served_jobs;
 mod serving;
 mod slow_links;
+mod succession;
 mod thefts;
 mod tiers;
 mod tills;

@@ -57,7 +57,7 @@ impl Town {
 }
 
 impl Person {
-    async fn answer_to_phrase(&self, args: &[&str]) -> Value {
+    pub(super) async fn answer_to_phrase(&self, args: &[&str]) -> Value {
         let ran = self
             .typing(&self.phrase, &[args, &["--json"]].concat())
             .await;

@@ -108,8 +108,8 @@ impl Transition<'_> {
         Ok(Authority {
             signer,
             stamps,
-            // Whatever a governing key does shows that it is not lost, and so is a veto.
-            recovery: (rules.counters.recovery).filter(|_| role.power != Power::Govern),
+            // Whatever a governing key does, in any role, shows that it is not lost, and so is a veto.
+            recovery: (rules.counters.recovery).filter(|_| !rules.policy.is_governed_by(&signer)),
         })
     }
 

@@ -23,9 +23,10 @@ pub(crate) use self::transition::Transition;
 pub use self::{
     approval::{Approval, Proposal, Spending, Subject},
     policy::{MAX_KEYS, MAX_ROLES, Policy, PolicyError, Power, Role},
-    record::{CheckedRecord, RuledRecord},
+    record::CheckedRecord,
 };
 use crate::{Note, SignerKey};
+pub use tally_protocol::RuledRecord;
 
 /// Days are counted in the chain clock's measured time, from the network's start.
 pub const DAY_MS: u64 = 24 * 3_600_000;
@@ -210,7 +211,7 @@ pub enum Forbidden {
     BadCertificate,
     #[error("so many small and recent notes cannot be taken back in one transaction")]
     BulkReclaim,
-    /// Only a wallet gives this and the next.
+    /// Only a wallet gives this and the next two.
     #[error("the signer declined, or gave no signature by its key")]
     Declined,
     #[error(
@@ -221,6 +222,10 @@ pub enum Forbidden {
         "approvals hold only for a final payment, and not for a hold or one that can be taken back"
     )]
     ApprovedOnlyIfFinal,
+    #[error(
+        "the policy names a key that a rotation has replaced, which a stolen device may hold: take the present keys from `policy show`"
+    )]
+    RetiredKey,
 }
 
 pub(crate) fn require(holds: bool, or_else: Forbidden) -> Result<(), Forbidden> {

@@ -111,6 +111,11 @@ impl Policy {
         }
     }
 
+    pub fn is_governed_by(&self, key: &SignerKey) -> bool {
+        let mut roles = self.roles.iter();
+        roles.any(|it| it.power == Power::Govern && it.keys.contains(key))
+    }
+
     pub fn hash(&self) -> Hash {
         Namespace::Policy.hash(self)
     }

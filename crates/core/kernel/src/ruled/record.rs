@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::{Hash, Intent, Namespace, SealingKey, decode, encode};
+use tally_protocol::{Hash, Intent, Namespace, RuledRecord, SealingKey, decode, encode};
 
 use super::{Counters, Policy, Rules, Usage};
 use crate::{AccountState, Salt, SealError, SealingSecret};
@@ -75,28 +75,5 @@ impl CheckedRecord {
         let sealed = RuledRecord::split(intent.record())?.checked;
         let opened = secret.open(SEALED_RECORD, &intent.new_commitment().0, sealed);
         decode("record", &opened.ok()?.0).ok()
-    }
-}
-
-/// The record of a ruled account's intent.
-#[derive(Debug, Clone, Copy)]
-pub struct RuledRecord<'a> {
-    /// The sealed [`CheckedRecord`].
-    pub checked: &'a [u8],
-    /// The wallet's own part, which the kernel does not read.
-    pub annex: &'a [u8],
-}
-
-impl<'a> RuledRecord<'a> {
-    pub fn split(record: &'a [u8]) -> Option<Self> {
-        let (length, rest) = record.split_first_chunk()?;
-        let (checked, annex) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
-        Some(Self { checked, annex })
-    }
-
-    /// `None` if the checked part is longer than any that an intent's limits allow.
-    pub(super) fn join(self) -> Option<Vec<u8>> {
-        let length = u16::try_from(self.checked.len()).ok()?;
-        Some([&length.to_le_bytes(), self.checked, self.annex].concat())
     }
 }

@@ -15,7 +15,7 @@ use super::{
     text::{Form, as_text},
 };
 use crate::{
-    Generation, Key, Keys, Seed, ViewKey,
+    Generation, Key, Keys, Origin, Seed, ViewKey,
     keys::{Identity, Secret, derive, sealing_key_of},
 };
 
@@ -94,8 +94,13 @@ impl Slot {
         })
     }
 
-    pub fn open(&self, seed: &Seed, account: &AccountId) -> Option<(Identity, Zeroizing<Secret>)> {
-        let identity = seed.identity(&self.key, self.rotation.as_ref())?;
+    pub fn open(
+        &self,
+        (seed, origin): (&Seed, Origin),
+        account: &AccountId,
+    ) -> Option<(Identity, Zeroizing<Secret>)> {
+        let identity = Some(seed.identity(origin, self.rotation.as_ref()));
+        let identity = identity.filter(|it| it.signing_key().public() == self.key)?;
         let opened = (identity.sealing_secret()).open(SEALED_SLOT, &account.0, &self.sealed);
         let secret = Zeroizing::new(opened.ok()?.0);
         Some((identity, Zeroizing::new(secret[..].try_into().ok()?)))
@@ -162,12 +167,17 @@ impl Kit {
 }
 
 impl KeyBox {
-    /// The keys of a device that acts for the account with the key of `seed`, if that has a slot.
-    pub fn join(&self, network: &NetworkId, seed: &Seed) -> Option<Keys> {
-        self.open(network, &self.contents.members, seed)
+    /// The keys of a device that acts for the account with that key of `seed`, if it has a slot.
+    pub fn join(&self, network: &NetworkId, seed: &Seed, origin: Origin) -> Option<Keys> {
+        self.open(network, &self.contents.members, (seed, origin))
     }
 
-    pub(super) fn open(&self, network: &NetworkId, slots: &[Slot], seed: &Seed) -> Option<Keys> {
+    pub(super) fn open(
+        &self,
+        network: &NetworkId,
+        slots: &[Slot],
+        seed: (&Seed, Origin),
+    ) -> Option<Keys> {
         let account = self.intent.account();
         let mut opened = slots.iter().filter_map(|it| it.open(seed, &account));
         opened.find_map(|(identity, secret)| {

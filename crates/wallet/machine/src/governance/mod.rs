@@ -3,6 +3,7 @@
 mod kit;
 mod proposal;
 mod recovery;
+mod succession;
 mod text;
 
 use std::sync::Arc;
@@ -11,11 +12,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{Policy, PolicyError, Power, Role, SignerKey};
 use tally_protocol::TierCertificate;
 
-pub(crate) use self::kit::split_annex;
+pub(crate) use self::{kit::split_annex, succession::UNCHANGED};
 pub use self::{
     kit::{KeyBox, Kit},
-    proposal::{Approvals, Proposed},
+    proposal::{Approvals, PROPOSAL_LIFE_MS, Proposed},
     recovery::RecoveryRequest,
+    succession::Succession,
 };
 
 /// An order that moves no money.
@@ -95,9 +97,13 @@ impl PolicyTerms {
         self
     }
 
-    pub(crate) fn replacing(mut self, old: SignerKey, new: SignerKey) -> Self {
-        let keys = self.roles.iter_mut().flat_map(|it| &mut it.keys);
-        keys.filter(|it| **it == old).for_each(|it| *it = new);
+    pub(crate) fn replacing(mut self, old: &[SignerKey], new: SignerKey) -> Self {
+        for role in &mut self.roles {
+            if let Some(place) = role.keys.iter().position(|it| old.contains(it)) {
+                role.keys.retain(|it| !old.contains(it));
+                role.keys.insert(place, new);
+            }
+        }
         self
     }
 }
@@ -116,6 +122,10 @@ pub enum DocumentError {
     Foreign(&'static str),
     #[error("the account's policy does not name this phrase's key")]
     NoMember,
+    #[error(
+        "the account's policy no longer names this phrase's key: if the phrase made the account, and its first key still has a role, join as the maker"
+    )]
+    FormerMember,
     #[error("this phrase's key is not among the account's guardians")]
     NoGuardian,
     #[error("the request was made with another phrase")]

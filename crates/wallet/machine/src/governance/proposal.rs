@@ -1,7 +1,7 @@
 //! An order on its way round the keys that must approve it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_kernel::{Approval, Policy, Proposal, Role, SignerKey, Spending, Subject};
+use tally_kernel::{Approval, DAY_MS, Policy, Proposal, Role, SignerKey, Spending, Subject};
 use tally_protocol::{AccountId, Hash, NetworkId, Nullifier, Signature, Supply};
 
 use super::{
@@ -17,6 +17,9 @@ const FORM: Form = Form {
     name: "proposal",
     prefix: "tallyproposal1",
 };
+
+/// Long enough for an approver who is away for a weekend.
+pub const PROPOSAL_LIFE_MS: u64 = 4 * DAY_MS;
 
 /// The signatures that a proposal has gathered.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -9,7 +9,7 @@ use super::{
     kit::Slot,
     text::{Form, as_text},
 };
-use crate::{Approvals, Keys, Seed};
+use crate::{Approvals, Keys, Origin, Seed};
 
 const FORM: Form = Form {
     name: "request for a recovery",
@@ -56,8 +56,10 @@ impl RecoveryRequest {
             return Err(DocumentError::Foreign(FORM.name));
         }
         let (digest, mut outcome) = (self.stamp().digest, Err(DocumentError::NoGuardian));
-        let slots = self.guardians.iter();
-        for (identity, secret) in slots.filter_map(|it| it.open(guardian, &self.account)) {
+        let open = |slot: &Slot| {
+            [Origin::Member, Origin::Maker].map(|it| slot.open((guardian, it), &self.account))
+        };
+        for (identity, secret) in self.guardians.iter().flat_map(open).flatten() {
             let slot = Slot::new(self.heir, &self.account, &secret);
             self.handed_on
                 .push(slot.ok_or(DocumentError::Damaged(FORM.name))?);
@@ -99,7 +101,7 @@ impl RecoveryRequest {
 
     /// The keys of the heir's device, if a guardian has handed on the secret of that box.
     pub fn keys(&self, key_box: &KeyBox, heir: &Seed) -> Option<Keys> {
-        key_box.open(&self.network, &self.handed_on, heir)
+        key_box.open(&self.network, &self.handed_on, (heir, Origin::Member))
     }
 }
 

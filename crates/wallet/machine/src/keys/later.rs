@@ -322,11 +322,15 @@ impl Keys {
         viewed.map(|(key, owner)| (key, *owner)).chain(own)
     }
 
-    /// With what opens the notes to lost rotations' addresses, those after the generation `current` included.
-    pub(super) fn later_for_view(&self, viewed: Viewed, current: Generation) -> Option<Box<Later>> {
+    /// With what opens the notes to lost rotations' addresses, those of the generations that are not `shown` included.
+    pub(super) fn later_for_view(
+        &self,
+        viewed: Viewed,
+        shown: &[Generation],
+    ) -> Option<Box<Later>> {
         let (later, mut only) = (self.later(), NONE.clone());
-        let after = (current..=self.newest())
-            .skip(1)
+        let after = (0..=self.newest())
+            .filter(|it| !shown.contains(it))
             .map(|it| *self.sealing_secret(it));
         only.lost = later.lost.iter().copied().chain(after).collect();
         (only.spare, only.closed_roots) = (later.spare, later.closed_roots.clone());
@@ -334,16 +338,20 @@ impl Keys {
         only.boxed()
     }
 
-    /// Keeps that key for good, if the seed is lent.
+    /// Keeps that key for good, if the seed is lent and the rotation is not known to be another member's.
     pub(crate) fn learn(&mut self, rotation: &Key) {
+        let known = self.owner_after(rotation);
         if let Some(later) = &mut self.later
             && later.owners.iter().all(|it| it.rotation != *rotation)
             && let Some(seed) = &later.lent
+            && let secret = rotated(seed, rotation)
+            && let public = owner_key(&secret).public()
+            && known.is_none_or(|it| it == public)
         {
-            let secret = rotated(seed, rotation);
+            let rotation = rotation.clone();
             later.owners.push(Owner {
-                rotation: rotation.clone(),
-                public: owner_key(&secret).public(),
+                rotation,
+                public,
                 secret,
             });
         }

@@ -9,6 +9,15 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 use super::{Generation, Keys, Secret, Seed, derive, later::rotated, numbered, owner_key};
 use crate::Key;
 
+/// A phrase has a line of keys for each. One policy may name both, in different roles.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    /// [`Seed::member_key`], and those that its rotations bring in.
+    Member,
+    /// The key with which the phrase made its own account, and those of its rotations.
+    Maker,
+}
+
 /// One signing key of a phrase.
 #[derive(ZeroizeOnDrop)]
 pub(crate) struct Identity {
@@ -29,15 +38,17 @@ impl Seed {
         self.as_member().first_owner()
     }
 
-    /// `None` unless the phrase gives `key`, as a member or as an account's maker, after `rotation`.
-    pub(crate) fn identity(&self, key: &PublicKey, rotation: Option<&Key>) -> Option<Identity> {
-        let identity = |seed: Self| Identity {
+    /// Its first key of that origin, or the one that `rotation` brings in.
+    pub(crate) fn identity(&self, origin: Origin, rotation: Option<&Key>) -> Identity {
+        let seed = match origin {
+            Origin::Member => self.as_member(),
+            Origin::Maker => self.clone(),
+        };
+        Identity {
             owner: rotation.map_or(numbered(&seed.secret, 0), |it| rotated(&seed.secret, it)),
             rotation: rotation.cloned(),
             seed,
-        };
-        let mut both = [self.as_member(), self.clone()].into_iter().map(identity);
-        both.find(|it| it.signing_key().public() == *key)
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The keys that read an account, without those that sign for it.
 
-use std::str::FromStr;
+use std::{collections::HashSet, str::FromStr};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,7 +17,7 @@ const PREFIX: &str = "tallyview1";
 pub(super) struct Viewed {
     #[zeroize(skip)]
     pub tag: Tag,
-    /// From generation 0 on.
+    /// Generation 0 is the first, and the current one the last.
     pub generations: Vec<ViewedGeneration>,
     /// The owner that each rotation brought in.
     #[zeroize(skip)]
@@ -49,8 +49,12 @@ pub enum ViewKeyError {
 }
 
 impl Keys {
-    /// Of the generations up to `current`. A later one may be that of a rotation which is yet to commit.
+    /// A device numbers generations as it meets them, so those after `current` may be older. A view key
+    /// has them all, and ends with `current`.
     pub fn view_key(&self, current: Generation) -> ViewKey {
+        let others = (0..=self.newest()).filter(|it| current != 0 && *it != current);
+        let shown = Vec::from_iter(others.chain([current]));
+        let mut listed = HashSet::new();
         let viewed = |generation| ViewedGeneration {
             sealing: *self.sealing_secret(generation),
             record: *self.record_secret(generation),
@@ -58,9 +62,10 @@ impl Keys {
         };
         let viewed = Viewed {
             tag: self.tag(),
-            generations: (0..=current).map(viewed).collect(),
+            generations: shown.iter().copied().map(viewed).collect(),
             rotations: self
                 .rotations()
+                .filter(|(key, _)| listed.insert(*key))
                 .map(|(key, owner)| (key.clone(), owner))
                 .collect(),
         };
@@ -69,7 +74,7 @@ impl Keys {
             account: self.account,
             first_owner: self.first_owner,
             first: Secret::default(),
-            later: self.later_for_view(viewed, current),
+            later: self.later_for_view(viewed, &shown),
         })
     }
 

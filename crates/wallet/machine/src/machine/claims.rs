@@ -220,7 +220,7 @@ impl Step<'_> {
         let Some(locked) = self.core.notes.due(false, after, u64::MAX).next() else {
             return;
         };
-        let at = self.time_to_look_for(locked.reclaim_ms, self.core.tip_at);
+        let at = self.time_to_look_for(locked.reclaim_ms, self.core.tip_at());
         if self.has_reached(self.work.mailbox.next_look_up) {
             self.work.mailbox.next_look_up = self.now + LOOK_UP_PERIOD;
             let locked = self.core.notes.due(false, after, u64::MAX).map(position);

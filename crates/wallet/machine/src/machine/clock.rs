@@ -28,6 +28,12 @@ pub(super) fn offset(chain_ms: u64, at: Time) -> i64 {
     offset.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
+impl super::Core {
+    pub fn tip_at(&self) -> Time {
+        Time::from_nanos(self.tip_at_ns)
+    }
+}
+
 impl Step<'_> {
     /// What the chain clock should show at `time` on the device's.
     pub fn chain_ms(&self, time: Time) -> u64 {
@@ -40,7 +46,7 @@ impl Step<'_> {
     }
 
     pub fn has_recent_tip(&self) -> bool {
-        self.core.tip.is_some() && self.now.saturating_sub(self.core.tip_at) <= RECENT
+        self.core.tip.is_some() && self.now.saturating_sub(self.core.tip_at()) <= RECENT
     }
 
     /// Whether a header has come lately. If not, it asks for one.
@@ -69,7 +75,7 @@ impl Step<'_> {
         };
         let ahead =
             clock_ms.saturating_sub(latest_at(last_asked).max(self.core.progress.seen_clock_ms));
-        let overdue = latest_at(self.core.tip_at).saturating_sub(clock_ms);
+        let overdue = latest_at(self.core.tip_at()).saturating_sub(clock_ms);
         let interval = self.genesis().shortest_interval();
         let least = Duration::from_millis(overdue)
             .min(RETRY_PAUSE)
@@ -124,6 +130,6 @@ impl Step<'_> {
         (progress.seen, progress.seen_clock_ms) = (BlockMark::of(header), clock_ms);
         progress.restored_ms = header.restored_ms;
         core.notes.follow_clock(clock_ms.into());
-        (core.tip, core.tip_at) = (Some(header.clone()), self.now);
+        (core.tip, core.tip_at_ns) = (Some(header.clone()), self.now.as_nanos() as u64);
     }
 }

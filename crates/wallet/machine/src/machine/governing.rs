@@ -2,11 +2,16 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tally_kernel::{Forbidden, Power, Recovery, Refund, Rules, SignerKey};
+use tally_kernel::{
+    AccountState, CheckedRecord, Forbidden, Power, Recovery, Refund, Rules, SignerKey,
+};
 use tally_protocol::{Header, NetworkId, Nullifier};
 
-use super::{CallId, Core, Event, Wallet, chain::Goal, work::Step};
-use crate::{Action, Approvals, DocumentError, Key, Kit, Proposed, Time};
+use super::{CallId, Change, Core, Event, Wallet, chain::Goal, work::Step};
+use crate::{
+    Action, Approvals, DocumentError, Key, Kit, PROPOSAL_LIFE_MS, Progress, Proposed, Succession,
+    Time, governance::UNCHANGED,
+};
 
 /// What the kernel must be shown before this device's role may carry out an order.
 #[derive(Debug, Clone)]
@@ -51,13 +56,28 @@ impl Core {
         })
     }
 
-    pub fn own_keys(&self) -> Vec<SignerKey> {
+    /// Those that the device's phrase gives.
+    pub fn held_keys(&self) -> Vec<SignerKey> {
         let held = self.keys.own_keys(self.progress.generation);
-        self.keys
-            .outside_key()
-            .into_iter()
-            .chain(held.into_iter().map(SignerKey::from))
-            .collect()
+        held.into_iter().map(SignerKey::from).collect()
+    }
+
+    pub fn own_keys(&self) -> Vec<SignerKey> {
+        let outside = self.keys.outside_key();
+        outside.into_iter().chain(self.held_keys()).collect()
+    }
+
+    pub fn succession(&self) -> &Succession {
+        self.succession.as_deref().unwrap_or(&UNCHANGED)
+    }
+
+    pub fn set_succession(&mut self, succession: Succession) {
+        self.succession = (succession != UNCHANGED).then(|| succession.into());
+    }
+
+    /// A rotation has replaced it. A signer's key was in no wallet's file, so it can always return.
+    pub fn is_retired(&self, key: &SignerKey) -> bool {
+        self.keys.outside_key() != Some(*key) && self.succession().would_return(key, &self.progress)
     }
 }
 
@@ -67,9 +87,18 @@ impl Wallet {
         self.core.progress.rules.as_ref()
     }
 
-    /// The keys that this device can sign with. The account may name none of them.
+    /// The keys that this device can sign with and no rotation has replaced. The account may name none.
     pub fn own_keys(&self) -> Vec<SignerKey> {
-        self.core.own_keys()
+        let own = self.core.own_keys().into_iter();
+        own.filter(|it| !self.core.is_retired(it)).collect()
+    }
+
+    /// Whether this device's key has taken the account by its last recovery, and governs it still.
+    pub fn has_inherited(&self) -> bool {
+        (self.core.succession().heir().zip(self.rules())).is_some_and(|(heir, rules)| {
+            let own = self.core.own_keys();
+            own.contains(&heir) && own.iter().any(|it| rules.policy.is_governed_by(it))
+        })
     }
 
     /// Refuses a device of a ruled account that has at most a till's power.
@@ -97,7 +126,7 @@ impl Wallet {
         self.rules().map(|_| Kit::new(&self.core.keys, network))
     }
 
-    /// `expiry` is on the chain clock, and `era` is any that the ledger has reached.
+    /// `expiry` is [`PROPOSAL_LIFE_MS`] ahead on the chain clock, and `era` is any that the ledger has reached.
     pub fn propose(
         &self,
         order: (Key, Action),
@@ -123,6 +152,11 @@ impl Wallet {
         let Core { keys, progress, .. } = &self.core;
         let policy = &self.rules().ok_or(DocumentError::NotProposable)?.policy;
         let stamp = proposed.stamp(network, keys, policy)?;
+        // An equal policy has an equal hash, so only its age shows that a proposal was ended.
+        let made_ms = (proposed.approvals.proposal.expiry).saturating_sub(PROPOSAL_LIFE_MS);
+        if made_ms < self.core.succession().policy_set_ms() {
+            return Err(DocumentError::Outdated);
+        }
         let held = keys.own_keys(progress.generation).into_iter();
         let named = held.filter(|key| {
             policy
@@ -141,6 +175,27 @@ impl Wallet {
 }
 
 impl Step<'_> {
+    /// A transaction has just brought the account from `before` to its present state.
+    pub fn follow_succession(
+        &mut self,
+        mut before: Progress,
+        checked: Option<&CheckedRecord>,
+        clock_ms: u64,
+    ) {
+        let first = AccountState::funded(self.core.keys.first_owner(), 0);
+        before.state.get_or_insert(first);
+        let mut succession = self.core.succession().clone();
+        succession.follow((&before, &self.core.progress), checked, clock_ms);
+        self.keep_succession(succession);
+    }
+
+    pub fn keep_succession(&mut self, succession: Succession) {
+        if succession != *self.core.succession() {
+            self.core.set_succession(succession.clone());
+            self.save(Change::Succession(succession));
+        }
+    }
+
     /// The wallet has read every transaction.
     pub fn tell_of_recovery(&mut self) {
         let pending = self

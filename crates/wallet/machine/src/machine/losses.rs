@@ -253,6 +253,7 @@ impl Step<'_> {
         work.mailbox.unread.clear();
         work.read_everything(self.core);
         self.save(Change::StartOver);
+        self.keep_succession(Default::default());
         self.save_progress();
         self.tell(Event::BlocksLost {
             seen_height: old.seen.height,

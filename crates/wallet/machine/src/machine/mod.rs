@@ -75,7 +75,7 @@ pub use self::{
     types::*,
     work::is_unsound,
 };
-use crate::{Failure, Key, Keys, MAX_ORDERS, Order, OrderError, Seed, Time};
+use crate::{Failure, Key, Keys, MAX_ORDERS, Order, OrderError, Seed, Succession, Time};
 
 /// One device's view of one account. It holds no history: see [`Wallet::order`].
 #[derive(Clone)]
@@ -89,11 +89,14 @@ pub struct Wallet {
 struct Core {
     keys: Keys,
     progress: Progress,
+    /// Most accounts never rotate or take a policy.
+    succession: Option<Box<Succession>>,
     notes: Notes,
     watched: Option<Box<Watched>>,
     /// The newest header since the wallet was loaded, and when it last came.
     tip: Option<CheckedHeader>,
-    tip_at: Time,
+    /// Half the size of a `Time`.
+    tip_at_ns: u64,
     /// How far that header set the reckoning of the chain clock back. It may be so old.
     tip_set_back_ms: u64,
     /// How long the device takes over a proof, if it can make one.
@@ -109,10 +112,11 @@ impl Wallet {
         let core = Core {
             keys,
             progress: Progress::default(),
+            succession: None,
             notes: Notes::default(),
             watched: None,
             tip: None,
-            tip_at: Time::ZERO,
+            tip_at_ns: 0,
             tip_set_back_ms: 0,
             proof_ms: None,
             always_proves: false,
@@ -137,6 +141,7 @@ impl Wallet {
         if !saved.cancels.is_empty() {
             core.watched.get_or_insert_default().cancels.sent = saved.cancels;
         }
+        core.set_succession(saved.succession);
         for position in saved.consumed_ahead {
             core.notes.consume_ahead(position);
         }
@@ -199,6 +204,7 @@ impl Wallet {
         Saved {
             keys: self.core.keys.clone(),
             progress: self.core.progress.clone(),
+            succession: self.core.succession().clone(),
             orders: orders.collect(),
             cancels: self
                 .core

@@ -8,7 +8,7 @@ use tally_protocol::{CheckedHeader, Genesis, LIFETIME_BLOCKS, Rulebook};
 
 use super::{HeldNote, List, SentCancel, Settled, clock::to_ms};
 use crate::{
-    Failure, Generation, Keys, Order, Time,
+    Failure, Generation, Keys, Order, Succession, Time,
     keys::{Epoch, leading},
 };
 
@@ -193,6 +193,7 @@ pub struct OpenOrder {
 pub enum Change {
     Keys(Keys),
     Progress(Progress),
+    Succession(Succession),
     /// A new order, or one whose limit has changed.
     Ordered(OpenOrder),
     Failed(Order, Failure),
@@ -215,6 +216,7 @@ pub enum Change {
 pub struct Saved {
     pub keys: Keys,
     pub progress: Progress,
+    pub succession: Succession,
     /// The unfinished ones, oldest first.
     pub orders: Vec<OpenOrder>,
     /// The attempts that carry a cancel and may yet commit.

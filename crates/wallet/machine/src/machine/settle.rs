@@ -121,9 +121,14 @@ impl Step<'_> {
             self.lock_out();
             return false;
         };
+        let before = (rotated || checked.is_some()).then(|| progress.clone());
         (progress.state, progress.generation) = (Some(state), generation);
         progress.rules = ruled.map(|(_, rules)| rules.into());
         progress.last_height = opened.receipt.header().height;
+        let clock_ms = self.genesis().clock_at(opened.receipt.header());
+        if let Some(before) = before {
+            self.follow_succession(before, checked.map(|it| &**it), clock_ms);
+        }
         if rotated {
             self.save(Change::Keys(self.core.keys.without_seed()));
             self.open_unread_notes();
@@ -154,7 +159,6 @@ impl Step<'_> {
         for key in outdated {
             self.work.withdraw(self.core, &key);
         }
-        let clock_ms = self.genesis().clock_at(settled.receipt.header());
         self.core.show_voids_to_tries(&settled, &cancels, clock_ms);
         self.consume_notes(&settled);
         if let Some(Extension::ClaimedNote(claimed)) = opened.record.extension

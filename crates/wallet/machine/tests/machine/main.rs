@@ -19,6 +19,7 @@ mod preconditions;
 mod random;
 mod server;
 mod store;
+mod succession;
 mod sweeps;
 mod tiers;
 mod turns;

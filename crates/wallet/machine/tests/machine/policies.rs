@@ -10,7 +10,7 @@ use tally_kernel::{
 };
 use tally_protocol::Namespace;
 use tally_wallet_machine::{
-    Action, Event, Evidence, Failure, Governance, HeldNote, KeyBox, Keys, Kit, Payment,
+    Action, Event, Evidence, Failure, Governance, HeldNote, KeyBox, Keys, Kit, Origin, Payment,
     PolicyTerms, RecoveryRequest, Wallet,
 };
 
@@ -91,11 +91,11 @@ impl World {
         (owner, kit)
     }
 
-    fn kit(&self, device: &Device) -> Kit {
+    pub fn kit(&self, device: &Device) -> Kit {
         device.kit(self.chain.genesis().network()).unwrap()
     }
 
-    fn set_up(&mut self, keys: Keys, number: u8) -> Device {
+    pub fn set_up(&mut self, keys: Keys, number: u8) -> Device {
         let mut device = Device::new(self.chain.genesis(), Wallet::new(keys));
         device.lend_seed(&seed(number)).unwrap();
         self.catch_up(&mut device);
@@ -112,16 +112,16 @@ impl World {
     }
 
     fn keys_of_member(&self, kit: &Kit, number: u8) -> Option<Keys> {
-        (self.boxes(kit).iter()).find_map(|it| it.join(&kit.network, &seed(number)))
+        (self.boxes(kit).iter()).find_map(|it| it.join(&kit.network, &seed(number), Origin::Member))
     }
 
     /// Newest first.
-    fn boxes(&self, kit: &Kit) -> Vec<KeyBox> {
+    pub fn boxes(&self, kit: &Kit) -> Vec<KeyBox> {
         let intents = self.chain.blocks.iter().flat_map(|it| &it.intents);
         intents.rev().filter_map(|it| kit.box_in(it)).collect()
     }
 
-    fn heir(&mut self, kit: &Kit) -> (Device, Evidence) {
+    pub fn heir(&mut self, kit: &Kit) -> (Device, Evidence) {
         let network = self.chain.genesis().network();
         let proposal = Proposal {
             id: [7; 16],
@@ -139,7 +139,7 @@ impl World {
         (heir, Evidence::Approvals(request.approvals))
     }
 
-    fn start_recovery(&mut self, kit: &Kit) -> Device {
+    pub fn start_recovery(&mut self, kit: &Kit) -> Device {
         let (mut heir, approvals) = self.heir(kit);
         let start = Action::Govern(Governance::StartRecovery);
         assert_eq!(
@@ -151,7 +151,12 @@ impl World {
         heir
     }
 
-    fn try_rotate(&mut self, device: &mut Device, number: u8, name: &str) -> Result<(), Failure> {
+    pub fn try_rotate(
+        &mut self,
+        device: &mut Device,
+        number: u8,
+        name: &str,
+    ) -> Result<(), Failure> {
         device.lend_seed(&seed(number)).unwrap();
         self.try_order(device, name, Action::Rotate)
     }
@@ -200,7 +205,7 @@ fn a_ruled_account_pays_with_one_call_rotates_and_is_restored_from_its_phrase() 
     world.run(3, &mut [&mut till]);
     assert_eq!(till.count(|it| matches!(it, Event::LockedOut)), 1);
     for number in [0, CLERK] {
-        let mut joined = world.join(&world.kit(&restored), number);
+        let mut joined = world.join_anew(&world.kit(&restored), number);
         world.try_pay(&mut joined, &number.to_string(), 1).unwrap();
     }
 }

@@ -189,7 +189,7 @@ impl Chain {
         let own = lost
             .iter()
             .filter(|(_, it)| is_receipt && it.account() == intent.account());
-        own.filter_map(|(_, it)| LostRace::of(it)).collect()
+        own.flat_map(|(_, it)| LostRace::of(it)).collect()
     }
 
     fn holds(&self, block: Reference) -> bool {

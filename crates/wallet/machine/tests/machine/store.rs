@@ -5,12 +5,15 @@ use std::{
     sync::Arc,
 };
 
-use tally_wallet_machine::{Change, HeldNote, Key, Keys, OpenOrder, Progress, Saved, SentCancel};
+use tally_wallet_machine::{
+    Change, HeldNote, Key, Keys, OpenOrder, Progress, Saved, SentCancel, Succession,
+};
 
 #[derive(Clone)]
 pub struct Store {
     keys: Keys,
     progress: Progress,
+    succession: Succession,
     /// With their order of arrival.
     orders: BTreeMap<Key, (u64, OpenOrder)>,
     cancels: Vec<SentCancel>,
@@ -32,6 +35,7 @@ impl Store {
         let mut store = Self {
             keys: saved.keys,
             progress: saved.progress,
+            succession: saved.succession,
             orders: BTreeMap::new(),
             cancels: saved.cancels,
             changes: 0,
@@ -63,6 +67,7 @@ impl Store {
         match change {
             Change::Keys(keys) => self.keys = keys,
             Change::Progress(progress) => self.progress = progress,
+            Change::Succession(succession) => self.succession = succession,
             Change::Ordered(open) => {
                 let place = self
                     .orders
@@ -107,6 +112,7 @@ impl Store {
         Saved {
             keys: self.keys.clone(),
             progress: self.progress.clone(),
+            succession: self.succession.clone(),
             orders: orders.into_iter().map(|(_, open)| open).collect(),
             cancels: self.cancels.clone(),
             notes: self.notes.values().cloned().collect(),

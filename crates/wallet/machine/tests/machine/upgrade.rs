@@ -116,6 +116,7 @@ impl Old {
             give_up_at: world.now + GIVE_UP,
         };
         let saved = Saved {
+            succession: Default::default(),
             keys: world.keys(0),
             progress: self.0.upgrade(genesis),
             orders: vec![OpenOrder {

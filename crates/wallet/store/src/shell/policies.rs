@@ -1,6 +1,6 @@
 //! Setting a policy, joining an account that has one, and gathering approvals.
 
-use std::{path::Path, time::Duration};
+use std::path::Path;
 
 use tally_api::{Call, NullifiersAnswer};
 use tally_config::ClientFile;
@@ -12,11 +12,9 @@ use super::{
 };
 use crate::{
     Action, Commit, DocumentError, Error, Evidence, Fate, Governance, Key, KeyBox, Kit, OrderError,
-    PendingRecovery, PolicyStatus, PolicyTerms, Proposed, RoleUsage, Seed, WrittenPolicy,
+    Origin, PROPOSAL_LIFE_MS, PendingRecovery, PolicyStatus, PolicyTerms, Proposed, RoleUsage,
+    Seed, WrittenPolicy,
 };
-
-/// Long enough for an approver who is away for a weekend.
-const PROPOSAL_LIFE: Duration = Duration::from_secs(4 * 24 * 3600);
 
 #[derive(Debug, Clone)]
 pub enum Approved {
@@ -26,7 +24,9 @@ pub enum Approved {
 }
 
 impl OpenWallet {
-    /// Makes the file of a device that acts for the kit's account, with the key of `seed`.
+    /// Makes the file of a device that acts for the kit's account, with the member key of `seed`. It takes
+    /// the key with which `seed` made the account only if no policy has ever named that member key, so a
+    /// till does not become the owner even once it has been removed.
     pub async fn join(
         path: &Path,
         network: &ClientFile,
@@ -34,12 +34,28 @@ impl OpenWallet {
         seed: &Seed,
         options: Options,
     ) -> Result<Self, Error> {
-        let open = |it: KeyBox| it.join(&kit.network, seed);
+        Self::join_as(Origin::Member, path, network, kit, seed, options).await
+    }
+
+    /// Like [`join`](Self::join), which passes `Member`. `Maker` never takes the member key.
+    pub async fn join_as(
+        origin: Origin,
+        path: &Path,
+        network: &ClientFile,
+        kit: &Kit,
+        seed: &Seed,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let mut makers = None;
+        let open = |it: KeyBox| {
+            makers = (makers.take()).or_else(|| it.join(&kit.network, seed, Origin::Maker));
+            it.join(&kit.network, seed, origin)
+        };
         let keys = key_boxes::search(network, kit, options.patience, open).await?;
-        let keys = keys.ok_or(DocumentError::NoMember)?;
+        let keys = keys.or(makers).ok_or(DocumentError::NoMember)?;
         let joined = Self::restore_with(path, network, &keys, Some(seed), options).await;
         joined.map_err(|error| match error {
-            Error::LockedOut => DocumentError::NoMember.into(),
+            Error::LockedOut => DocumentError::FormerMember.into(),
             other => other,
         })
     }
@@ -64,8 +80,9 @@ impl OpenWallet {
         hand_over: bool,
     ) -> Result<Action, Error> {
         self.sync_up_to_now().await?;
+        self.outlast_rotations().await?;
         self.with(move |driver| {
-            let (old, new) = (driver.policy_terms()?, policy.terms(driver.own_key()?)?);
+            let (old, new) = (driver.policy_terms()?, policy.terms(&driver.acting_keys()?)?);
             let governors = |terms: &PolicyTerms| {
                 let roles = terms.roles.iter().filter(|it| it.power == Power::Govern);
                 Vec::from_iter(roles.flat_map(|it| it.keys.clone()))
@@ -75,6 +92,22 @@ impl OpenWallet {
                 return Err(Error::Setup(why.to_owned()));
             }
             Ok(Action::Govern(Governance::SetPolicy(new.into())))
+        })
+        .await
+    }
+
+    /// A rotation changes the key that `self` stands for.
+    async fn outlast_rotations(&self) -> Result<(), Error> {
+        let mut events = self.events();
+        let rotates = |driver: &mut Driver| {
+            Ok((driver.wallet.unfinished()).any(|it| it.action == Action::Rotate))
+        };
+        self.patiently(async {
+            while self.with(rotates).await? {
+                // A wallet that has closed says so in the next round.
+                _ = events.recv().await;
+            }
+            Ok(())
         })
         .await
     }
@@ -109,7 +142,7 @@ impl OpenWallet {
                 let keyring = driver.handles.headers.keyring();
                 action.check(keyring, &driver.wallet.account())?;
                 let tip = driver.tip()?;
-                let expiry = tip.clock_ms + PROPOSAL_LIFE.as_millis() as u64;
+                let expiry = tip.clock_ms + PROPOSAL_LIFE_MS;
                 Ok(driver.wallet.propose(
                     (key, action),
                     expiry,
@@ -240,11 +273,15 @@ impl Driver {
         })
     }
 
-    /// One that the account names, or else the first.
-    fn own_key(&self) -> Result<Option<SignerKey>, Error> {
-        let (own, terms) = (self.wallet.own_keys(), self.policy_terms()?);
-        let mut named = terms.roles.iter().flat_map(|it| &it.keys);
-        Ok(named.find(|it| own.contains(it)).or(own.first()).copied())
+    /// Those of its own that the account names, or else the first. A signer's comes first.
+    fn acting_keys(&self) -> Result<Vec<SignerKey>, Error> {
+        let (mut own, terms) = (self.wallet.own_keys(), self.policy_terms()?);
+        let is_named = |key: &SignerKey| terms.roles.iter().any(|it| it.keys.contains(key));
+        match own.iter().any(is_named) {
+            true => own.retain(is_named),
+            false => own.truncate(1),
+        }
+        Ok(own)
     }
 
     fn policy_status(&self) -> Result<PolicyStatus, Error> {
@@ -264,7 +301,7 @@ impl Driver {
         Ok(PolicyStatus {
             ruled: rules.is_some(),
             policy: WrittenPolicy::of(&terms),
-            own_key: self.own_key()?.map(|it| it.to_string()),
+            own_key: self.acting_keys()?.first().map(|it| it.to_string()),
             today: today.collect(),
             day_ends_ms: date_of((now_ms + 1).next_multiple_of(DAY_MS)),
             recovery: (rules.and_then(|it| it.counters.recovery)).map(|it| PendingRecovery {

@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use tally_client::CheckedReader;
 use tally_config::ClientFile;
-use tally_kernel::{Forbidden, Power, Proposal};
+use tally_kernel::{Forbidden, Proposal};
 use tally_protocol::CheckedHeader;
 
 use super::{OpenWallet, Options, connect, key_boxes, live::unreachable};
@@ -136,7 +136,8 @@ impl OpenWallet {
                 Err(error) => return Err(error),
             }
         }
-        match self.policy().await?.own_key_governs() {
+        self.sync_up_to_now().await?;
+        match self.with(|it| Ok(it.wallet.has_inherited())).await? {
             true => self.kit().await,
             false => Err(Error::Vetoed),
         }
@@ -155,16 +156,5 @@ impl PolicyStatus {
     fn own_recovery(self) -> Option<PendingRecovery> {
         self.recovery
             .filter(|it| Some(&it.heir) == self.own_key.as_ref())
-    }
-
-    fn own_key_governs(&self) -> bool {
-        let governing = self
-            .policy
-            .roles
-            .iter()
-            .filter(|it| it.power == Power::Govern);
-        governing
-            .flat_map(|it| &it.keys)
-            .any(|it| Some(it) == self.own_key.as_ref())
     }
 }

@@ -61,7 +61,7 @@ use self::{
     },
 };
 use crate::{
-    Change, Error, Failure, Key, Keys, PaymentRequest, Saved,
+    Change, Error, Failure, Key, Keys, PaymentRequest, Saved, Succession,
     payout::payout_of,
     shell::{CutOff, Listed, SystemClocks},
 };
@@ -220,7 +220,9 @@ impl Store {
         let mut ahead = self.book.connection.prepare(ahead)?;
         let ahead =
             ahead.query_map([progress.cursor.min(progress.old_cursor)], |row| row.get(0))?;
+        let succession = self.book.optional_setting("succession")?;
         Ok(Saved {
+            succession: succession.unwrap_or_else(|| Succession::inferred(&self.keys, &progress)),
             keys: self.keys.clone(),
             orders: self.book.pending_orders()?,
             cancels: self.book.sent_cancels()?,
@@ -243,6 +245,7 @@ impl Store {
                     keys = new;
                 }
                 Change::Progress(progress) => mark.progress.clone_from(progress),
+                Change::Succession(succession) => put(&db, "succession", succession)?,
                 Change::Ordered(open) => {
                     let (order, fate) = (&open.order, Fate::pending(open));
                     put_open_order(&db, &order.key, &order.action, fate)?;

@@ -85,6 +85,11 @@ impl Step<'_> {
             Some(Evidence::Refund(it)) => draft.anchor = Some(it.1.clone()),
             None => {}
         }
+        if let Some(Governance::SetPolicy(terms)) = plan.governance()
+            && (terms.roles.iter().flat_map(|it| &it.keys)).any(|it| self.core.is_retired(it))
+        {
+            return Err(Forbidden::RetiredKey.into());
+        }
         if plan.governance() == Some(&Governance::StartRecovery) {
             let delay_ms = self
                 .rules_to_build_on()
@@ -191,7 +196,7 @@ impl Step<'_> {
                 let terms = match actor {
                     Actor::Heir => terms.inherited_by(key),
                     _ => terms.replacing(
-                        key,
+                        &self.core.held_keys(),
                         keys.owner_after(rotation).expect("it was learned").into(),
                     ),
                 };

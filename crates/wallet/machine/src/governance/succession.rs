@@ -1,0 +1,101 @@
+//! What a wallet remembers of how its account's keys and policy have changed. The account's state shows
+//! only the present, so all of this comes from reading its transactions.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_kernel::{CheckedRecord, SignerKey};
+use tally_protocol::PublicKey;
+
+use crate::{Keys, Progress};
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Succession {
+    /// The chain clock of the block in which the policy was last set.
+    policy_set_ms: u64,
+    /// The keys that rotations have replaced. A stolen device may hold any of them.
+    retired: BTreeSet<PublicKey>,
+    /// The last heir who took the account, unless it has started another recovery since.
+    heir: Option<SignerKey>,
+}
+
+pub(crate) static UNCHANGED: Succession = Succession {
+    policy_set_ms: 0,
+    retired: BTreeSet::new(),
+    heir: None,
+};
+
+impl Progress {
+    /// The keys of the policy, or a plain account's one, as far as a phrase can give them.
+    fn named_keys(&self) -> BTreeSet<PublicKey> {
+        let Some(rules) = &self.rules else {
+            return self.state.iter().map(|it| it.owner).collect();
+        };
+        let keys = rules.policy.roles.iter().flat_map(|it| &it.keys);
+        keys.filter_map(of_a_phrase).copied().collect()
+    }
+}
+
+fn of_a_phrase(key: &SignerKey) -> Option<&PublicKey> {
+    match key {
+        SignerKey::Ed25519(key) => Some(key),
+        SignerKey::P256(_) => None,
+    }
+}
+
+impl Succession {
+    /// As much as a device's own keys show, for a file that has recorded none.
+    pub fn inferred(keys: &Keys, progress: &Progress) -> Self {
+        let own = BTreeSet::from_iter(keys.own_keys(progress.generation));
+        let named = progress.named_keys();
+        let acting = own.intersection(&named).next();
+        match acting.filter(|_| progress.generation > 0) {
+            None => Self::default(),
+            Some(acting) => Self {
+                policy_set_ms: 0,
+                retired: own.difference(&named).copied().collect(),
+                heir: Some((*acting).into()).filter(|heir| {
+                    (progress.rules.as_ref()).is_some_and(|it| it.policy.is_governed_by(heir))
+                }),
+            },
+        }
+    }
+
+    /// Takes in the transaction that led from `before` to `after`, in a block with that clock.
+    pub(crate) fn follow(
+        &mut self,
+        (before, after): (&Progress, &Progress),
+        checked: Option<&CheckedRecord>,
+        clock_ms: u64,
+    ) {
+        let heir_in = |it: &Progress| Some(it.rules.as_ref()?.counters.recovery?.heir);
+        let sets_policy = checked.is_some_and(|it| it.policy.is_some());
+        let is_members = checked.is_some_and(|it| it.role.is_some());
+        if sets_policy {
+            self.policy_set_ms = clock_ms;
+        }
+        if let Some(heir) = heir_in(before).filter(|_| sets_policy && !is_members) {
+            self.heir = Some(heir);
+        } else if before.generation != after.generation {
+            let named = after.named_keys();
+            self.retired.extend(before.named_keys());
+            self.retired.retain(|it| !named.contains(it));
+        } else if self.heir == heir_in(after) {
+            self.heir = None;
+        }
+    }
+
+    pub(crate) fn policy_set_ms(&self) -> u64 {
+        self.policy_set_ms
+    }
+
+    /// Whether a policy that names `key` would give a replaced key its power back.
+    pub(crate) fn would_return(&self, key: &SignerKey, progress: &Progress) -> bool {
+        of_a_phrase(key)
+            .is_some_and(|it| self.retired.contains(it) && !progress.named_keys().contains(it))
+    }
+
+    pub(crate) fn heir(&self) -> Option<SignerKey> {
+        self.heir
+    }
+}
