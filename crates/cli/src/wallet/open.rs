@@ -169,7 +169,9 @@ impl WalletArgs {
     pub fn options(&self, passphrase: Option<Passphrase>) -> Result<Options> {
         let key = self.device_key.as_deref().map(CertifiedKey::read);
         let always = self.on_device;
-        let signer = self.signer.as_deref().map(SignerProgram::new).transpose()?;
+        let signer = (self.signer.as_deref())
+            .map(|it| SignerProgram::new(it, Duration::from_secs(self.give_up)))
+            .transpose()?;
         Ok(Options {
             passphrase,
             device: key.transpose()?.map(|key| DeviceProver { key, always }),

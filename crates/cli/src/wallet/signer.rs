@@ -1,9 +1,12 @@
 //! `--signer`: a program that signs for the wallet.
 
 use std::{
-    io::Write,
+    io::{Write, read_to_string},
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    sync::mpsc,
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -12,17 +15,24 @@ use serde_json::json;
 use tally_kernel::SignerKey;
 use tally_wallet::{ShownOrder, Signer, SigningRequest};
 
+/// On top of the give-up time, so that an order ends by its own limit.
+const GRACE: Duration = Duration::from_secs(2);
+
 pub struct SignerProgram {
+    /// A run that takes longer is killed.
+    limit: Duration,
     program: PathBuf,
     key: SignerKey,
 }
 
 impl SignerProgram {
-    pub fn new(program: &Path) -> Result<Self> {
-        let key = run(program, &["key"], "").and_then(|text| Ok(text.parse()?));
+    pub fn new(program: &Path, give_up_after: Duration) -> Result<Self> {
+        let limit = give_up_after.saturating_add(GRACE);
+        let key = run(program, &["key"], String::new(), limit).and_then(|text| Ok(text.parse()?));
         Ok(Self {
             key: key.with_context(|| format!("the signer {} gave no key", program.display()))?,
             program: program.to_owned(),
+            limit,
         })
     }
 }
@@ -39,7 +49,8 @@ impl Signer for SignerProgram {
         let answer = run(
             &self.program,
             &["sign", &request.message.to_string()],
-            &shown.to_string(),
+            shown.to_string(),
+            self.limit,
         );
         let signature = answer
             .and_then(|text| Ok(BASE64_STANDARD.decode(text.replace(char::is_whitespace, ""))?));
@@ -49,19 +60,29 @@ impl Signer for SignerProgram {
     }
 }
 
-fn run(program: &Path, arguments: &[&str], input: &str) -> Result<String> {
+fn run(program: &Path, arguments: &[&str], input: String, limit: Duration) -> Result<String> {
     let mut command = Command::new(program);
     let mut child = command
         .args(arguments)
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .spawn()?;
+    let (stdin, stdout) = (
+        child.stdin.take(),
+        child.stdout.take().expect("it is piped"),
+    );
     // A signer need not read what it is shown.
-    _ = child
-        .stdin
-        .take()
-        .map(|mut it| it.write_all(input.as_bytes()));
-    let output = child.wait_with_output()?;
-    ensure!(output.status.success(), "it ended with {}", output.status);
-    Ok(String::from_utf8(output.stdout)?)
+    thread::spawn(move || stdin.map(|mut it| it.write_all(input.as_bytes())));
+    let (answer, answered) = mpsc::channel();
+    thread::spawn(move || _ = answer.send(read_to_string(stdout)));
+    let output = answered.recv_timeout(limit);
+    if output.is_err() {
+        child.kill()?;
+    }
+    let status = child.wait()?;
+    let output = output
+        .ok()
+        .with_context(|| format!("it gave no answer in {} s", limit.as_secs()))?;
+    ensure!(status.success(), "it ended with {status}");
+    Ok(output?)
 }

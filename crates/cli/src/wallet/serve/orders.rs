@@ -7,12 +7,14 @@ use axum::{Json, extract::State};
 use futures::future::join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tally_wallet::{Action, Error, Key, Payment, PaymentRequest, Refund, Terms};
+use tally_timing::unix_time;
+use tally_wallet::{Action, Error, Key, Payment, PaymentRequest, Refund, RequestStatus, Terms};
 
 use super::{
     Api, Shared,
     answers::{Body, JsonResult},
     monitoring::count_order,
+    pair::Role,
     read_cursor,
     reads::WhichRequest,
 };
@@ -225,7 +227,19 @@ pub async fn reclaim(
 }
 
 pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> JsonResult {
-    let request = terms.request(api.wallet.address().await?)?;
+    let mut request = terms.request(api.wallet.address().await?)?;
+    if let (Some(pair), Some(id)) = (&api.pair, request.id.clone())
+        && pair.role() == Role::Alone
+        && let Err(parted) = pair.check_is_not_parted().await
+        && let Some(found) = api.wallet.read(move |book| book.requested(&id)).await?
+        && let Some(first) = found.terms.filter(|it| request.terms().outlasts(it))
+    {
+        // The partner would call it expired. A repeat after a take-over still needs its link.
+        if first.has_expired_by(unix_time().as_millis() as u64) {
+            return Err(parted.into());
+        }
+        request.expires = first.expires;
+    }
     let request = api
         .change_request(|| api.wallet.remember_request(request.clone()))
         .await?;
@@ -251,6 +265,12 @@ pub async fn withdraw_request(
     State(api): Shared,
     Body(WhichRequest { id }): Body<WhichRequest>,
 ) -> JsonResult {
+    if let Some(pair) = &api.pair
+        && let Err(parted) = pair.check_is_not_parted().await
+        && let Some((_, RequestStatus::Open)) = api.wallet.look_up_request(&id).await?
+    {
+        return Err(parted.into());
+    }
     api.change_request(|| api.wallet.withdraw_request(&id))
         .await?;
     Ok(Json(withdrawn_json(&id)))

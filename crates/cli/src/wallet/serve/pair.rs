@@ -6,16 +6,17 @@ mod election;
 mod forward;
 
 use std::{
+    io,
     sync::{
         Mutex,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use axum::{Json, extract::State};
-use reqwest::{Client, Url};
+use reqwest::{Client, StatusCode, Url};
 use serde::{Deserialize, Serialize};
 use tally_protocol::AccountId;
 use tally_timing::unix_time;
@@ -57,6 +58,8 @@ pub struct Pair {
     /// See [`Book::led_at`].
     led_at: AtomicU64,
     partner_led_at: AtomicU64,
+    /// Its machine has just said that no server runs there. Silence may be a cut link.
+    partner_has_ended: AtomicBool,
     /// This server's own, while it leads.
     pub delivered: Mutex<Option<Delivered>>,
     /// The leader's newest, with its [`Candidate::tenure`], until the webhook takes it.
@@ -88,6 +91,7 @@ impl Pair {
             refusals: AtomicU64::default(),
             led_at: wallet.read(Book::led_at).await?.into(),
             partner_led_at: AtomicU64::default(),
+            partner_has_ended: AtomicBool::default(),
             delivered: Mutex::default(),
             leaders_delivered: Mutex::default(),
         })
@@ -179,10 +183,12 @@ impl Pair {
         let mut told = None;
         loop {
             let asked_at = Instant::now();
-            match self
+            let answer = self
                 .call::<Heartbeat>("heartbeats", &self.heartbeat(), SILENCE)
-                .await
-            {
+                .await;
+            self.partner_has_ended
+                .store(answer.as_ref().is_err_and(shows_no_server), SeqCst);
+            match answer {
                 Ok(answer) => {
                     self.election.send_modify(|it| {
                         it.handle_partner_is_ahead(answer.is_ahead);
@@ -234,12 +240,25 @@ impl Pair {
             .timeout(within)
             .body(serde_json::to_vec(body)?);
         let answer = call.send().await?;
+        if answer.status().is_server_error() {
+            answer.error_for_status_ref()?;
+        }
         let (status, body) = (answer.status(), answer.bytes().await?);
         if status.is_client_error() {
             anyhow::bail!(serde_json::from_slice::<ErrorReport>(&body)?);
         }
         Ok(serde_json::from_slice(&body)?)
     }
+}
+
+/// The partner's port is closed, by its machine's word or its proxy's.
+fn shows_no_server(failure: &anyhow::Error) -> bool {
+    let status = failure.downcast_ref().and_then(reqwest::Error::status);
+    let mut causes = failure
+        .chain()
+        .filter_map(|it| it.downcast_ref::<io::Error>());
+    status == Some(StatusCode::BAD_GATEWAY)
+        || causes.any(|it| it.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 fn pair_of(api: &super::Api, account: AccountId) -> Result<&Pair, ErrorReport> {

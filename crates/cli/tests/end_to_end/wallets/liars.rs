@@ -41,6 +41,8 @@ struct Front {
     omits: AtomicBool,
     /// A block never arrives, as on a link that is too slow for it.
     holds_blocks: AtomicBool,
+    /// Its account proofs are as old as they may be.
+    is_stale: AtomicBool,
     hidden: AtomicUsize,
     blocks_read: AtomicUsize,
 }
@@ -75,6 +77,7 @@ impl Front {
                 page.blocks.retain(|it| it.header.height >= hides_below);
             }
             Answer::NotePositions(page) if hides_below > 0 => page.positions.clear(),
+            Answer::Account(it) if self.is_stale.load(Relaxed) => it.age_ms = None,
             Answer::Transactions(page) if self.omits.load(Relaxed) => page.transactions.clear(),
             _ => {}
         }
@@ -110,6 +113,7 @@ impl Fronts {
                 is_short: false.into(),
                 omits: false.into(),
                 holds_blocks: false.into(),
+                is_stale: false.into(),
                 hidden: 0.into(),
                 blocks_read: 0.into(),
             });
@@ -157,6 +161,22 @@ async fn one_lying_gateway_cannot_hide_a_note_from_a_phone() {
     phone.pay(&issuer, 700, &[]).await;
     assert_eq!(phone.money().await, [0, 0, 0]);
     town.network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_cursor_is_refused_on_the_word_of_gateways_that_may_lack_its_block() {
+    let (town, _) = Town::start().await;
+    let till = town.person("till").await;
+    let fronts = Fronts::serve(&town, &till).await;
+    let server = Server::start(&till).await;
+    server.ok("GET /v1/incoming", json!({})).await;
+    for front in [&fronts.liar, &fronts.other] {
+        front.is_stale.store(true, Relaxed);
+    }
+    let began = std::time::Instant::now();
+    let (_, refusal) = server.ask("GET /v1/incoming?cursor=7", json!({})).await;
+    assert_eq!(refusal["code"], "unknown_cursor");
+    assert!(began.elapsed() >= tally_timing::OLDEST_ANSWER);
 }
 
 #[tokio::test(flavor = "multi_thread")]

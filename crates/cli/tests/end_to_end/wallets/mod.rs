@@ -2,6 +2,7 @@
 
 mod answers;
 mod books;
+mod cancelled_rows;
 mod cancels;
 mod closings;
 mod controls;

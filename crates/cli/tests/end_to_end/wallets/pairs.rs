@@ -1,5 +1,6 @@
 //! Two servers of one shop, with `--partner`.
 
+mod faults;
 mod returns;
 
 use std::collections::BTreeSet;
@@ -31,15 +32,19 @@ impl Pair {
         u16::from(!server.address.ends_with(&format!(":{}", self.port)))
     }
 
+    fn options(&self, index: u16) -> [String; 6] {
+        [
+            "serve".to_owned(),
+            "--json".to_owned(),
+            format!("--listen=127.0.0.1:{}", self.port + index),
+            format!("--partner=http://127.0.0.1:{}", self.port + 1 - index),
+            format!("--token-file={}", self.token_file),
+            format!("--webhook={}", self.receiver.url),
+        ]
+    }
+
     fn spawn(&self, index: u16) -> tokio::process::Child {
-        self.devices[usize::from(index)].spawn(&[
-            "serve",
-            "--json",
-            &format!("--listen=127.0.0.1:{}", self.port + index),
-            &format!("--partner=http://127.0.0.1:{}", self.port + 1 - index),
-            &format!("--token-file={}", self.token_file),
-            &format!("--webhook={}", self.receiver.url),
-        ])
+        self.devices[usize::from(index)].spawn(&self.options(index).each_ref().map(String::as_str))
     }
 
     /// The leader, and the follower.

@@ -202,3 +202,15 @@ async fn a_late_payment_keeps_its_request_from_being_renewed_before_it_is_claime
         .await;
     assert_eq!(refusal["code"], "id_reused");
 }
+
+#[tokio::test]
+async fn a_withdrawal_is_too_late_only_for_a_payment_that_cannot_be_taken_back() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let made = shop.json(&["request", "100", "--id=tea"]).await;
+    issuer
+        .json(&["pay", made["uri"].as_str().unwrap(), "--reclaim-after=1s"])
+        .await;
+    assert_eq!(shop.refusal(&["withdraw-request", "tea"]).await.0, 6);
+    assert_eq!(shop.money().await, [100, 0, 0]);
+}

@@ -173,3 +173,32 @@ async fn a_backlog_is_posted_in_order_and_a_restart_keeps_its_first_id_though_mo
     assert_eq!(amounts, Vec::from_iter(1..=350));
     town.network.finish().await;
 }
+
+#[tokio::test]
+async fn an_id_never_comes_again_with_other_payments() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let payment = |key: u64| {
+        let mut payment = tally_wallet::Payment::new(shop.address.parse().unwrap(), 1);
+        payment.memo = "x".repeat(80);
+        (key.into(), tally_wallet::Action::Pay(payment))
+    };
+    issuer
+        .open()
+        .await
+        .order_all((0..90).map(payment).collect())
+        .await
+        .unwrap();
+    shop.json(&["claim"]).await;
+    let mut posts = Vec::new();
+    for options in [&["--payers"][..], &[]] {
+        let mut receiver = Receiver::start().await;
+        receiver.set_failing(true);
+        let server =
+            Server::start_with(&shop, &[&["--webhook", &receiver.url], options].concat()).await;
+        posts.push(receiver.next().await);
+        server.kill().await;
+    }
+    assert_ne!(posts[0].1["cursor"], posts[1].1["cursor"]);
+    assert_ne!(posts[0].0, posts[1].0);
+}

@@ -7,7 +7,7 @@ use std::{
 
 use tally_protocol::Genesis;
 
-use super::{Objection, Row};
+use super::{Objection, Row, marks};
 use crate::{Action, Book, Commit, Error, Fate, Key, Payment, StoredOrder, shell::folded};
 pub(crate) use crate::{payout_of, split_row_key};
 
@@ -39,15 +39,39 @@ impl Recent {
 /// Another payout whose name differs from `name` only in capitals or outer spaces, however old.
 pub(super) fn find_other_spelling(book: &Book, name: &str) -> Result<Option<Objection>, Error> {
     let (wanted, mut last, mut found) = (folded(name), String::new(), None);
-    book.committed_keys_under("", |key| {
+    let mut look = |key: &str| {
         if let Some((other, _)) = split_row_key(key).filter(|(it, _)| *it != last && *it != name) {
             last = other.to_owned();
             if folded(other) == wanted {
                 found = Some(Objection::Misspelt(last.clone()));
             }
         }
-    })?;
+    };
+    book.committed_keys_under("", &mut look)?;
+    // One that has paid nothing may have a row that was cancelled.
+    book.voided_under("")?
+        .iter()
+        .for_each(|it| look(it.as_str()));
     Ok(found)
+}
+
+/// Another payout in which the payment of one of `rows` was cancelled.
+fn find_cancelled(book: &Book, name: &str, rows: &[(Key, Row)]) -> Result<Option<String>, Error> {
+    let voided = book.voided_under("")?;
+    let marks = Vec::from_iter(voided.iter().filter_map(marks::split));
+    if marks.is_empty() {
+        return Ok(None);
+    }
+    let digests = HashSet::<_>::from_iter(rows.iter().map(|(_, row)| marks::digest(&row.payment)));
+    let marks = marks
+        .into_iter()
+        .filter(|(_, digest)| digests.contains(*digest));
+    let stems = HashSet::<_>::from_iter(marks.map(|(stem, _)| stem));
+    let cancelled = voided.iter().filter(|it| stems.contains(&*marks::stem(it)));
+    Ok(cancelled
+        .filter_map(payout_of)
+        .find(|it| *it != name)
+        .map(str::to_owned))
 }
 
 /// The order as a row of another payout than `name`, if it is or may yet be paid.
@@ -81,7 +105,10 @@ pub(super) fn find_earlier_form(
         let objection = may_be_payout.map(|it| it.then_some(Objection::Repeats { row, name }));
         objection.transpose()
     });
-    found?.transpose()
+    match found?.transpose()? {
+        None => Ok(find_cancelled(book, name, rows)?.map(Objection::AnotherUnfinished)),
+        found => Ok(found),
+    }
 }
 
 /// A name that is mistyped, or given only the second time, would pay every row again.

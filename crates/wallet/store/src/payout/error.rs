@@ -56,7 +56,7 @@ pub enum Objection {
     )]
     PaidRecently { row: usize, name: String },
     #[error(
-        "payout {0:?} has paid rows, and this name differs from it only in capitals or outer spaces. To finish, mend or extend that payout, give its name as the key. To pay every row of this file, add --again"
+        "payout {0:?} has paid or cancelled rows, and this name differs from it only in capitals or outer spaces. To finish, mend or extend that payout, give its name as the key. To pay every row of this file, add --again"
     )]
     Misspelt(String),
     #[error(

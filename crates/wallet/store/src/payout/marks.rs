@@ -28,3 +28,10 @@ pub(crate) fn mark_of(key: &Key, action: &Action) -> Option<Key> {
 pub(crate) fn is_mark(key: &Key) -> bool {
     key.as_str().starts_with(PREFIX)
 }
+
+/// A mark's [`stem`] and [`digest`].
+pub(super) fn split(key: &Key) -> Option<(&str, &str)> {
+    key.as_str()
+        .split_at_checked(PREFIX.len() + 16)
+        .filter(|_| is_mark(key))
+}

@@ -110,3 +110,34 @@ fn a_cancel_that_names_no_payment_leaves_each_unpaid_row_uncertain_until_it_is_n
     let second = Name::Including("may".into(), "2".parse().unwrap());
     assert_eq!(unpaid_and_uncertain(second), (vec![2], vec![1]));
 }
+
+#[test]
+fn a_payout_that_has_only_a_cancelled_row_is_found_from_another_name() {
+    let network = crate::store::tests::network();
+    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.keyring.network());
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    Store::create(&path, &network, &keys, None).unwrap();
+    let mut store = Store::open(&path, None).unwrap();
+    let (key, payment) = (Key::new("july:2").unwrap(), |it| {
+        Payment::new(keys.address(), it)
+    });
+    store
+        .put_cancel(&mark_of(&key, &Action::Pay(payment(400))).unwrap())
+        .unwrap();
+    store.put_cancel(&key).unwrap();
+    assert!(find_other_spelling(store.book(), "July").unwrap().is_some());
+    let is_refused = |amount| {
+        let rows = [(
+            Key::from(1),
+            Row {
+                number: 2,
+                payment: payment(amount),
+            },
+        )];
+        find_earlier_form(store.book(), "edited", &rows)
+            .unwrap()
+            .is_some()
+    };
+    assert_eq!([400, 401].map(is_refused), [true, false]);
+}

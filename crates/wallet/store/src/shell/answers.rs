@@ -180,9 +180,10 @@ impl Driver {
             }
             self.cancel_with_no_order(&key)?;
         }
+        let book = self.store.book();
         let action = match self.wallet.pending(&key) {
             Some(order) => Some(order.action.clone()),
-            None => self.store.book().order(&key)?.map(|it| it.action),
+            None => (book.dropped_try(&key)?).or(book.order(&key)?.map(|it| it.action)),
         };
         if let Some(mark) = action.and_then(|it| mark_of(&key, &it))
             && !self.wallet.is_alone()

@@ -357,6 +357,8 @@ impl OpenWallet {
             }
             match read().await {
                 Err(Error::UnknownCursor { .. } | Error::UnknownPage | Error::Rereading) => {
+                    // Another device may have given it out, from a block that this gateway lacks.
+                    self.sync_up_to_now().await?;
                     self.sync().await.and(read().await)
                 }
                 page => page,

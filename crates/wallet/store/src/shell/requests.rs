@@ -85,7 +85,18 @@ impl OpenWallet {
     }
 
     /// Ends an open request. Its link cannot be called back, so any later payment of it is `late`.
+    /// It first claims a payment that its payer could still take back.
     pub async fn withdraw_request(&self, id: &str) -> Result<(), Error> {
+        if self.try_to_withdraw(id).await? {
+            return Ok(());
+        }
+        self.claim().await?;
+        let why = "a payment of the request is unclaimed, and its payer can still take it back";
+        (self.try_to_withdraw(id).await?.then_some(()))
+            .ok_or_else(|| Error::CannotClaim(why.to_owned()))
+    }
+
+    async fn try_to_withdraw(&self, id: &str) -> Result<bool, Error> {
         // The mailbox is read at least up to the block that was newest before the second sync.
         self.sync().await?;
         let (_, read_to_ms) = self.newest_block().await?;

@@ -33,7 +33,12 @@ impl Book {
     pub(crate) fn dropped(&self, key: &Key) -> Result<Option<Action>, Error> {
         match self.fate(key)? {
             Some(_) => Ok(None),
-            None => self.body("SELECT body FROM dropped WHERE key = ?", [key.as_str()]),
+            None => self.dropped_try(key),
         }
+    }
+
+    /// The same, also if it was a new try of a key that is void.
+    pub(crate) fn dropped_try(&self, key: &Key) -> Result<Option<Action>, Error> {
+        self.body("SELECT body FROM dropped WHERE key = ?", [key.as_str()])
     }
 }

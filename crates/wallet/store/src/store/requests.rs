@@ -417,6 +417,14 @@ impl Book {
         self.replace_request(&request)
     }
 
+    fn is_paid_for_good(&self, id: &str) -> Result<bool, Error> {
+        let found = Judge::new(self)?.payments_of(id)?;
+        let settles = |it: &HeldNote| it.note.reclaim().is_none() && found.meets_terms(it);
+        Ok(found.closed_by.is_some()
+            || found.settling.is_some()
+            || self.unclaimed_payments(id)?.iter().any(settles))
+    }
+
     fn unclaimed_payments(&self, id: &str) -> Result<Vec<HeldNote>, Error> {
         let sql = "SELECT body FROM requests JOIN open_notes USING (position) JOIN notes USING (position) WHERE id = ?";
         self.bodies(sql, [id])
@@ -424,12 +432,17 @@ impl Book {
 }
 
 impl Store {
-    /// The mailbox has been read up to a block of the date `read_to_ms`, and perhaps further.
-    pub(crate) fn withdraw_request(&mut self, id: &str, read_to_ms: u64) -> Result<(), Error> {
+    /// The mailbox has been read up to a block of the date `read_to_ms`, and perhaps further. False if
+    /// the answer hangs on a payment that its payer can take back until it is claimed.
+    pub(crate) fn withdraw_request(&mut self, id: &str, read_to_ms: u64) -> Result<bool, Error> {
         let book = &self.book;
         let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
-        book.withdraw(id, read_to_ms)?;
-        Ok(write.commit()?)
+        match book.withdraw(id, read_to_ms) {
+            Err(Error::RequestPaid(_)) if !book.is_paid_for_good(id)? => return Ok(false),
+            withdrawn => withdrawn?,
+        }
+        write.commit()?;
+        Ok(true)
     }
 
     /// Gives the request its stamp. It is saved with the next changes, unless another process takes its id first.

@@ -1,6 +1,9 @@
 //! Each server sends the other its requests, and a change is confirmed only once that has answered.
 
-use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+use std::{
+    sync::atomic::Ordering::SeqCst,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use axum::{Json, extract::State};
@@ -54,6 +57,23 @@ impl Pair {
                 return Err(Error::Unreachable(why.to_owned()));
             }
         }
+    }
+
+    /// Refuses while the partner may be judging payments by itself, and would not hear of a change.
+    pub async fn check_is_not_parted(&self) -> Result<(), Error> {
+        self.share(async || Ok(())).await?;
+        if self.election.borrow().is_ahead() {
+            // A copy fails sooner than the next heartbeat.
+            let (mut election, now) = (self.election.subscribe(), Instant::now());
+            _ = election
+                .wait_for(|it| it.has_asked_since(now) || it.role(now) == Role::Alone)
+                .await;
+        }
+        if self.role() == Role::Leader || self.partner_has_ended.load(SeqCst) {
+            return Ok(());
+        }
+        let why = "the other server of the pair may be taking payments, so no request can be changed. If it is gone for good, start this one without --partner";
+        Err(Error::Unreachable(why.to_owned()))
     }
 
     pub(super) async fn send_requests(&self, wallet: &OpenWallet) -> Result<()> {

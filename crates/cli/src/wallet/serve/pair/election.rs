@@ -102,6 +102,10 @@ impl Election {
         }
     }
 
+    pub fn has_asked_since(&self, time: Instant) -> bool {
+        self.asked_at >= time
+    }
+
     fn has_caught_up(&self) -> bool {
         self.has_partners_requests && !self.partner_is_ahead
     }
@@ -215,6 +219,26 @@ mod tests {
         pair[0].handle_failure(woke, start);
         assert_eq!(pair.map(|it| it.role(woke)), [Role::Undecided, Role::Alone]);
         assert_eq!(heal(&mut pair, woke), [Role::Follower, Role::Leader]);
+    }
+
+    #[test]
+    fn two_servers_are_called_a_pair_only_while_each_has_the_others_requests() {
+        let now = Instant::now();
+        let mut pair = [2, 1].map(|run| Election::new(now, run));
+        pair[1].handle_is_ahead(false);
+        pair[1].handle_partner_is_ahead(true);
+        pair[1].handle_works(true);
+        assert_eq!(heal(&mut pair, now), [Role::Leader, Role::Follower]);
+        assert_eq!(
+            pair.map(|it| it.shown_role(now)),
+            [Role::Alone, Role::Undecided]
+        );
+        pair[0].handle_is_ahead(false);
+        pair[1].handle_partner_is_ahead(false);
+        assert_eq!(
+            pair.map(|it| it.shown_role(now)),
+            [Role::Leader, Role::Follower]
+        );
     }
 
     #[test]

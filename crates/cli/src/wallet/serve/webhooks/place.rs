@@ -102,7 +102,7 @@ impl Place {
     }
 
     pub async fn follow(&mut self, leaders: Delivered) -> Result<()> {
-        if leaders == self.delivered() && self.replay_from().is_none() {
+        if leaders == self.delivered() && self.posts.taken == Some(self.taken) {
             return Ok(());
         }
         (self.taken, self.posts.sent, self.posts.unanswered) = (leaders.taken, leaders.sent, None);

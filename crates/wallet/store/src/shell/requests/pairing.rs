@@ -62,6 +62,7 @@ impl OpenWallet {
 
     /// Like [`cancel`](Self::cancel), and it also voids a key whose order only another device may have.
     pub async fn cancel_on_every_device(&self, key: Key) -> Result<(), Error> {
+        key.check_unreserved()?;
         let unknown = key.clone();
         self.with(move |driver| {
             driver.wallet.check_can_sign()?;
