@@ -19,7 +19,7 @@ from protocol.headers import Genesis, Header
 SETTING, FUNDED, EVENTS, BLOCKS = "setting.json", "funded.bin", "events.jsonl", "blocks.bin"
 FAULTS = "faults.jsonl"
 UPGRADED = "upgraded"
-"""Whoever upgrades a network of release 0.4.0 makes this file once every server is new."""
+"""Whoever upgrades a network of release 0.5.0 makes this file once every server is new."""
 PULSE, PHONE, LEFT_ALONE, CONTROLLED = "pulse", "phone", "left alone", "controlled"
 WITH_A_PASS = "with a pass"
 """The scenarios that the checks know by name."""

@@ -19,8 +19,10 @@ from client.registration import register_devices
 from client.servers import Network
 from client.tasks import stop
 from client.wallet import Plan, Wallet
+from protocol.amendments import Change
 from protocol.crypto import Signer
-from protocol.encoding import Invalid
+from protocol.encoding import Invalid, uint
+from protocol.proofs import FIRST_RULEBOOK, RELEASE
 from record import UPGRADED, Clock, Recorder, Setting, Stray, Trouble
 
 Scenario = Callable[[Household, Wallet, Wallet], Awaitable[None]]
@@ -77,9 +79,10 @@ class Options:
 
 
 def is_offered(scenario: Scenario, options: Options) -> bool:
-    """Provers of release 0.4.0 know no holds."""
-    is_new = (options.network / "operator/opening").exists() or (options.out / UPGRADED).exists()
-    return is_new or scenario.__module__ != holds.__name__
+    """No rotation suits both a prover of release 0.5.0 and a later one."""
+    opening = (options.network / "operator/opening").read_bytes()
+    began_new = uint(RELEASE, 2) + uint(Change.RULEBOOK, 1) + FIRST_RULEBOOK in opening
+    return scenario is not scenarios.rotate_key or began_new or (options.out / UPGRADED).exists()
 
 
 async def play(home: Household, until: float, options: Options) -> None:

@@ -245,6 +245,9 @@ def transaction_id(intent: bytes, reference: Reference) -> bytes:
     return named_hash("transaction", intent + reference.encode())
 
 
+ROTATION_TAIL = uint(2, 1)
+
+
 @dataclass(frozen=True)
 class Witness:
     old: AccountState
@@ -268,6 +271,7 @@ class Witness:
             reader.sequence(lambda rest: (Note.read(rest), NotePath.read(rest))),
             reader.sequence(lambda rest: (Note.read(rest), rest.take(8))),
             reader.take(64),
+            reader.rest().removeprefix(ROTATION_TAIL),
         )
 
     def encode(self) -> bytes:
@@ -278,7 +282,7 @@ class Witness:
             + sequence([note.encode() + path.encode() for note, path in self.inputs])
             + sequence([note.encode() + tag for note, tag in self.outputs])
             + self.signature
-            + (uint(2, 1) + self.countersignature if self.countersignature else b"")
+            + (ROTATION_TAIL + self.countersignature if self.countersignature else b"")
         )
 
     def sealed_to(self, pool: bytes, intent: bytes) -> bytes:
