@@ -170,3 +170,42 @@ async fn an_old_cancel_needs_no_prover_after_the_migration() {
     assert!(!String::from_utf8_lossy(&read.0.stderr).contains("cancelled row"));
     read.success();
 }
+
+#[tokio::test]
+async fn a_capture_whose_record_names_another_hold_is_no_repeat_of_that_holds() {
+    let (town, issuer) = Town::start().await;
+    let hotel = town.person("hotel").await;
+    let hold = async |key| {
+        let hold = [
+            "hold",
+            &hotel.address,
+            "50",
+            "--expires-in",
+            "1h",
+            "--key",
+            key,
+        ];
+        issuer.json(&hold).await["hold"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    };
+    let decoy = hold("decoy").await;
+    hotel.json(&["capture", &decoy, "--key", "bill"]).await;
+    // The older file has no table of holds, so the hotel must read this one afterwards.
+    let stay = hold("stay").await;
+
+    // As the annex of a stolen till leaves the file.
+    let file = hotel.as_version_5();
+    let sql = "SELECT body FROM orders WHERE key = 'bill'";
+    let body: Vec<u8> = file.query_one(sql, [], |row| row.get(0)).unwrap();
+    let told = hex::encode(tally_node::files::checked(&body).unwrap());
+    let lie = with_checksum(hex::decode(told.replace(&decoy, &stay)).unwrap());
+    assert_ne!(lie, body);
+    (file.execute("UPDATE orders SET body = ? WHERE key = 'bill'", [lie])).unwrap();
+    drop(file);
+
+    let bill = ["capture", &stay, "50", "--key", "bill"];
+    assert_eq!(hotel.refusal_code(&bill).await, "key_reused");
+    assert_eq!(hotel.json(&["capture", &stay]).await["repeat"], false);
+}

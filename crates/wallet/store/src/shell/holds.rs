@@ -332,8 +332,16 @@ impl Driver {
         let stored = stored.filter(|it| !(it.fate.has_failed() && terms.retry_failed));
         let known = self.wallet.pending(key).map(|it| &it.action);
         if let Some(known) = known.or(stored.as_ref().map(|it| &it.action)) {
-            let is_same =
-                |it: &&Capture| it.hold == hold && amount.is_none_or(|asked| asked == it.amount);
+            // The kernel vouches for a capture's position and amount. Its hold is only its maker's word.
+            let periods = reader.periods(&hold)?;
+            let is_same = |it: &&Capture| {
+                it.hold == hold
+                    && (periods.is_empty() || periods.iter().any(|of| of.position == it.position))
+                    && amount.map_or(it.amount > 0, |asked| asked == it.amount)
+            };
+            if let Some(why) = unreached.filter(|_| periods.is_empty()) {
+                return Err(Error::Unreachable(why.to_owned()));
+            }
             return Ok(*known
                 .capture()
                 .filter(is_same)
