@@ -402,3 +402,31 @@ fn a_zone_that_is_lost_with_a_dispatcher_is_ordered_for_once() {
     rig.run(400, 3200);
     assert_eq!((rig.serving_by_zone(), rig.ordered()), ([60, 0, 60], 41));
 }
+
+#[test]
+fn a_zone_whose_nodes_leave_the_list_is_made_up_for_until_it_is_back() {
+    let mut rig = in_three_zones();
+    rig.withdrawn_zone = Some(1);
+    rig.run(163, 1600);
+    assert_eq!(rig.serving_by_zone(), [60, 0, 60]);
+    rig.withdrawn_zone = None;
+    rig.run(900, 1600);
+    let serving = rig.serving_by_zone();
+    assert!(
+        serving.iter().all(|it| (40..=41).contains(it)),
+        "{serving:?}"
+    );
+}
+
+#[test]
+fn a_zone_that_has_never_made_a_node_is_made_up_for() {
+    let policy = Policy {
+        zones: 3,
+        min_nodes: 6,
+        ..Policy::default()
+    };
+    let mut rig = Rig::with(0, policy, History::default());
+    rig.withdrawn_zone = Some(1);
+    rig.run(200, 0);
+    assert_eq!(rig.serving_by_zone(), [3, 0, 3]);
+}

@@ -67,8 +67,27 @@ impl Counts {
 struct Zone {
     /// Its nodes went missing or never joined, and none has served since.
     is_lost: bool,
+    /// Since when a node has been missing while none serves. It outlasts a node that leaves the list.
+    missing_since: Option<Time>,
+    /// The provider lists no node there, and an order has come to nothing.
+    refuses_orders: bool,
     /// The nodes that may be drained now. It builds up while the zone has too many.
     shrink_allowance: f64,
+}
+
+impl Zone {
+    fn judge(&mut self, now: Time, policy: &Policy, nodes: &[&Node]) {
+        if nodes.iter().any(|it| it.stage == Stage::Serving) {
+            (self.is_lost, self.missing_since, self.refuses_orders) = (false, None, false);
+            return;
+        }
+        let missing = nodes.iter().filter(|it| it.stage == Stage::Missing);
+        self.missing_since = missing.map(|it| it.since).chain(self.missing_since).min();
+        self.is_lost |= (self.missing_since).is_some_and(|it| now >= it + REPLACE_AFTER)
+            || (nodes.iter()).any(|it| it.is_absent() && it.is_overdue(now, it.since, policy));
+        self.refuses_orders =
+            nodes.iter().all(|it| !it.listed) && nodes.iter().any(|it| !it.unseen_for.is_zero());
+    }
 }
 
 pub struct Fleet {
@@ -279,17 +298,15 @@ impl Fleet {
 
     /// Each zone's part of these sizes. A lost one gets a single node, which shows when it is back.
     fn share_out(&mut self, now: Time, policy: &Policy, sizes: [u32; 2]) -> Vec<[u32; 2]> {
-        let has_failed = |it: &Node| match it.stage {
-            Stage::Missing => now >= it.since + REPLACE_AFTER,
-            _ => it.is_absent() && it.is_overdue(now, it.since, policy),
-        };
-        for zone in 0..self.zones.len() {
-            let has = |test: &dyn Fn(&Node) -> bool| self.of_zone(zone as u32).any(|it| test(it.1));
-            self.zones[zone].is_lost = !has(&|it| it.stage == Stage::Serving)
-                && (self.zones[zone].is_lost || has(&has_failed));
+        for index in 0..self.zones.len() {
+            let mut zone = self.zones[index].clone();
+            let nodes = Vec::from_iter(self.of_zone(index as u32).map(|it| it.1));
+            zone.judge(now, policy, &nodes);
+            self.zones[index] = zone;
         }
-        let all_are_lost = self.zones.iter().all(|it| it.is_lost);
-        let is_used = |it: &&Zone| !it.is_lost || all_are_lost;
+        let is_well = |it: &Zone| !it.is_lost && !it.refuses_orders;
+        let none_is_well = !self.zones.iter().any(is_well);
+        let is_used = |it: &&Zone| is_well(it) || none_is_well;
         let (used, mut turns) = (self.zones.iter().filter(is_used).count() as u32, 0..);
         let share = |zone| match is_used(&zone).then(|| turns.next()).flatten() {
             Some(turn) => sizes.map(|size| (size + turn) / used),

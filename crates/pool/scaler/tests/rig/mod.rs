@@ -20,6 +20,8 @@ pub struct Rig {
     pub answering: [bool; 2],
     /// No node of this zone of three reaches a dispatcher, and the first has all the others.
     pub lost_zone: Option<u32>,
+    /// The provider has taken this zone's nodes back, and starts none there.
+    pub withdrawn_zone: Option<u32>,
     pub listing: bool,
     pub obeying: bool,
     pub draining: bool,
@@ -44,6 +46,7 @@ impl Rig {
             dispatcher_started: START,
             answering: [true; 2],
             lost_zone: None,
+            withdrawn_zone: None,
             listing: true,
             obeying: true,
             draining: true,
@@ -59,6 +62,7 @@ impl Rig {
     pub fn step(&mut self, payments: u64) {
         self.now += TICK;
         self.figures.counters.offered.payments += payments / 2;
+        (self.cloud).retain(|id, _| Some(id.zone(3)) != self.withdrawn_zone);
         if self.listing {
             self.scaler
                 .handle_listing(self.now, self.cloud.keys().copied().collect());
