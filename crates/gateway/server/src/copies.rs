@@ -89,7 +89,10 @@ async fn keep_open(replica: Channel, stream: Shared) {
 }
 
 async fn carry(replica: Channel, stream: &Shared) -> Result<(), Status> {
-    let ((queue, queued), mut client) = (mpsc::unbounded_channel(), ReplicaClient::new(replica));
+    let ((queue, queued), mut client) = (
+        mpsc::unbounded_channel(),
+        tally_node::client!(ReplicaClient, replica),
+    );
     let mut answers = (client.copy(UnboundedReceiverStream::new(queued)).await?).into_inner();
     let unanswered = VecDeque::new();
     *stream.lock() = Some(Stream { queue, unanswered });

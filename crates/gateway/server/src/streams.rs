@@ -26,8 +26,6 @@ use crate::{
     mirrors::Mirrors,
 };
 
-/// The ids, changes and notes of about a million transactions.
-const MAX_SUMMARY_BYTES: usize = 512 << 20;
 /// A smaller summary is checked in place, in about half a millisecond.
 const SUMMARY_BYTES_IN_PLACE: usize = 1 << 20;
 /// After a page of accounts, the stream rests this many times as long as the machine took to get to it and
@@ -53,8 +51,8 @@ impl Kind {
     }
 
     fn client(&self, replica: usize, mirror: Option<&Channel>) -> ReplicaClient<Channel> {
-        ReplicaClient::new(mirror.unwrap_or_else(|| &self.replicas[replica]).clone())
-            .max_decoding_message_size(MAX_SUMMARY_BYTES)
+        let channel = mirror.unwrap_or_else(|| &self.replicas[replica]);
+        tally_node::client!(ReplicaClient, channel.clone())
     }
 
     fn start(
@@ -135,7 +133,8 @@ impl Streams {
             while let Some(summary) = summaries.message().await? {
                 adopt_charter(headers.keyring(), &summary.charter)?;
                 let is_small =
-                    summary.accepted.len() + summary.notes.len() <= SUMMARY_BYTES_IN_PLACE;
+                    summary.accepted.len() + summary.notes.len() + summary.requirements.len()
+                        <= SUMMARY_BYTES_IN_PLACE;
                 let headers = headers.clone();
                 let check = move || Block::check(&headers, BlockSummary::try_from(summary)?);
                 let block = match is_small {

@@ -169,7 +169,7 @@ impl Backfill {
                 0
             },
         };
-        let mut client = BlocksClient::new(channel.clone());
+        let mut client = tally_node::client!(BlocksClient, channel.clone());
         let opened = timeout(PART_TIMEOUT, client.fetch(request)).await??;
         let mut parts = opened.into_inner();
         let (mut whole, mut bytes, mut heard) = (Vec::new(), 0, false);
@@ -296,7 +296,8 @@ pub async fn fetch_header(channel: Channel, height: u64) -> Result<Header> {
         newest: height,
         from_entry: u32::MAX,
     };
-    let opened = timeout(PART_TIMEOUT, BlocksClient::new(channel).fetch(request)).await??;
+    let mut client = tally_node::client!(BlocksClient, channel);
+    let opened = timeout(PART_TIMEOUT, client.fetch(request)).await??;
     let mut parts = opened.into_inner();
     loop {
         if let Part::End(end) = next_part(&mut parts).await?.context("the peer lacks it")? {

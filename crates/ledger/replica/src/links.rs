@@ -73,7 +73,7 @@ impl Links {
 
     /// `None` if the peer does not answer soon.
     pub async fn progress(&self, peer: u32, request: ProgressRequest) -> Option<ProgressResponse> {
-        let mut client = BlocksClient::new(self.to(peer).ok()?);
+        let mut client = tally_node::client!(BlocksClient, self.to(peer).ok()?);
         let progress = timeout(PROBE_TIMEOUT, client.progress(request)).await;
         Some(progress.ok()?.ok()?.into_inner())
     }

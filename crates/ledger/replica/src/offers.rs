@@ -94,8 +94,10 @@ impl Offers {
             Status::from(ended.err().unwrap_or_else(stopped))
         });
         let channel = self.links.to(leader);
-        let mut client =
-            ReplicaClient::new(channel.map_err(|it| Status::unavailable(it.to_string()))?);
+        let mut client = tally_node::client!(
+            ReplicaClient,
+            channel.map_err(|it| Status::unavailable(it.to_string()))?
+        );
         let (fail, failure) = futures::channel::mpsc::unbounded();
         let offers = offers.scan(fail, |fail, offered| {
             ready(offered.map_err(|status| fail.unbounded_send(status)).ok())

@@ -80,7 +80,7 @@ async fn read_attestations(
     peer: u32,
     from_height: u64,
 ) -> Result<()> {
-    let mut client = BlocksClient::new(links.to(peer)?);
+    let mut client = tally_node::client!(BlocksClient, links.to(peer)?);
     let mut stream = (client.attest(AttestRequest { from_height }).await?).into_inner();
     let mut is_empty = true;
     while let Some(message) = stream.message().await? {

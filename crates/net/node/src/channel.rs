@@ -128,3 +128,14 @@ impl Sockets for ToReplica {
         System.datagrams(address)
     }
 }
+
+/// Makes the client of another node's service, as in `client!(ReplicaClient, channel)`.
+///
+/// It takes messages of 512 MiB, which hold the summary of a million transactions, or 16 million
+/// registered keys. A generated client's own `new` takes only 4 MiB.
+#[macro_export]
+macro_rules! client {
+    ($client:ident, $channel:expr) => {
+        $client::new($channel).max_decoding_message_size(512 << 20)
+    };
+}

@@ -29,7 +29,10 @@ impl Orderer {
             "no leader stored the entry in time",
         ));
         let keep_asking = async |channel: Channel| loop {
-            let (mut replica, entry) = (ReplicaClient::new(channel.clone()), entry.clone());
+            let (mut replica, entry) = (
+                tally_node::client!(ReplicaClient, channel.clone()),
+                entry.clone(),
+            );
             match replica
                 .order(OrderRequest { entry })
                 .await

@@ -18,9 +18,6 @@ use crate::{
     wire::{BlocksRequest, mirroring_client::MirroringClient},
 };
 
-/// The feed's summary of about a million transactions.
-const MAX_MESSAGE_BYTES: usize = 512 << 20;
-
 pub struct Follower {
     pub(super) driver: Arc<Driver>,
     pub verifier: Arc<Verifier>,
@@ -95,7 +92,7 @@ impl Follower {
 
     async fn take_blocks(&mut self, source: Channel) -> Result<()> {
         let began = Instant::now();
-        let mut client = MirroringClient::new(source).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let mut client = tally_node::client!(MirroringClient, source);
         let from_height = self.newest.height + 1;
         let mut parts = client
             .blocks(BlocksRequest { from_height })
@@ -182,7 +179,7 @@ pub(super) async fn relay_feed(driver: Arc<Driver>, links: Links) -> Result<()> 
 }
 
 async fn relay_from(driver: &Driver, source: Channel, relay: &mut Relay) -> Result<()> {
-    let mut client = ReplicaClient::new(source).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let mut client = tally_node::client!(ReplicaClient, source);
     let (feed, mut summaries) = (
         &driver.serving.feed,
         client.follow(relay.request()).await?.into_inner(),

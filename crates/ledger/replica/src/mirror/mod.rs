@@ -214,7 +214,7 @@ impl Driver {
     async fn ask_for_lease(&self, links: &Links, replica: u32) -> Result<Lease> {
         let (keyring, mut client) = (
             &self.serving.keyring,
-            MirroringClient::new(links.to(replica)?),
+            tally_node::client!(MirroringClient, links.to(replica)?),
         );
         let request = LeaseRequest {
             charter: keyring.charter_serial(),

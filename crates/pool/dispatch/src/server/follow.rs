@@ -3,6 +3,8 @@
 //! Every replica is followed at once and the first to send a header wins, so a slow or silent one
 //! costs nothing and none has to be chosen.
 
+use std::time::Instant;
+
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -14,11 +16,15 @@ use tally_node::{Role, Tls};
 use tally_protocol::{BlockPath, CheckedHeader, HeaderChecker, Keyring};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use super::Shared;
 use crate::dial::Redial;
+
+/// More registered keys than this are decoded on another thread, so that no job waits for them.
+const REQUIREMENTS_BYTES_IN_PLACE: usize = 1 << 20;
 
 struct Follower<'a> {
     shared: &'a Shared,
@@ -56,6 +62,7 @@ impl Follower<'_> {
         loop {
             if let Err(error) = self.follow(replica.clone()).await {
                 tracing::debug!(error = format!("{error:#}"), "lost a replica's headers");
+                (self.shared.0.lock().deafness).handle_failure(Instant::now(), &error);
             }
             // A replica that refuses this node has shown the charter that says why.
             self.shared.pass_on_charter(self.headers.keyring());
@@ -70,7 +77,7 @@ impl Follower<'_> {
             headers_only: true,
             ..Default::default()
         };
-        let mut summaries = ReplicaClient::new(replica)
+        let mut summaries = tally_node::client!(ReplicaClient, replica)
             .follow(request)
             .await?
             .into_inner();
@@ -85,7 +92,10 @@ impl Follower<'_> {
                 revoked,
                 requirements,
                 ..
-            } = summary.try_into()?;
+            } = match summary.requirements.len() {
+                ..REQUIREMENTS_BYTES_IN_PLACE => summary.try_into()?,
+                _ => spawn_blocking(|| summary.try_into()).await??,
+            };
             if let Some(requirements) = requirements {
                 if let Some(rulebook) = &requirements.rulebook {
                     self.shared.pass_on_rulebook(rulebook);
@@ -110,6 +120,7 @@ impl Follower<'_> {
                 self.shared
                     .with(|machine, now| machine.handle_start(now, &header, before, under))?;
             }
+            self.shared.0.lock().deafness.handle_header();
         }
         Ok(())
     }

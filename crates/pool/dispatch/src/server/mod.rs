@@ -3,6 +3,7 @@
 //! All of it runs on the home thread, so a job crosses the dispatcher without waking another.
 
 mod admin;
+mod deafness;
 mod follow;
 mod links;
 mod monitor;
@@ -66,6 +67,7 @@ struct State {
     machine: Dispatcher,
     /// The wall clock is read once, so that a jump in it cannot disturb leases or the queue.
     started: (Instant, Time),
+    deafness: deafness::Deafness,
     last_link: LinkId,
     gateways: HashMap<LinkId, UnboundedSender<wire::ToGateway>>,
     provers: HashMap<LinkId, UnboundedSender<wire::ToProver>>,
@@ -149,6 +151,7 @@ impl Server {
         let state = State {
             machine: Dispatcher::new(tls.peer().index, keyring, Config::default(), ticket_key),
             started: (Instant::now(), started_at),
+            deafness: Default::default(),
             last_link: started_at.as_micros() as u64,
             gateways: HashMap::default(),
             provers: HashMap::default(),

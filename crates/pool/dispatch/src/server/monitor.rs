@@ -1,6 +1,7 @@
 //! The dispatcher's metrics and status.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use tally_node::metrics::{counter_with, gauge_with, show, show_total};
 use tally_node::{NodeStatus, status};
@@ -75,7 +76,9 @@ pub(super) fn publish_status(shared: Shared) {
         };
         let older_prover = shared.with(|machine, _| machine.older_prover());
         let prover_keys = shared.with(|machine, _| machine.unchecked_keys());
+        let alarm = shared.0.lock().deafness.alarm(Instant::now());
         NodeStatus {
+            alarm,
             ready: !stopping && height.is_some(),
             state: state.to_owned(),
             details: serde_json::json!({

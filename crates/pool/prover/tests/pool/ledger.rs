@@ -9,7 +9,7 @@ use tally_api::serve::{Handler, Incoming};
 use tally_api::{Answer, BlockPathAnswer, Call, Cause, Refusal};
 use tally_node::{InternalServer, Role, Tls};
 use tally_protocol::testing::TestNetwork;
-use tally_protocol::{BlockPath, Hash, Header, ListTree, encode};
+use tally_protocol::{BlockPath, Hash, Header, ListTree, Requirements, encode};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -18,6 +18,7 @@ use tonic::{Request, Response, Status, Streaming};
 pub struct Ledger {
     network: TestNetwork,
     headers: watch::Sender<Vec<Header>>,
+    requirements: Vec<u8>,
 }
 
 fn tree(headers: &[Header]) -> ListTree {
@@ -26,9 +27,18 @@ fn tree(headers: &[Header]) -> ListTree {
 
 impl Ledger {
     pub fn new() -> Arc<Self> {
+        Self::requiring(None)
+    }
+
+    pub fn requiring(requirements: Option<&Requirements>) -> Arc<Self> {
+        let requirements = requirements.map(encode).unwrap_or_default();
         let network = TestNetwork::default();
         let headers = watch::Sender::new(vec![network.genesis.header()]);
-        Arc::new(Self { network, headers })
+        Arc::new(Self {
+            network,
+            headers,
+            requirements,
+        })
     }
 
     pub async fn serve(self: Arc<Self>, tls: Tls, listener: TcpListener, stop: CancellationToken) {
@@ -117,7 +127,9 @@ impl Replica for Ledger {
             let tip = headers.borrow().last()?.clone();
             Some((tip, headers))
         });
+        let mut requirements = self.requirements.clone();
         let summary = move |tip| pb::BlockSummary {
+            requirements: std::mem::take(&mut requirements).into(),
             header: encode(&network.sign(tip)).into(),
             rejected: encode(&Vec::<u8>::new()).into(),
             ..Default::default()

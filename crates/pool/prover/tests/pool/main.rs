@@ -2,6 +2,7 @@
 
 mod gateway;
 mod ledger;
+mod many_keys;
 mod network;
 mod references;
 mod strangers;
