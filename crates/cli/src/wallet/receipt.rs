@@ -1,24 +1,27 @@
-//! `tally receipt verify`, which needs no wallet, and a connection only with `--live`.
+//! `tally receipt verify`, which needs no wallet.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tally_client::CheckedReader;
 use tally_kernel::Address;
 use tally_node::files;
 use tally_protocol::HeaderChecker;
 use tally_wallet::{
-    Delivery, Key, NoteStatus, PaymentProof, PaymentRequest, Reclaimable, look_up,
+    Delivery, Error, Key, NoteStatus, PaymentProof, PaymentRequest, Reclaimable, look_up,
     shows_a_later_restore,
 };
 
 use super::{format_time, open::WalletArgs, print, print_json};
 use crate::network::NetworkArg;
 
+const NO_VERDICT: &str =
+    "only the ledger can say that it still holds this payment, and --offline checks the rest";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Check, offline, a receipt that `tally wallet receipt` printed, and show what it proves.
+    /// Check a receipt that `tally wallet receipt` printed, and show what it proves.
     ///
     /// Do not take the network's file from the payer.
     Verify {
@@ -28,8 +31,11 @@ pub enum Command {
         /// Fail unless the payment is to this address. After a rotation, repeat it for each earlier one.
         #[arg(long, value_name = "ADDRESS")]
         to: Vec<Address>,
-        /// Also ask the ledger whether it still holds the payment, and whether it is claimed.
+        /// Do not ask the ledger whether it still holds the payment, and whether its payer took it back.
         #[arg(long)]
+        offline: bool,
+        /// The default.
+        #[arg(long, hide = true, conflicts_with = "offline")]
         live: bool,
         /// Print one JSON object.
         #[arg(long)]
@@ -60,7 +66,8 @@ pub async fn run(
         file,
         network,
         to,
-        live,
+        offline,
+        live: _,
         json,
     }: Command,
 ) -> Result<()> {
@@ -70,8 +77,11 @@ pub async fn run(
     let deliveries = to.iter().map(|it| paid.check_recipient(it));
     let delivery = deliveries.reduce(Result::or).transpose()?;
     let mut standing = None;
-    if live {
-        standing = Some(look_up(&CheckedReader::to_network(&network)?, &paid).await?);
+    if !offline {
+        standing = match look_up(&CheckedReader::to_network(&network)?, &paid).await {
+            Err(silent @ Error::Unreachable(_)) => return Err(silent).context(NO_VERDICT),
+            status => Some(status?),
+        };
         ensure!(
             standing != Some(NoteStatus::Reclaimed),
             "the payer has taken that payment back"
@@ -107,6 +117,9 @@ pub async fn run(
     };
     if delivery == Some(Delivery::SealNotShown) {
         finality += "\nA version 1 receipt cannot show that the wallet can read the note. If it is not in the history, use `tally wallet claim --receipt`.";
+    }
+    if offline {
+        finality += "\nThe ledger was not asked whether it still holds this payment.";
     }
     let request = request.map_or_else(String::new, |id| format!("Request: {id:?}\n"));
     print(format_args!(

@@ -78,6 +78,8 @@ pub struct AccountAnswer {
     pub control: AccountControl,
     /// It shows every block that was committed this long before it was made.
     pub age_ms: Option<u32>,
+    /// The serial of the rulebook in force.
+    pub rulebook: Option<u32>,
 }
 
 impl AccountAnswer {
@@ -205,7 +207,7 @@ macro_rules! answers {
 answers! {
     GetBlockPathResponse = BlockPathAnswer { tip, path }
     GetBlockResponse = BlockPage { header, entries, entry_count }
-    GetAccountResponse = AccountAnswer { tip, proof, control, age_ms } + defer_ms
+    GetAccountResponse = AccountAnswer { tip, proof, control, age_ms, rulebook } + defer_ms
     GetNullifiersResponse = NullifiersAnswer { tip, proofs }
     NotesResponse = NotesPage { tip, notes, blocks, next_position, more } + defer_ms
     GetNotePositionsResponse = PositionsPage { positions, next_position, more }

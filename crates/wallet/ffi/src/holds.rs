@@ -34,8 +34,9 @@ record! {
     /// A firm hold, or one period of a mandate.
     struct HoldEntry {
         hold: String = text,
-        /// Gives the entries after this one.
         position: u64,
+        /// Gives the entries after this one.
+        cursor: String,
         /// Its payer can cancel it.
         is_mandate: bool,
         /// This account is its payer.
@@ -172,16 +173,22 @@ impl Wallet {
         wait(self.open()?.release(hold.parse().map_err(invalid)?)).map(each)
     }
 
-    /// Catches up, and lists all holds or the one with that id, oldest first and `after` a position.
-    #[uniffi::method(default(hold = None, after = None, limit = 1000))]
+    /// Catches up, and lists all holds or the one with that id, oldest first and from an entry's `cursor`.
+    /// `after` takes its position instead, which another hold may have after a loss of blocks.
+    #[uniffi::method(default(hold = None, after = None, limit = 1000, cursor = None))]
     fn holds(
         &self,
         hold: Option<String>,
         after: Option<u64>,
         limit: u32,
+        cursor: Option<String>,
     ) -> Result<Vec<HoldEntry>> {
         let hold = hold.map(|it| it.parse()).transpose().map_err(invalid)?;
-        wait(self.open()?.holds(hold, after, limit as usize)).map(each)
+        match cursor {
+            Some(cursor) => wait(self.open()?.holds_after(hold, cursor, limit as usize)),
+            None => wait(self.open()?.holds(hold, after, limit as usize)),
+        }
+        .map(each)
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Calls block, so an app makes them off its main thread. They may overlap on one wallet.
 
+mod callbacks;
 mod error;
 mod history;
 mod holds;

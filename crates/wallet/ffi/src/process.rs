@@ -42,6 +42,7 @@ pub fn guard_forks() {
 #[uniffi::export]
 fn drop_inherited_locks() {
     tally_wallet::Store::drop_inherited_locks();
+    crate::callbacks::forget_parents_callbacks();
 }
 
 /// A child would otherwise draw the same secrets as its parent and its siblings.

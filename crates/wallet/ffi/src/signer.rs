@@ -6,6 +6,7 @@ use tally_kernel::SignerKey;
 use tally_wallet::Kind;
 
 use crate::{
+    callbacks::Foreign,
     error::{WalletError, invalid},
     record::{optional_text, record},
 };
@@ -41,12 +42,12 @@ record! {
     }
 }
 
-struct ForeignSigner(SignerKey, Arc<dyn Signer>);
+struct ForeignSigner(SignerKey, Foreign<dyn Signer>);
 
 pub fn adapt(signer: Arc<dyn Signer>) -> Result<Arc<dyn tally_wallet::Signer>, WalletError> {
     Ok(Arc::new(ForeignSigner(
         signer.key().parse().map_err(invalid)?,
-        signer,
+        Foreign::new(signer),
     )))
 }
 
@@ -61,11 +62,12 @@ impl tally_wallet::Signer for ForeignSigner {
             .iter()
             .cloned()
             .map(tally_wallet::ShownOrder::new);
-        self.1.sign(SigningRequest {
+        let request = SigningRequest {
             message: request.message.0.into(),
             orders: orders.map(ShownOrder::from).collect(),
             claims: request.claims,
             is_approval: request.is_approval,
-        })
+        };
+        self.1.call(|it| it.sign(request))?
     }
 }

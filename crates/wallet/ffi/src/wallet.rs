@@ -11,6 +11,7 @@ use tally_wallet::{
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::{
+    callbacks::Foreign,
     client_file,
     error::{WalletError, invalid},
     history::{Arrival, Closing, Entry, HistoryPage, Incoming, Movement, Requested},
@@ -137,6 +138,7 @@ impl Wallet {
 
     fn listen(&self, listener: Arc<dyn Listener>) -> Result<()> {
         let mut events = self.0.get()?.events();
+        let listener = Foreign::new(listener);
         // Its own thread, so that a listener may call the wallet.
         std::thread::spawn(move || {
             let mut has_changed = false;
@@ -144,7 +146,7 @@ impl Wallet {
                 match events.blocking_recv() {
                     Err(RecvError::Closed) => return,
                     Ok(Event::Waiting { expected } | Event::Accepted { expected, .. }) => {
-                        tell(|| listener.waiting(expected.as_millis() as u64));
+                        tell(|| _ = listener.call(|it| it.waiting(expected.as_millis() as u64)));
                     }
                     Ok(
                         Event::Settled(_)
@@ -158,7 +160,7 @@ impl Wallet {
                     Ok(_) => {}
                 }
                 if events.is_empty() && std::mem::take(&mut has_changed) {
-                    tell(|| listener.changed());
+                    tell(|| _ = listener.call(|it| it.changed()));
                 }
             }
         });
@@ -166,12 +168,15 @@ impl Wallet {
     }
 
     fn listen_for_expiry(&self, listener: Arc<dyn ExpiryListener>) -> Result<()> {
+        let listener = Foreign::new(listener);
         let mut events = self.0.get()?.events();
         std::thread::spawn(move || {
             loop {
                 match events.blocking_recv() {
                     Err(RecvError::Closed) => return,
-                    Ok(Event::Expired { key }) => tell(|| listener.expired(key.to_string())),
+                    Ok(Event::Expired { key }) => {
+                        tell(|| _ = listener.call(|it| it.expired(key.to_string())))
+                    }
                     _ => {}
                 }
             }

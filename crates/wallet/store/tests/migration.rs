@@ -210,3 +210,21 @@ fn a_wallet_of_version_6_opens_whole_and_keeps_an_order_that_is_dropped() {
     });
     assert_eq!(five, six);
 }
+
+/// 0.5.0 made a hold of 100 under a key that begins with U+FDD0, and kept only its sum.
+#[test]
+fn a_hold_that_was_not_believed_is_taken_up_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    fs::write(&path, released("voids/wallet-8-reserved-key")).unwrap();
+    for _ in 0..2 {
+        let store = Store::open(&path, None).unwrap();
+        let order = |key| store.book().order(&Key::new(key).unwrap()).unwrap();
+        assert!(order("\u{fdd0}sent-2").is_none());
+        assert!(matches!(
+            order("\u{fdd0}order-0-2").unwrap().action,
+            Action::Hold(_)
+        ));
+        assert_eq!(store.load().unwrap().progress.unlocated.len(), 1);
+    }
+}

@@ -93,6 +93,7 @@ fn answers(chain: &Chain) -> Vec<Answer> {
             proof: chain.view.account_proof(&intent.account()),
             control: tally_api::AccountControl::Free,
             age_ms: Some(40),
+            rulebook: None,
         }),
         Answer::Nullifiers(NullifiersAnswer {
             tip: chain.tip(),

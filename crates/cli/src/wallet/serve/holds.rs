@@ -186,11 +186,16 @@ pub async fn release(State(api): Shared, Body(Release { hold }): Body<Release>) 
 pub struct WhichHolds {
     hold: Option<Hash>,
     after: Option<u64>,
+    cursor: Option<String>,
     limit: Option<usize>,
 }
 
 pub async fn list(State(api): Shared, Parameters(which): Parameters<WhichHolds>) -> JsonResult {
     let limit = page_size(which.limit, 10 * USUAL_PAGE)?;
+    if let Some(cursor) = which.cursor {
+        let holds = api.wallet.holds_after(which.hold, cursor, limit).await?;
+        return Ok(Json(json!({"holds": holds})));
+    }
     let holds = api.wallet.holds(which.hold, which.after, limit).await?;
     if holds.is_empty() && which.hold.is_some() && which.after.is_none() {
         return Err(Error::from(HoldRefusal::NotFound).into());

@@ -197,7 +197,8 @@ paths:
       summary: The holds and the mandates' periods that this account has given or been given, oldest first
       parameters:
         - {name: hold, in: query, description: Only those of this id, schema: {$ref: "#/components/schemas/Id"}}
-        - {name: after, in: query, description: The position of the last page's last entry, schema: {$ref: "#/components/schemas/Whole"}}
+        - {name: cursor, in: query, description: "That of the last page's last entry. One from a lost block is refused with unknown_cursor", schema: {type: string}}
+        - {name: after, in: query, description: "That entry's position, if no cursor is given. Do not store it, since another hold may have it after a loss of blocks", schema: {$ref: "#/components/schemas/Whole"}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
       responses:
         "200":
@@ -673,10 +674,11 @@ components:
     Holds: {type: object, required: [holds], properties: {holds: {type: array, items: {$ref: "#/components/schemas/HoldEntry"}}}}
     HoldEntry:
       type: object
-      required: [hold, position, is_mandate, is_sent, status, amount, captured, memo, payer, payee, opens_time_ms, expires_time_ms, note]
+      required: [hold, position, cursor, is_mandate, is_sent, status, amount, captured, memo, payer, payee, opens_time_ms, expires_time_ms, note]
       properties:
         hold: {$ref: "#/components/schemas/Id"}
         position: {$ref: "#/components/schemas/Whole"}
+        cursor: {type: string, description: Gives the entries after this one}
         is_mandate: {type: boolean, description: Its payer can cancel it}
         is_sent: {type: boolean, description: This account is its payer}
         status: {type: string, enum: [scheduled, open, captured, released, cancelled, expired]}

@@ -209,3 +209,20 @@ async fn a_capture_whose_record_names_another_hold_is_no_repeat_of_that_holds() 
     assert_eq!(hotel.refusal_code(&bill).await, "key_reused");
     assert_eq!(hotel.json(&["capture", &stay]).await["repeat"], false);
 }
+
+#[tokio::test]
+async fn the_first_payment_after_an_update_finds_the_change_that_was_passed_over() {
+    let (town, issuer) = Town::start().await;
+    let guest = town.funded(&issuer, "guest", 1000).await;
+    let held = guest
+        .json(&["hold", &issuer.address, "1000", "--expires-in", "1day"])
+        .await;
+    issuer
+        .json(&["capture", held["hold"].as_str().unwrap(), "100"])
+        .await;
+    let has_change = async || (guest.money().await[1] == 900).then_some(());
+    crate::harness::eventually("the change arrives", has_change).await;
+    let pass_over = "DELETE FROM notes WHERE position IN open_notes; DELETE FROM open_notes";
+    guest.as_version_5().execute_batch(pass_over).unwrap();
+    guest.pay(&issuer, 500, &["--key", "rent"]).await;
+}

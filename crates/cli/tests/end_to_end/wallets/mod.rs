@@ -38,6 +38,7 @@ mod tiers;
 mod tills;
 mod twice;
 mod typed;
+mod unread;
 mod views;
 mod waits;
 mod ways_in;

@@ -251,3 +251,15 @@ async fn a_veto_under_a_used_key_is_refused_while_a_recovery_is_pending() {
     start().await;
     owner.run(&veto).await.fails_with("a recovery is pending");
 }
+
+#[tokio::test]
+async fn a_prompt_repeat_finishes_a_keyless_new_try_that_was_cut_off() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.funded(&issuer, "phone", 1000).await;
+    let pay = ["pay", &issuer.address, "100", "--again"];
+    town.go_offline();
+    assert_eq!(phone.hurried(&pay).await, 3);
+    town.go_online();
+    phone.json(&pay).await;
+    assert_eq!(phone.money().await, [900, 0, 0]);
+}

@@ -128,10 +128,14 @@ impl<C: Caller> Gateway<C> {
     fn deliver(&mut self, purpose: Purpose<C>, reply: ReplyBody) {
         let out = &mut self.out;
         match (purpose, &mut self.chain) {
-            (Purpose::Relay(caller, client) | Purpose::RelayToPayer(caller, client), _) => {
+            (Purpose::Relay(caller, client) | Purpose::RelayToPayer(caller, client), chain) => {
                 match reply {
                     ReplyBody::Refusal(refusal) => out.refuse(caller, client, refusal),
-                    reply => {
+                    mut reply => {
+                        if let (ReplyBody::Account(answer), Some(chain)) = (&mut reply, chain) {
+                            answer.rulebook =
+                                chain.requirements.rulebook.as_ref().map(|it| it.serial);
+                        }
                         out.relayed.note(&reply, self.restored_ms);
                         out.reply(caller, reply);
                     }

@@ -114,6 +114,7 @@ impl Answers<'_> {
                     Some(_) => AccountControl::NoPermit,
                 },
                 age_ms: None,
+                rulebook: None,
             }),
             Call::Nullifiers(nullifiers) => {
                 Answer::Nullifiers(self.nullifiers(nullifiers, budget)?)

@@ -1,5 +1,6 @@
 """A wallet for the Tally payments ledger. Amounts are whole minor units, and calls block."""
 
+import atexit
 import os
 from typing import TYPE_CHECKING
 
@@ -57,6 +58,7 @@ from ._generated.tally_wallet import (
     parse_proposal,
     parse_request,
     request_recovery,
+    stop_callbacks,
     verify_receipt,
 )
 
@@ -85,6 +87,7 @@ else:
 
 _buffer.install()
 _equality.install()
+atexit.register(stop_callbacks)
 os.register_at_fork(after_in_child=drop_inherited_locks)
 
 __all__ = [

@@ -81,6 +81,7 @@ impl Work {
     pub fn read_everything(&mut self, core: &Core) {
         self.mark_stale(core);
         self.mailbox.read_after = core.next_call;
+        self.last_read_of_sync = None;
     }
 }
 
@@ -175,6 +176,7 @@ impl Step<'_> {
         let tip = self.check_tip(question, answer.tip)?;
         let account = self.core.keys.account();
         let leaf = answer.proof.check(&tip, &account).map_err(unsound)?;
+        self.work.account.rulebook.hear(self.core, answer.rulebook);
         let AccountLeaf {
             commitment,
             nonce,

@@ -88,7 +88,7 @@ impl Step<'_> {
         match self.fit(&mut plan, old, |plan| self.sign(old, plan, rng)) {
             Ok(signed) => self.start(plan, Arc::new(signed)),
             Err(KernelError::Seal(_)) if self.doom_unusable_addresses(&plan) => {}
-            Err(KernelError::Forbidden(why)) => self.forbid(plan.goal, old.nonce, why),
+            Err(KernelError::Forbidden(why)) => self.forbid(&plan, old.nonce, why),
             Err(error) => {
                 self.work.chain.not_before = self.now + RETRY_PAUSE;
                 self.has_reached(self.now + RETRY_PAUSE);

@@ -3,10 +3,12 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tally_api::Call;
+use tally_kernel::AccountState;
 use tally_protocol::{AccountId, BULK_CLAIM_NOTES, MAX_NOTES};
 
 use super::{
     CallId, HeldNote, Wallet,
+    budget::Budget,
     build::Plan,
     calls::Lane,
     chain::{Attempt, Goal},
@@ -55,6 +57,24 @@ impl Contests {
 
 fn position(entry: &Entry) -> u64 {
     entry.held.position
+}
+
+/// Up to `most` of the `notes`: the first, or under a cap the smallest.
+fn those_that_fit<'a>(
+    notes: impl Iterator<Item = &'a Entry>,
+    mut budget: Budget,
+    most: usize,
+) -> Vec<u64> {
+    if !budget.has_cap() {
+        return notes.take(most).map(position).collect();
+    }
+    let mut notes = Vec::from_iter(notes.filter(|it| budget.fits(it)).take(most));
+    notes.sort_by_key(|it| it.amount());
+    notes
+        .into_iter()
+        .filter(|it| budget.take(it))
+        .map(position)
+        .collect()
 }
 
 impl Wallet {
@@ -115,7 +135,7 @@ impl Step<'_> {
         self.core.notes.due(true, self.safe_horizon() + 1, u64::MAX)
     }
 
-    pub fn plan_claim(&mut self) -> Option<Plan> {
+    pub fn plan_claim(&mut self, state: AccountState) -> Option<Plan> {
         self.work.chain.order_is_next &= self.work.orders.waiting().next().is_some();
         if self.work.chain.order_is_next {
             return None;
@@ -123,8 +143,9 @@ impl Step<'_> {
         // Whoever claims for the account knows neither this device's reclaims nor its receipts.
         let stands_by = self.leaves_claims_to_another();
         let is_own_job = move |it: &&Entry| !stands_by || !it.incoming || it.is_from_receipt;
-        let plan =
-            (self.plan_safe_claim(is_own_job)).or_else(|| self.plan_contested_claim(is_own_job));
+        let budget = self.budget(state);
+        let plan = (self.plan_safe_claim(budget, is_own_job))
+            .or_else(|| self.plan_contested_claim(budget, is_own_job));
         self.await_reclaim_moment();
         plan
     }
@@ -164,9 +185,13 @@ impl Step<'_> {
         }
     }
 
-    fn plan_safe_claim(&mut self, is_own_job: impl Fn(&&Entry) -> bool) -> Option<Plan> {
+    fn plan_safe_claim(
+        &mut self,
+        budget: Budget,
+        is_own_job: impl Fn(&&Entry) -> bool,
+    ) -> Option<Plan> {
         let notes = self.safe_due_notes().filter(is_own_job);
-        let notes = Vec::from_iter(notes.take(self.most_notes_in_a_claim()).map(position));
+        let notes = those_that_fit(notes, budget, self.most_notes_in_a_claim());
         if notes.is_empty() || self.makes_way_until().is_some() {
             return None;
         }
@@ -190,7 +215,11 @@ impl Step<'_> {
     }
 
     /// Whatever is built on it dies if it loses, and is then built again ahead of the next one.
-    fn plan_contested_claim(&mut self, is_own_job: impl Fn(&&Entry) -> bool) -> Option<Plan> {
+    fn plan_contested_claim(
+        &mut self,
+        budget: Budget,
+        is_own_job: impl Fn(&&Entry) -> bool,
+    ) -> Option<Plan> {
         let (notes, contests) = (&self.core.notes, &self.work.contests);
         let is_racing = |it: &Attempt| it.goal == Goal::ContestedNotes && !it.is_full();
         if self.work.chain.attempts.iter().any(is_racing) || self.is_looking_up_notes() {
@@ -206,9 +235,9 @@ impl Step<'_> {
             reclaim.is_none_or(|it| !contests.rivals.contains(&it.sender))
         };
         let limit = (MAX_NOTES >> contests.halvings).max(1);
-        let mut notes: Vec<_> = due().filter(is_clean).take(limit).map(position).collect();
+        let mut notes = those_that_fit(due().filter(is_clean), budget, limit);
         if notes.is_empty() {
-            notes = due().take(limit).map(position).collect();
+            notes = those_that_fit(due(), budget, limit);
         }
         let inputs = self.with_paths(notes)?;
         let deadline_ms = self.chain_now().saturating_add(to_ms(CLAIM_LIFETIME));

@@ -10,7 +10,7 @@ use tally_timing::SLOWEST_ANSWER;
 use super::{
     DeviceJob, Event, Output,
     calls::{Lane, Question},
-    chain::{Attempt, Chain, Device, Serial},
+    chain::{Attempt, Chain, Device, Goal, Serial},
     work::{Step, unsound},
 };
 
@@ -22,6 +22,9 @@ const RACES_LOST: u32 = 2;
 /// That shows the pool its witness, so it first goes on racing for longer than a peer wins by luck.
 /// Much more would leave a slow device's backlog unpaid for minutes.
 const RACES_FOR: Duration = Duration::from_secs(6);
+
+/// What a signer has for a claim or a void: an order's usual give-up time.
+const LONGEST_SIGNING: Duration = Duration::from_secs(120);
 
 impl Chain {
     pub fn proved(&mut self, id: IntentId, proof: Option<Bytes>) {
@@ -143,7 +146,16 @@ impl Step<'_> {
                     };
                     self.ask(Lane::Attempt(serial), call);
                 }
-                Device::Signing => {}
+                // An order's give-up time ends the wait for its signature. Nothing else would end this one.
+                Device::Signing => {
+                    let is_awaited = !attempt.keys.is_empty()
+                        || (attempt.goal == Goal::Funds
+                            && self.work.orders.waiting().next().is_some());
+                    let until = attempt.built_at + LONGEST_SIGNING;
+                    if !is_awaited && self.has_reached(until) {
+                        self.decline(serial);
+                    }
+                }
                 Device::Signed(signature) => self.take_signature(serial, signature),
                 Device::Declined => self.decline(serial),
                 Device::Failed => self.miss_proof(serial),

@@ -38,13 +38,30 @@ pub(super) enum Claims {
     },
 }
 
+/// On the state with this nonce, payments of this amount and more do not fit under the balance cap.
+#[derive(Clone, Copy)]
+pub(super) struct OverCap {
+    pub nonce: u64,
+    pub least: u64,
+    /// Calls from this one on show whether that is so.
+    pub since: CallId,
+    /// They have, and the wallet looks again at this time.
+    pub sure_until: Option<Time>,
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Governing {
     /// By the key of an unfinished order. It is not saved, so a later run refuses such an order until it
     /// is given again.
     pub evidence: BTreeMap<Key, Evidence>,
     pub claims: Claims,
+    pub over_cap: Option<OverCap>,
     told_of: Option<Recovery>,
+}
+
+/// A void is over the cap only for want of a note that fits, to open the account with. One may come.
+fn bars_claims(why: Forbidden, was_void: bool) -> bool {
+    !(was_void && why == Forbidden::BalanceCap)
 }
 
 impl Core {
@@ -106,11 +123,35 @@ impl Wallet {
         self.core.may_pay().then_some(()).ok_or(Forbidden::NoPower)
     }
 
-    /// Why the notes that are due cannot be claimed now, if they cannot.
+    /// Why some of the notes that are due cannot be claimed now, if they cannot.
     pub fn claims_are_forbidden(&self) -> Option<Forbidden> {
-        match self.work.as_ref()?.account.governing.claims {
-            Claims::Forbidden { nonce, why, .. } if nonce == self.core.nonce() => Some(why),
-            _ => None,
+        self.refusal_of_claim(u64::MAX)
+    }
+
+    /// The same for the note at `position`.
+    pub fn claim_is_forbidden(&self, position: u64) -> Option<Forbidden> {
+        let entry = self.core.notes.get(position)?;
+        self.refusal_of_claim(
+            entry.amount() * u64::from(entry.is_free() && entry.is_income_of(&self.account())),
+        )
+    }
+
+    fn refusal_of_claim(&self, income: u64) -> Option<Forbidden> {
+        let governing = &self.work.as_ref()?.account.governing;
+        let bars_it = |it: &OverCap| {
+            it.nonce == self.core.nonce() && it.sure_until.is_some() && income >= it.least
+        };
+        match governing.claims {
+            Claims::Forbidden {
+                nonce,
+                why,
+                covers_voids,
+                ..
+            } if nonce == self.core.nonce() && bars_claims(why, covers_voids) => Some(why),
+            _ => governing
+                .over_cap
+                .filter(bars_it)
+                .and(Some(Forbidden::BalanceCap)),
         }
     }
 
@@ -217,9 +258,9 @@ impl Step<'_> {
             nonce: on,
             until,
             covers_voids,
-            ..
+            why,
         } = self.work.account.governing.claims
-            && (goal.is_claim()
+            && ((goal.is_claim() && bars_claims(why, covers_voids))
                 || (goal == Goal::Race && covers_voids && self.work.unvoided().next().is_none()))
         {
             if on == nonce && !self.has_reached(until) {

@@ -5,14 +5,15 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tally_kernel::{Address, Note};
+use tally_kernel::{AccountState, Address, Forbidden, Note};
 use tally_protocol::{ChainTime, MAX_NOTES};
+use tally_timing::PROOF;
 
 use super::{
-    Change, Event, HeldNote, Wallet, build::Plan, chain::Goal, notes::Entry, orders::Pending,
-    work::Step,
+    Change, Event, HeldNote, Wallet, budget::Budget, build::Plan, chain::Goal, clock::to_ms,
+    notes::Entry, orders::Pending, work::Step,
 };
-use crate::{Capture, Failure, hold_id, holds::Start};
+use crate::{Action, Capture, Failure, hold_id, holds::Start};
 
 /// The account's part in a hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,10 +48,16 @@ impl Step<'_> {
         }
     }
 
-    /// The run of captures at the front, as far as their holds are free.
+    /// If a capture is first: it and those near it, past the payments and holds among them.
     fn front_captures(&self) -> impl Iterator<Item = (&Pending, &Capture)> {
-        let run = self.work.orders.waiting().take(MAX_NOTES);
-        run.map_while(|it| Some((it, it.order.action.capture()?)))
+        let run = self.work.orders.near_the_front().enumerate();
+        let run = run.take_while(|(place, it)| match it.order.action {
+            Action::Capture(_) => true,
+            Action::Pay(_) | Action::Hold(_) => *place > 0,
+            _ => false,
+        });
+        run.filter_map(|(_, it)| Some((it, it.order.action.capture()?)))
+            .take(MAX_NOTES)
     }
 
     /// Why the capture cannot be carried out, if that is sure.
@@ -92,12 +99,63 @@ impl Step<'_> {
         !hopeless.is_empty()
     }
 
+    /// Refuses the captures at the front that are over the balance cap, and says whether it has.
+    pub fn refuse_captures_over_the_cap(&mut self, state: AccountState) -> bool {
+        let budget = self.budget(state);
+        let is_over = |it: &&Pending| {
+            it.order
+                .action
+                .capture()
+                .is_some_and(|it| !{ budget }.capture(it.amount))
+        };
+        let first = self.work.orders.waiting().next().filter(is_over);
+        // An attempt under way may bring another tier.
+        let is_sure = first.map(|it| it.since).is_some_and(|since| {
+            self.work.chain.attempts.is_empty() && self.knows_rules_as_of(since)
+        });
+        if is_sure {
+            let over = self.work.orders.waiting().take_while(is_over);
+            let over = over.filter(|it| it.since <= self.work.account.currency.covers);
+            for key in Vec::from_iter(over.map(|it| it.order.key.clone())) {
+                self.work
+                    .refuse(self.core, &key, Failure::Forbidden(Forbidden::BalanceCap));
+            }
+        }
+        is_sure
+    }
+
+    /// The positions of the free holds that the next transaction is to capture.
+    ///
+    /// Its deadline is their soonest expiry. So those that may not last go after the others.
+    fn holds_to_capture(&self, mut budget: Budget) -> BTreeSet<u64> {
+        let free = self.front_captures().filter_map(|(_, capture)| {
+            let entry = self.core.notes.get(capture.position);
+            let (_, expires_ms) = entry.filter(|it| it.is_free())?.live_hold?;
+            Some((capture, expires_ms.saturating_sub(self.measured_ms())))
+        });
+        let (free, chain) = (Vec::from_iter(free), &self.work.chain);
+        let takes = self.work.round_trip().late_after() + chain.quoted_wait + 4 * PROOF;
+        let longest_ms = free.iter().map(|(_, left_ms)| *left_ms).max().unwrap_or(0);
+        let least_ms = (to_ms(takes) << chain.setbacks.min(8)).min(longest_ms / 2);
+        let lasting = || free.iter().filter(|it| it.1 >= least_ms).map(|it| it.0);
+        let mut wanted = BTreeSet::from_iter(
+            lasting()
+                .take_while(|it| budget.capture(it.amount))
+                .map(|it| it.position),
+        );
+        if wanted.is_empty() && chain.attempts.is_empty() {
+            wanted.extend(lasting().next().map(|it| it.position));
+        }
+        wanted
+    }
+
     /// Captures share a transaction with nothing else, since a payer's cancel can spoil it.
-    pub fn plan_captures(&mut self) -> Option<Plan> {
-        let is_free = |at: &u64| self.core.notes.get(*at).is_some_and(|it| it.is_free());
-        let wanted = self.front_captures().map(|(_, it)| it.position);
-        let wanted = BTreeSet::from_iter(wanted.filter(is_free));
-        if self.is_looking_up_notes() || !self.is_time_for(false, wanted.len()) {
+    pub fn plan_captures(&mut self, state: AccountState) -> Option<Plan> {
+        let wanted = self.holds_to_capture(self.budget(state));
+        if self.work.account.is_behind()
+            || self.is_looking_up_notes()
+            || !self.is_time_for(false, wanted.len())
+        {
             return None;
         }
         let mut inputs = self.with_paths(Vec::from_iter(wanted))?;

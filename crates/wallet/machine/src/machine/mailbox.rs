@@ -4,7 +4,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
     sync::Arc,
-    time::Duration,
 };
 
 use tally_api::{Call, LedgerNote, MAX_ITEMS, MAX_WAIT_MS, NotesPage, NullifiersAnswer, Refusal};
@@ -15,6 +14,7 @@ use super::{
     CallId, Change, Event, HeldNote,
     calls::{Lane, Question},
     holds::Party,
+    lost_addresses::Searches,
     paths::{Paths, block_of, positions},
     work::{Step, unsound},
 };
@@ -22,10 +22,7 @@ use crate::Time;
 
 /// About 2 ms of unsealing. Less is not worth waking a thread for.
 const NOTES_A_THREAD: usize = 64;
-/// A search for lost rotations' addresses takes a core about 0.2 s for each note and epoch, and anyone
-/// can send unreadable notes. So a wallet makes one in this time, after a first few.
-const SEARCH_EVERY: Duration = Duration::from_secs(10);
-const SEARCHES_AT_ONCE: u32 = 64;
+
 /// The longest wait that a version 1 gateway takes. After the upgrade no note would end a longer one.
 const OLD_WAIT_MS: u32 = 10_000;
 
@@ -50,8 +47,7 @@ pub(super) struct Mailbox {
     pub next_look_up: Time,
     /// Those in the question that is out.
     asked: Vec<u64>,
-    /// Each search for a lost address moves this on.
-    searches_paid_until: Time,
+    pub searches: Searches,
     /// The newest notes that no key opened, by position. The account's next rotation may bring their key.
     pub unread: BTreeMap<u64, Unread>,
 }
@@ -91,7 +87,11 @@ impl Mailbox {
     }
 }
 
-fn open(secret: &SealingSecret, account: &AccountId, listed: &LedgerNote) -> Option<Note> {
+pub(super) fn open(
+    secret: &SealingSecret,
+    account: &AccountId,
+    listed: &LedgerNote,
+) -> Option<Note> {
     Note::open(secret, account, &listed.commitment, &listed.sealed).ok()
 }
 
@@ -195,7 +195,13 @@ impl Step<'_> {
             progress.cursor
         };
         let start = positions.partition_point(|at| *at < cursor).min(end);
-        self.take_notes(&page, &page.notes[start..end], &positions[start..end])?;
+        // The newest are searched first, and the oldest when the caller comes back with the rest.
+        self.take_notes(
+            &page,
+            &page.notes[start..end],
+            &positions[start..end],
+            (0..end - start).rev(),
+        )?;
 
         let (progress, is_upgraded) = (&mut self.core.progress, tip.version != FIRST_VERSION);
         // A network that began at version 2 has no old mailbox, and so nothing to wait for there.
@@ -233,7 +239,7 @@ impl Step<'_> {
             self.core.notes.consume_ahead(*position);
         }
         let (positions, notes): (Vec<_>, Vec<_>) = new.into_iter().unzip();
-        let found = self.take_notes(&page, &notes, &positions)?;
+        let found = self.take_notes(&page, &notes, &positions, 0..notes.len())?;
         if found {
             self.suspect(Vec::new());
         }
@@ -246,9 +252,11 @@ impl Step<'_> {
         page: &NotesPage,
         listed: &[LedgerNote],
         positions: &[u64],
+        search_order: impl Iterator<Item = usize> + Clone,
     ) -> Result<bool, Refusal> {
-        let mut found = false;
-        for ((listed, &position), note) in listed.iter().zip(positions).zip(self.unseal(listed)) {
+        let (mut notes, mut found) = (self.unseal_with_known_keys(listed), false);
+        self.search_lost_addresses((listed, positions), &mut notes, search_order);
+        for ((listed, &position), note) in listed.iter().zip(positions).zip(notes) {
             // A payer can seal anything.
             if let Some(note) = note.filter(is_worth_keeping) {
                 found = true;
@@ -301,16 +309,7 @@ impl Step<'_> {
         }
     }
 
-    fn unseal(&mut self, listed: &[LedgerNote]) -> Vec<Option<Note>> {
-        let notes = self.unseal_with_known_keys(listed);
-        let unread = listed.iter().zip(&notes).filter(|(_, note)| note.is_none());
-        match self.search_lost_addresses(unread.map(|(listed, _)| listed).rev()) {
-            true => self.unseal_with_known_keys(listed),
-            false => notes,
-        }
-    }
-
-    fn unseal_with_known_keys(&self, notes: &[LedgerNote]) -> Vec<Option<Note>> {
+    pub fn unseal_with_known_keys(&self, notes: &[LedgerNote]) -> Vec<Option<Note>> {
         if notes.is_empty() {
             return Vec::new();
         }
@@ -324,32 +323,6 @@ impl Step<'_> {
                 .iter()
                 .find_map(|secret| open(secret, &account, listed))
         })
-    }
-
-    /// Whether one of the notes is sealed to the address of a rotation that the chain has lost.
-    fn search_lost_addresses<'a>(&mut self, unread: impl Iterator<Item = &'a LedgerNote>) -> bool {
-        let paid_until = self.work.mailbox.searches_paid_until.max(self.now);
-        let owed = (paid_until - self.now)
-            .div_duration_f32(SEARCH_EVERY)
-            .ceil() as u32;
-        let epoch = self.core.progress.epoch();
-        let epochs = self.core.keys.epochs_to_search(epoch).max(1);
-        let allowed = SEARCHES_AT_ONCE.saturating_sub(owed).div_ceil(epochs);
-        let unread = Vec::from_iter(unread.take(allowed as usize).cloned());
-        if unread.is_empty() || self.core.progress.restored_ms == 0 {
-            return false;
-        }
-        self.work.mailbox.searches_paid_until =
-            paid_until + SEARCH_EVERY * epochs * unread.len() as u32;
-        let account = self.core.keys.account();
-        let opens = move |secret: &SealingSecret| {
-            unread.iter().any(|it| open(secret, &account, it).is_some())
-        };
-        let found = self.core.keys.find_lost_addresses(epoch, opens);
-        if found {
-            self.save(Change::Keys(self.core.keys.without_seed()));
-        }
-        found
     }
 
     fn found(&mut self, held: HeldNote) {

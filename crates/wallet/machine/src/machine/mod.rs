@@ -17,6 +17,7 @@
 
 mod account;
 mod attempt;
+mod budget;
 mod build;
 mod calls;
 mod cancels;
@@ -32,6 +33,7 @@ mod governing;
 mod holds;
 mod lists;
 mod losses;
+mod lost_addresses;
 mod mailbox;
 mod notes;
 mod orders;
@@ -359,7 +361,11 @@ impl Wallet {
         if !self.core.keys.lend(seed) {
             return Err(OrderError::WrongPhrase);
         }
-        self.work.get_or_insert_default();
+        self.work
+            .get_or_insert_default()
+            .mailbox
+            .searches
+            .start_again();
         Ok(())
     }
 
@@ -378,6 +384,7 @@ impl Wallet {
         let work = self.work.get_or_insert_default();
         work.checks.add(self.core.progress.notes_block);
         work.mailbox.claiming = true;
+        work.account.governing.over_cap = None;
         work.mailbox.read_after = self.core.next_call;
         self.core.notes.make_due(|entry| entry.incoming);
     }

@@ -40,6 +40,11 @@ impl Entry {
         self.is_free() && self.incoming && !self.is_from_receipt && self.reclaim_ms > until_ms
     }
 
+    /// Change and what the account takes back are its own money.
+    pub fn is_income_of(&self, account: &AccountId) -> bool {
+        self.held.note.recipient == *account && self.held.note.change_of().is_none()
+    }
+
     pub fn amount(&self) -> u64 {
         self.held.note.amount
     }

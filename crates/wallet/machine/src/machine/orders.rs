@@ -5,6 +5,8 @@ use std::{
     mem,
 };
 
+use tally_protocol::MAX_NOTES;
+
 use super::{
     CallId, Exposure, Limit, List, OpenOrder, Precondition, chain::Serial, expiry::VoidTime,
     lists::Lists,
@@ -254,6 +256,18 @@ impl Orders {
 
     pub fn waiting(&self) -> impl Iterator<Item = &Pending> {
         self.waiting.iter().map(|place| &self.all[place])
+    }
+
+    /// As many as fill a transaction with captures and another with payments, if they come in turn.
+    /// It cuts no list short.
+    pub fn near_the_front(&self) -> impl Iterator<Item = &Pending> {
+        let (mut count, mut last_list) = (0, None);
+        self.waiting().take_while(move |it| {
+            count += 1;
+            let goes_on_with_list =
+                mem::replace(&mut last_list, it.list) == it.list && it.list.is_some();
+            count <= 2 * MAX_NOTES || goes_on_with_list
+        })
     }
 
     pub fn doomed(&self) -> impl Iterator<Item = &Pending> {

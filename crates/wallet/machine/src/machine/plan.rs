@@ -8,6 +8,7 @@ use tally_protocol::{BULK_CLAIM_NOTES, MAX_NOTES};
 use tally_timing::RETRY_PAUSE;
 
 use super::{
+    budget::Budget,
     build::Plan,
     calls::pause,
     chain::{Attempt, Goal, MAX_CHAIN},
@@ -43,10 +44,13 @@ impl Step<'_> {
         }
         self.overtake_queued_claims();
         self.overtake_waiting_voids();
-        while let Some(state) = self.state_to_build_on()
-            && let Some(plan) = self.next_plan(state)
-            && self.may_try(plan.goal, state.nonce)
-        {
+        while let Some(state) = self.state_to_build_on() {
+            let Some(plan) = self
+                .next_plan(state)
+                .filter(|it| self.may_try(it.goal, state.nonce))
+            else {
+                return self.put_aside_what_is_over_the_cap(state);
+            };
             if !self.drop_forbidden_reclaims(&plan) {
                 self.build(state, plan, rng);
             }
@@ -76,11 +80,14 @@ impl Step<'_> {
         let soonest = self.work.orders.next_give_up().map(|it| it.give_up_at);
         let can_wait = |until| soonest.is_some_and(|at| at > until + LONGEST_PAUSE);
         if has_orders && !self.wants_to_void() && self.makes_way_until().is_some_and(can_wait) {
-            return self.plan_claim();
+            return self.plan_claim(state);
         }
         self.plan_orders(state)
-            .or_else(|| self.plan_race(state))
-            .or_else(|| self.plan_claim())
+            .or_else(|| {
+                self.plan_race(state)
+                    .filter(|it| self.may_try(it.goal, state.nonce))
+            })
+            .or_else(|| self.plan_claim(state))
     }
 
     /// Whether an attempt of this size may start now, or should gather more first.
@@ -101,8 +108,8 @@ impl Step<'_> {
         self.chain_ms(give_up_at).min(pending.latest_ms)
     }
 
-    /// The run of payments and holds at the front, or one order of another kind. A list that has no room
-    /// waits for the next transaction.
+    /// The run of payments and holds at the front, past the captures among them, or one order of another
+    /// kind. A list or a mandate that has no room waits for the next transaction.
     fn front_run(&self) -> impl Iterator<Item = &Pending> {
         let is_payment =
             |it: &&Pending| matches!(it.order.action, Action::Pay(_) | Action::Hold(_));
@@ -110,7 +117,10 @@ impl Step<'_> {
         let most = first.filter(is_payment).map_or(1, |_| MAX_NOTES);
         let seen_ms = self.core.progress.seen_clock_ms;
         let (orders, mut last_list) = (&self.work.orders, None);
-        let run = orders.waiting().take(most).scan(0, |outputs, it| {
+        let run = orders
+            .near_the_front()
+            .filter(|it| it.order.action.capture().is_none());
+        let run = run.take(most).scan(0, |outputs, it| {
             Some((
                 mem::replace(outputs, *outputs + it.order.action.output_count()),
                 it,
@@ -119,7 +129,9 @@ impl Step<'_> {
         let run = run.take_while(move |(before, it)| {
             let begins = mem::replace(&mut last_list, it.list) != it.list;
             let list = it.list.and_then(|it| orders.lists.get(it));
-            let size = list.filter(|_| begins).map_or(1, |it| it.places.len());
+            let size = list
+                .filter(|_| begins)
+                .map_or(it.order.action.output_count(), |it| it.places.len());
             before + size <= MAX_NOTES && (most == 1 || is_payment(it)) && it.latest_ms > seen_ms
         });
         run.map(|(_, pending)| pending)
@@ -128,10 +140,10 @@ impl Step<'_> {
     fn plan_orders(&mut self, state: AccountState) -> Option<Plan> {
         self.doom_overdrafts(state);
         let (first, short, deadline_ms) = loop {
-            while self.doom_hopeless_captures() {}
+            while self.doom_hopeless_captures() || self.refuse_captures_over_the_cap(state) {}
             let first = self.work.orders.waiting().next()?;
             if first.order.action.capture().is_some() {
-                return self.plan_captures();
+                return self.plan_captures(state);
             }
             let (key, deadline_ms) = (first.order.key.clone(), self.deadline_of(first));
             match self.hopeless(first, state) {
@@ -163,16 +175,25 @@ impl Step<'_> {
             return None;
         }
         self.work.chain.order_is_next = false;
-        let mut inputs = None;
+        let needs = self
+            .work
+            .orders
+            .lists
+            .needs(self.work.orders.waiting().next()?);
+        let (mut inputs, budget) = (None, self.budget(state));
         if short > 0 {
             let wanted = total.saturating_sub(state.balance).max(short);
             let (notes, worth) = self.largest_safe_notes(wanted, deadline_ms);
             if worth < short {
                 return self.look_for_funds(short, notes, deadline_ms);
             }
+            // If no choice fits, the kernel says why.
+            let notes = (self.notes_within(budget.paying(total), wanted, deadline_ms))
+                .or_else(|| self.notes_within(budget.paying(needs), short, deadline_ms))
+                .unwrap_or(notes);
             inputs = Some(self.with_paths(notes)?);
         }
-        let inputs = self.with_riders(inputs, deadline_ms);
+        let inputs = self.with_riders(inputs, budget.paying(needs), deadline_ms);
         let mut funds = state.balance.saturating_add(self.worth_of(inputs.as_ref()));
         let mut plan = Plan::new(Goal::Funds, inputs, deadline_ms);
         let mut last_list = None;
@@ -282,8 +303,38 @@ impl Step<'_> {
         (positions, worth)
     }
 
+    /// Under a cap, safe notes that add up to `wanted` and keep within it: the largest that fit, or else
+    /// the account's own money alone.
+    fn notes_within(&self, budget: Budget, wanted: u64, deadline_ms: u64) -> Option<Vec<u64>> {
+        let account = self.core.keys.account();
+        let choose = |takes_income: bool| {
+            let (mut budget, mut positions) = (budget, Vec::new());
+            for entry in self.core.notes.largest_first() {
+                if entry.is_safe(deadline_ms)
+                    && (takes_income || !entry.is_income_of(&account))
+                    && budget.take(entry)
+                {
+                    positions.push(entry.held.position);
+                }
+                if budget.gained >= wanted || positions.len() == MAX_NOTES {
+                    break;
+                }
+            }
+            (budget.gained >= wanted).then_some(positions)
+        };
+        [true, false]
+            .into_iter()
+            .filter(|_| budget.has_cap())
+            .find_map(choose)
+    }
+
     /// Adds notes that cost no call, but so few that the payment's upload stays short.
-    fn with_riders(&self, needed: Option<Inputs>, deadline_ms: u64) -> Option<Inputs> {
+    fn with_riders(
+        &self,
+        needed: Option<Inputs>,
+        mut budget: Budget,
+        deadline_ms: u64,
+    ) -> Option<Inputs> {
         let Inputs {
             paths,
             mut positions,
@@ -293,11 +344,18 @@ impl Step<'_> {
                 positions: Vec::new(),
             })
         })?;
+        let has_room = positions
+            .iter()
+            .filter_map(|at| self.core.notes.get(*at))
+            .all(|it| budget.take(it));
         for entry in paths.free(&self.core.notes) {
-            if positions.len() >= BULK_CLAIM_NOTES {
+            if !has_room || positions.len() >= BULK_CLAIM_NOTES {
                 break;
             }
-            if entry.is_safe(deadline_ms) && !positions.contains(&entry.held.position) {
+            if entry.is_safe(deadline_ms)
+                && !positions.contains(&entry.held.position)
+                && budget.take(entry)
+            {
                 positions.push(entry.held.position);
             }
         }
@@ -329,11 +387,16 @@ impl Step<'_> {
         }
         let mut inputs = None;
         if state.is_unopened() {
-            let note = self
-                .core
-                .notes
-                .largest_first()
-                .find(|it| !it.is_from_receipt)?
+            let notes = || {
+                self.core
+                    .notes
+                    .largest_first()
+                    .filter(|it| !it.is_from_receipt)
+            };
+            let budget = self.budget(state);
+            let note = notes()
+                .find(|it| budget.fits(it))
+                .or(notes().next())?
                 .held
                 .position;
             inputs = Some(self.with_paths(vec![note])?);

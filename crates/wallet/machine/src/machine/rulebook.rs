@@ -1,7 +1,7 @@
 //! Keeps the wallet's copy of the rulebook in force.
 //!
-//! It is asked for only after a refusal, and is taken on a gateway's word. A wrong one moves no money:
-//! the kernel that applies the right one refuses whatever was built or proved under it.
+//! It is asked for after a refusal, or when a gateway names a later one, and is taken on a gateway's word.
+//! A wrong one moves no money: the kernel that applies the right one refuses whatever was built or proved under it.
 
 use tally_api::{Answer, Call, Refusal};
 use tally_protocol::Rulebook;
@@ -24,12 +24,26 @@ pub(super) struct RulebookReader {
     /// The last call that brought the rulebook.
     pub checked: CallId,
     pub needed: CallId,
+    /// The highest serial that a gateway has named.
+    heard: u32,
 }
 
 impl RulebookReader {
     /// Nothing is built until a call that is made after now has brought it.
     pub fn doubt(&mut self, core: &Core) {
         self.needed = core.next_call;
+    }
+
+    /// Each serial is asked for once, so no gateway can keep the wallet asking for one that it lacks.
+    pub fn hear(&mut self, core: &Core, serial: Option<u32>) {
+        if let Some(serial) =
+            serial.filter(|it| *it > self.heard.max(core.progress.rulebook().serial))
+        {
+            self.heard = serial;
+            if !self.is_behind() {
+                self.doubt(core);
+            }
+        }
     }
 
     pub fn is_behind(&self) -> bool {
@@ -66,6 +80,8 @@ impl Step<'_> {
             self.save_progress();
             // That explains the refusal, so there is nothing to wait for.
             self.work.chain.not_before = self.now;
+            self.work.chain.device_refused = false;
+            self.work.account.governing.over_cap = None;
         }
         Ok(())
     }

@@ -56,6 +56,11 @@ impl Step<'_> {
             self.core.notes.make_due(|it| it.incoming);
             return;
         }
+        if self.core.notes.has_due() || self.work.orders.waiting().next().is_some() {
+            // These have the first right to the paths.
+            self.work.sweeps.looked_at = None;
+            return;
+        }
         // One transaction's notes share an anchor. Their paths are fetched now, so that no payment waits for them.
         let mut positions = Vec::from_iter(waiting.iter().map(|it| it.held.position));
         let has_path = |at: &u64| {

@@ -1,6 +1,6 @@
 //! Stops orders, and decides when one that is stopped can never commit.
 
-use std::{mem, time::Duration};
+use std::{collections::HashSet, mem, time::Duration};
 
 use tally_kernel::Forbidden;
 
@@ -253,8 +253,9 @@ impl Step<'_> {
     /// Whether a transaction of `orders` would leave behind a payment that may have been accepted, and
     /// waits to be built again. A void that took its nonce would let the user leave with it undone.
     pub fn overtakes_a_sent_order(&self, orders: &[Order]) -> bool {
-        let behind = self.work.orders.waiting().skip(orders.len());
-        (behind.take_while(|it| it.sent_in > 0)).any(Pending::may_be_accepted)
+        let taken = HashSet::<&Key>::from_iter(orders.iter().map(|it| &it.key));
+        let mut behind = self.work.orders.near_the_front();
+        behind.any(|it| it.sent_in > 0 && it.may_be_accepted() && !taken.contains(&it.order.key))
     }
 
     /// The account is not open, and the wallet holds no note to open it with. If the mailbox has

@@ -46,6 +46,8 @@ pub(super) struct Work {
     pub checks: Checks,
     pub round_trip: Option<RoundTrip>,
     pub syncing: bool,
+    /// The sync waits for no read of the account after the first one from this call on.
+    pub last_read_of_sync: Option<CallId>,
     pub locked_out: bool,
     /// The soonest time that the last `advance` chose to wait for.
     pub alarm: Option<Time>,
@@ -296,9 +298,16 @@ impl<'a> Step<'a> {
         let reading = self.work.account.is_behind()
             || self.work.mailbox.is_reading()
             || self.work.checks.are_open()
-            || self.is_asking(Lane::Account)
             || self.is_asking(Lane::Nullifiers);
         if reading || !self.is_syncing() {
+            return;
+        }
+        // Those reads may have led to one of the account. A device that stands by always has one out.
+        let last_read = *self
+            .work
+            .last_read_of_sync
+            .get_or_insert(self.core.next_call);
+        if self.is_asking(Lane::Account) && self.work.account.checked < last_read {
             return;
         }
         self.save_progress();

@@ -1,5 +1,6 @@
 //! The payment logic against the real kernel and ledger, in virtual time.
 
+mod budget;
 mod chain;
 mod chains;
 mod clocks;

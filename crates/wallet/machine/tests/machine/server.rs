@@ -131,6 +131,7 @@ impl Chain {
                 proof: view.account_proof(id),
                 control: tally_api::AccountControl::Free,
                 age_ms: Some(0),
+                rulebook: Some(self.rulebook.serial),
             }),
             Call::Nullifiers(asked) => {
                 let proofs = asked

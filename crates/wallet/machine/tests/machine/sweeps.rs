@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::world::{Device, World, is_attempt};
+use crate::world::{BLOCK, Device, Fate, World, is_attempt};
 
 /// It is paid 1 in each of so many blocks.
 fn phone_after(payments: usize) -> (World, Device, Device) {
@@ -66,4 +66,41 @@ fn listening_and_claiming_late_are_turned_off_apart() {
             (1, keeps_claiming.into())
         );
     }
+}
+
+#[test]
+fn a_waiting_note_holds_up_no_reclaim_on_a_slow_link() {
+    let (mut world, mut phone, mut friend) = phone_after(0);
+    let before = phone.balance();
+    phone.network = Box::new(|_| Fate::Late(2 * BLOCK));
+    world.tap_reclaimable(&mut phone, "loan", friend.address(), 0);
+    world.run(24, &mut [&mut phone]);
+    world.tap(&mut friend, "tip", phone.address(), 5);
+    world.run(24, &mut [&mut friend, &mut phone]);
+    phone.reclaim_all();
+    world.run(24, &mut [&mut phone]);
+    assert_eq!(phone.balance(), before);
+}
+
+#[test]
+fn a_sync_ends_on_a_slow_device_that_stands_by_while_sales_go_on() {
+    let mut world = World::new();
+    let [mut till, mut phone, mut customer] = [0, 0, 1].map(|it| world.device(it));
+    till.set_watching(true);
+    phone.set_watching(true);
+    phone.set_following(true);
+    phone.network = Box::new(|_| Fate::Late(2 * BLOCK));
+    for sale in 0..80 {
+        world.tap(&mut customer, &sale.to_string(), till.address(), 1);
+        world.run(1, &mut [&mut customer, &mut phone]);
+        match sale {
+            20 => phone.sync(),
+            30 => world.exchange(&mut till),
+            _ => {}
+        }
+    }
+    assert_eq!(
+        phone.count(|it| matches!(it, tally_wallet_machine::Event::Synced)),
+        1
+    );
 }

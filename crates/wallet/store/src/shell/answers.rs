@@ -96,10 +96,7 @@ impl OpenWallet {
         let must_look = terms.retry_failed || terms.time_left().is_zero();
         let all = [&keys[..], &requests].concat();
         let prepared = Prepared::new(terms);
-        let has_ended = self
-            .with(move |it| it.store.book().has_ended_any(&all))
-            .await?;
-        if !must_look && !has_ended {
+        if !must_look && !self.with(move |it| it.must_catch_up_for(&all)).await? {
             return Ok(prepared);
         }
         let unreached = self.catch_up().await?;
@@ -157,6 +154,10 @@ pub(super) async fn wait_for_all(stopped: Vec<Placed>) -> Result<(), Error> {
 }
 
 impl Driver {
+    pub(super) fn must_catch_up_for(&mut self, keys: &[Key]) -> Result<bool, Error> {
+        Ok(self.store.book().has_ended_any(keys)? || !self.store.has_read_passed_over()?)
+    }
+
     /// `None` if nothing is to be stopped, as far as the file knows.
     fn cancel(&mut self, key: Key) -> Result<Option<Placed>, Error> {
         self.wallet.check_can_sign()?;

@@ -40,9 +40,10 @@ impl OpenWallet {
             driver.wallet.claim();
             Ok(Wanted::Received)
         };
+        self.read_passed_over().await?;
         let mut claimed = self.consume(claim).await?;
         // What has been claimed must be reported, whatever else goes wrong.
-        if let Ok(true) = self.cross_check().await
+        if (matches!(self.cross_check().await, Ok(true)) | self.search_on().await)
             && let Ok(more) = self.consume(claim).await
         {
             claimed.consumed.extend(more.consumed);

@@ -11,7 +11,11 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::{Either, join_all, select};
+use futures::{
+    StreamExt,
+    future::{Either, join_all, select},
+    stream::FuturesUnordered,
+};
 use rand::seq::SliceRandom;
 use tally_api::{Call, NotesPage, PositionsPage};
 use tally_client::{Client, Link};
@@ -42,6 +46,9 @@ pub(crate) struct Listed {
     /// The notes before this position may have left the file with a closed period.
     #[borsh(skip)]
     pub floor: u64,
+    /// The unreadable notes on which the wallet has had no time to try lost addresses. They are saved apart.
+    #[borsh(skip)]
+    pub unsearched: BTreeSet<u64>,
 }
 
 impl Listed {
@@ -59,7 +66,7 @@ impl Listed {
             .max(self.floor)
     }
 
-    fn furthest(&self) -> u64 {
+    pub fn furthest(&self) -> u64 {
         self.ends.values().copied().fold(self.floor, u64::max)
     }
 
@@ -103,6 +110,36 @@ impl OpenWallet {
             let is_listed = self.with(move |it| Ok(it.store.listed.furthest() >= end));
             let why = "no gateway lists the mailbox";
             is_listed.await?.then_some(()).ok_or(unreachable(why))
+        };
+        self.patiently(listings).await
+    }
+
+    /// Goes on with the notes that may be for a lost address, as far as the wallet's ration allows.
+    pub(super) async fn search_on(&self) -> bool {
+        let search = async { Ok(search_on(&self.inputs, &self.client()).await) };
+        matches!(self.patiently(search).await, Ok(Some(true)))
+    }
+
+    /// An earlier release passed over holds and their change. Until a gateway has listed that part of the
+    /// mailbox again, the file cannot say that the account lacks anything.
+    pub(super) async fn read_passed_over(&self) -> Result<(), Error> {
+        let is_read = async || self.with(|it| it.store.has_read_passed_over()).await;
+        if is_read().await? {
+            return Ok(());
+        }
+        let (height, _) = self.newest_block().await?;
+        let listings = async {
+            for links in shuffled_links(&self.client()).chunks(GATEWAYS) {
+                let mut lists = FuturesUnordered::from_iter(
+                    links.iter().map(|it| list_again(&self.inputs, it, height)),
+                );
+                while lists.next().await.is_some() {
+                    if is_read().await? {
+                        return Ok(());
+                    }
+                }
+            }
+            Err(unreachable("no gateway lists the mailbox"))
         };
         self.patiently(listings).await
     }
@@ -300,10 +337,15 @@ impl Driver {
     /// Whether they find a note.
     fn listings(&self) -> impl Future<Output = bool> + use<> {
         let links = some_links(&self.handles.client);
-        let inputs = self.handles.inputs.clone();
+        let (inputs, client) = (self.handles.inputs.clone(), self.handles.client.clone());
+        let is_watching = self.expecting.is_watching;
         async move {
             let lists = links.iter().map(|link| list_again(&inputs, link, 0));
-            join_all(lists).await.contains(&true)
+            let found = join_all(lists).await.contains(&true);
+            if is_watching {
+                search_on(&inputs, &client).await;
+            }
+            found
         }
     }
 
@@ -370,6 +412,11 @@ impl Driver {
                 return Ok(true);
             }
         }
+        let left = stretch
+            .unknown
+            .iter()
+            .filter(|at| !self.wallet.has_searched(**at));
+        self.store.listed.unsearched.extend(left);
         // Another listing by the same gateway may have overtaken this one.
         let end = self
             .store
@@ -410,11 +457,43 @@ async fn list_again(inputs: &Sender<Input>, link: &Link, min_height: u64) -> boo
     found_any
 }
 
+/// Whether it found a note. Any trouble leaves them for the next time.
+async fn search_on(inputs: &Sender<Input>, client: &Client) -> Option<bool> {
+    let next = run_on(inputs, |it| {
+        let oldest = it.store.listed.unsearched.iter().take(NOTES_A_PAGE);
+        Ok((
+            Vec::from_iter(oldest.copied()),
+            it.wallet.progress().seen.height,
+        ))
+    });
+    let (positions, height) = next.await.ok()?;
+    let range = *positions.first()?..positions.last()? + 1;
+    let reply = client.call(Call::NotePaths(positions.clone()).at_least(height));
+    let page = reply.await.ok()?.answer.try_into().ok()?;
+    let search = run_on(inputs, move |driver| {
+        let known = driver.store.book().notes_in(&range)?;
+        let consumed = driver.store.book().consumed_in(&range)?;
+        let (now, listed) = (driver.now(), &mut driver.store.listed);
+        let is_unread = |at| at >= listed.floor && !known.contains(&at);
+        let is_new = |at| is_unread(at) && listed.unsearched.contains(&at) && range.contains(&at);
+        let found =
+            (driver.wallet).take_missed(now, &driver.handles.headers, page, is_new, &consumed);
+        // One that was found stays until the file has it.
+        for at in positions {
+            if !is_unread(at) || driver.wallet.has_searched(at) {
+                driver.store.has_new_listing |= listed.unsearched.remove(&at);
+            }
+        }
+        found.map_err(unreachable)
+    });
+    search.await.ok()
+}
+
 #[test]
 fn no_gateway_can_keep_another_from_listing_a_stretch() {
     let listed = |ends: &[(&str, u64)]| Listed {
         ends: ends.iter().map(|it| (it.0.into(), it.1)).collect(),
-        floor: 0,
+        ..Listed::default()
     };
     assert_eq!(listed(&[("liar", 900)]).next_for("new"), 0);
     let listed = listed(&[("liar", 900), ("honest", 40), ("away", 7)]);

@@ -105,6 +105,23 @@ impl OpenWallet {
         self.read(page).await
     }
 
+    /// The page of [`holds`](Self::holds) after an entry's `cursor`.
+    pub async fn holds_after(
+        &self,
+        id: Option<Hash>,
+        cursor: String,
+        limit: usize,
+    ) -> Result<Vec<HoldEntry>, Error> {
+        let position = || {
+            let cursor = cursor.clone();
+            self.read(move |book| book.position_of_hold(&cursor))
+        };
+        let after = self.read_from_cursor(position).await?;
+        let page = self.holds(id, Some(after), limit).await?;
+        // That has caught up, and may have found a loss.
+        position().await.map(|_| page)
+    }
+
     async fn look_up_holds(&self, positions: Vec<u64>) -> Result<(), Error> {
         let ask = |driver: &mut Driver| {
             driver.wallet.look_up_holds(positions);

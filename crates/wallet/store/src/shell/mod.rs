@@ -280,6 +280,7 @@ impl OpenWallet {
     pub async fn sync(&self) -> Result<Balance, Error> {
         self.sync_with(None).await?;
         self.cross_check().await?;
+        self.search_on().await;
         self.read_marked_notes().await?;
         self.verify_closed_notes().await?;
         self.balance().await
@@ -315,6 +316,7 @@ impl OpenWallet {
             call::note_unreached(why);
         }
         synced?;
+        self.read_passed_over().await?;
         self.has_caught_up.store(true, Ordering::Relaxed);
         self.with(|driver| driver.store.book().check_whole()).await
     }

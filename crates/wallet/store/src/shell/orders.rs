@@ -287,7 +287,7 @@ impl Driver {
         let keys = Vec::from_iter(request_of(&action).into_iter().chain([key.clone()]));
         let terms = prepared.terms;
         let is_plain = !terms.retry_failed && !terms.is_typed && terms.expires.is_none();
-        if !is_plain || self.store.book().has_ended_any(&keys)? {
+        if !is_plain || self.must_catch_up_for(&keys)? {
             return Ok(None);
         }
 
@@ -410,7 +410,8 @@ impl Driver {
             {
                 return Err(OrderError::KeyReused(key.clone()).into());
             }
-            if known.is_none() {
+            // An earlier release may have paid a reserved key that it called failed.
+            if known.is_none() || stored.as_ref().is_some_and(|it| it.fate.has_failed()) {
                 key.check_unreserved()?;
             }
             let is_void = known.is_none() && voided_at.is_some() && !is_tried;

@@ -33,6 +33,8 @@ pub(super) enum Blockage {
     LedgerIsAway,
     /// Sessions open and fall silent, one after another.
     BlackHole,
+    /// A read needs a session, and none opens.
+    NoSession,
 }
 
 #[derive(Default)]
@@ -45,6 +47,8 @@ pub(super) struct Pulse {
     probe: Option<(JoinSet<()>, Time)>,
     /// The calls that are owed an answer, each with whether sending it may fill the link.
     calls: HashMap<CallId, bool>,
+    /// Those whose answer may be too long for a datagram, and since when each has had no session.
+    long_reads: HashMap<CallId, Option<Time>>,
     /// How often the ledger has answered the wallet, in whole or in part.
     answers: u64,
     /// The client's count for the replies that are coming in, at the last look.
@@ -66,6 +70,16 @@ impl Pulse {
             Call::NotePaths(asked) => size_of_val(&asked[..]),
             _ => 0,
         };
+        if matches!(
+            call,
+            Call::Notes { .. }
+                | Call::Transactions { .. }
+                | Call::NotePaths(_)
+                | Call::Nullifiers(_)
+                | Call::Genesis
+        ) {
+            self.long_reads.entry(id).or_default();
+        }
         let is_large = bytes as u64 > SLOWEST_BYTES_PER_SECOND;
         self.calls.insert(id, is_large);
     }
@@ -98,6 +112,15 @@ impl Pulse {
 
     fn reset(&mut self) {
         (self.quiet_since, self.owed_since, self.probe) = (None, None, None);
+    }
+
+    /// For how long the oldest of the long reads has had no session.
+    fn without_session_for(&mut self, now: Time, has_session: bool) -> Option<Duration> {
+        let ages = self.long_reads.values_mut().filter_map(|since| {
+            *since = since.or(Some(now)).filter(|_| !has_session);
+            Some(now - (*since)?)
+        });
+        ages.max()
     }
 
     /// Whether a black hole of this `age` has swallowed the wallet's calls for all of `patience`.
@@ -141,9 +164,25 @@ impl Driver {
         let links = self.handles.client.links().iter();
         let age = links.filter_map(Link::black_hole_age).min();
         self.waiters.stall.is_in_a_black_hole = age.is_some();
-        match self.outputs.pulse.is_swallowed(now, self.patience, age) {
-            true => Some(Blockage::BlackHole),
-            false => is_away.then_some(Blockage::LedgerIsAway),
+        let pulse = &mut self.outputs.pulse;
+        let unconnected = pulse.without_session_for(
+            now,
+            age.is_some()
+                || self
+                    .handles
+                    .client
+                    .links()
+                    .iter()
+                    .any(|it| it.is_up() || it.is_overdue()),
+        );
+        if pulse.is_swallowed(now, self.patience, age) {
+            Some(Blockage::BlackHole)
+        } else if is_away {
+            Some(Blockage::LedgerIsAway)
+        } else {
+            pulse
+                .is_swallowed(now, self.patience, unconnected)
+                .then_some(Blockage::NoSession)
         }
     }
 
@@ -151,6 +190,7 @@ impl Driver {
     fn ledger_is_away(&mut self, now: Time) -> bool {
         let pulse = &mut self.outputs.pulse;
         pulse.calls.retain(|call, _| self.wallet.awaits(*call));
+        pulse.long_reads.retain(|call, _| self.wallet.awaits(*call));
         if pulse.note_arriving(self.handles.client.bytes_arriving()) {
             self.waiters.stall.end();
         }
@@ -278,4 +318,21 @@ fn a_black_hole_ends_the_wait_though_short_probes_are_answered() {
     assert_eq!(gives_up_at(100, 0), Some(130));
     assert_eq!(gives_up_at(0, 200), Some(230));
     assert_eq!(gives_up_at(1000, 0), None);
+}
+
+#[test]
+fn a_long_read_with_no_session_ends_the_wait_though_short_probes_are_answered() {
+    let at = Duration::from_secs;
+    let gives_up_at = |call: Call, session_from: u64| {
+        let mut pulse = Pulse::default();
+        (0..1000).find(|&now| {
+            pulse.sent(CallId::default(), &call);
+            pulse.reset();
+            let age = pulse.without_session_for(at(now), now >= session_from);
+            pulse.is_swallowed(at(now), at(30), age)
+        })
+    };
+    assert_eq!(gives_up_at(Call::NotePaths(vec![7]), 1000), Some(30));
+    assert_eq!(gives_up_at(Call::NotePaths(vec![7]), 29), None);
+    assert_eq!(gives_up_at(Call::TIP, 1000), None);
 }

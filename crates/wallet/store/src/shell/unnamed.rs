@@ -60,7 +60,7 @@ impl OpenWallet {
         }
         if let Some((key, is_repeat)) = earlier? {
             let outcome = match (terms.again, is_repeat) {
-                (true, _) => None,
+                (true, false) => None,
                 (_, true) => Some(
                     async {
                         let new_try = self.begin_try(terms, [&key]).await?;

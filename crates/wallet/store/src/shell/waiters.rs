@@ -227,6 +227,10 @@ impl Waiters {
             (_, None) if blockage == Some(Blockage::LedgerIsAway) => {
                 "the gateways get no answer from the ledger".to_owned()
             }
+            _ if blockage == Some(Blockage::NoSession) => {
+                "no connection to a gateway can be made, as behind a firewall that drops TCP"
+                    .to_owned()
+            }
             _ => return self.end_stalled(now, patience),
         };
         (self.since, self.trouble) = (None, None);

@@ -48,8 +48,10 @@ impl HoldStatus {
 pub struct HoldEntry {
     /// The same for payer and payee, and for all periods of a mandate.
     pub hold: Hash,
-    /// Gives the entries after this one.
+    /// Among all notes. After a loss of blocks, another may have it.
     pub position: u64,
+    /// Gives the entries after this one.
+    pub cursor: String,
     /// Its payer can cancel it.
     pub is_mandate: bool,
     /// This account is its payer.
@@ -131,6 +133,7 @@ impl HoldReader<'_> {
         Ok(HoldEntry {
             hold: Hash(row.get(3)?),
             position: held.position,
+            cursor: format!("{}-{:.16}", held.position, held.commitment),
             is_mandate: hold.is_cancellable,
             is_sent,
             status,
@@ -165,11 +168,33 @@ impl Book {
             self.hold_reader()?,
             i64::try_from(limit).unwrap_or(i64::MAX),
         );
+        if after >= Some(self.closed()?.position.max(1))
+            && self.restored_ms()? > 0
+            && reader.entries("position = ?", [first - 1])?.is_empty()
+        {
+            return Err(Error::UnknownPage);
+        }
         let page = "position >= ? ORDER BY position LIMIT ?";
         match id {
             Some(id) => reader.entries(&format!("id = ? AND {page}"), params![id.0, first, limit]),
             None => reader.entries(page, [first, limit]),
         }
+    }
+
+    /// The position of the entry that gave `cursor`, unless a loss of blocks has taken that.
+    pub fn position_of_hold(&self, cursor: &str) -> Result<u64, Error> {
+        let position = cursor
+            .split_once('-')
+            .and_then(|(it, _)| it.parse::<i64>().ok());
+        let _snapshot = self.whole_snapshot()?;
+        let entry = self
+            .hold_reader()?
+            .entries("position = ?", [position])?
+            .pop();
+        entry
+            .filter(|it| it.cursor == cursor)
+            .map(|it| it.position)
+            .ok_or(Error::UnknownPage)
     }
 
     pub(crate) fn hold_reader(&self) -> Result<HoldReader<'_>, Error> {

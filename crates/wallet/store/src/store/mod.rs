@@ -17,6 +17,7 @@ mod lost;
 mod mend;
 mod migrate;
 mod outbox;
+mod passed_over;
 mod payouts;
 mod requests;
 mod rewrite;
@@ -101,6 +102,8 @@ pub struct Store {
     answers_until: Option<std::time::Instant>,
     pub(crate) listed: Listed,
     pub(crate) has_new_listing: bool,
+    /// Up to this position an earlier release may have passed over notes.
+    passed_over: Option<u64>,
     pub(crate) stop: Option<Stop>,
     /// Of the time that `memory`'s clock has counted since it was saved, what may not have passed.
     pub(crate) clock_doubt: Duration,
@@ -137,6 +140,7 @@ impl Store {
         let has_plain_history = matches!(vault, Vault::Sealed { .. });
         let keys = vault.open(passphrase)?;
         book.mend(&keys)?;
+        book.explain_transactions(&keys)?;
         let mark: Mark = book.setting("mark")?;
         if mark.committed_keys != book.count_committed_keys()? {
             return Err(Error::Damaged);
@@ -157,6 +161,7 @@ impl Store {
             answers_until: None,
             listed: book.optional_setting("listed")?.unwrap_or_default(),
             has_new_listing: false,
+            passed_over: book.optional_setting(passed_over::PASSED_OVER)?,
             stop: book.stop()?,
             clock_doubt: Duration::ZERO,
             memory,
@@ -165,6 +170,10 @@ impl Store {
             mark,
             lock,
         };
+        store.listed.unsearched = store
+            .book
+            .optional_setting("unsearched")?
+            .unwrap_or_default();
         store.listed.floor = store.book.closed()?.position;
         if has_plain_history {
             store.set_passphrase(passphrase)?;
@@ -306,6 +315,7 @@ impl Store {
         }
         if self.has_new_listing {
             put(&db, "listed", &self.listed)?;
+            put(&db, "unsearched", &self.listed.unsearched)?;
         }
         mark.writes += 1;
         put(&db, "mark", &mark)?;

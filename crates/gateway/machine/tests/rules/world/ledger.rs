@@ -209,6 +209,7 @@ impl Ledger {
                 proof: self.prove(account),
                 control: tally_api::AccountControl::Free,
                 age_ms: None,
+                rulebook: None,
             }),
             Call::Outcome { intent, .. } => {
                 let intent = Intent::decode(&tip.header.network, intent.clone()).unwrap();

@@ -7,7 +7,13 @@ use tally_kernel::{AccountState, Forbidden, KernelError};
 use super::Plan;
 use crate::{
     Event, Failure,
-    machine::{chain::Goal, governing::Claims, work::Step},
+    machine::{
+        CallId,
+        chain::Goal,
+        governing::{Claims, OverCap},
+        notes::Entry,
+        work::Step,
+    },
 };
 
 /// A claim that was forbidden is tried again this often, since the day or the rulebook may change.
@@ -33,7 +39,8 @@ impl Step<'_> {
                 }
                 KernelError::Forbidden(_) => self.shrink(plan, old),
                 // A fee can leave it short, and a note to the collector can be one output too many.
-                _ => self.is_ruled(plan) && self.shrink(plan, old),
+                // Mandates can also outgrow the record.
+                _ => (self.is_ruled(plan) || plan.orders.len() > 1) && self.shrink(plan, old),
             };
             if !goes_on {
                 return Err(error);
@@ -76,10 +83,10 @@ impl Step<'_> {
     fn shrink(&self, plan: &mut Plan, old: AccountState) -> bool {
         if plan.orders.iter().any(|it| it.action.capture().is_some()) {
             let half = plan.orders.len() / 2;
-            plan.orders.truncate(half);
+            plan.orders.truncate(half.max(1));
             plan.inputs
                 .iter_mut()
-                .for_each(|it| it.positions.truncate(half));
+                .for_each(|it| it.positions.truncate(half.max(1)));
             plan.voids.clear();
             return half > 0;
         }
@@ -131,8 +138,13 @@ impl Step<'_> {
 
     /// No part of a plan with this goal is allowed. That counts only once the wallet has looked whether
     /// the policy, the rulebook or the day has changed.
-    pub(super) fn forbid(&mut self, goal: Goal, nonce: u64, why: Forbidden) {
-        let first = self.work.orders.waiting().next();
+    pub(super) fn forbid(&mut self, plan: &Plan, nonce: u64, why: Forbidden) {
+        let (goal, orders) = (plan.goal, &self.work.orders);
+        let first = plan
+            .orders
+            .first()
+            .filter(|it| it.action.capture().is_some());
+        let first = first.map_or(orders.waiting().next(), |it| orders.get(&it.key));
         let first = first.filter(|_| !goal.is_claim() && goal != Goal::Race);
         let since = match (first, self.work.account.governing.claims) {
             (Some(pending), _) => pending.since,
@@ -142,16 +154,63 @@ impl Step<'_> {
                 self.core.next_call
             }
         };
+        let key = first.map(|it| it.order.key.clone());
+        if !self.knows_rules_as_of(since) {
+            return;
+        }
+        if let Some(key) = key {
+            self.work.refuse(self.core, &key, Failure::Forbidden(why));
+        } else {
+            self.forbid_claims(goal, nonce, why);
+        }
+    }
+
+    /// Whether the account and the rulebook were read after the call `since`. If not, it reads them.
+    pub fn knows_rules_as_of(&mut self, since: CallId) -> bool {
         let account = &mut self.work.account;
         if account.currency.covers < since {
             self.work.doubt_currency(self.core, self.now);
         } else if account.rulebook.checked < account.currency.from {
             account.rulebook.doubt(self.core);
-        } else if let Some(key) = first.map(|it| it.order.key.clone()) {
-            self.work.refuse(self.core, &key, Failure::Forbidden(why));
         } else {
-            self.forbid_claims(goal, nonce, why);
+            return true;
         }
+        false
+    }
+
+    /// With nothing left to build, makes sure of the due notes that are over the cap, and tells of them.
+    pub fn put_aside_what_is_over_the_cap(&mut self, state: AccountState) {
+        let budget = self.budget(state);
+        if !budget.has_cap() {
+            self.work.account.governing.over_cap = None;
+            return;
+        }
+        let due = || self.core.notes.due(true, 0, u64::MAX);
+        if !self.work.chain.attempts.is_empty() || due().any(|it| budget.fits(it)) {
+            return;
+        }
+        let Some(least) = due().map(Entry::amount).min() else {
+            return;
+        };
+        let (nonce, since) = (state.nonce, self.core.next_call);
+        let stands = |it: &OverCap| {
+            it.nonce == nonce && it.least <= least && it.sure_until.is_none_or(|at| self.now < at)
+        };
+        let known = self.work.account.governing.over_cap.filter(stands);
+        let mut over_cap = known.unwrap_or(OverCap {
+            nonce,
+            least,
+            since,
+            sure_until: None,
+        });
+        if over_cap.sure_until.is_none() && self.knows_rules_as_of(over_cap.since) {
+            over_cap.sure_until = Some(self.now + CLAIM_PAUSE);
+            self.tell(Event::ClaimForbidden(Forbidden::BalanceCap));
+        }
+        if let Some(at) = over_cap.sure_until {
+            self.has_reached(at);
+        }
+        self.work.account.governing.over_cap = Some(over_cap);
     }
 
     pub(super) fn forbid_claims(&mut self, goal: Goal, nonce: u64, why: Forbidden) {

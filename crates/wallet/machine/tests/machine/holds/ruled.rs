@@ -120,3 +120,18 @@ fn nothing_leaves_until_the_signer_agrees_and_a_late_signature_pays_nothing() {
         (Some(Err(Failure::GaveUp)), OPENING_BALANCE - 7)
     );
 }
+
+#[test]
+fn a_signature_for_a_claim_that_never_comes_is_asked_for_again() {
+    let mut world = World::new();
+    let (owner, mut till) = world.shop_with_signer(Power::Till);
+    till.set_watching(true);
+    world.pay(&mut world.device(1), "sale", owner.address(), 5);
+    for _ in 0..4 {
+        world.run(8, &mut [&mut till]);
+        world.pass(MINUTE);
+    }
+    assert_eq!(till.count(|it| matches!(it, Event::NeedsSignature(_))), 2);
+    world.answer_signer(&mut till, true);
+    assert_eq!(till.balance(), OPENING_BALANCE + 5);
+}

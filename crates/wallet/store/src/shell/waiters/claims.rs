@@ -65,7 +65,9 @@ impl Claim {
             }
             return Some(Ok(std::mem::take(&mut self.so_far)));
         };
-        if let Some(why) = wallet.claims_are_forbidden() {
+        let due = left.iter().filter(|at| wallet.due_note(**at).is_some());
+        let refusals: Option<Vec<_>> = due.map(|at| wallet.claim_is_forbidden(*at)).collect();
+        if let Some(&[why, ..]) = refusals.as_deref() {
             return Some(Err(crate::OrderError::Forbidden(why).into()));
         }
         let is_late = is_ripe

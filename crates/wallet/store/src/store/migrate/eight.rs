@@ -2,7 +2,7 @@
 
 use crate::{
     Book, Error,
-    store::{payouts, unverified},
+    store::{passed_over, payouts, unverified},
 };
 
 /// New files get this too. A table that must not lose rows belongs in [`counts`](crate::store::counts).
@@ -23,6 +23,7 @@ pub fn migrate_to_8(book: &Book) -> Result<(), Error> {
     // Earlier releases passed over holds as unreadable, so the mailbox is listed again.
     book.connection
         .execute_batch("DELETE FROM settings WHERE name = 'listed'")?;
+    passed_over::note_mailbox(book)?;
     payouts::doubt_missing_rows(book)?;
     unverified::list_notes(book)
 }

@@ -1,0 +1,86 @@
+//! After a loss of blocks, what a wallet has not read does not count as absent.
+
+use tally_kernel::Address;
+use tally_wallet::Error;
+
+use super::Town;
+
+#[tokio::test]
+async fn junk_delays_a_payment_to_a_lost_address_and_does_not_hide_it() {
+    let (town, issuer) = Town::start().await;
+    let owner = town.funded(&issuer, "owner", 10).await;
+    town.back_up().await;
+    let rotated = owner
+        .typing(&owner.phrase, &["rotate", "--json"])
+        .await
+        .json();
+    let lost = rotated["address"].as_str().unwrap();
+    town.lose_every_disk().await;
+    issuer.money().await;
+    let phone = town.restore("phone", &owner).await;
+    let junk = Address {
+        sealing_key: issuer.address.parse::<Address>().unwrap().sealing_key,
+        ..lost.parse().unwrap()
+    };
+    let rows = format!(
+        "address,amount\n{lost},5000\n{}",
+        format!("{junk},1\n").repeat(70)
+    );
+    issuer
+        .json(&["pay-list", &town.write("rows.csv", rows), "--key", "k"])
+        .await;
+    phone.money().await;
+    assert_eq!(phone.money().await, [10, 5000, 0]);
+}
+
+#[tokio::test]
+async fn a_lost_payment_is_not_verified_and_a_lost_holds_cursor_is_refused() {
+    let (town, issuer) = Town::start().await;
+    let (member, gym) = (
+        town.funded(&issuer, "member", 1000).await,
+        town.person("gym").await,
+    );
+    let create = [
+        "mandate",
+        "create",
+        &gym.address,
+        "1",
+        "--every",
+        "month",
+        "--periods",
+        "6",
+    ];
+    town.back_up().await;
+    member.json(&create).await;
+    member.pay(&gym, 700, &["--key", "fee"]).await;
+    let receipt = town.write("receipt", member.run(&["receipt", "fee"]).await.stdout());
+    let cursor = gym.json(&["holds"]).await[2]["cursor"].clone();
+    town.lose_every_disk().await;
+    member.money().await;
+    member.json(&create).await;
+
+    let verify = ["receipt", "verify", &receipt, "--offline"];
+    town.network
+        .tally(&verify[..3])
+        .await
+        .fails_with("does not hold that payment");
+    assert!(
+        town.network
+            .tally(&verify)
+            .await
+            .stdout()
+            .contains("was not asked")
+    );
+    let open = gym.open().await;
+    let stale = open
+        .holds_after(None, cursor.as_str().unwrap().to_owned(), 10)
+        .await;
+    assert!(matches!(stale, Err(Error::UnknownPage)), "{stale:?}");
+    let all = open.holds(None, None, 10).await.unwrap();
+    assert_eq!(
+        open.holds_after(None, all[2].cursor.clone(), 10)
+            .await
+            .unwrap(),
+        all[3..]
+    );
+}

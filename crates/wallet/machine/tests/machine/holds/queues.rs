@@ -1,0 +1,122 @@
+//! No order in a queue of mandates, captures and payments holds up the others.
+
+use std::time::Duration;
+
+use tally_kernel::Forbidden;
+use tally_protocol::Tier;
+use tally_wallet_machine::{Action, Authorisation, Event, Failure, Schedule};
+
+use super::{MINUTE, capture, hold, holds_of};
+use crate::{
+    chain::OPENING_BALANCE,
+    world::{BLOCK, Device, Fate, World},
+};
+
+fn committed(device: &Device) -> usize {
+    device.count(|it| matches!(it, Event::Committed { .. }))
+}
+
+/// It has a hold of 2 with each of these lives.
+fn biller_with(world: &mut World, lives: impl Iterator<Item = Duration>) -> Device {
+    let (mut payer, mut biller) = (world.device(0), world.device(1));
+    for (number, life) in lives.enumerate() {
+        world.order(
+            &mut payer,
+            &number.to_string(),
+            hold(biller.address(), 2, Schedule::Firm(life.into())),
+        );
+    }
+    world.finish(&mut [&mut payer]);
+    biller.sync();
+    world.finish(&mut [&mut biller]);
+    biller
+}
+
+#[test]
+fn mandates_that_outgrow_the_outputs_or_the_record_take_more_transactions() {
+    for (count, periods, memo_bytes) in [(9, 120, 0), (300, 1, 140)] {
+        let mut world = World::new();
+        let mut payer = world.device(0);
+        world.pay(
+            &mut world.device(2),
+            "more",
+            payer.address(),
+            OPENING_BALANCE,
+        );
+        world.balance_after_claim(&mut payer);
+        let mandate = Authorisation {
+            to: world.keys(1).address(),
+            amount: 1,
+            memo: "m".repeat(memo_bytes),
+            schedule: Schedule::Mandate(MINUTE.into(), periods),
+        };
+        for number in 0..count {
+            world.order(
+                &mut payer,
+                &format!("{number:064}"),
+                Action::Hold(mandate.clone()),
+            );
+        }
+        world.run(16, &mut [&mut payer]);
+        assert_eq!(committed(&payer), count);
+    }
+}
+
+#[test]
+fn holds_that_are_about_to_expire_take_no_others_with_them() {
+    let mut world = World::new();
+    let mut biller = biller_with(&mut world, (0..80).map(|it| MINUTE + BLOCK * it));
+    let holds = holds_of(&biller);
+    while world.chain.tip().clock().measured_ms() < holds[0].note.hold().unwrap().expires_ms {
+        world.close(1);
+    }
+    biller.network = Box::new(|_| Fate::Late(2 * BLOCK));
+    for (number, held) in holds.iter().enumerate() {
+        world.order(&mut biller, &number.to_string(), capture(held, 1));
+    }
+    world.finish(&mut [&mut biller]);
+    assert!((32..80).all(|it| biller.outcome(&it.to_string()).unwrap().is_ok()));
+}
+
+#[test]
+fn captures_and_payments_that_come_in_turn_share_two_transactions() {
+    let mut world = World::new();
+    let mut biller = biller_with(&mut world, (0..50).map(|_| MINUTE));
+    for (number, held) in holds_of(&biller).iter().enumerate() {
+        world.order(&mut biller, &format!("fare {number}"), capture(held, 2));
+        world.tap(
+            &mut biller,
+            &format!("wage {number}"),
+            world.keys(2).address(),
+            1,
+        );
+    }
+    world.finish(&mut [&mut biller]);
+    assert_eq!((committed(&biller), biller.attempts().len()), (100, 2));
+}
+
+#[test]
+fn captures_over_the_cap_are_refused_together_and_never_drafted() {
+    let mut world = World::new();
+    world.set_tiers(
+        Tier {
+            balance_cap: Some(OPENING_BALANCE + 20),
+            ..Tier::default()
+        },
+        None,
+    );
+    let mut biller = biller_with(&mut world, (0..200).map(|_| MINUTE)).restarted();
+    for (number, held) in holds_of(&biller).iter().enumerate() {
+        world.order(&mut biller, &number.to_string(), capture(held, 2));
+    }
+    world.finish(&mut [&mut biller]);
+    let over = Some(Err(Failure::Forbidden(Forbidden::BalanceCap)));
+    assert!(
+        committed(&biller) == 10 && (10..200).all(|it| biller.outcome(&it.to_string()) == over)
+    );
+    let paths = biller.calls().into_iter().map(|it| match it {
+        tally_api::Call::NotePaths(asked) => asked.len(),
+        _ => 0,
+    });
+    assert_eq!(paths.sum::<usize>(), 10);
+}
