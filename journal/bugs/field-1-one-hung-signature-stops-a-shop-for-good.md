@@ -8,8 +8,8 @@
 
 **Fix.** The `--signer` program is killed 2 s after the give-up time, which counts as a refusal. `/health` and the lead fail after 10 s.
 
-**Wrong guesses, and what is left.** An app's own `Signer` has no such limit.
+That does not reach an app's own signer. So the wallet also counts a signature for a claim or a void as declined after two minutes.
 
-**Test.** `a_server_whose_signer_fails_is_unhealthy`.
+**Test.** `a_server_whose_signer_fails_is_unhealthy`, and `a_signature_for_a_claim_that_never_comes_is_asked_for_again`.
 
 **Cost.** Claims then pause for 60 s, as after any refusal.

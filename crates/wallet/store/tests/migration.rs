@@ -220,9 +220,9 @@ fn a_hold_that_was_not_believed_is_taken_up_once() {
     for _ in 0..2 {
         let store = Store::open(&path, None).unwrap();
         let order = |key| store.book().order(&Key::new(key).unwrap()).unwrap();
-        assert!(order("\u{fdd0}sent-2").is_none());
+        assert!(order("\u{fdd0}sent-3").is_none());
         assert!(matches!(
-            order("\u{fdd0}order-0-2").unwrap().action,
+            order("\u{fdd0}order-0-3").unwrap().action,
             Action::Hold(_)
         ));
         assert_eq!(store.load().unwrap().progress.unlocated.len(), 1);

@@ -253,7 +253,15 @@ async fn a_request_is_paid_once_and_its_receipt_convinces_a_stranger_offline() {
         let utf16: Vec<_> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
         let file = town.write("receipt", utf16);
         town.network
-            .tally(&["receipt", "verify", &file, "--to", &to.address, "--json"])
+            .tally(&[
+                "receipt",
+                "verify",
+                &file,
+                "--to",
+                &to.address,
+                "--json",
+                "--offline",
+            ])
             .await
     };
     let proved = verify(&receipt, &shop).await.json();

@@ -187,7 +187,7 @@ async fn replaced_replica_keys_attest_nothing_new_and_old_receipts_still_verify(
     proof["receipt"] = hex::encode(encode(&backdated)).into();
     let forged = town.write("forged", proof.to_string());
     network
-        .tally(&["receipt", "verify", &forged])
+        .tally(&["receipt", "verify", &forged, "--offline"])
         .await
         .success();
     let live = async |file| network.tally(&["receipt", "verify", file, "--live"]).await;
@@ -199,9 +199,16 @@ async fn replaced_replica_keys_attest_nothing_new_and_old_receipts_still_verify(
     network.stop_all().await.unwrap();
     for file in [&before, &after] {
         for known in [Path::new(&first_file), network.dir()] {
-            run(["receipt", "verify", file, "--network", text(known)])
-                .await
-                .success();
+            run([
+                "receipt",
+                "verify",
+                file,
+                "--offline",
+                "--network",
+                text(known),
+            ])
+            .await
+            .success();
         }
     }
     network.start_all().await.unwrap();

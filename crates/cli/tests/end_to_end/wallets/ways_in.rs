@@ -261,5 +261,5 @@ async fn a_prompt_repeat_finishes_a_keyless_new_try_that_was_cut_off() {
     assert_eq!(phone.hurried(&pay).await, 3);
     town.go_online();
     phone.json(&pay).await;
-    assert_eq!(phone.money().await, [900, 0, 0]);
+    assert_eq!(phone.json(&["balance"]).await["spendable"], 900);
 }

@@ -26,7 +26,14 @@ impl OpenWallet {
     pub async fn cancel(&self, key: Key) -> Result<(), Error> {
         let stop = async || {
             let key = key.clone();
-            self.with(move |driver| driver.cancel(key)).await
+            let stop = move |it: &mut Driver| Ok((it.cancel(key)?, it.next_write()));
+            let (stopped, written) = self.with(stop).await?;
+            match written.await.map_err(|_| Error::Closed)? {
+                Err(Error::Storage(why)) => Err(Error::Storage(format!(
+                    "{why}. The cancel may not be saved: repeat it"
+                ))),
+                written => written.map(|()| stopped),
+            }
         };
         let (mut stopped, mut unreached) = (stop().await?, None);
         if stopped.is_none() {
@@ -48,10 +55,7 @@ impl OpenWallet {
             ending.ok_or(Error::NoSuchOrder(wanted))?
         });
         let outcome = match stopped {
-            Some(stopped) => {
-                self.check_cancel_is_saved().await?;
-                stopped.outcome().await
-            }
+            Some(stopped) => stopped.outcome().await,
             None => from_the_file.await,
         };
         match outcome {
@@ -70,16 +74,6 @@ impl OpenWallet {
             }
             Err(error) => Err(error),
         }
-    }
-
-    /// A job that is given after another's answer runs once that one's changes are written.
-    async fn check_cancel_is_saved(&self) -> Result<(), Error> {
-        self.with(|_| Ok(())).await.map_err(|error| match error {
-            Error::Storage(why) => {
-                Error::Storage(format!("{why}. The cancel may not be saved: repeat it"))
-            }
-            other => other,
-        })
     }
 
     /// Catches up if one of `keys`, or a payment of one of `requests`, has ended: another device

@@ -30,7 +30,7 @@ use super::{
     exchange::{Exchange, Outputs},
     listening::Expecting,
     saving::Meanwhile,
-    waiters::Waiters,
+    waiters::{Answer, Waiters},
 };
 use crate::{
     Balance, CallId, Change, Error, Event, Key, Limit, OpenOrder, Output, Store, Time, Wallet,
@@ -75,6 +75,7 @@ pub(super) struct Driver {
     pub give_up_after: Duration,
     pub patience: Duration,
     waits_for_first_call: bool,
+    until_written: Vec<Answer<()>>,
     prover: Option<Arc<Prover>>,
     pub signer: Option<Arc<dyn Signer>>,
     pub outputs: Outputs,
@@ -123,6 +124,7 @@ impl Driver {
             signer: options.signer,
             prover: prover.map(Arc::new),
             backdated: None,
+            until_written: Vec::new(),
             withdrawn_by_loss: Vec::new(),
             owed_voids: OwedVoids::default(),
             outputs: Outputs::default(),
@@ -215,6 +217,10 @@ impl Driver {
                         self.queue.push_front(input);
                         self.turn_or_stop();
                     }
+                    Input::Close(_) if !self.until_written.is_empty() => {
+                        self.queue.push_front(input);
+                        self.turn_or_stop();
+                    }
                     Input::Run(job) => job(&mut self),
                     Input::Reply(call, reply) if self.waiters.stopped.is_none() => {
                         let (now, mut exchange) = (self.now(), self.exchange());
@@ -272,9 +278,19 @@ impl Driver {
         true
     }
 
+    /// Says whether the file has what the jobs so far have changed. The wallet does not close before.
+    pub fn next_write(&mut self) -> oneshot::Receiver<Result<(), Error>> {
+        let (answer, written) = oneshot::channel();
+        self.until_written.push(answer);
+        written
+    }
+
     fn turn_or_stop(&mut self) {
         if self.waiters.stopped.is_none() {
             self.waiters.stopped = self.turn().err();
+        }
+        for answer in self.until_written.drain(..) {
+            _ = answer.send(self.waiters.stopped.clone().map_or(Ok(()), Err));
         }
         if let Some(error) = self.waiters.stopped.clone() {
             self.waiters.fail(|key| match (key, &error) {
