@@ -14,6 +14,10 @@ The failure was logged at debug level.
 Dispatchers and gateways decode a large set of keys on a blocking thread. A dispatcher that for 10 s can use nothing
 that the replicas send raises an alarm with the cause. A replica that is merely down raises none, since its own status says so.
 
+**Three million keys** were tried once, in a debug build on an overloaded machine, in 40 amendments of 75,000. The last
+ones took 7 s each. Payments committed then, and after one more amendment. After every gateway and dispatcher was
+killed, the network was ready and had paid again in 21 s.
+
 **Not done.** Leaving device keys out of a dispatcher's feed would change `Requirements`, which is plain borsh that
 0.5.0 reads. So each amendment still sends 32 bytes for every key to each gateway and mirror, and to each dispatcher
 once for every replica.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tally_api::{
-    BlockSummary, MAX_MESSAGE_BYTES, adopt_charter,
+    BlockSummary, adopt_charter,
     pb::{FollowRequest, replica_client::ReplicaClient},
 };
 use tally_protocol::{CheckedHeader, Directive, Entry, PublicKey, SignedDirective, VERSION};
@@ -144,7 +144,7 @@ impl Operator {
 
     /// Its header is not checked yet.
     pub(crate) async fn newest_summary(&self, replica: Channel) -> Result<BlockSummary> {
-        let mut replica = ReplicaClient::new(replica).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let mut replica = tally_node::client!(ReplicaClient, replica);
         let request = FollowRequest {
             headers_only: true,
             ..FollowRequest::default()

@@ -65,7 +65,7 @@ impl Restore {
     async fn read_through_peers<T>(self: &Arc<Self>) -> Result<T> {
         let links = Links::to_any_chain(&self.folder);
         let ask = async |peer| -> Option<Head> {
-            let mut client = RestoreClient::new(links.to(peer).ok()?);
+            let mut client = tally_node::client!(RestoreClient, links.to(peer).ok()?);
             let answer = timeout(RESTART, client.read_notary(ReadNotaryRequest {})).await;
             decode("head", &answer.ok()?.ok()?.get_ref().head).ok()?
         };

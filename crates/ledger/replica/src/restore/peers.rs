@@ -38,7 +38,7 @@ impl Restore {
     }
 
     async fn ask(&self, links: &Links, peer: u32) -> Option<Report> {
-        let mut client = RestoreClient::new(links.to(peer).ok()?);
+        let mut client = tally_node::client!(RestoreClient, links.to(peer).ok()?);
         let charter = charter_bytes(self.folder.keyring());
         let answer = timeout(SLOWEST_ANSWER, client.get_disk(GetDiskRequest { charter })).await;
         Some(answer.ok()?.ok()?.get_ref().into())
