@@ -8,7 +8,7 @@ use tally_archive::{Archive, NewBlock};
 use tally_consensus::{Location, Position};
 use tally_ledger::{Applied, ApplyError, Ledger, View};
 use tally_protocol::{
-    Attestation, CheckedHeader, Close, Entry, JudgedEntry, Keyring, PublicKey, SignedHeader,
+    Attestation, CheckedHeader, Close, Entry, Hash, JudgedEntry, Keyring, PublicKey, SignedHeader,
     SigningKey,
 };
 
@@ -31,6 +31,8 @@ pub struct AppliedBlock {
     pub view: View,
     /// The keys that it revokes.
     revoked: Vec<PublicKey>,
+    /// Under its header's chain root.
+    chain_peaks: Vec<Hash>,
 }
 
 /// It has its block proof.
@@ -62,6 +64,7 @@ pub(crate) fn adopt_charter_of(view: &View, keyring: &Keyring) {
 impl ClosedBlock {
     pub fn apply(self, ledger: &mut Ledger, keyring: &Keyring) -> Result<AppliedBlock, ApplyError> {
         let before = ledger.view().register().clone();
+        let chain_peaks = ledger.view().chain().peaks().to_vec();
         let applied = ledger.apply(&self.entries, &self.close)?;
         adopt_charter_of(ledger.view(), keyring);
         let after = ledger.view().register();
@@ -73,6 +76,7 @@ impl ClosedBlock {
             applied,
             view: ledger.view().clone(),
             revoked,
+            chain_peaks,
             closed: self,
         })
     }
@@ -100,9 +104,12 @@ impl AttestedBlock {
             closed,
             applied,
             view,
+            chain_peaks,
             ..
         } = self.block;
         let header = self.signed.check(keyring)?;
+        // The block then has a path even if every older one is lost.
+        archive.learn_chain_peaks(&header, &chain_peaks);
         let entries = (closed.entries.into_iter().zip(&applied.verdicts))
             .map(|(entry, verdicts)| JudgedEntry::new(entry, verdicts.iter().map(Result::is_ok)));
         archive.append(NewBlock {

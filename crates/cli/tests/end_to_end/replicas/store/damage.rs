@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tally_api::{BlockPathAnswer, Call};
 use tally_protocol::Outcome;
 
 use super::{ALL, Replicas, files_under, flip_a_bit, flip_bits, objects, settings};
@@ -190,5 +191,27 @@ async fn replicas_serve_and_raise_an_alarm_once_every_archive_is_deleted() {
         let outcome = final_outcome(&replicas.only(replica), &intent).await;
         assert!(matches!(outcome, Outcome::Committed(_)));
         replicas.alarm_with(replica, "old blocks").await;
+    }
+}
+
+#[tokio::test]
+async fn a_new_block_has_a_path_once_every_archive_is_deleted() {
+    let replicas = Replicas::start_with(settings(None)).await;
+    replicas.pay_often().await;
+    replicas.pass_blocks(25).await;
+    replicas.delete_archives();
+    replicas.restart_all().await;
+    let block = replicas.pay(1).await.1.height();
+    let (later, _) = replicas.pay(1).await;
+    for replica in ALL {
+        let reader = replicas.only(replica);
+        final_outcome(&reader, &later).await;
+        let path = async || {
+            let call = Call::BlockPath { block };
+            reader.ask::<BlockPathAnswer>(call).await.ok()
+        };
+        let BlockPathAnswer { tip, path } = eventually("the block has a path", path).await;
+        assert!(path.header.height == block && block < tip.header.height);
+        path.check(&tip.header).unwrap();
     }
 }
