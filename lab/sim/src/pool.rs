@@ -311,6 +311,7 @@ impl World {
         match message.message {
             Some(Message::Task(task)) => slots.handle_task(link, task),
             Some(Message::ComeFrom(from)) => slots.handle_call(self.net.now, link, from),
+            Some(Message::Unused(is_unused)) => slots.handle_unused(link, is_unused),
             Some(Message::Echo(echo)) => slots.handle_echo(link, echo),
             // The operator replaces a prover that is barred or revoked.
             Some(Message::Refused(_)) => {

@@ -206,7 +206,7 @@ pub(crate) async fn run(
             }
             () = sleep(SLOWEST_ANSWER) => {
                 let slots = &mut node.state.lock().slots;
-                if !slots.is_serving() && dialled.len() <= slots.ranking.cell().count() {
+                if slots.seeks_outsider() && dialled.len() <= slots.ranking.cell().count() {
                     outsider = slots.ranking.next_outsider();
                 }
             }
@@ -285,6 +285,7 @@ impl Node {
                 match message {
                     Message::Task(_) if Some(index) < void => {}
                     Message::Void(_) => {}
+                    Message::Unused(it) => self.with(|slots, _| slots.handle_unused(link, it)),
                     Message::Task(task) => self.with(|slots, _| slots.handle_task(link, task)),
                     Message::ComeFrom(from) => {
                         self.with(|slots, now| slots.handle_call(now, link, from))

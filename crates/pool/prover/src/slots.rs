@@ -1,9 +1,9 @@
 //! One prover's slots, and the dispatcher that it offers them to. No I/O and no clock.
 //!
 //! A prover is connected to the dispatchers of its cell. It serves the first that welcomes it, until
-//! that link ends or another dispatcher calls it over.
+//! that link ends or another dispatcher calls it over. If gateways use none of them, it serves an outsider.
 
-use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
 use std::time::Duration;
 
 use tally_pool_link::wire::{Answer, Offer, Task, answer, from_prover::Message};
@@ -41,6 +41,8 @@ pub struct Slots {
     seed: u64,
     /// The links that have welcomed this prover, each with the proofs in progress for it.
     links: BTreeMap<Connection, u32>,
+    /// Those whose dispatchers say that no gateway uses them.
+    unused: BTreeSet<Connection>,
     serving: Option<Connection>,
     /// The dispatcher that it was last called away from, and when.
     left: Option<(u32, Time)>,
@@ -69,19 +71,35 @@ impl Slots {
         self.serving.is_some()
     }
 
-    /// A link beyond the cell is kept only while the prover works for it.
+    /// No dispatcher that has welcomed it is in use.
+    pub fn seeks_outsider(&self) -> bool {
+        self.links.keys().all(|it| self.unused.contains(it))
+    }
+
+    /// A link beyond the cell is kept only while the prover works for it, or may soon.
     pub fn needs(&self, link: Connection) -> bool {
+        let may_serve = self.serving.is_none_or(|it| it == link) || self.seeks_outsider();
         self.ranking.is_in_cell(link.dispatcher)
-            || self.serving.is_none_or(|it| it == link)
+            || (may_serve && !self.unused.contains(&link))
             || self.links.get(&link).is_some_and(|proofs| *proofs > 0)
+    }
+
+    pub fn handle_unused(&mut self, link: Connection, is_unused: bool) {
+        match is_unused {
+            true => self.unused.insert(link),
+            false => self.unused.remove(&link),
+        };
     }
 
     pub fn handle_echo(&mut self, link: Connection, echo: u64) {
         self.outputs
             .push_back(Output::Send(link, Message::Echo(echo)));
+        let is_sought = !self.ranking.is_in_cell(link.dispatcher)
+            && !self.unused.contains(&link)
+            && self.seeks_outsider();
         if let Entry::Vacant(new) = self.links.entry(link) {
             new.insert(0);
-            match self.serving.is_some() || self.stopping {
+            match (self.serving.is_some() && !is_sought) || self.stopping {
                 true => self.offer(link),
                 false => self.serve(Some(link)),
             }
@@ -90,6 +108,7 @@ impl Slots {
 
     pub fn handle_closed(&mut self, link: Connection) {
         self.links.remove(&link);
+        self.unused.remove(&link);
         if self.serving == Some(link) {
             self.spares.clear();
             let rank = |it: &Connection| (it.is_near, rendezvous(self.seed, it.dispatcher));

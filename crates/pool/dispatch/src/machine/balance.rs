@@ -21,12 +21,24 @@ const CALL_TIME: Duration = HICCUP.saturating_mul(2);
 const LONG_QUEUE: Duration = RETRY_PAUSE;
 /// The gateways that were out of reach together with a prover have dialled again within this long.
 const REDIAL_TIME: Duration = RETRY_PAUSE;
+/// A gateway that starts has dialled sooner.
+const UNUSED_AFTER: Duration = HICCUP.saturating_mul(10);
 /// A shortfall under this part of the share is left to the jobs, which go by slots anyway.
 const TOLERANCE: f64 = 0.03;
 /// A prover is called if this much of it is missing. Over a half, so that it is not called back.
 const WORTH_MOVING: f64 = 0.75;
 
 impl Dispatcher {
+    pub(super) fn note_use(&mut self, now: Time) {
+        let is_unused = self.fresh_pings(now).all(|it| it.share == 0);
+        self.unused_since = is_unused.then(|| self.unused_since.unwrap_or(now));
+    }
+
+    /// Its provers are told, since nobody can call them over if their whole cell is unused.
+    pub fn is_unused(&self, now: Time) -> bool {
+        self.unused_since.is_some_and(|it| now >= it + UNUSED_AFTER)
+    }
+
     pub(super) fn call_provers(&mut self, now: Time) {
         let (me, demand) = (self.index, self.demand(now));
         if self.is_stopping

@@ -112,6 +112,8 @@ pub struct Dispatcher {
     provers: Provers,
     echoes: Echoes,
     no_calls_until: Time,
+    /// Since when no gateway has given it a share.
+    unused_since: Option<Time>,
     /// Names that may not join, until when, and what they are told.
     barred: BTreeMap<String, (Time, &'static str)>,
     revoked: HashSet<PublicKey>,
@@ -194,6 +196,7 @@ impl Dispatcher {
             last_status: Default::default(),
             provers: Provers::default(),
             echoes: Echoes::default(),
+            unused_since: None,
             no_calls_until: Time::ZERO,
             barred: BTreeMap::new(),
             revoked: HashSet::default(),
@@ -295,6 +298,7 @@ impl Dispatcher {
         self.fill_slots(now);
         self.send_echo(now);
         self.call_provers(now);
+        self.note_use(now);
         while let Some((_, key)) = self.proof_expiries.pop_front_if(|(until, _)| *until <= now) {
             self.proofs.remove(&key);
         }

@@ -68,6 +68,8 @@ struct State {
     /// The wall clock is read once, so that a jump in it cannot disturb leases or the queue.
     started: (Instant, Time),
     deafness: deafness::Deafness,
+    /// As its provers were last told.
+    is_unused: bool,
     last_link: LinkId,
     gateways: HashMap<LinkId, UnboundedSender<wire::ToGateway>>,
     provers: HashMap<LinkId, UnboundedSender<wire::ToProver>>,
@@ -105,6 +107,16 @@ impl Shared {
         }
     }
 
+    fn pass_on_use(&self) {
+        let is_unused = self.with(|machine, now| machine.is_unused(now));
+        let mut state = self.0.lock();
+        if std::mem::replace(&mut state.is_unused, is_unused) != is_unused {
+            for prover in state.provers.values() {
+                _ = prover.send(Message::Unused(is_unused).into());
+            }
+        }
+    }
+
     fn add_prover(&self, link: LinkId, prover: UnboundedSender<wire::ToProver>) {
         let mut state = self.0.lock();
         if !state.charter.is_empty() {
@@ -112,6 +124,9 @@ impl Shared {
         }
         if let Some(message) = &state.rulebook {
             _ = prover.send(message.clone());
+        }
+        if state.is_unused {
+            _ = prover.send(Message::Unused(true).into());
         }
         state.provers.insert(link, prover);
     }
@@ -152,6 +167,7 @@ impl Server {
             machine: Dispatcher::new(tls.peer().index, keyring, Config::default(), ticket_key),
             started: (Instant::now(), started_at),
             deafness: Default::default(),
+            is_unused: false,
             last_link: started_at.as_micros() as u64,
             gateways: HashMap::default(),
             provers: HashMap::default(),
@@ -221,5 +237,6 @@ async fn keep_time(shared: &Shared) {
             machine.handle_tick(now);
             machine.figures(now)
         }));
+        shared.pass_on_use();
     }
 }

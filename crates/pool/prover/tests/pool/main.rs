@@ -149,6 +149,18 @@ async fn provers_leave_a_dispatcher_that_no_gateway_reaches() {
 }
 
 #[tokio::test]
+async fn provers_leave_a_cell_that_no_gateway_uses_and_return_once_one_does() {
+    let mut network = Network::new(5);
+    let _provers = network.provers(8, 1).await;
+    let tls = network.authority.identity(Peer::gateway(0));
+    network.gateway = Gateway::new(&tls, &network.addresses[..1]);
+    until(async || network.split().await == [8, 0, 0, 0, 0]).await;
+    network.prove_all(0..8).await;
+    network.gateway = Gateway::new(&tls, &network.addresses);
+    until(async || network.split().await[0] <= 4).await;
+}
+
+#[tokio::test]
 async fn a_dispatcher_that_nobody_else_was_told_of_gets_its_share() {
     let mut network = Network::new(1);
     let mut provers = network.host(PROVER_KEY, 1);
