@@ -26,7 +26,7 @@ struct Open {
 pub(crate) struct Feed {
     blocks: Option<Open>,
     has_notes: bool,
-    /// When the stream last brought a block, or no replica had a later one.
+    /// When the stream last brought any bytes, or no replica had a later block.
     last_level: Instant,
     accounts: Option<Open>,
     follow_at: Instant,
@@ -73,6 +73,12 @@ impl Feed {
         (self.last_level, self.failures) = (now, 0);
     }
 
+    pub fn bytes_came(&mut self, now: Instant, stream: StreamId) {
+        if self.blocks.is_some_and(|open| open.stream == stream) {
+            self.last_level = now;
+        }
+    }
+
     pub fn stop_loading(&mut self) {
         self.accounts = None;
     }
@@ -100,7 +106,7 @@ impl Feed {
         if usable.is_empty() {
             return;
         }
-        // The block after an outage is large, and each new stream starts it again.
+        // The block after an outage is large, and a busy server is slow to begin sending it.
         let patience = if self.failures > 0 {
             LONGEST_BLOCK
         } else {

@@ -79,6 +79,9 @@ pub(crate) struct Signs {
     pub tip: Option<(u64, Instant)>,
     pub is_revoked: bool,
     pub any_replica_serves: bool,
+    pub reaches_most_replicas: bool,
+    /// Between two blocks, unless there is an outage.
+    pub longest_gap: Duration,
     /// Most other gateways fell silent when the blocks did, as when this one's zone is cut off.
     pub lost_its_peers: bool,
     pub hears_all_peers: bool,
@@ -106,6 +109,10 @@ pub(crate) struct Fitness {
     proverless_alone_since: Option<Instant>,
     /// The tip's height, and since when the pool has known a later block.
     behind_pool: Option<(u64, Instant)>,
+    /// The chain's, as last heard.
+    height: Option<u64>,
+    /// The first and the latest of a run of blocks while no replica served it, with most out of reach.
+    left_behind: Option<[Instant; 2]>,
     /// Since when payments have come that this gateway could not take or have proved.
     failing_since: Option<Instant>,
     /// The first and the latest block with others' transactions while this gateway stored none.
@@ -217,6 +224,19 @@ impl Fitness {
         (self.passed_over).take_if(|[first, _]| stuck_since.is_none_or(|since| since > *first));
     }
 
+    /// Blocks that go on while it reaches no replica show that the fault is its own. They may come
+    /// from a mirror. Before its first block it goes by the other gateways'.
+    fn is_left_behind(&mut self, now: Instant, signs: &Signs) -> bool {
+        let has_replicas = signs.any_replica_serves || signs.reaches_most_replicas;
+        let height = signs.tip.map(|(height, _)| height).or(signs.peers_height);
+        // A block may also come just after an outage begins, or just before a probe shows its end.
+        (self.left_behind).take_if(|[_, last]| has_replicas || now > *last + signs.longest_gap);
+        if std::mem::replace(&mut self.height, height) < height && !has_replicas {
+            self.left_behind.get_or_insert([now; 2])[1] = now;
+        }
+        (self.left_behind).is_some_and(|[first, last]| last > first + signs.longest_gap)
+    }
+
     /// Returns the reason if the gateway has just become unfit, or has a new reason.
     pub fn judge(&mut self, now: Instant, signs: &Signs) -> Option<Unfit> {
         let others = (self.others).filter(|(_, heard)| now < *heard + LONGEST_PROBATION);
@@ -254,6 +274,7 @@ impl Fitness {
         });
         let reasons = [
             (self.draining_since.is_some(), Unfit::Draining),
+            (self.is_left_behind(now, signs), Unfit::CutOff),
             (signs.tip.is_none(), Unfit::Starting),
             (is_cut_off, Unfit::CutOff),
             (self.health.is_resting(now), Unfit::Slow),

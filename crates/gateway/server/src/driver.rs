@@ -46,6 +46,7 @@ pub(crate) enum Input {
     Read(ReadId, ReplyBody),
     Probe(usize, Probed),
     Block(Box<Block>, OwnedSemaphorePermit),
+    FeedBytes(StreamId),
     Accounts(StreamId, pb::AccountsPage, OwnedSemaphorePermit),
     AccountsLoaded(StreamId),
     Grant(StreamId, pb::Grant),
@@ -231,6 +232,7 @@ impl Driver {
                     self.machine.set_mirrors(now, &mirrors);
                 }
             }
+            Input::FeedBytes(stream) => machine.handle_feed_bytes(now, stream),
             Input::Accounts(stream, page, _room) => match AccountRow::unpack(&page.rows) {
                 Ok(rows) => machine.handle_accounts(now, stream, page.height, rows),
                 Err(_) => machine.handle_stream_ended(now, stream, None),

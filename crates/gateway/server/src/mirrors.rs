@@ -9,6 +9,8 @@ use tally_node::{NodeFolder, Peer, Tls, threads};
 use tally_protocol::RegisteredNode;
 use tonic::transport::Channel;
 
+use crate::streams::feed_channel;
+
 pub(crate) struct Mirrors {
     tls: Tls,
     zone: String,
@@ -77,7 +79,7 @@ fn dial(tls: &Tls, mirror: Peer, node: &RegisteredNode) -> Result<MirrorLinks> {
     Ok(MirrorLinks {
         probes,
         reads,
-        blocks: tls.channel(mirror, &address)?,
+        blocks: feed_channel(tls, mirror, &address)?,
         accounts: tls.channel(mirror, &address)?,
     })
 }

@@ -3,12 +3,13 @@
 use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
+use http_body_util::BodyExt;
 use tally_api::{
     BlockSummary, Refusal, adopt_charter,
     pb::{self, replica_client::ReplicaClient, tally_client::TallyClient},
 };
 use tally_gateway_machine::{Block, StreamId};
-use tally_node::{NodeFolder, Role, threads};
+use tally_node::{NodeFolder, Peer, Tls, threads};
 use tally_protocol::HeaderChecker;
 use tally_timing::{HICCUP, RETRY_PAUSE};
 use tokio::{
@@ -18,7 +19,8 @@ use tokio::{
 };
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::{Status, transport::Channel};
+use tonic::{Status, body::Body, codegen::http::Response, transport::Channel};
+use tower::ServiceExt;
 
 use crate::{
     copies::Copies,
@@ -33,6 +35,8 @@ const SUMMARY_BYTES_IN_PLACE: usize = 1 << 20;
 const REST_PER_PAGE: u32 = 3;
 /// Blocks that the machine has not taken yet.
 const QUEUED_MESSAGES: usize = 2;
+/// Well within the silence after which the machine leaves a feed.
+const TELL_OF_BYTES_EVERY: std::time::Duration = HICCUP.saturating_mul(2);
 
 /// One kind of stream. Each has its own connections, so that none waits behind another's bytes.
 struct Kind {
@@ -41,18 +45,21 @@ struct Kind {
 }
 
 impl Kind {
-    fn new(folder: &NodeFolder) -> Result<Self> {
+    fn new(folder: &NodeFolder, channel: fn(&Tls, Peer, &str) -> Result<Channel>) -> Result<Self> {
+        let places = (0..).zip(folder.replica_places());
+        let replicas = places.map(|(index, at)| channel(&folder.tls, Peer::replica(index), &at));
         Ok(Self {
-            replicas: folder
-                .tls
-                .channels(Role::Replica, &folder.replica_places())?,
+            replicas: replicas.collect::<Result<_>>()?,
             open: None,
         })
     }
 
+    fn channel(&self, replica: usize, mirror: Option<&Channel>) -> Channel {
+        mirror.unwrap_or_else(|| &self.replicas[replica]).clone()
+    }
+
     fn client(&self, replica: usize, mirror: Option<&Channel>) -> ReplicaClient<Channel> {
-        let channel = mirror.unwrap_or_else(|| &self.replicas[replica]);
-        tally_node::client!(ReplicaClient, channel.clone())
+        tally_node::client!(ReplicaClient, self.channel(replica, mirror))
     }
 
     fn start(
@@ -83,6 +90,23 @@ impl Kind {
     }
 }
 
+pub(crate) fn feed_channel(tls: &Tls, server: Peer, address: &str) -> Result<Channel> {
+    let endpoint = tls.endpoint(server, address)?;
+    Ok(endpoint.with_small_frames().connect_lazy())
+}
+
+/// Tells the machine while a feed's bytes arrive, since a whole block may take long.
+fn watch(body: Body, inbox: Inbox, stream: StreamId) -> Body {
+    let mut told = Instant::now();
+    Body::new(body.map_frame(move |frame| {
+        if told.elapsed() >= TELL_OF_BYTES_EVERY {
+            told = Instant::now();
+            _ = inbox.send(Input::FeedBytes(stream));
+        }
+        frame
+    }))
+}
+
 pub(crate) struct Streams {
     inbox: Inbox,
     headers: Arc<HeaderChecker>,
@@ -97,7 +121,8 @@ pub(crate) struct Streams {
 
 impl Streams {
     pub fn new(folder: &NodeFolder, inbox: Inbox) -> Result<Self> {
-        let (blocks, offers) = (Kind::new(folder)?, Kind::new(folder)?);
+        let blocks = Kind::new(folder, feed_channel)?;
+        let offers = Kind::new(folder, Tls::channel)?;
         let mut warming = JoinSet::new();
         for replica in blocks.replicas.iter().chain(&offers.replicas) {
             warming.spawn(keep_connected(replica.clone()));
@@ -109,7 +134,7 @@ impl Streams {
             inbox,
             headers: Arc::new(HeaderChecker::new(folder.keyring().clone())),
             blocks,
-            accounts: Kind::new(folder)?,
+            accounts: Kind::new(folder, Tls::channel)?,
             offers,
             offered: mpsc::unbounded_channel().0,
         })
@@ -123,7 +148,12 @@ impl Streams {
         request: pb::FollowRequest,
     ) {
         let mirror = mirrors.get(replica).map(|it| &it.blocks);
-        let (mut client, inbox) = (self.blocks.client(replica, mirror), self.inbox.clone());
+        let (channel, inbox) = (self.blocks.channel(replica, mirror), self.inbox.clone());
+        let watched = channel.map_response({
+            let inbox = inbox.clone();
+            move |response: Response<Body>| response.map(|body| watch(body, inbox, stream))
+        });
+        let mut client = tally_node::client!(ReplicaClient, watched);
         let (headers, room) = (
             self.headers.clone(),
             Arc::new(Semaphore::new(QUEUED_MESSAGES)),

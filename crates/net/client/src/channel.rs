@@ -22,6 +22,7 @@ pub const STREAM_WINDOW: u32 = 16 << 20;
 /// Several streams' worth, so that one stalled stream does not block its neighbours.
 pub const CONNECTION_WINDOW: u32 = 128 << 20;
 pub const MAX_FRAME: u32 = 1 << 20;
+const SMALL_FRAME: u32 = 64 << 10;
 /// A ping's answer waits behind all that was sent before it, so it is given no deadline that
 /// matters. The ping only makes a live peer send bytes.
 pub const PING_TIMEOUT: Duration = IDLE_CONNECTION.saturating_mul(100);
@@ -76,6 +77,12 @@ impl Endpoint {
     pub fn with_user_agent(self, product: String) -> Result<Self> {
         let http2 = self.http2.user_agent(product)?;
         Ok(Self { http2, ..self })
+    }
+
+    /// A body is passed on in whole frames, so a caller that watches it arrive needs small ones.
+    pub fn with_small_frames(self) -> Self {
+        let http2 = self.http2.max_frame_size(SMALL_FRAME);
+        Self { http2, ..self }
     }
 
     /// A channel with its own connection, which its clones share. Call it inside a Tokio runtime.

@@ -18,7 +18,7 @@ use crate::{
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Blocks, Jobs},
-    limits::{BACKLOG, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, TICK},
+    limits::{BACKLOG, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE, TICK},
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
@@ -204,6 +204,11 @@ impl<C: Caller> Gateway<C> {
     pub fn handle_journal_written(&mut self, now: Instant) {
         self.out.now = now;
         (self.jobs).journal_written(self.chain.as_ref(), &mut self.out);
+    }
+
+    /// Part of a block has arrived.
+    pub fn handle_feed_bytes(&mut self, now: Instant, stream: StreamId) {
+        self.feed.bytes_came(now, stream);
     }
 
     /// A stream of any kind has failed or ended early. `leader` is its refusal's hint.
@@ -443,6 +448,11 @@ impl<C: Caller> Gateway<C> {
                 .map(|chain| (chain.height(), chain.quiet_after(&self.keyring))),
             is_revoked: (self.chain.as_ref()).is_some_and(|it| it.refuses(&self.key)),
             any_replica_serves: self.replicas.highest().is_some(),
+            reaches_most_replicas: 2 * self.replicas.reachable() > self.replicas.count(),
+            longest_gap: match &self.chain {
+                Some(chain) => chain.quiet_after(&self.keyring) - chain.tip_came,
+                None => self.keyring.reclaim_block() + SILENCE,
+            },
             lost_its_peers: (self.chain.as_ref())
                 .is_some_and(|it| peers.most_were_lost_at(it.tip_came)),
             hears_all_peers: peers.are_all_heard(),

@@ -6,6 +6,7 @@ mod chaos;
 mod expiries;
 mod health;
 mod lanes;
+mod links;
 mod listening;
 mod lost_races;
 mod mirrors;

@@ -123,6 +123,8 @@ pub struct World {
     /// How long each block occupies the way to the gateway.
     pub block_time: Duration,
     feed_free: Instant,
+    /// A height, and how long that block takes to arrive on each stream that sends it.
+    pub large_block: Option<(u64, Duration)>,
     /// Offers are lost on every route.
     pub stores_nothing: bool,
     pub credit_per_block: u64,
@@ -180,6 +182,7 @@ impl World {
             feed_is_frozen: false,
             block_time: Duration::ZERO,
             feed_free: now,
+            large_block: None,
             stores_nothing: false,
             credit_per_block: 2 << 20,
             log_time: Duration::ZERO,
@@ -303,8 +306,10 @@ impl World {
             Output::Read(read) => self.read(read),
             Output::Probe { replica } => self.probe(replica),
             Output::Follow {
-                replica, request, ..
-            } => self.follow(replica, request),
+                stream,
+                replica,
+                request,
+            } => self.follow(stream, replica, request),
             Output::LoadAccounts { stream, .. } => self.load_accounts(stream),
             Output::OpenOffers { stream, replica } => self.open_offers(stream, replica),
             Output::Offer(offered) => self.offer(offered),

@@ -1,6 +1,6 @@
 //! Three replicas of one ledger, and the links to them.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tally_api::{Cause, Refusal, ReplyBody, Response, pb};
 use tally_gateway_machine::{Block, Probed, Read, StreamId};
@@ -28,9 +28,12 @@ pub struct Replica {
 }
 
 pub(super) struct Follower {
+    stream: StreamId,
     replica: usize,
     next: u64,
     notes: bool,
+    /// When it began to send the large block.
+    began: Option<Instant>,
 }
 
 pub(super) struct Offers {
@@ -106,13 +109,15 @@ impl World {
         }
     }
 
-    pub(super) fn follow(&mut self, replica: usize, request: pb::FollowRequest) {
+    pub(super) fn follow(&mut self, stream: StreamId, replica: usize, request: pb::FollowRequest) {
         let newest = self.height_at(replica);
         let at_hand = |from: &u64| (newest.saturating_sub(128)..=newest + 1).contains(from);
         self.follower = Some(Follower {
+            stream,
             replica,
             next: request.from_height.filter(at_hand).unwrap_or(newest),
             notes: request.notes,
+            began: None,
         });
         self.follows += 1;
         self.send_blocks();
@@ -120,15 +125,23 @@ impl World {
 
     pub(super) fn send_blocks(&mut self) {
         while let Some(Follower {
+            stream,
             replica,
             next,
             notes,
+            began,
         }) = self.follower
             && next <= self.height_at(replica)
             && !self.replicas[replica].is_cut
             && !self.feed_is_frozen
             && self.feed_free <= self.now
         {
+            if let Some((_, time)) = self.large_block.filter(|it| it.0 == next) {
+                let began = *(self.follower.as_mut().unwrap().began).get_or_insert(self.now);
+                if self.now < began + time {
+                    return self.gateway.handle_feed_bytes(self.now, stream);
+                }
+            }
             self.feed_free = self.now + self.block_time;
             let mut summary = self.ledger.blocks[next as usize].summary.clone();
             summary.leader = Some(self.leader as u32);
@@ -136,9 +149,11 @@ impl World {
             let block = Block::check(&self.headers, summary).unwrap();
             self.answer_after(replica, |it, _| it.gateway.handle_block(it.now, block));
             self.follower = Some(Follower {
+                stream,
                 replica,
                 next: next + 1,
                 notes,
+                began,
             });
         }
     }
