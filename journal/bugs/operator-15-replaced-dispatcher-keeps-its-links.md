@@ -13,8 +13,14 @@
 **A prover whose only dispatcher is the thief's program** heard nothing, and did not go over to the new one. If its folder lists one dispatcher, it now calls that address afresh every 10 s, and the charter that it is sent ends the thief's link.
 `a_prover_leaves_the_thief_of_its_only_dispatcher_for_the_new_one` fails without that. It costs the dispatcher a handshake for each prover's process every 10 s, which was not timed.
 
-**What remains.** That attempt fails if the thief also keeps the address, since a prover's folder names no other node: `a_prover_leaves_a_thief_who_keeps_the_address_of_its_only_dispatcher` is expected to fail.
-It gets no gateway's job there, and copying its folder again frees it.
+**A thief who also keeps the addresses** beat that through release 0.5.0, since a prover's folder named no other node. It now names the gateways, and each time that the prover calls a dispatcher afresh, it also calls a random gateway, as a wallet would. The handshake brings the charter.
+`a_prover_leaves_a_thief_who_keeps_the_address_of_its_only_dispatcher` was expected to fail before this.
+
+- Replicas would serve as well, but there are at most five, and an idle pool of 20,000 makes 2,000 calls a second. Gateways grow with the pool, and their port is open to everyone.
+- Dispatchers could tell provers the addresses, with no upgrade step. A prover that starts under the thief would never hear them.
+- The charter could list the first gateways, but wallets behind a balancer would then dial them directly.
+
+So `tally upgrade` adds the line to older folders, and the operator copies it over. A running prover reads it at its next call. The cost is one more handshake and one read of the tip for each idle prover's process every 10 s, which was not timed.
 
 **A prover of several dispatchers** now calls one of them in turn, after 10 s in which it proved nothing, and otherwise every 5 minutes. With about 1,000 provers to a dispatcher, an idle pool costs it 100 handshakes a second, or 4% of a core by the figure below, and a busy one a thirtieth of that.
 `timed_a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatchers` was expected to fail before this.

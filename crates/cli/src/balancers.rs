@@ -14,8 +14,9 @@ pub struct Args {
     balancers: Vec<Balancer>,
 }
 
-pub fn run(args: &Args) -> Result<()> {
-    let balanced = args.folder.open()?.share_keys_behind(&args.balancers)?;
+pub async fn run(args: &Args) -> Result<()> {
+    let (operator, _turn) = args.folder.open_up_to_date().await?;
+    let balanced = operator.share_keys_behind(&args.balancers)?;
     println!(
         "Put each key into the `secrets` folder of its gateway, and restart them one at a time:"
     );

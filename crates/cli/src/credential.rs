@@ -21,7 +21,7 @@ pub enum Command {
     List,
     /// Order a revocation through the ledger, and wait until a block holds it. This is final.
     Revoke {
-        /// A name from `list`, such as prover-1, or its public key.
+        /// A name from `list`, such as prover-1, or its public key. Or a dispatcher's name.
         name_or_key: String,
         /// The key is not in `list`, because the copy of the operator's folder that issued it was never imported.
         #[arg(long)]
@@ -104,19 +104,18 @@ pub async fn run(args: Args) -> Result<()> {
             Ok(())
         }
         Command::Replace(args) => {
-            let (mut operator, _turn) = folder.open_in_turn()?;
-            operator.catch_up_with_nodes().await?;
+            let (mut operator, _turn) = folder.open_up_to_date().await?;
             crate::replace::run(&mut operator, args).await
         }
         Command::Renew { nodes, days } => renew(folder, nodes, days).await,
         Command::Publish => {
-            let (operator, _turn) = folder.open_in_turn()?;
+            let (operator, _turn) = folder.open_up_to_date().await?;
             operator.publish().await?;
             println!("Wallets now learn the present gateways.");
             if operator.end_outgrown_sets().await? {
                 println!("A block's proof now takes a majority of the present replicas.");
             }
-            Ok(())
+            operator.check_no_key_is_contested()
         }
         Command::List => list(&folder.open()?).await,
         Command::Revoke {
@@ -127,8 +126,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn renew(folder: &OperatorFolder, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
-    let (mut operator, _turn) = folder.open_in_turn()?;
-    operator.catch_up_with_nodes().await?;
+    let (operator, _turn) = folder.open_up_to_date().await?;
     if nodes.is_empty() {
         operator.check_lists_every_node()?;
         nodes = operator.key_holders()?;
@@ -232,6 +230,16 @@ async fn list(operator: &Operator) -> Result<()> {
 
 /// Nothing undoes a revocation, so it does not wait for another command.
 async fn revoke(folder: &OperatorFolder, name_or_key: &str, issued_elsewhere: bool) -> Result<()> {
+    if let Ok(node) = name_or_key.parse::<Peer>()
+        && node.role == Role::Dispatcher
+    {
+        let (operator, _turn) = folder.open_up_to_date().await?;
+        operator.dismiss_dispatcher(node).await?;
+        println!(
+            "Revoked {node}. Before a gateway, prover, dispatcher or scaler restarts, its node.toml must list another dispatcher."
+        );
+        return Ok(());
+    }
     let operator = folder.open()?;
     if let Ok(key) = name_or_key.parse()
         && !operator.known_register()?.is_registered(&key)

@@ -178,7 +178,7 @@ async fn run(command: Command) -> Result<()> {
         Command::BenchPhones { pace_ms } => tally_bench::phones::run(pace_ms).await,
         Command::Status(args) => status::run(args).await,
         Command::Replicas(args) => replicas::run(args).await,
-        Command::Balancers(args) => balancers::run(&args),
+        Command::Balancers(args) => balancers::run(&args).await,
         Command::Control(args) => control::run(args).await,
         Command::Tier(args) => tier::run(args).await,
         Command::Upgrade(args) => upgrade::run(args).await,

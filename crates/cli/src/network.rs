@@ -79,6 +79,13 @@ impl OperatorFolder {
         Ok(Operator::open(&self.dir)?.without(self.without.0.clone()))
     }
 
+    /// Takes its turn, and then lists the nodes as the register and the charter have them.
+    pub async fn open_up_to_date(&self) -> Result<(Operator, Turn)> {
+        let (mut operator, turn) = self.open_in_turn()?;
+        operator.catch_up_with_nodes().await?;
+        Ok((operator, turn))
+    }
+
     pub fn open_in_turn(&self) -> Result<(Operator, Turn)> {
         let (operator, turn) = Operator::open_in_turn(&self.dir)?;
         Ok((operator.without(self.without.0.clone()), turn))

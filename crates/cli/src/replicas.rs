@@ -40,7 +40,7 @@ pub struct Ports {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (mut operator, _turn) = args.folder.open_in_turn()?;
+    let (mut operator, _turn) = args.folder.open_up_to_date().await?;
     let how_to_run = |operator: &Operator, node| {
         let (host, folder) = (
             &operator.layout().place(node)?.host,

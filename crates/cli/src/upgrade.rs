@@ -23,6 +23,14 @@ pub async fn run(args: Args) -> Result<()> {
     // The import may have brought nodes to the folder's list.
     let operator = args.folder.open()?;
     operator.check_none_is_shut_out(&operator.reports().await)?;
+    operator.check_no_key_is_contested()?;
+    for prover in operator.name_gateways_to_provers()? {
+        let folder = operator.folder_of(prover);
+        println!(
+            "Copy node.toml in {} over the running one: it now names the gateways.",
+            folder.display()
+        );
+    }
     if args.finish {
         operator.finish_upgrade().await?;
     }

@@ -97,8 +97,8 @@ async fn a_replica_that_lags_for_a_moment_does_not_have_a_change_refused() {
     let looks = Arc::new(AtomicU64::new(0));
     let answer = axum::routing::get(async move || {
         axum::Json(NodeStatus {
-            // The command's first look is only at the program's version.
-            ready: looks.fetch_add(1, Relaxed) >= 2,
+            // The command's first two looks are only for a newer charter.
+            ready: looks.fetch_add(1, Relaxed) >= 3,
             ..NodeStatus::default()
         })
     });

@@ -5,7 +5,7 @@ use std::{sync::Arc, thread, time::Duration};
 use anyhow::Result;
 use parking_lot::RwLock;
 
-use crate::{NodeFolder, metrics, status, tls::DAY};
+use crate::{NodeFolder, Role, metrics, status, tls::DAY};
 
 pub const PERIOD: Duration = Duration::from_secs(1);
 
@@ -34,13 +34,24 @@ impl NodeFolder {
         &self,
         read: fn(&Self) -> Result<T>,
     ) -> Result<Reloaded<T>> {
-        let (folder, value) = (self.unlocked(), Reloaded::fixed(read(self)?));
+        self.keep_updating(read(self)?, move |_, folder| read(folder))
+    }
+
+    /// The same where each reading builds on the one before.
+    pub fn keep_updating<T: Send + Sync + 'static>(
+        &self,
+        first: T,
+        read: impl Fn(&T, &Self) -> Result<T> + Send + 'static,
+    ) -> Result<Reloaded<T>> {
+        let (folder, value) = (self.unlocked(), Reloaded::fixed(first));
         let wanted = Arc::downgrade(&value.0);
         let keep_reading = move || {
             while wanted.strong_count() > 0 {
                 thread::sleep(PERIOD);
-                if let (Ok(new), Some(value)) = (read(&folder), wanted.upgrade()) {
-                    *value.write() = new.into();
+                if let Some(value) = wanted.upgrade().map(Reloaded)
+                    && let Ok(new) = read(&value.get(), &folder)
+                {
+                    *value.0.write() = new.into();
                 }
             }
         };
@@ -57,12 +68,17 @@ impl NodeFolder {
             "Until this node's certificate expires",
         );
         let folder = self.unlocked();
+        let zone_key = || self.keep_reading(|it| Ok(it.balancer_secret()?.map(|it| it.public())));
+        let zone_key = (self.config.role == Role::Gateway)
+            .then(zone_key)
+            .transpose()?;
         status::publish_keys(move |status| {
             let certificate = folder.tls.certificate();
             let seconds = certificate.seconds_left();
             left.set(seconds);
             status.network = Some(folder.genesis().network());
             status.charter = folder.keyring().charter_serial();
+            status.zone_key = zone_key.as_ref().and_then(|it| *it.get());
             status.certificate = certificate.serial;
             if certificate.is_due() && status.alarm.is_none() {
                 let when = match seconds {

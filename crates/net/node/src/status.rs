@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tally_protocol::NetworkId;
+use tally_protocol::{NetworkId, SealingKey};
 
 use crate::progress::{self, Progress};
 
@@ -40,6 +40,9 @@ pub struct NodeStatus {
     pub charter: u32,
     /// The charter that its certificate was issued under.
     pub certificate: u32,
+    /// The key in a gateway's folder that all behind its zone's load balancer share.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zone_key: Option<SealingKey>,
     /// Drawn at each start of the process, so that a watcher notices even a quick restart.
     pub run: u32,
     /// Anything else that the role reports, as a JSON object.

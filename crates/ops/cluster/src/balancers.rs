@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Error, Result, ensure};
-use tally_node::{ClientFile, NodeFolder, Peer, Role, Secret, SecretName, files};
+use tally_node::{ClientFile, Peer, Role, Secret, SecretName, files};
 use tally_protocol::SealingKey;
 
 use crate::{
@@ -57,23 +57,24 @@ impl Operator {
             "give one balancer for each of the gateways' zones, which are {zones:?}"
         );
         let folder = self.network_dir().join(FOLDER);
+        files::create_private_dir(&folder)?;
         let (mut file, mut keys) = (self.client_file(), Vec::new());
         (file.gateways, file.gateway_keys) = Default::default();
         for Balancer { address, zone } in balancers {
             let (secret, spare) = (Secret::generate(), folder.join(zone));
             for gateway in gateways().filter(|it| it.zone == *zone).map(|it| it.node) {
-                let name = SecretName::Balancer.file_name();
-                let path = match self.folder_of(gateway) {
-                    own if own.exists() => NodeFolder::inspect(&own)?.secret_path(name),
-                    _ => files::create_private_dir(&spare).map(|()| spare.join(name))?,
+                let secrets = match self.folder_of(gateway) {
+                    own if own.exists() => own.join("secrets"),
+                    _ => spare.clone(),
                 };
+                files::create_private_dir(&secrets)?;
+                let path = secrets.join(SecretName::Balancer.file_name());
                 secret.write(&path)?;
                 keys.push((gateway, path));
             }
             file.gateways.push(address.clone());
             file.gateway_keys.push(SealingKey::from_secret(&secret));
         }
-        files::create_private_dir(&folder)?;
         let client_file = folder.join(ClientFile::FILE_NAME);
         file.write(&client_file)?;
         Ok(Balanced { client_file, keys })

@@ -15,7 +15,10 @@ use tally_protocol::{
     RegisteredKey, SealingKey, SignedCharter, decode,
 };
 
-use crate::{NodeReport, Operator, Place, date::date_of_next_charter, directives::ORDER_TIMEOUT};
+use crate::{
+    NodeReport, Operator, Place, date::date_of_next_charter, directives::ORDER_TIMEOUT,
+    layout::has_left,
+};
 
 const RECORD: &str = "keys.json";
 const PUBLIC_HOST: &str = "public-host.json";
@@ -351,7 +354,8 @@ impl Operator {
                 datagram_key: line.datagram_key,
             };
             if register.is_revoked(&line.key) {
-                if !charter.has_retired(&line.name, 0) {
+                // Release 0.4.0 could give two gateways one name, and a drill's has the original's.
+                if has_left(&register, &line.name) && !charter.has_retired(&line.name, 0) {
                     charter.retire(line.name.clone());
                     charter.former_gateways.push(listed);
                 }
@@ -377,9 +381,15 @@ impl Operator {
 
     /// For wallets that are yet to be made.
     pub fn write_client_file(&self) -> Result<()> {
-        let mut file = self.client_file();
+        // This command may have learnt of other gateways since it began.
+        let newest = Self::open(self.folder().path())?;
+        let mut file = newest.client_file();
+        file.keyring = self.keyring().clone();
         if let Some(host) = self.read_file::<Option<String>>(PUBLIC_HOST)? {
-            let gateways = self.layout().of(Role::Gateway).map(|it| it.on_host(&host));
+            let gateways = newest
+                .layout()
+                .of(Role::Gateway)
+                .map(|it| it.on_host(&host));
             let gateways: Vec<_> = gateways.collect::<Result<_>>()?;
             file.gateways = gateways.iter().filter_map(Place::address).collect();
         }

@@ -41,6 +41,18 @@ fn next_index(register: &Register, kind: &str) -> u32 {
     names.filter_map(index).max().map_or(0, |last| last + 1)
 }
 
+/// Nothing takes a name back from the register, so this comes first.
+fn check_can_create(out: &Path) -> Result<()> {
+    ensure!(
+        out.symlink_metadata().is_err(),
+        "{} already exists",
+        out.display()
+    );
+    let trial = files::folder_of(out).join(format!(".trial-{}", rand::random::<u64>()));
+    (fs::create_dir_all(&trial).and_then(|()| fs::remove_dir(&trial)))
+        .with_context(|| format!("cannot create {}", out.display()))
+}
+
 impl Operator {
     /// Registers what `draft` decides. Until the register can be opened, this folder keeps it instead.
     async fn enter(&self, draft: impl Fn(&Register) -> Result<Vec<Change>>) -> Result<()> {
@@ -99,7 +111,7 @@ impl Operator {
 
     /// Writes to `out` a key with which one account's device proves for itself.
     pub async fn issue_device(&self, account: AccountId, out: &Path) -> Result<String> {
-        ensure!(!out.exists(), "{} already exists", out.display());
+        check_can_create(out)?;
         let key = self
             .issue_named("device", &[Grant::Device(account)])
             .await?
@@ -110,7 +122,7 @@ impl Operator {
 
     /// Writes a folder that can give permits and freeze accounts, and do nothing else.
     pub async fn issue_officer(&self, out: &Path) -> Result<Peer> {
-        ensure!(!out.exists(), "{} already exists", out.display());
+        check_can_create(out)?;
         self.open_register().await?;
         self.check_has_newest_authority()?;
         let key = self
@@ -124,7 +136,7 @@ impl Operator {
 
     /// Writes a folder that can read every node's status and metrics, and do nothing else.
     pub fn issue_monitor(&self, out: &Path) -> Result<()> {
-        ensure!(!out.exists(), "{} already exists", out.display());
+        check_can_create(out)?;
         self.write_whole_folder(out, Peer::new(Role::Monitor, 0), None)
     }
 
@@ -177,11 +189,7 @@ impl Operator {
                 return Ok(Vec::new());
             }
             let node = self.next_node(role, register)?;
-            ensure!(
-                !path_for(node).exists(),
-                "{} already exists",
-                path_for(node).display()
-            );
+            check_can_create(&path_for(node))?;
             let mut layout = Self::open(self.folder().path())?.layout().clone();
             layout.add(node, host, first_port)?;
             let place = layout.place(node)?.clone();

@@ -4,12 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde::Deserialize;
-use tally_node::{Peer, Role};
+use tally_node::{Role, amendments};
 use tally_protocol::{Change, Charter, PublicKey, Register, RegisteredKey};
 
-use crate::{Operator, Place};
+use crate::{Operator, Place, layout::has_left};
 
 const ISSUED: &str = "issued.json";
 /// Ends the name of a key that has been replaced.
@@ -58,35 +58,60 @@ impl Operator {
 
     pub(crate) fn with_imports(&self, mut register: Register) -> Result<Register> {
         self.import_into(&mut register)?;
+        // So that `revoke` knows them.
+        for contested in self.keys_to_import(&register)? {
+            register.change(self.genesis(), &Change::Register(contested), 0);
+        }
         Ok(register)
     }
 
-    /// Gives `register` all that it lacks, and returns those changes.
+    /// Whether the key's name is not its to take. The register would revoke it for a dismissed name,
+    /// and nothing undoes that. Only the folders of earlier releases may share a name in use.
+    fn is_contested(&self, register: &Register, key: &RegisteredKey) -> Result<bool> {
+        if register.is_revoked(&key.key) || register.keys_of(&key.name).next().is_none() {
+            return Ok(false);
+        }
+        let is_alike = register.keys_of(&key.name).any(|it| it.grant == key.grant);
+        let opening = self.folder().path().join(amendments::OPENING);
+        Ok(register.is_dismissed(&key.name) && is_alike || opening.try_exists()?)
+    }
+
+    /// Call it after an import, which passes over a contested key.
+    pub fn check_no_key_is_contested(&self) -> Result<()> {
+        let register = self.cached_register()?;
+        for line in self.keys_to_import(&register)? {
+            if self.is_contested(&register, &line)? {
+                bail!(
+                    "this folder's {} is not imported, since another copy has given or revoked that \
+                     name. If it is in use, issue and start another in its place. Then run `tally \
+                     credential revoke {}` here, and this command again",
+                    line.name,
+                    line.key
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives `register` all that it lacks, but for contested keys, and returns those changes.
     pub(crate) fn import_into(&self, register: &mut Register) -> Result<Vec<Change>> {
         let mut changes = Vec::new();
         let mut make = |register: &mut Register, change| {
             register.change(self.genesis(), &change, 0);
             changes.push(change);
         };
-        let keys = self.keys_to_import(register)?;
-        (keys.iter().cloned()).for_each(|key| make(register, Change::Register(key)));
         for key in self.recorded_as_revoked()? {
             if !register.is_revoked(&key) {
                 make(register, Change::Revoke(key));
             }
         }
-        // `revoke` took such a node out of this folder's list.
-        for node in keys.iter().filter_map(|it| it.name.parse::<Peer>().ok()) {
-            let name = node.to_string();
-            if self.layout().place(node).is_err()
-                && !register.is_dismissed(&name)
-                && register
-                    .keys_of(&name)
-                    .all(|it| register.is_revoked(&it.key))
-            {
-                make(register, Change::Dismiss(name));
+        let mut keys = Vec::new();
+        for key in self.keys_to_import(register)? {
+            if !self.is_contested(register, &key)? {
+                keys.push(Change::Register(key));
             }
         }
+        keys.into_iter().for_each(|key| make(register, key));
         for place in self
             .layout()
             .0
@@ -94,7 +119,7 @@ impl Operator {
             .filter(|it| it.node.role != Role::Replica)
         {
             let name = place.node.to_string();
-            if !register.nodes().contains_key(&name) && !register.is_dismissed(&name) {
+            if !register.nodes().contains_key(&name) && !has_left(register, &name) {
                 make(register, Change::Node(place.into()));
             }
         }

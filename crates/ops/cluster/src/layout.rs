@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 use tally_node::{Peer, Role, join_address};
-use tally_protocol::{Change, Charter, Member, RegisteredNode};
+use tally_protocol::{Change, Charter, Member, Register, RegisteredNode};
 
 use crate::imports::noted_dispatchers;
 
@@ -144,6 +144,13 @@ impl TryFrom<&RegisteredNode> for Place {
     }
 }
 
+/// Whether the node is dismissed, or has only revoked keys.
+pub(crate) fn has_left(register: &Register, name: &str) -> bool {
+    let mut keys = register.keys_of(name).peekable();
+    register.is_dismissed(name)
+        || keys.peek().is_some() && keys.all(|it| register.is_revoked(&it.key))
+}
+
 fn is_name(text: &str) -> bool {
     let in_name = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '-');
     !text.is_empty() && text.chars().all(in_name)
@@ -237,16 +244,23 @@ impl Layout {
         }
     }
 
-    /// Lists each replica where `charter` has it, and each dispatcher that it notes. A move that was cut
-    /// off, or a command from another copy of the operator's folder, has not changed this list.
+    /// Lists the replicas of `charter` where it has them, and each dispatcher that it notes. A change
+    /// that was cut off, or came from another copy of the operator's folder, has not changed this list.
     pub(crate) fn follow(&mut self, charter: &Charter) {
+        let members = || charter.replicas.iter().chain(&charter.leaving);
+        let is_member = |node: Peer| members().any(|it| it.index == node.index);
+        self.0
+            .retain(|it| it.node.role != Role::Replica || is_member(it.node));
         for member in &charter.replicas {
             if let Some(moved) = self.with_moved(member) {
                 *self = moved;
             }
         }
-        let known = self.of(Role::Dispatcher).count();
-        self.0.extend(noted_dispatchers(charter).skip(known));
+        for place in noted_dispatchers(charter) {
+            if self.place(place.node).is_err() {
+                self.insert(place);
+            }
+        }
     }
 
     /// Its ports are chosen as the move chose them.

@@ -14,7 +14,9 @@ use tally_protocol::{
 };
 use zeroize::Zeroizing;
 
-use crate::{Layout, NodeReport, Place, tls_authority::take_up_ordered_authority};
+use crate::{
+    Layout, NodeReport, Place, layout::has_left, tls_authority::take_up_ordered_authority,
+};
 
 pub(crate) const CA_KEY: &str = "ca.key";
 const NODES: &str = "nodes.json";
@@ -40,20 +42,34 @@ impl Operator {
         let mut layout: Layout = files::read_json(&folder.path().join(NODES))?;
         (layout.check()).with_context(|| format!("{NODES} in {} is damaged", path.display()))?;
         layout.follow(&folder.keyring().keys());
-        Self::create(folder, layout)
+        let mut operator = Self::create(folder, layout.clone())?;
+        // A key that this folder has yet to import keeps its node, and so does a revocation that it has yet to order.
+        let register = operator.cached_register()?;
+        let registers = [operator.with_imports(register.clone())?, register];
+        let is_gone = |node: Peer| registers.iter().all(|it| has_left(it, &node.to_string()));
+        layout.0.retain(|it| !is_gone(it.node));
+        operator.set_layout(layout);
+        Ok(operator)
     }
 
-    pub(crate) fn create(mut folder: NodeFolder, layout: Layout) -> Result<Self> {
-        folder.config.replicas = layout.addresses(Role::Replica);
-        folder.config.dispatchers = layout.addresses(Role::Dispatcher);
-        folder.config.gateways = layout.addresses(Role::Gateway);
-        Ok(Self {
+    pub(crate) fn create(folder: NodeFolder, layout: Layout) -> Result<Self> {
+        let mut operator = Self {
             scraper: Scraper::new(&folder.tls)?,
             _trust: folder.keep_trust_current()?,
             folder,
-            layout,
+            layout: Layout::default(),
             left_out: Vec::new(),
-        })
+        };
+        operator.set_layout(layout);
+        Ok(operator)
+    }
+
+    /// For this command alone.
+    pub(crate) fn set_layout(&mut self, layout: Layout) {
+        self.folder.config.replicas = layout.addresses(Role::Replica);
+        self.folder.config.dispatchers = layout.addresses(Role::Dispatcher);
+        self.folder.config.gateways = layout.addresses(Role::Gateway);
+        self.layout = layout;
     }
 
     /// Takes these nodes for silent, and waits for none of them. The checks on an order believe each
@@ -96,11 +112,11 @@ impl Operator {
         let _lock = self.lock()?;
         let mut layout = Self::open(self.folder().path())?.layout().clone();
         change(&mut layout)?;
-        self.go_on_as(Self::create(self.folder().clone(), layout)?);
+        self.set_layout(layout);
         self.save()
     }
 
-    /// Drops a node from the list of those that this folder watches. Its keys still hold.
+    /// Stops watching a prover whose folder a scaler runs. Its keys still hold.
     pub fn forget(&mut self, node: Peer) -> Result<()> {
         self.change_layout(|layout| {
             layout.0.retain(|place| place.node != node);

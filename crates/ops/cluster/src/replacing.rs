@@ -11,7 +11,8 @@ use tally_protocol::{
 };
 
 use crate::{
-    NodeReport, Operator, accounts_in, node_folders::registered, tls_authority::move_durably,
+    NodeReport, Operator, accounts_in, layout::has_left, node_folders::registered,
+    tls_authority::move_durably,
 };
 
 const POOL: &str = "pool";
@@ -58,7 +59,7 @@ impl Operator {
         Ok(())
     }
 
-    fn holders_of(&self, role: Role) -> Result<Vec<Peer>> {
+    pub(crate) fn holders_of(&self, role: Role) -> Result<Vec<Peer>> {
         let holders = self.key_holders()?.into_iter();
         Ok(holders.filter(|it| it.role == role).collect())
     }
@@ -66,7 +67,7 @@ impl Operator {
     /// Gives each of `nodes` a new TLS key, and a certificate that lasts for `life`.
     pub async fn renew(&self, nodes: &[Peer], life: Duration) -> Result<()> {
         self.catch_up().await?;
-        self.check_keys_in_folders(nodes)?;
+        self.check_keys_in_folders(nodes).await?;
         self.write_certificates(nodes, life)
     }
 
@@ -74,14 +75,23 @@ impl Operator {
         let (register, holders) = (self.known_register()?, self.key_holders()?);
         for &node in nodes {
             ensure!(holders.contains(&node), "the network has no {node}");
-            let name = node.to_string();
-            let newest = register
-                .keys_of(&name)
-                .max_by_key(|it| !register.is_revoked(&it.key));
-            let tls = self.certificate_for(node, newest.map(|it| it.key), life)?;
+            let tls = self.certificate_for(node, self.present_key(&register, node)?, life)?;
             NodeFolder::write_identity(&self.folder_of(node), &tls, self.keyring())?;
         }
         Ok(())
+    }
+
+    /// Release 0.4.0 could give two provers one name, so the folder here says which is meant.
+    fn present_key(&self, register: &Register, node: Peer) -> Result<Option<PublicKey>> {
+        let (name, here) = (node.to_string(), self.key_in_folder(node)?);
+        let keys = register.keys_of(&name).map(|it| it.key);
+        Ok(keys.max_by_key(|it| {
+            (
+                !register.is_revoked(it),
+                !register.is_replaced(it),
+                Some(*it) == here,
+            )
+        }))
     }
 
     /// For a network whose folders are all at hand.
@@ -110,8 +120,38 @@ impl Operator {
             self.layout().place(node)?;
         }
         self.prepare_to_amend().await?;
-        self.check_keys_in_folders(&[node])?;
+        self.check_keys_in_folders(&[node]).await?;
         (self.amend_charter_to_retire(|charter| self.recertify(charter, node))).await
+    }
+
+    /// Takes a dispatcher out for good. It has no key to revoke, so its certificates are retired.
+    pub async fn dismiss_dispatcher(&self, node: Peer) -> Result<()> {
+        self.open_register().await?;
+        let name = node.to_string();
+        let draft = |register: &Register| {
+            ensure!(
+                register.nodes().contains_key(&name),
+                "the network has no {node}"
+            );
+            let is_another = |it: &String| {
+                !register.is_dismissed(it)
+                    && it
+                        .parse()
+                        .is_ok_and(|it: Peer| it.role == node.role && it != node)
+            };
+            ensure!(
+                register.nodes().keys().any(is_another),
+                "{node} is the only dispatcher: issue and start another first"
+            );
+            Ok(vec![Change::Dismiss(name.clone())])
+        };
+        self.amend_register("revocation", draft).await?;
+        self.prepare_to_amend().await?;
+        self.amend_charter_to_retire(|charter| {
+            charter.retire(name.clone());
+            Ok(())
+        })
+        .await
     }
 
     pub async fn replace_ticket_key(&mut self) -> Result<()> {
@@ -135,7 +175,7 @@ impl Operator {
     pub async fn prepare_pool_key(&self) -> Result<()> {
         self.check_has_provers_keys(&self.catch_up().await?)?;
         let provers = self.holders_of(Role::Prover)?;
-        self.check_keys_in_folders(&provers)?;
+        self.check_own_keys_in_folders(&provers)?;
         self.check_certificates_in_folders(&provers)?;
         let mut secrets = self.folder().pool_secrets()?;
         secrets.push(Secret::generate());
@@ -188,6 +228,7 @@ impl Operator {
         self.check_holds_keys(node)?;
         self.catch_up().await?;
         self.check_has_newest_authority()?;
+        self.check_pool_keys_in_folders(&[node])?;
         let (key, name, folder) = (
             self.certify(Grant::Prover)?,
             node.to_string(),
@@ -195,9 +236,9 @@ impl Operator {
         );
         self.key_record(|it| it.half_made.insert(name.clone()))?;
         let draft = |register: &Register| {
-            ensure!(!register.is_dismissed(&name), "{node} is revoked");
+            ensure!(!has_left(register, &name), "{node} is revoked");
             Ok(vec![Change::Register(RegisteredKey {
-                replaces: register.keys_of(&name).last().map(|it| it.key),
+                replaces: self.present_key(register, node)?,
                 ..registered(name.clone(), &key)
             })])
         };
@@ -212,12 +253,11 @@ impl Operator {
     pub async fn finish_prover_key(&self, node: Peer) -> Result<()> {
         self.check_is_made(&node.to_string())?;
         self.open_register().await?;
-        let mut old = Vec::from_iter(
-            self.known_register()?
-                .keys_of(&node.to_string())
-                .map(|it| it.key),
-        );
-        old.pop();
+        // Its provers may be unlisted, and run on a key that another copy has replaced since.
+        self.check_own_keys_in_folders(&[node])?;
+        let (register, name) = (self.known_register()?, node.to_string());
+        let keys = register.keys_of(&name).map(|it| it.key);
+        let old = Vec::from_iter(keys.filter(|it| register.is_replaced(it)));
         ensure!(
             !old.is_empty(),
             "{node} has no new key: leave out --finish first"

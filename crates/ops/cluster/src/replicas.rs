@@ -1,18 +1,16 @@
 //! Adding and removing replicas on a running network.
 
 mod shutting_out;
+mod sparing;
 
-use std::{
-    fs,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::fs;
 
 use anyhow::{Context, Result, bail, ensure};
 use tally_node::{NodeFolder, Peer, Role, Secret, SecretName, files};
 use tally_protocol::{Charter, MAX_REPLICAS, MIN_REPLICAS, Member};
-use tally_timing::{HICCUP, RESTART};
 
-use crate::{NodeReport, Operator, directives::ORDER_TIMEOUT, retry};
+use self::sparing::Serving;
+use crate::{NodeReport, Operator, directives::ORDER_TIMEOUT};
 
 /// The keys to a replica's object store.
 const STORE_KEYS: &str = "store.toml";
@@ -24,13 +22,15 @@ impl Operator {
         self.prepare_to_amend().await?;
         let before = self.keyring().keys();
         let is_member = |node: &Peer| before.member(node.index).is_some();
-        let (layout, adding) = (self.layout().clone(), self.read_key_record()?.adding);
-        let added = match adding.clone().unwrap_or_default() {
-            (begun, added) if begun == hosts && added.iter().all(is_member) => added,
-            _ => self.begin_adding(hosts, first_port).await?,
+        let (added, serving) = match self.read_key_record()?.adding.unwrap_or_default() {
+            (begun, added) if begun == hosts && added.iter().all(is_member) => (added, None),
+            _ => {
+                let (added, serving) = self.begin_adding(hosts, first_port).await?;
+                (added, Some(serving))
+            }
         };
-        let may_land = AtomicBool::new(false);
         let change = |charter: &mut Charter| {
+            serving.iter().try_for_each(|it| it.check(charter))?;
             let mut members = charter.replicas.clone();
             for &node in &added {
                 if let Some(member) = charter.member(node.index) {
@@ -48,26 +48,25 @@ impl Operator {
                 members.push(self.member(node, self.new_replica_key(charter, node)?)?);
             }
             charter.set_replicas(members);
-            may_land.store(true, Relaxed);
             Ok(())
         };
-        let ordered = self.amend_charter(change).await;
-        if ordered.is_err() && !may_land.into_inner() {
-            // The status would miss them for ever.
-            self.change_layout(|now| {
-                now.0.retain(|it| it.node.role != Role::Replica);
-                now.0.splice(..0, layout.of(Role::Replica).cloned());
-                Ok(())
-            })?;
-            self.key_record(|record| record.adding = adding)?;
-        }
-        ordered?;
+        self.amend_charter(change).await?;
+        let listed = self.layout().of(Role::Replica).cloned().collect::<Vec<_>>();
+        self.change_layout(|now| {
+            now.0.retain(|it| it.node.role != Role::Replica);
+            now.0.splice(..0, listed);
+            Ok(())
+        })?;
         self.key_record(|record| record.adding = None)?;
         Ok(added)
     }
 
-    /// Chooses a replica for each host, and lists it.
-    async fn begin_adding(&mut self, hosts: &[String], first_port: u16) -> Result<Vec<Peer>> {
+    /// Chooses a replica for each host, and lists it for this command. The charter lists it for the next.
+    async fn begin_adding(
+        &mut self,
+        hosts: &[String],
+        first_port: u16,
+    ) -> Result<(Vec<Peer>, Serving)> {
         let before = self.keyring().keys();
         let is_free = |index: &u32| {
             (before.replicas.iter().chain(&before.leaving)).all(|it| it.index != *index)
@@ -78,12 +77,7 @@ impl Operator {
             added.len() == hosts.len(),
             "a network has at most {MAX_REPLICAS} replicas: remove or move one"
         );
-        let members = before.replicas.iter().map(|it| Peer::replica(it.index));
-        self.check_enough(
-            &members.collect::<Vec<_>>(),
-            before.replicas.len() + added.len(),
-        )
-        .await?;
+        let serving = self.check_enough(&[], &added).await?;
         // An earlier try may have left a folder, which has never run.
         for node in &added {
             let data = self.folder_of(*node).join("data");
@@ -93,13 +87,13 @@ impl Operator {
                 data.display()
             );
         }
-        self.change_layout(|layout| {
-            layout.0.retain(|place| !added.contains(&place.node));
-            (added.iter().zip(hosts))
-                .try_for_each(|(node, host)| layout.add(*node, host, first_port))
-        })?;
+        let mut layout = self.layout().clone();
+        layout.0.retain(|place| !added.contains(&place.node));
+        (added.iter().zip(hosts))
+            .try_for_each(|(node, host)| layout.add(*node, host, first_port))?;
+        self.set_layout(layout);
         self.key_record(|record| record.adding = Some((hosts.to_vec(), added.clone())))?;
-        Ok(added)
+        Ok((added, serving))
     }
 
     /// Returns once no log counts them and their keys are worth nothing. They may be stopped then.
@@ -107,11 +101,12 @@ impl Operator {
         self.prepare_to_amend().await?;
         let before = self.keyring().keys();
         let is_named = |it: &Member| nodes.contains(&Peer::replica(it.index));
+        let (_, adding) = self.read_key_record()?.adding.unwrap_or_default();
         for node in nodes {
             let mut known = before.replicas.iter().chain(&before.leaving);
             // An earlier try, of this or of an add, may have got only halfway.
             let is_left_over = node.role == Role::Replica
-                && (self.layout().place(*node).is_ok() || before.has_retired(&node.to_string(), 0));
+                && (adding.contains(node) || before.has_retired(&node.to_string(), 0));
             ensure!(
                 is_left_over || known.any(|it| Peer::replica(it.index) == *node),
                 "the network has no {node} among its replicas"
@@ -124,8 +119,10 @@ impl Operator {
             "at least {MIN_REPLICAS} replicas must stay"
         );
         if before.replicas.iter().any(is_named) {
-            self.check_enough(&staying, staying.len()).await?;
+            let serving = self.check_enough(nodes, &[]).await?;
+            self.check_old_blocks_stay(nodes).await?;
             self.amend_charter(|charter| {
+                serving.check(charter)?;
                 let (leaving, staying): (Vec<_>, _) =
                     charter.replicas.iter().cloned().partition(is_named);
                 charter.leaving.extend(leaving);
@@ -157,7 +154,7 @@ impl Operator {
             Ok(())
         })
         .await?;
-        nodes.iter().try_for_each(|node| self.forget(*node))
+        self.change_layout(|_| Ok(()))
     }
 
     /// Once replicas that were added all vote, a majority of the earlier ones must prove no more
@@ -194,25 +191,6 @@ impl Operator {
         self.amend_charter(give_up).await?;
         self.amend_charter(|_| Ok(())).await?;
         Ok(true)
-    }
-
-    /// Payments would stop unless those of `staying` that serve are a majority of `count` replicas.
-    async fn check_enough(&self, staying: &[Peer], count: usize) -> Result<()> {
-        let retirements = self.retirements();
-        // One that has just been shut out calls itself ready until it misses its leader.
-        let serves = |it: &&NodeReport| {
-            it.status.ready && staying.contains(&it.node) && !retirements.shut_out(it)
-        };
-        let look = async || {
-            let serving = self.reports().await.iter().filter(serves).count();
-            ensure!(
-                serving > count / 2,
-                "only {serving} of the {count} replicas would serve after that change, so payments would stop"
-            );
-            Ok(())
-        };
-        // A sound replica is not ready during an election, or while it lags for a moment.
-        retry(RESTART, HICCUP, look).await
     }
 
     /// The replica's folder, if it is at hand and has the key that `charter` names. A command that

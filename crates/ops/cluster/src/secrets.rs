@@ -1,9 +1,12 @@
 //! Secrets are the one thing that the register cannot pass between copies of the operator's folder.
 //! A copy that lacks the newest of one refuses what needs it, and hands out no older one.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use tally_node::{NodeFolder, Peer, Role, Secret, SecretName};
-use tally_protocol::{Register, SealingKey};
+use tally_protocol::{PublicKey, Register, SealingKey};
 
 use crate::{NodeReport, Operator};
 
@@ -102,7 +105,76 @@ impl Operator {
 
     /// The operator copies these nodes' folders over the running ones, so none may hold a key that has
     /// been replaced. Call it once the charter and the register have been read.
-    pub(crate) fn check_keys_in_folders(&self, nodes: &[Peer]) -> Result<()> {
+    pub(crate) async fn check_keys_in_folders(&self, nodes: &[Peer]) -> Result<()> {
+        self.check_own_keys_in_folders(nodes)?;
+        self.check_pool_keys_in_folders(nodes)?;
+        self.check_zone_keys_in_folders(nodes).await
+    }
+
+    fn secret_in_folder(&self, node: Peer, name: &str) -> Result<Option<(PathBuf, Secret)>> {
+        let path = self.folder_of(node).join("secrets").join(name);
+        let secret = path
+            .try_exists()?
+            .then(|| Secret::read(&path))
+            .transpose()?;
+        Ok(secret.map(|it| (path, it)))
+    }
+
+    /// The key with which the node's folder here signs.
+    pub(crate) fn key_in_folder(&self, node: Peer) -> Result<Option<PublicKey>> {
+        let held = self.secret_in_folder(node, SecretName::Signing.file_name())?;
+        Ok(held.map(|(_, it)| it.signing_key().public()))
+    }
+
+    /// They are filed by number, so one that a copy made and never finished has the name of another's.
+    pub(crate) fn check_pool_keys_in_folders(&self, nodes: &[Peer]) -> Result<()> {
+        for &node in nodes.iter().filter(|it| it.role == Role::Prover) {
+            let mut held = vec![self.keyring().first_pool_key()];
+            while let Some((_, secret)) =
+                self.secret_in_folder(node, &NodeFolder::pool_key_name(held.len()))?
+            {
+                held.push(SealingKey::from_secret(&secret));
+            }
+            ensure!(
+                held.len() == 1 || held.contains(&self.keyring().keys().pool),
+                "none of {}/secrets/pool-*.key is the pool's key in force, and one could take its \
+                 place on {node}. Use the copy of this folder that made that key, or delete those files",
+                self.folder_of(node).display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Only the running gateways know a zone's key.
+    async fn check_zone_keys_in_folders(&self, nodes: &[Peer]) -> Result<()> {
+        let gateways = || self.layout().of(Role::Gateway);
+        let mut held = Vec::new();
+        for place in gateways().filter(|it| nodes.contains(&it.node)) {
+            let secret = self.secret_in_folder(place.node, SecretName::Balancer.file_name())?;
+            held.extend(secret.map(|(path, it)| (place, path, SealingKey::from_secret(&it))));
+        }
+        if held.is_empty() {
+            return Ok(());
+        }
+        let statuses = join_all(gateways().map(|it| self.status(it.node))).await;
+        for (place, path, key) in held {
+            let zone = gateways()
+                .zip(&statuses)
+                .filter(|it| it.0.zone == place.zone);
+            let mut shown = zone.filter_map(|it| it.1.as_ref().ok()?.zone_key);
+            ensure!(
+                shown.all(|it| it == key),
+                "{} is not the key that its zone's gateways have, and would take its place on {}. If \
+                 it is the newer one, give it to them first. Otherwise delete that file",
+                path.display(),
+                place.node
+            );
+        }
+        Ok(())
+    }
+
+    /// Those that a node has only one of.
+    pub(crate) fn check_own_keys_in_folders(&self, nodes: &[Peer]) -> Result<()> {
         let register = self.known_register()?;
         let charter = self.keyring().keys();
         for &node in nodes {
@@ -111,11 +183,9 @@ impl Operator {
                 Role::Dispatcher => SecretName::Ticket,
                 _ => continue,
             };
-            let path = self.folder_of(node).join("secrets").join(name.file_name());
-            if !path.try_exists()? {
+            let Some((path, secret)) = self.secret_in_folder(node, name.file_name())? else {
                 continue;
-            }
-            let secret = Secret::read(&path)?;
+            };
             let is_replaced = match node.role {
                 Role::Replica => (charter.member(node.index)).is_some_and(|it| {
                     charter.key_number(&secret.signing_key().public()) != Some(it.key)
@@ -158,7 +228,7 @@ impl Operator {
             ensure!(
                 self.leaves_out(address)
                     || self.keyring().keys().former_gateways.contains(&gateway),
-                "another copy of this folder has added {address}, which would get no certificate: run \
+                "another copy of this folder has added {address}, which this would leave out: run \
                  `tally upgrade` in that copy. If it is lost, give --without {address}"
             );
         }

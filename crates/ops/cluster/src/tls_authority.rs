@@ -24,7 +24,7 @@ impl Operator {
         self.prepare_to_amend().await?;
         self.catch_up_with_nodes().await?;
         self.check_lists_every_node()?;
-        self.check_keys_in_folders(&self.key_holders()?)?;
+        self.check_keys_in_folders(&self.key_holders()?).await?;
         let new = self.prepared_authority()?;
         self.amend_charter(|charter| {
             let trusted = &mut charter.tls_authorities;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use tally_node::{Role, amendments};
+use tally_node::{FirstStart, Role, amendments};
 use tally_protocol::{Amendment, Change, Drafted, PublicKey, RELEASE, Register};
 
 use crate::{NodeReport, Operator};
@@ -35,12 +35,14 @@ impl Operator {
 
     /// Whether `tally init` made the network here, and nothing shows that it has run since.
     pub fn seems_unstarted(&self) -> Result<bool> {
-        let mut folders = self
-            .layout()
-            .of(Role::Replica)
-            .map(|it| self.folder_of(it.node));
-        Ok(!self.has_register()?
-            && folders.all(|it| it.join(amendments::OPENING).exists() && !it.join("data").exists()))
+        let leave = FirstStart::of(self.folder());
+        let is_new = |replica| {
+            let folder = self.folder_of(replica);
+            leave.is_granted(replica)
+                && folder.join(amendments::OPENING).exists()
+                && !folder.join("data").exists()
+        };
+        Ok(!self.has_register()? && self.layout().of(Role::Replica).all(|it| is_new(it.node)))
     }
 
     pub(crate) fn is_of_an_earlier_release(&self) -> Result<bool> {
@@ -103,14 +105,17 @@ impl Operator {
     /// Ends the upgrade. Older programs are shut out for good, and a key that no copy has imported
     /// stops proving until one does.
     pub async fn finish_upgrade(&self) -> Result<()> {
+        // Nothing lowers the release again, so every refusal comes before it is raised.
+        let register = self.snapshot().await?.register;
+        if !register.requires_registration() {
+            self.check_all_imported(&register, &self.reports().await)?;
+        }
         self.raise_least_release().await?;
-        let reports = self.reports().await;
         let draft = |register: &Register| {
-            if register.requires_registration() {
-                return Ok(Vec::new());
-            }
-            self.check_all_imported(register, &reports)?;
-            Ok(vec![Change::RequireRegistration])
+            let is_due = !register.requires_registration();
+            Ok(Vec::from_iter(
+                is_due.then_some(Change::RequireRegistration),
+            ))
         };
         self.amend_register("upgrade", draft).await.map(drop)
     }
@@ -139,6 +144,7 @@ impl Operator {
     }
 
     fn check_all_imported(&self, register: &Register, reports: &[NodeReport]) -> Result<()> {
+        self.check_lists_every_node()?;
         for NodeReport { node, status, .. } in reports {
             let keys = BTreeSet::<PublicKey>::deserialize(&status.details["prover_keys"]);
             for key in keys.unwrap_or_default() {

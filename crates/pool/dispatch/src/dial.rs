@@ -42,9 +42,11 @@ impl Directory {
             address: address.clone(),
             zone: String::new(),
         };
+        // A revoked dispatcher leaves a gap.
+        let listed = (0..).zip(addresses).filter(|it| !it.1.is_empty());
         Self {
             zone: String::new(),
-            dispatchers: (0..).zip(addresses).map(entry).collect(),
+            dispatchers: listed.map(entry).collect(),
         }
     }
 

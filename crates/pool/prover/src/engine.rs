@@ -28,7 +28,9 @@ pub struct Engine {
 
 struct Keys {
     /// Oldest first.
-    pool_secrets: Vec<SealingSecret>,
+    pool_secrets: Vec<Arc<SealingSecret>>,
+    /// Those that the folder has lost since the start, as when an old copy is put over it.
+    overwritten: Vec<Arc<SealingSecret>>,
     signer: Signer,
 }
 
@@ -56,16 +58,33 @@ impl Keys {
         Ok(Self {
             pool_secrets: pool_secrets
                 .iter()
-                .map(|it| SealingSecret::new(it))
+                .map(|it| SealingSecret::new(it).into())
                 .collect(),
+            overwritten: Vec::new(),
             signer: Signer::new(folder.genesis(), key, credential),
         })
+    }
+
+    fn read_again(&self, folder: &NodeFolder) -> Result<Self> {
+        let mut keys = Self::read(folder)?;
+        let lost = self.secrets().filter(|it| !keys.has_file_of(it.public()));
+        keys.overwritten = lost.cloned().collect();
+        Ok(keys)
+    }
+
+    fn has_file_of(&self, key: SealingKey) -> bool {
+        self.pool_secrets.iter().any(|it| it.public() == key)
+    }
+
+    /// The likeliest first.
+    fn secrets(&self) -> impl Iterator<Item = &Arc<SealingSecret>> {
+        self.pool_secrets.iter().rev().chain(&self.overwritten)
     }
 }
 
 impl Engine {
     pub fn from_folder(folder: &NodeFolder) -> Result<Self> {
-        let keys = folder.keep_reading(Keys::read)?;
+        let keys = folder.keep_updating(Keys::read(folder)?, Keys::read_again)?;
         Self::with_keys(folder.keyring().clone(), keys, folder.prover()?.mode)
     }
 
@@ -77,7 +96,8 @@ impl Engine {
         mode: ProveMode,
     ) -> Result<Self> {
         let keys = Keys {
-            pool_secrets: vec![pool_secret],
+            pool_secrets: vec![pool_secret.into()],
+            overwritten: Vec::new(),
             signer: Signer::new(&keyring, key, credential),
         };
         Self::with_keys(keyring, Reloaded::fixed(keys), mode)
@@ -115,8 +135,14 @@ impl Engine {
         let keys = self.keys.get();
         (
             keys.signer.credential.key,
-            keys.pool_secrets.last().map(SealingSecret::public),
+            keys.pool_secrets.last().map(|it| it.public()),
         )
+    }
+
+    pub(crate) fn alarm(&self) -> Option<String> {
+        let alarm = "its folder lacks the pool's key in force: copy secrets/pool-*.key into it from \
+                     the copy of the operator's folder that made that key";
+        (!self.keys.get().has_file_of(self.keyring.keys().pool)).then(|| alarm.to_owned())
     }
 
     /// Fails if it lacks the charter's pool key, as it would then call good witnesses bad.
@@ -124,7 +150,7 @@ impl Engine {
         self.keyring.adopt(&decode("charter", charter)?)?;
         let (wanted, keys) = (self.keyring.keys().pool, self.keys.get());
         ensure!(
-            keys.pool_secrets.iter().any(|it| it.public() == wanted),
+            keys.secrets().any(|it| it.public() == wanted),
             "this prover's folder lacks the pool's new key"
         );
         Ok(())
@@ -214,7 +240,7 @@ impl Engine {
             .collect();
         let keys = self.keys.get();
         let open = |secret| Witness::open(secret, intent.id(), &witness).ok();
-        let witness = keys.pool_secrets.iter().rev().find_map(open);
+        let witness = keys.secrets().map(Arc::as_ref).find_map(open);
         let witness = witness.ok_or(tally_kernel::SealError::Unreadable)?;
         Ok((intent, witness, reference, path))
     }

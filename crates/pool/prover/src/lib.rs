@@ -2,6 +2,7 @@
 
 pub mod cell;
 mod engine;
+mod gateways;
 mod gather;
 mod host;
 mod node;
@@ -56,12 +57,13 @@ pub async fn run(args: ProverArgs, folder: NodeFolder, shutdown: CancellationTok
         NodeStatus {
             ready: connected,
             state: state.to_owned(),
+            alarm: setup.engine().alarm(),
             details,
             ..NodeStatus::default()
         }
     });
-    let setup = nodes.setup();
-    let asking = async move { setup.keep_asking_for_charters().await };
+    let (setup, own) = (nodes.setup(), folder.clone());
+    let asking = async move { setup.keep_asking_for_charters(&own).await };
     let _asking = AbortOnDropHandle::new(tokio::spawn(asking));
     if args.host {
         host::obey_standard_input(&mut nodes, &shutdown).await?;

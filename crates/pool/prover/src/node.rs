@@ -28,6 +28,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Engine;
 use crate::engine::Signer;
+use crate::gateways;
 use crate::gather::Gathered;
 use crate::slots::{Connection, Output, Slots};
 use crate::timer::Timer;
@@ -90,8 +91,8 @@ impl Setup {
     }
 
     /// A thief who has its dispatchers' keys can keep the links open, and pass on no charter.
-    /// A new call reaches whoever has an address by now, and its charter ends them.
-    pub(crate) async fn keep_asking_for_charters(&self) {
+    /// A new call reaches whoever has an address by now, and another a gateway. Their charter ends the links.
+    pub(crate) async fn keep_asking_for_charters(&self, folder: &NodeFolder) {
         let ask = async |to: &Address| {
             let stream = self.dialer.dial(to.dispatcher, &to.address).await?;
             let (_open, mut nothing) = unbounded_channel::<FromProver>();
@@ -114,7 +115,7 @@ impl Setup {
                     break;
                 }
             }
-            _ = ask(to).await;
+            _ = tokio::join!(ask(to), gateways::ask_for_charter(folder));
         }
     }
 }

@@ -28,10 +28,10 @@ pub async fn copy_that_missed(commands: &[&str]) -> (Network, TempDir) {
 }
 
 /// A command reads from the first majority that answers.
-async fn every_replica_has_it(network: &Network) {
+pub async fn every_replica_has_it(network: &Network) {
     let heights = async || {
         let mut reports = network.operator().reports().await;
-        reports.retain(|it| it.node.role == Role::Replica);
+        reports.retain(|it| it.node.role == Role::Replica && network.pid(it.node).is_some());
         Vec::from_iter(reports.iter().map(|it| it.status.height))
     };
     let newest = heights().await.into_iter().max().flatten();

@@ -8,12 +8,14 @@ mod reach;
 pub mod register;
 mod repeats;
 mod serials;
+mod two_copies;
 mod upgrades;
 
 use std::{
     fs::{self, File},
     os::unix::process::ExitStatusExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
+    process::ExitStatus,
     sync::Arc,
     time::Duration,
 };
@@ -57,15 +59,16 @@ impl<'a> Cutter<'a> {
 
     /// `under` is a folder of the network.
     fn spawn(&self, args: &[&str], signal: Signal, under: &str, step: u32) -> Cut {
+        self.spawn_in(self.0.dir(), args, signal, under, step)
+    }
+
+    fn spawn_in(&self, dir: &Path, args: &[&str], signal: Signal, under: &str, step: u32) -> Cut {
         let errors = self.1.path().join(rand::random::<u64>().to_string());
         let mut tally = Command::new(TALLY);
-        (tally.args(args).args(["--dir", text(self.0.dir())]))
+        (tally.args(args).args(["--dir", text(dir)]))
             .env("LD_PRELOAD", self.1.path().join("cut.so"))
             .env("CUT_SIGNAL", signal.as_raw().to_string())
-            .env(
-                "CUT_UNDER",
-                self.0.dir().canonicalize().unwrap().join(under),
-            )
+            .env("CUT_UNDER", dir.canonicalize().unwrap().join(under))
             .env("CUT_STEP", step.to_string())
             .stdout(std::process::Stdio::null())
             .stderr(File::create(&errors).unwrap());
@@ -75,7 +78,11 @@ impl<'a> Cutter<'a> {
 
     /// False if the command has fewer steps, and ended well.
     async fn kill(&self, args: &[&str], under: &str, step: u32) -> bool {
-        let mut cut = self.spawn(args, Signal::KILL, under, step);
+        self.kill_in(self.0.dir(), args, under, step).await
+    }
+
+    async fn kill_in(&self, dir: &Path, args: &[&str], under: &str, step: u32) -> bool {
+        let mut cut = self.spawn_in(dir, args, Signal::KILL, under, step);
         let status = cut.child.wait().await.unwrap();
         let was_killed = status.signal() == Some(Signal::KILL.as_raw());
         assert!(
@@ -98,17 +105,17 @@ impl Cut {
     }
 
     async fn go_on(mut self) {
+        assert!(self.resume().await.success(), "{}", self.said());
+    }
+
+    async fn resume(&mut self) -> ExitStatus {
         eventually("it reaches its step", async || {
             self.is_stopped().then_some(())
         })
         .await;
         let pid = Pid::from_raw(self.child.id().unwrap() as i32).unwrap();
         kill_process(pid, Signal::CONT).unwrap();
-        assert!(
-            self.child.wait().await.unwrap().success(),
-            "{}",
-            self.said()
-        );
+        self.child.wait().await.unwrap()
     }
 }
 

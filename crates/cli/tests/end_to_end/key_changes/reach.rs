@@ -31,7 +31,7 @@ fn on_its_machine(from: &Path) -> (NodeFolder, tempfile::TempDir) {
     (NodeFolder::inspect(&to).unwrap(), to)
 }
 
-fn copy_over(from: &Path, to: &Path) {
+pub fn copy_over(from: &Path, to: &Path) {
     let mut copy = std::process::Command::new("cp");
     assert!(copy.arg("-rT").args([from, to]).status().unwrap().success());
 }
@@ -125,15 +125,31 @@ async fn a_prover_leaves_the_thief_of_its_only_dispatcher_for_the_new_one() {
     .await;
 }
 
-/// A known issue, operator-15: the prover knows no other address.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it asks only the thief")]
 async fn a_prover_leaves_a_thief_who_keeps_the_address_of_its_only_dispatcher() {
-    let (network, _server, mut calls) = replace_under_a_thief().await;
-    timeout(PATIENCE, calls.recv()).await.unwrap();
-    let status = async || network.status(Peer::prover(0)).await.ok();
-    let status = eventually("it answers", status).await;
-    assert!(status.charter > 0, "it asks only the thief");
+    let (network, _server, _calls) = replace_under_a_thief().await;
+    eventually("it asks another than the thief", async || {
+        let charter = network.folder(Peer::prover(0)).ok()?.keyring().keys();
+        charter.has_retired("dispatcher-0", 0).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_upgrade_names_the_gateways_in_a_provers_folder() {
+    let (network, prover) = (Network::start().await, Peer::prover(0));
+    let mut folder = network.folder(prover).unwrap();
+    folder.config.gateways.clear();
+    folder.save_config().unwrap();
+    assert!(
+        network
+            .tally(&["upgrade"])
+            .await
+            .success()
+            .contains("prover-0")
+    );
+    let listed = network.folder(prover).unwrap().config.gateways;
+    assert_eq!(listed, network.client_file().gateways);
 }
 
 #[tokio::test(flavor = "multi_thread")]

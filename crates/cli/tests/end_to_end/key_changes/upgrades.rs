@@ -7,7 +7,7 @@ use tally_cluster::Operator;
 use tally_dispatch::{dial::Dialer, frames::exchange};
 use tally_node::{CertifiedKey, Peer, files};
 use tally_pool_link::wire::{FromProver, Hello, ToProver, from_prover::Message, to_prover};
-use tally_protocol::{Credential, Grant, RELEASE, encode};
+use tally_protocol::{Credential, Grant, RELEASE, Register, encode};
 use tokio::sync::mpsc::unbounded_channel;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -60,6 +60,60 @@ pub(super) async fn join(
     greeted.recv().await.map(|()| link)
 }
 
+fn is_gone(register: &Register, name: &str) -> bool {
+    let keys = Vec::from_iter(
+        register
+            .keys_of(name)
+            .map(|it| register.is_revoked(&it.key)),
+    );
+    keys == [true] && !register.nodes().contains_key(name)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_revokes_no_key_and_brings_back_no_node() {
+    let network = Network::start_unopened().await;
+    let [spare, second] = [(); 2].map(|()| copy_of_operator(network.dir()));
+    let [_, live] =
+        [network.dir(), second.path()].map(|it| issue_unregistered(it, "prover-2", Grant::Prover));
+    for command in ["revoke prover-2", "revoke gateway-1"] {
+        credential(network.dir(), command).await.success();
+    }
+    network.kill(Peer::gateway(1));
+    for folder in [spare.path(), network.dir(), second.path()] {
+        tally(folder, "upgrade").await.success();
+        assert_eq!(
+            Operator::open(folder).unwrap().client_file().gateways.len(),
+            1
+        );
+    }
+    tally(network.dir(), "upgrade --finish").await.success();
+    assert!(proves(&network, &live).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_from_before_the_first_start_takes_no_name_that_has_been_given_since() {
+    let network = Network::start().await;
+    let early = copy_of_operator(network.dir());
+    let key = issue_unregistered(early.path(), "prover-2", Grant::Prover)
+        .credential
+        .key;
+    credential(network.dir(), &issue("prover")).await.success();
+    (credential(early.path(), "publish").await).fails_with(&key.to_string());
+    credential(early.path(), &format!("revoke {key}"))
+        .await
+        .success();
+    credential(early.path(), "publish").await.success();
+    let register = Operator::open(early.path())
+        .unwrap()
+        .known_register()
+        .unwrap();
+    assert!(
+        register
+            .keys_of("prover-2")
+            .any(|it| register.admits(&it.key))
+    );
+}
+
 async fn is_open(network: &Network) -> bool {
     network
         .operator()
@@ -102,6 +156,9 @@ async fn every_copy_is_imported_and_a_name_then_covers_the_keys_of_all() {
         .await
         .fails_with("several accounts");
     credential(network.dir(), "revoke prover-2").await.success();
+    (tally(late.path(), "upgrade").await).fails_with(&twins[2].credential.key.to_string());
+    assert!(!proves(&network, &twins[2]).await);
+    credential(late.path(), "revoke prover-2").await.success();
     tally(late.path(), "upgrade").await.success();
     assert!(proves(&network, &forgotten).await);
     for key in &twins {
@@ -141,7 +198,7 @@ async fn while_a_replica_may_be_older_orders_take_the_form_that_it_reads() {
         .await
         .success();
     let register = network.operator().snapshot().await.unwrap().register;
-    assert!(register.is_dismissed("gateway-0") && register.nodes().contains_key("gateway-2"));
+    assert!(is_gone(&register, "gateway-0") && register.nodes().contains_key("gateway-2"));
     assert!(register.controls().frozen.contains(&account));
     let charter = register.charter().unwrap();
     assert!(charter.has_retired("gateway-0", 0) && charter.has_retired("monitor-0", 0));
@@ -254,5 +311,5 @@ async fn before_the_upgrade_a_resume_orders_again_what_its_own_folder_has_ordere
     tally(network.dir(), "backup resume").await.success();
     let register = network.operator().snapshot().await.unwrap().register;
     assert_eq!(register.controls().ceiling, Some(5));
-    assert!(register.is_dismissed("prover-0"));
+    assert!(is_gone(&register, "prover-0"));
 }

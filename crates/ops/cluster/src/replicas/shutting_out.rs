@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tally_node::{NodeConfig, NodeFolder, Peer};
 use tally_protocol::{Charter, Member};
 
+use super::sparing::Serving;
 use crate::{Layout, Operator};
 
 impl Operator {
@@ -31,7 +32,7 @@ impl Operator {
     }
 
     async fn order_move(&self, node: Peer, moved: &Self) -> Result<bool> {
-        self.check_can_spare(node).await?;
+        let serving = self.check_can_spare(node).await?;
         // The folder of an earlier try may run already, and must not be shut out.
         if let Some(member) = self.unconfirmed(node)?
             && member == moved.member(node, member.key)?
@@ -40,8 +41,10 @@ impl Operator {
             self.write_client_file()?;
             return Ok(true);
         }
+        self.check_old_blocks_stay(&[node]).await?;
         let keeps_key = Mutex::new(false);
         self.amend_charter_to_retire(|charter| {
+            serving.check(charter)?;
             *keeps_key.lock() = self.enter_move(charter, node, moved)?;
             Ok(())
         })
@@ -100,8 +103,9 @@ impl Operator {
     /// Gives a replica a new attestation key and a new TLS key, and ends the old ones at once.
     pub async fn replace_replica_keys(&self, node: Peer) -> Result<()> {
         let order = async {
-            self.check_can_spare(node).await?;
+            let serving = self.check_can_spare(node).await?;
             self.amend_charter_to_retire(|charter| {
+                serving.check(charter)?;
                 let member = charter
                     .member(node.index)
                     .context("it has just been removed")?
@@ -166,18 +170,15 @@ impl Operator {
         self.key_record(|record| record.shutting_out = None)
     }
 
-    async fn check_can_spare(&self, node: Peer) -> Result<()> {
+    async fn check_can_spare(&self, node: Peer) -> Result<Serving> {
         self.prepare_to_amend().await?;
         self.check_has_newest_authority()?;
-        let members = self.keyring().replicas().into_iter();
-        let (named, others): (Vec<_>, Vec<_>) = members
-            .map(|it| Peer::replica(it.index))
-            .partition(|it| *it == node);
+        let mut members = self.keyring().replicas().into_iter();
         ensure!(
-            !named.is_empty(),
+            members.any(|it| Peer::replica(it.index) == node),
             "the network has no {node} among its replicas"
         );
-        self.check_enough(&others, others.len() + 1).await
+        self.check_enough(&[node], &[node]).await
     }
 }
 

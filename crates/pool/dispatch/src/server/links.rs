@@ -96,7 +96,7 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
 /// Keeps the other dispatchers told of this one's address, as they keep nothing over a restart.
 pub(super) async fn announce(tls: &Tls, dispatchers: &[Address]) -> Result<()> {
     let (dialer, index) = (Dialer::new(tls)?, tls.peer().index);
-    if let Some(own) = dispatchers.get(index as usize) {
+    if let Some(own) = dispatchers.iter().find(|it| it.dispatcher == index) {
         let tell = async |other: &Address| {
             let mut redial = Redial::default();
             loop {
