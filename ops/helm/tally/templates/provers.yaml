@@ -1,3 +1,15 @@
+# The operator asks the provers' one folder for its status by this name.
+apiVersion: v1
+kind: Service
+metadata:
+  name: prover-0
+spec:
+  selector: { app: tally, role: prover }
+  # One that lacks a key is not ready, and must still say why.
+  publishNotReadyAddresses: true
+  ports:
+    - { name: metrics, port: 7400 }
+---
 apiVersion: apps/v1
 kind: Deployment
 metadata:
