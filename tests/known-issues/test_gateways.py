@@ -4,6 +4,8 @@ import asyncio
 import os
 import time
 
+import pytest
+
 from harness.api import Caller, accounts, payment, word
 from harness.network import OPENING_BALANCE, Network
 from harness.verdict import expect, known
@@ -11,6 +13,7 @@ from protocol.pages import proved_page
 from protocol.transactions import Note, Reclaim
 
 
+@pytest.mark.cores(4)
 async def test_receipts_resume_in_5_s_and_then_come_at_the_pools_rate(net: Network) -> None:
     """The pool is 85% busy, and away for 10 s."""
     net.init(funded=171).start().ready()

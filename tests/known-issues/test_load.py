@@ -1,6 +1,5 @@
 """Whole networks under `tally bench`."""
 
-import os
 from pathlib import Path
 
 import pytest
@@ -8,11 +7,9 @@ import pytest
 from harness.bench import Run
 from harness.verdict import expect, known
 
-CORES = len(os.sched_getaffinity(0))
-
 
 @known("record-9")
-@pytest.mark.skipif(CORES < 16, reason="needs 16 cores")
+@pytest.mark.cores(16)
 def test_neither_of_two_equally_slow_dispatchers_is_left(tmp_path: Path) -> None:
     Run(
         tmp_path,
@@ -50,7 +47,7 @@ def test_a_background_listener_leaves_a_silent_gateway(tmp_path: Path) -> None:
 
 
 @known("record-10")
-@pytest.mark.skipif(CORES < 8, reason="needs 8 cores")
+@pytest.mark.cores(8)
 def test_outcomes_come_in_time_when_the_gateways_links_are_full(tmp_path: Path) -> None:
     run = Run(
         tmp_path,

@@ -5,6 +5,8 @@ import re
 from collections import Counter
 from pathlib import Path
 
+from test_scripts import SCRIPTS, SETTINGS
+
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 RUST_TEST = re.compile(r"\[test\]\((.*?)\)")
@@ -25,10 +27,19 @@ def test_the_cases_are_those_that_the_page_names() -> None:
         for bug, text in known_issues()
         if "has no test" not in text and not RUST_TEST.search(text)
     ]
-    assert sorted(named) == sorted(with_cases)
+    assert sorted(named) == sorted(with_cases | SCRIPTS.keys())
 
 
-def test_each_link_to_a_rust_test_has_one_that_is_expected_to_fail() -> None:
+def test_each_script_has_a_name_of_its_own_and_each_setting_a_script() -> None:
+    assert len(SCRIPTS) == len(list(HERE.glob("scripts/*.py")))
+    assert SETTINGS.keys() <= SCRIPTS.keys()
+
+
+def test_the_rust_tests_that_are_expected_to_fail_are_those_that_the_page_links() -> None:
     links = Counter(path for _, text in known_issues() for path in RUST_TEST.findall(text))
-    for path, count in links.items():
-        assert (ROOT / "docs" / path).read_text().count("#[should_panic") == count, path
+    marked = {
+        f"../{path.relative_to(ROOT)}": count
+        for path in ROOT.glob("crates/**/*.rs")
+        if (count := path.read_text().count("#[should_panic"))
+    }
+    assert dict(links) == marked

@@ -5,6 +5,7 @@ import os
 import time
 from pathlib import Path
 
+import pytest
 from bech32m.codecs import CHARSET, convertbits
 
 from harness.api import Caller, accounts, payment
@@ -59,6 +60,7 @@ async def test_a_wrongly_sealed_note_commits_and_its_payee_passes_it_over(net: N
     assert payee.worth() == 0
 
 
+@pytest.mark.cores(4)
 async def test_a_payment_gets_its_turn_beside_a_device_that_claims(net: Network) -> None:
     """The till claims five notes a second. The phone's round trip is about 200 ms."""
     net.init(funded=150, gateways=1, slots=8).start().ready()

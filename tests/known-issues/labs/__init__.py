@@ -1,0 +1,1 @@
+"""The networks, links, stores and loads on which the scripts run."""
