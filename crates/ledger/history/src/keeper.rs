@@ -43,6 +43,8 @@ pub struct Keeper<H> {
     local_bytes: u64,
     scrub: Scrub,
     data: PathBuf,
+    /// That of the store which `copied` describes.
+    mark: Option<String>,
     /// How much the store holds of each segment on this disk.
     copied: HashMap<u64, u64>,
     /// From where on each one's copy is newer than the last backup.
@@ -85,6 +87,7 @@ impl<H: Host> Keeper<H> {
             archive,
             host,
             local_bytes: settings.local_bytes,
+            mark: None,
             copied: HashMap::new(),
             fresh: HashMap::new(),
             disputed: HashSet::new(),
@@ -115,6 +118,10 @@ impl<H: Host> Keeper<H> {
         let shares_disk = store.room_on_shared_disk()?.is_some();
         self.shares_disk.set(shares_disk.into());
         store.recognize(&self.data)?;
+        if std::mem::replace(&mut self.mark, store.mark()) != self.mark {
+            self.copied.clear();
+            self.saver.forget_the_last();
+        }
         let droppable = self.droppable(&found);
         for Found {
             bodies, segment, ..

@@ -18,6 +18,8 @@ const LOST: &str = "lost";
 const MARKS: &str = "marks";
 const CONTENTS: &[u8] = b"tally store v1\n";
 const DIGITS: usize = 32;
+const REMEDY: &str = "mount the right one, correct [settings.store], or copy its objects here. If \
+    those are lost for good, run `tally backup adopt-store`";
 
 impl Store {
     pub(crate) fn mark(&self) -> Option<String> {
@@ -29,6 +31,7 @@ impl Store {
     pub(crate) fn recognize(&self, data: &Path) -> Result<()> {
         self.check_mark()?;
         let Some(mark) = self.mark() else {
+            self.check_founded()?;
             files::write_public(&data.join(SEGMENT_LIST), [])?;
             *self.mark.lock() = Some(self.mark_anew(data)?);
             return self.check_mark();
@@ -37,6 +40,28 @@ impl Store {
             write_mark(data, &mark)?;
         }
         Ok(())
+    }
+
+    /// On the operator's word, this takes the place of a store that is lost. Blocks that were only
+    /// there count as damaged from now on, and come back from any peer that has them.
+    pub fn adopt(&self, data: &Path) -> Result<()> {
+        if let Some(mark) = self.mark()
+            && !self.has(&name_of(&mark))?
+        {
+            self.check_founded()?;
+            *self.mark.lock() = Some(self.mark_anew(data)?);
+        }
+        Ok(())
+    }
+
+    /// A folder with no mark has only this to tell the store from a bare mount point.
+    fn check_founded(&self) -> Result<()> {
+        ensure!(self.is_founded()?, "it lacks the notary: {REMEDY}");
+        Ok(())
+    }
+
+    fn is_founded(&self) -> io::Result<bool> {
+        (self.founding.get()).map_or(Ok(true), |it| Ok(!self.list(it)?.objects.is_empty()))
     }
 
     /// Makes this the store of a data folder, all of whose missing segments it must hold.
@@ -69,8 +94,7 @@ impl Store {
         );
         ensure!(
             self.has(&name)?,
-            "it is not the one that holds this replica's old blocks: mount that one, correct \
-             [settings.store], or copy that one's objects here"
+            "it is not the one that holds this replica's old blocks: {REMEDY}"
         );
         Ok(())
     }

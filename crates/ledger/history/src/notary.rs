@@ -21,6 +21,8 @@ pub struct NotaryStore {
     /// As the settings would give it.
     pub location: String,
     /// The replicas are on several machines and share no store, so each has only a folder of its own.
+    pub is_own: bool,
+    /// The same, in a network that holds money.
     pub is_makeshift: bool,
 }
 
@@ -37,15 +39,27 @@ impl NotaryStore {
         let common = settings.notary.as_deref().or(shared).or(local);
         let location = common.unwrap_or(BESIDE_THE_DATA);
         let store = match own {
-            Some(own) if shared == Some(location) => own.clone(),
+            Some(own) if shared == Some(location) => {
+                _ = own.founding.set(format!("{PREFIX}/chains"));
+                own.clone()
+            }
             _ => Store::at(folder, &settings.at(location), None)?,
         };
         Ok(Notary(Self {
             store,
             location: location.to_owned(),
-            // A network for load tests holds no money.
+            is_own: common.is_none(),
             is_makeshift: common.is_none() && !folder.genesis().parameters().allow_timer_proofs,
         }))
+    }
+
+    /// The one at a `location` that the settings no longer name. It calls nobody.
+    pub fn former(folder: &NodeFolder, location: String) -> Result<Notary<Self>> {
+        let settings = Settings {
+            notary: Some(location),
+            ..Settings::of(folder)?
+        };
+        Self::open(folder, &settings, None)
     }
 
     /// For messages.
@@ -85,8 +99,8 @@ impl Objects for NotaryStore {
         self.store.delete(&format!("{PREFIX}/{name}"))
     }
 
-    fn check_identity(&self) -> io::Result<()> {
-        (self.store.check_mark()).map_err(|error| io::Error::other(format!("{error:#}")))
+    fn location(&self) -> &str {
+        &self.location
     }
 }
 

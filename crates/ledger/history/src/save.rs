@@ -206,6 +206,10 @@ impl Saver {
         self.last_manifest()?.files.get(name)
     }
 
+    pub fn forget_the_last(&mut self) {
+        self.last = None;
+    }
+
     pub fn last_manifest(&self) -> Option<&Manifest> {
         self.last.as_ref().map(|(.., manifest)| manifest)
     }

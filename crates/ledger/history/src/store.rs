@@ -51,6 +51,8 @@ pub struct Store {
     place: Place,
     /// The data folder of a running replica that uses it.
     pub(crate) beside: OnceLock<PathBuf>,
+    /// If the notary is in this store, the folder that is empty until that has been founded.
+    pub(crate) founding: OnceLock<String>,
     pub(crate) mark: Mutex<Option<String>>,
     /// Its own, so that a store that hangs holds none of the replica's threads. Always `Some`.
     runtime: Option<Runtime>,
@@ -110,6 +112,7 @@ impl Store {
         Ok(Arc::new(Self {
             place,
             beside: OnceLock::new(),
+            founding: OnceLock::new(),
             mark: Mutex::new(mark),
             runtime: Some(runtime),
             closed: CancellationToken::new(),
@@ -179,7 +182,10 @@ impl Store {
         self.call_on(name, async |client, path| {
             let mode = PutMode::Create.into();
             match client.put_opts(&path, bytes.into(), mode).await {
-                Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                // The client says so for S3's 409 too, which means that nothing was written.
+                Err(refusal @ object_store::Error::AlreadyExists { .. }) => {
+                    found(client.head(&path).await)?.map(drop).ok_or(refusal)
+                }
                 written => written.map(drop),
             }
         })

@@ -12,13 +12,15 @@ mod plan;
 mod problem;
 mod record;
 mod reports;
+mod sighting;
 mod terms;
 mod wire;
 
 pub use machine::{Found, Leave, Output, Recovery};
-pub use notary::{Head, Notary, Objects, Tip};
+pub use notary::{Head, Notary, Objects, RETIRED, Tip, Visit};
 pub use plan::{Holdings, Misfit, Plan, disputed_heights, plan};
 pub use problem::Problem;
 pub use record::{Decision, Origin, Record, Stage};
 pub use reports::{Contents, Phase, Report, Reports, named_by, time_of_loss};
+pub use sighting::Sighting;
 pub use terms::{Term, Terms};

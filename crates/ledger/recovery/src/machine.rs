@@ -4,14 +4,12 @@
 //! `handle_*` method and carries out every [`Output`], in order, before it shows anybody the new
 //! [`Report`]. It may be killed between any two.
 
-use std::collections::VecDeque;
+use std::{cmp::Ordering, collections::VecDeque};
 
 use crate::{
-    Contents, Decision, Head, Origin, Phase, Problem, Record, Report, Reports, Stage, Term, Terms,
-    Tip, named_by,
+    Contents, Decision, Head, Origin, Phase, Problem, Record, Report, Reports, Sighting, Stage,
+    Term, Terms, Tip, named_by, notary::EMPTY, sighting::Sightings,
 };
-
-const EMPTIED: &str = "it is empty of tips, though it has been used";
 
 /// What a start finds.
 pub struct Found {
@@ -87,15 +85,22 @@ pub struct Recovery {
     leave: Leave,
     /// The newest reading since the start, or why there is none.
     reading: Result<Option<Head>, String>,
-    /// Why the last write to the notary failed.
-    write_failure: Option<String>,
+    /// Why the first start could not found the notary.
+    founding_failure: Option<String>,
+    /// The height of the last tip that this process has written.
+    notarized: u64,
+    /// Of this disk's chain.
+    sightings: Sightings,
+    /// The newest chain of which a block has been seen.
+    sighted_chain: u64,
     /// This process has found that the disk lacks nothing, or was told to go on regardless.
     is_cleared: bool,
     /// The height of a tip that nothing on this disk could be compared with.
     uncompared: Option<u64>,
     peers: Reports,
     log: Log,
-    /// Of the ledger.
+    /// Of the ledger's last block.
+    term: u64,
     height: u64,
     /// The last loss that the ledger shows.
     restored_ms: u64,
@@ -108,6 +113,10 @@ impl Recovery {
         if !found.has_usable_log {
             found.record.origin = Origin::Lost;
         }
+        if found.record.origin == Origin::Lost && found.record.notary.is_some() {
+            // A backup names the notary of whoever made it, which a drill must never retire.
+            found.record.notary = Some(found.notary.clone());
+        }
         Self {
             me,
             record: found.record,
@@ -115,11 +124,15 @@ impl Recovery {
             notary: found.notary,
             leave: Leave::None,
             reading: Err("it has not answered".to_owned()),
-            write_failure: None,
+            founding_failure: None,
+            notarized: 0,
+            sightings: Sightings::default(),
+            sighted_chain: 0,
             is_cleared: false,
             uncompared: None,
             peers: Reports::default(),
             log: Log::Closed,
+            term: 0,
             height: 0,
             restored_ms: 0,
             outputs: VecDeque::new(),
@@ -136,11 +149,33 @@ impl Recovery {
         self.advance();
     }
 
+    /// What [`Notary::begin`](crate::Notary::begin) gave, after [`would_begin`](Self::would_begin).
+    pub fn handle_founded(&mut self, reading: Result<Option<Head>, String>) {
+        let is_founded = matches!(reading, Ok(Some(_)));
+        self.founding_failure = reading.clone().err();
+        self.handle_notary(reading);
+        if is_founded && self.would_begin() {
+            self.outputs.push_back(Output::CreateLog);
+            self.record.origin = Origin::Kept;
+            self.save();
+            self.advance();
+        }
+    }
+
     /// The answers to one round of questions to the [`peers`](Self::peers).
     pub fn handle_peers(&mut self, peers: Reports) {
         self.peers = peers;
         if self.phase() == Phase::Running {
             self.learn_terms();
+        }
+        // Only the leader can tell a block that is lost from one that is yet to arrive.
+        let own = self.record.terms.get(self.term).map(|it| it.id);
+        let shares_the_term =
+            |it: &Report| it.terms.get(self.term).is_some_and(|it| Some(it.id) == own);
+        if self.sightings.lowest().is_some()
+            && (self.peers).any(|it| it.phase == Phase::Excluded && shares_the_term(it))
+        {
+            self.diverge();
         }
         self.advance();
     }
@@ -228,8 +263,11 @@ impl Recovery {
         restored_ms: u64,
         is_revoked: impl Fn(&[u8; 32]) -> bool,
     ) {
-        (self.height, self.restored_ms) = (height, restored_ms);
+        (self.term, self.height, self.restored_ms) = (term, height, restored_ms);
         self.record.terms.extend(term, height);
+        if self.sightings.rule_out(term, height) {
+            self.diverge();
+        }
         if let Stage::Recording(decision) = &self.record.stage
             && restored_ms >= decision.chain
             && decision.revoked.iter().all(is_revoked)
@@ -241,6 +279,9 @@ impl Recovery {
     /// The hash of this replica's [`wanted_block`](Self::wanted_block), unless it lacks that block.
     /// The id of the block's term then decides, since one leader closes one block at each height.
     pub fn handle_block(&mut self, height: u64, hash: Option<[u8; 32]>) {
+        if self.sightings.differ_from(height, hash) {
+            self.diverge();
+        }
         let tip = match self.verdict() {
             Verdict::Lacks(tip) if tip.height == height && self.log != Log::Closing => tip,
             _ => return,
@@ -254,13 +295,50 @@ impl Recovery {
         }
     }
 
-    /// How a serving replica's write of `tip` has ended: with the notary's newest chain, or why not.
-    pub fn handle_written(&mut self, tip: Tip, newest_chain: Result<u64, String>) {
-        self.write_failure = newest_chain.clone().err();
-        if let Ok(chain) = newest_chain {
-            let (claims, tip) = (self.head().map_or(1, |it| it.claims), Some(tip));
-            self.handle_notary(Ok(Some(Head { claims, chain, tip })));
+    /// What a serving replica has found at the notary. It may add its own tip once it no longer
+    /// [`doubts`](Self::doubts) that one, if it still [`may_serve`](Self::may_serve).
+    pub fn handle_visit(&mut self, head: Head) {
+        self.handle_notary(Ok(Some(head)));
+        self.sighted_chain = self.sighted_chain.max(head.chain);
+        let Some(tip) = head.tip.filter(|it| it.chain == self.record.chain) else {
+            return;
+        };
+        self.handle_sighting(tip.into());
+        if tip
+            .term
+            .is_some_and(|it| self.record.terms.contradicts(&it))
+        {
+            self.diverge();
         }
+    }
+
+    /// This replica's `tip` has read back from the notary.
+    pub fn handle_written(&mut self, tip: Tip) {
+        self.notarized = self.notarized.max(tip.height);
+        self.remember_the_notary();
+    }
+
+    /// The [`former_notary`](Self::former_notary) can pass for the present one no more.
+    pub fn handle_retired(&mut self) {
+        if self.former_notary().is_some() {
+            self.record.notary = Some(self.notary.clone());
+            self.save();
+        }
+    }
+
+    /// The log is open, and some history of this network has committed that block.
+    pub fn handle_sighting(&mut self, seen: Sighting) {
+        self.sighted_chain = self.sighted_chain.max(seen.chain);
+        match seen.chain.cmp(&self.record.chain) {
+            Ordering::Less => {}
+            Ordering::Equal => self.sightings.add(seen),
+            Ordering::Greater => self.diverge(),
+        }
+    }
+
+    /// This replica leads `term`, and at this moment has closed no block above `height`.
+    pub fn handle_closed(&mut self, term: u64, height: u64) {
+        self.sightings.handle_closed(term, height);
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -272,15 +350,46 @@ impl Recovery {
         matches!(self.log, Log::Opening | Log::Open { .. })
             && self.record.stage == Stage::Member
             && self.shows_its_loss()
+            && self.is_cleared
             && self.verdict() == Verdict::Clear
     }
 
-    /// The height of a block that the ledger has passed, and that must be compared with the notary's.
+    /// The height of a block that the ledger has passed, and that must be compared with another's.
     pub fn wanted_block(&self) -> Option<u64> {
-        match self.verdict() {
-            Verdict::Lacks(tip) if tip.height <= self.height => Some(tip.height),
+        let passed = |height: &u64| *height <= self.height;
+        let notarized = match self.verdict() {
+            Verdict::Lacks(tip) => Some(tip.height),
             _ => None,
+        };
+        (self.sightings.lowest().filter(passed)).or(notarized.filter(passed))
+    }
+
+    /// Whether it has yet to find that block in its history.
+    pub fn doubts(&self, seen: &Sighting) -> bool {
+        self.sightings.contains(seen)
+    }
+
+    /// Whether the network's first chain waits only for the founding of its notary.
+    pub fn would_begin(&self) -> bool {
+        let is_new = self.record.origin == Origin::Lost && self.record.stage == Stage::Member;
+        if !is_new || self.peers.0.is_empty() {
+            return false;
         }
+        let all = self.everybody();
+        let has_leave =
+            self.leave == Leave::Given || self.leave == Leave::Found && all.all(|_| true);
+        has_leave && !all.have_run() && self.reading.is_ok() && !self.notary_shows_a_run()
+    }
+
+    /// The peers have written a tip this high to the place that this replica's settings name too.
+    pub fn notarized_by_peers(&self) -> u64 {
+        let alike = self.running_peers().filter(|it| it.notary == self.notary);
+        alike.map(|it| it.notarized).max().unwrap_or(0)
+    }
+
+    /// The place that the settings named before. A snapshot from then would still ask it.
+    pub fn former_notary(&self) -> Option<String> {
+        self.record.notary.clone().filter(|it| *it != self.notary)
     }
 
     /// Whom to ask, as a field of bits, if these are the members by the newest charter.
@@ -300,7 +409,9 @@ impl Recovery {
             },
             terms: self.record.terms.clone(),
             knows_the_notary: self.has_seen_a_tip(),
-            claimed_chain: self.head().map_or(0, |it| it.chain),
+            notary: self.notary.clone(),
+            notarized: self.notarized,
+            claimed_chain: self.newest_chain(),
         }
     }
 
@@ -311,10 +422,10 @@ impl Recovery {
         }
     }
 
-    /// A notary with no tip is believed only in a place where this disk has never seen one.
+    /// A notary with no tip is believed only by a disk that has never seen one.
     pub fn credit(&self, head: Option<Head>) -> Result<Option<Head>, String> {
         match head.and_then(|it| it.tip) {
-            None if self.has_seen_a_tip() => Err(EMPTIED.to_owned()),
+            None if self.has_seen_a_tip() => Err(EMPTY.to_owned()),
             _ => Ok(head),
         }
     }
@@ -346,7 +457,8 @@ impl Recovery {
         if self.is_caught_up() && !self.shows_its_loss() && !is_resuming {
             problems.push(Problem::Unrecorded { own });
         }
-        problems.extend(self.write_failure.clone().map(Problem::NotNotarized));
+        let unfounded = self.founding_failure.clone().filter(|_| self.would_begin());
+        problems.extend(unfounded.map(Problem::NeedsNotary));
         let is_on_a_chain =
             |it: &Report| it.contents != Contents::Nothing && it.resume_ms().is_none();
         if is_settled && is_on_a_chain(&self.report()) {
@@ -364,7 +476,7 @@ impl Recovery {
             _ => all.need_resume(),
         };
         if needs_resume {
-            problems.push(match all.have_run() || self.head().is_some() {
+            problems.push(match all.have_run() || self.notary_shows_a_run() {
                 true => Problem::NeedsResume,
                 false if self.leave == Leave::None => Problem::NoBlocks,
                 false => return problems,
@@ -374,9 +486,8 @@ impl Recovery {
     }
 
     fn advance(&mut self) {
-        if self.head().is_some_and(|it| it.tip.is_some()) && !self.has_seen_a_tip() {
-            self.record.notary = Some(self.notary.clone());
-            self.save();
+        if self.head().is_some_and(|it| it.tip.is_some()) {
+            self.remember_the_notary();
         }
         if self.log == Log::Closed {
             self.pass_admission();
@@ -418,11 +529,7 @@ impl Recovery {
             Stage::Member | Stage::Recording(_) if self.record.origin == Origin::Lost => {
                 let fits =
                     |chain: &u64| self.contents == Contents::Nothing || self.record.chain == *chain;
-                if self.may_begin(&all) {
-                    self.outputs.push_back(Output::CreateLog);
-                    self.record.origin = Origin::Kept;
-                    self.save();
-                } else if let Some(chain) = all.chain_to_join().filter(fits) {
+                if let Some(chain) = all.chain_to_join().filter(fits) {
                     self.join_as_minority(chain);
                 }
             }
@@ -430,10 +537,18 @@ impl Recovery {
         }
     }
 
-    fn may_begin(&self, all: &Reports) -> bool {
-        let has_leave =
-            self.leave == Leave::Given || self.leave == Leave::Found && all.all(|_| true);
-        has_leave && !all.have_run() && self.reading == Ok(None)
+    fn remember_the_notary(&mut self) {
+        if !self.has_seen_a_tip() {
+            self.record.notary = Some(self.notary.clone());
+            self.save();
+        }
+    }
+
+    /// A resume that is under way gives those blocks up anyway.
+    fn diverge(&mut self) {
+        if self.record.stage == Stage::Member {
+            self.enter(Stage::Diverged);
+        }
     }
 
     fn join_as_minority(&mut self, chain: u64) {
@@ -466,10 +581,11 @@ impl Recovery {
                 || (self.running_peers()).any(|it| terms.contradicts_any(&it.terms))
         };
         let is_emptied = self.head().is_none_or(|it| it.tip.is_none())
-            && self.peers.any(|it| it.knows_the_notary);
+            && self.peers.any(|it| it.knows_the_notary)
+            || self.head().is_none() && self.contents != Contents::Nothing;
         match &self.reading {
-            Ok(Some(head)) if head.chain > *chain && self.has_chain() => {
-                Verdict::Superseded(head.chain)
+            _ if self.newest_chain() > *chain && self.has_chain() => {
+                Verdict::Superseded(self.newest_chain())
             }
             _ if self.record.stage == Stage::Diverged => Verdict::Diverged,
             _ if self.is_cleared => Verdict::Clear,
@@ -477,7 +593,7 @@ impl Recovery {
             _ if self.with_own(None).vouch_for(*chain) => Verdict::Clear,
             Ok(_) if !is_emptied => tip.map_or(Verdict::Clear, Verdict::Lacks),
             _ if self.resumes_empty() => Verdict::Clear,
-            Ok(_) => Verdict::Unknown(EMPTIED.to_owned()),
+            Ok(_) => Verdict::Unknown(EMPTY.to_owned()),
             Err(why) => Verdict::Unknown(why.clone()),
         }
     }
@@ -537,7 +653,15 @@ impl Recovery {
     }
 
     fn has_seen_a_tip(&self) -> bool {
-        self.record.notary.as_ref() == Some(&self.notary)
+        self.record.notary.is_some()
+    }
+
+    fn notary_shows_a_run(&self) -> bool {
+        self.head().is_some_and(|it| it.shows_a_run())
+    }
+
+    fn newest_chain(&self) -> u64 {
+        self.sighted_chain.max(self.head().map_or(0, |it| it.chain))
     }
 
     fn head(&self) -> Option<Head> {

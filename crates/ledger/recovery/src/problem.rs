@@ -44,9 +44,19 @@ pub enum Problem {
     #[display("a rollback of the newest blocks would go unnoticed, since the notary fails: {_0}")]
     NotNotarized(String),
     #[display(
+        "this replica's notary lacks what its peers have written there, so they do not share it, or \
+         it was rolled back. Mount the shared store, and delete whatever is under its mount point"
+    )]
+    Unshared,
+    #[display(
+        "the former notary would hide a rollback to before its move, and cannot be retired: {_0}. \
+         Delete this network's objects there, and then run `tally backup adopt-store`"
+    )]
+    Unretired(String),
+    #[display(
         "the replicas are on several machines and share no notary, so a rollback of them all would \
          go unnoticed: name a store with `tally backup set-store`, give each replica its new \
-         node.toml, and restart them in turn"
+         node.toml, restart them in turn, and run `tally backup adopt-store` if they have run before"
     )]
     NoNotary,
     #[display(

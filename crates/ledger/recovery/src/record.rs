@@ -11,7 +11,8 @@ pub struct Record {
     pub chain: u64,
     pub origin: Origin,
     pub stage: Stage,
-    /// Where the replica has seen a tip at the notary. If that place has none, the notary is lost.
+    /// Where the replica has seen a tip at the notary, so that a notary with none is lost. After a
+    /// move it names the former place until that is retired.
     pub notary: Option<String>,
     pub terms: Terms,
 }

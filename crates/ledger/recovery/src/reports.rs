@@ -21,6 +21,10 @@ pub struct Report {
     pub claimed_chain: u64,
     /// Its disk has seen a tip there.
     pub knows_the_notary: bool,
+    /// Where its settings say that the notary is.
+    pub notary: String,
+    /// The height of the last tip that it has written there, or 0.
+    pub notarized: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

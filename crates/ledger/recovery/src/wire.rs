@@ -27,6 +27,8 @@ impl From<&Report> for pb::Disk {
             has_caught_up: report.phase == Phase::Running,
             voters: report.voters,
             knows_the_notary: report.knows_the_notary,
+            notary: report.notary.clone(),
+            notarized: report.notarized,
             claimed_chain: report.claimed_chain,
             terms: (&report.terms).into(),
             ..Self::default()
@@ -63,6 +65,8 @@ impl From<&pb::Disk> for Report {
             phase,
             voters: disk.voters,
             knows_the_notary: disk.knows_the_notary,
+            notary: disk.notary.clone(),
+            notarized: disk.notarized,
             claimed_chain: disk.claimed_chain,
             terms: disk.terms[..].into(),
         }

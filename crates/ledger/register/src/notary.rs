@@ -28,6 +28,17 @@ impl Record {
         };
         format!("{kind}-{number:012}-{:.32}", hash.to_string())
     }
+
+    /// `None` for a stray file's name.
+    pub fn of(name: &str) -> Option<Self> {
+        let [kind, number, hash] = Vec::from_iter(name.split('-')).try_into().ok()?;
+        let kind = match kind {
+            "proposed" => Self::Proposed,
+            FIRST_SETTLED => Self::Settled,
+            _ => return None,
+        };
+        (number.len() == 12 && hash.len() == 32).then_some(kind)
+    }
 }
 
 /// Whether it is ordered although the notary is down. These answer a theft, or start or resume a network.

@@ -19,6 +19,7 @@ mod cadence;
 mod checkpoint;
 mod chores;
 mod driver;
+mod duty;
 mod feed;
 mod foreign;
 mod history;

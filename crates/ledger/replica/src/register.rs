@@ -2,22 +2,22 @@
 //! it, and again once the ledger has taken it.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet, btree_map::Entry::Vacant},
     future::pending,
     io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use tally_api::{Cause, Refusal};
 use tally_history::NotaryStore;
 use tally_protocol::{
-    AmendmentError, Directive, Entry, Register, SignedAmendment, SignedDirective, encode,
+    AmendmentError, Directive, Entry, Register, Revision, SignedAmendment, SignedDirective, encode,
 };
 use tally_register::{
     Remembered,
@@ -30,19 +30,28 @@ use tokio::{
 };
 
 use crate::{
+    duty::Duty,
     machine::Replica,
     offers::Offers,
-    restore::{LEADER_WRITES_EVERY, MAINTAIN_EVERY},
+    restore::{LEADER_WRITES_EVERY, LONGEST_VISIT, Restore, VISIT_EVERY},
 };
 
 type Notary = tally_recovery::Notary<NotaryStore>;
 
 /// A notary that takes longer counts as down.
 const NOTARY_PATIENCE: Duration = SLOWEST_ANSWER;
+/// More commands than this do not wait for the notary at once.
+const KEPT_PROPOSALS: usize = 64;
 
 pub struct Registrar {
     offers: Offers,
     notary: Notary,
+    restore: Arc<Restore>,
+    /// The newest proposals that the notary has taken. A slow one answers only the sender's repeat.
+    proposed: Mutex<Vec<Revision>>,
+    comparing: Mutex<Duty>,
+    /// The names of its settled records that are damaged, and that the ledger cannot write again.
+    damaged: Mutex<Vec<String>>,
     /// How many amendments the notary is known to hold as settled.
     notarized: AtomicU64,
     /// Those of its settled ones that the ledger lacked when they were last compared.
@@ -50,10 +59,14 @@ pub struct Registrar {
 }
 
 impl Registrar {
-    pub fn new(offers: Offers, notary: Notary) -> Arc<Self> {
+    pub fn new(offers: Offers, notary: Notary, restore: Arc<Restore>) -> Arc<Self> {
         Arc::new(Self {
             offers,
             notary,
+            restore,
+            proposed: Mutex::default(),
+            comparing: Duty::within(LONGEST_VISIT).into(),
+            damaged: Mutex::default(),
             notarized: 0.into(),
             unknown: Mutex::default(),
         })
@@ -68,7 +81,7 @@ impl Registrar {
     }
 
     /// Orders an amendment, or an officer's permit.
-    pub async fn order(&self, signed: SignedDirective) -> Result<(), Refusal> {
+    pub async fn order(self: &Arc<Self>, signed: SignedDirective) -> Result<(), Refusal> {
         let entry = self
             .offers
             .verifier
@@ -105,15 +118,24 @@ impl Registrar {
         self.offers.order(entry.to_bytes()).await
     }
 
-    async fn propose(&self, amendment: SignedAmendment) -> Result<(), Refusal> {
+    async fn propose(self: &Arc<Self>, amendment: SignedAmendment) -> Result<(), Refusal> {
         if !self.offers.driver.tell(|machine, _| machine.is_leader()) {
             return Err(Refusal::new(Cause::NotLeader, "this replica does not lead"));
         }
-        let (notary, may_pass) = (
-            self.notary.clone(),
-            cannot_wait(&amendment, self.register().controls()),
-        );
-        let written = spawn_blocking(move || write(&notary, Record::Proposed, &amendment));
+        if self.proposed.lock().contains(&amendment.revision()) {
+            return Ok(());
+        }
+        // A resume orders only what was confirmed before, and a forced one has no notary.
+        let may_pass =
+            self.restore.is_recording() || cannot_wait(&amendment, self.register().controls());
+        let registrar = self.clone();
+        let written = spawn_blocking(move || {
+            write(&registrar.notary, Record::Proposed, &amendment)?;
+            let mut proposed = registrar.proposed.lock();
+            proposed.insert(0, amendment.revision());
+            proposed.truncate(KEPT_PROPOSALS);
+            io::Result::Ok(())
+        });
         if may_pass | matches!(timeout(NOTARY_PATIENCE, written).await, Ok(Ok(Ok(())))) {
             return Ok(());
         }
@@ -164,65 +186,133 @@ impl Registrar {
         }
     }
 
-    /// Only the authority can sign them again, so that they follow what the ledger has taken since.
     pub fn alarm(&self) -> Option<String> {
+        self.offers.driver.serving_tip().ok()?;
         let count = self.lost().len();
-        (count > 0 && self.offers.driver.serving_tip().is_ok()).then(|| {
-            format!(
+        // Only the authority can sign them again, so that they follow what the ledger has taken since.
+        if count > 0 {
+            return Some(format!(
                 "the ledger lacks {count} of the orders that the notary holds, and the replicas put \
                  back only revocations and other restrictions: run `tally credential publish`"
-            )
-        })
+            ));
+        }
+        if let Some(name) = self.damaged.lock().first() {
+            return Some(format!(
+                "the notary's register/{name} is damaged, and the ledger may lack that order: give \
+                 it again, or run `tally credential publish` from a folder that has seen it. Then \
+                 delete that object"
+            ));
+        }
+        let fault = self.comparing.lock().fault(Instant::now());
+        // That alarm says why the notary fails.
+        let fault = fault.filter(|_| self.restore.alarm().is_none())?;
+        Some(format!(
+            "a loss of blocks could undo orders, since the notary fails: {fault}"
+        ))
     }
 
-    /// Tells the notary of every amendment that the ledger takes. It never ends by itself.
+    /// Tells the notary of every amendment that the ledger takes, and finds those that only the notary
+    /// has. It never ends by itself.
     pub async fn settle(self: Arc<Self>) -> Result<()> {
         let mut tip = self.offers.driver.tip.subscribe();
+        let mut known = Known::default();
         loop {
             let registrar = self.clone();
-            if let Err(error) = spawn_blocking(move || registrar.settle_all()).await? {
-                tracing::debug!(%error, "cannot compare the register with the notary");
+            let settle = move || registrar.settle_all(&mut known).map(|()| known);
+            let settled = spawn_blocking(settle).await?;
+            let (outcome, has_failed) = (settled.as_ref().map(drop), settled.is_err());
+            self.comparing
+                .lock()
+                .end(outcome.map_err(|it| anyhow!("{it}")));
+            known = settled.unwrap_or_default();
+            if has_failed {
                 sleep(5 * HICCUP).await;
                 continue;
             }
             let notarized = self.notarized();
             let amended =
                 tip.wait_for(|tip| tip.view.register().history().len() as u64 > notarized);
-            // A notary that was lost or rolled back looks whole again with its next tip.
+            // A notary that was rolled back looks whole again with its next tip.
             let recheck_after = match self.offers.driver.ask(Replica::is_leader) {
                 true => LEADER_WRITES_EVERY,
-                false => MAINTAIN_EVERY,
+                false => VISIT_EVERY,
             };
             timeout(recheck_after, amended).await.ok().transpose()?;
         }
     }
 
-    fn settle_all(&self) -> io::Result<()> {
+    fn settle_all(&self, known: &mut Known) -> io::Result<()> {
+        // A long history takes long, so only a single step can be late.
+        let step = || self.comparing.lock().begin(Instant::now());
+        step();
         let register = self.register();
         let history = register.history();
-        let last = history[..self.notarized() as usize].last();
-        if !last.map_or(Ok(false), |it| self.notary.holds(&Record::Settled.name(it)))? {
+        let last = history[..history.len().min(self.notarized() as usize)].last();
+        if let Some(last) = last
+            && self.notary.order(&Record::Settled.name(last))?.is_none()
+        {
+            *known = Known::default();
             self.notarized.store(0, Relaxed);
-            let records: Vec<_> = self
-                .notary
-                .notarized(notary::FIRST_SETTLED)?
-                .collect::<io::Result<_>>()?;
-            let view = self.offers.driver.tip.borrow().view.clone();
-            let held =
-                notary::read(view.genesis(), records.iter().map(|it| (&*it.0, &*it.1))).settled;
-            *self.unknown.lock() = Remembered::lacking(&register, &held);
-            let held = BTreeSet::from_iter(held.iter().map(|it| it.revision().hash));
-            let shared = history
-                .iter()
-                .take_while(|it| held.contains(&it.revision().hash));
-            self.notarized.store(shared.count() as u64, Relaxed);
         }
-        for amendment in &history[self.notarized() as usize..] {
-            write(&self.notary, Record::Settled, amendment)?;
+        if known.listed.is_none_or(|at| at.elapsed() >= VISIT_EVERY) {
+            self.compare(&register, known, step)?;
+        }
+        for amendment in history.iter().skip(self.notarized() as usize) {
+            step();
+            let name = Record::Settled.name(amendment);
+            if let Vacant(place) = known.sound.entry(name) {
+                write(&self.notary, Record::Settled, amendment)?;
+                self.damaged.lock().retain(|it| it != place.key());
+                place.insert(Some(amendment.clone()));
+            }
             self.notarized.fetch_add(1, Relaxed);
         }
         Ok(())
     }
+
+    /// Lists the settled records, and reads the new ones and one that is known.
+    fn compare(&self, register: &Register, known: &mut Known, step: impl Fn()) -> io::Result<()> {
+        known.listed = Some(Instant::now());
+        let mut names = BTreeSet::from_iter(self.notary.orders(notary::FIRST_SETTLED)?);
+        names.retain(|it| Record::of(it) == Some(Record::Settled));
+        known.turns += 1;
+        let again = names.iter().nth(known.turns % names.len().max(1));
+        (known.sound).retain(|name, _| names.contains(name) && Some(name) != again);
+        let genesis = self.offers.driver.tip.borrow().view.genesis().clone();
+        let mut damaged = BTreeSet::new();
+        for name in names {
+            step();
+            if known.sound.contains_key(&name) {
+                continue;
+            }
+            match self.notary.order(&name)? {
+                Some(bytes) => {
+                    let amendment = notary::read(&genesis, [(&*name, &*bytes)]).settled.pop();
+                    known.sound.insert(name, amendment);
+                }
+                None => _ = damaged.insert(name),
+            }
+        }
+        let held = Vec::from_iter(known.sound.values().flatten().cloned());
+        *self.unknown.lock() = Remembered::lacking(register, &held);
+        let own = Vec::from_iter(register.history().iter().map(|it| Record::Settled.name(it)));
+        own.iter().for_each(|it| _ = damaged.remove(it));
+        *self.damaged.lock() = damaged.into_iter().collect();
+        // What holds something else under one of these names then fails to be written.
+        (known.sound).retain(|name, amendment| amendment.is_some() || !own.contains(name));
+        let shared = own.iter().take_while(|it| known.sound.contains_key(*it));
+        self.notarized.store(shared.count() as u64, Relaxed);
+        Ok(())
+    }
+}
+
+/// What has been read of the notary's settled records since it last failed.
+#[derive(Default)]
+struct Known {
+    /// By name. `None` for one that no ledger would have taken.
+    sound: BTreeMap<String, Option<SignedAmendment>>,
+    listed: Option<Instant>,
+    turns: usize,
 }
 
 fn write(notary: &Notary, record: Record, amendment: &SignedAmendment) -> io::Result<()> {

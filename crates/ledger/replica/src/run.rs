@@ -288,7 +288,7 @@ async fn start(
         links: for_relays,
         roster: roster.clone(),
     };
-    let registrar = Registrar::new(offers.clone(), storage.notary.clone());
+    let registrar = Registrar::new(offers.clone(), storage.notary.clone(), restore.clone());
     stages.task(registrar.clone().settle());
     stages.task(registrar.clone().reinstate());
     publish_status(&driver, &archive, &restore, &registrar);
@@ -340,7 +340,8 @@ fn publish_status(
     status::publish(move || {
         let running = || {
             let (archive, alarm) = (archive.upgrade()?, restore.upgrade()?.alarm());
-            let alarm = alarm.or(registrar.upgrade()?.alarm());
+            let alarms = alarm.into_iter().chain(registrar.upgrade()?.alarm());
+            let alarm = alarms.reduce(|first, second| format!("{first}; {second}"));
             Some(driver.upgrade()?.status(&archive, alarm))
         };
         running().unwrap_or_default()

@@ -81,6 +81,13 @@ enum Command {
     },
     /// Give every replica's folder the same object store. Run it on the operator's machine.
     SetStore(set_store::Args),
+    /// Have serving replicas fill an empty store or notary, in place of one that is lost for good.
+    /// Make sure first that it is not merely unmounted. Run it on the operator's machine.
+    AdoptStore {
+        /// The network's folder, or the operator's.
+        #[arg(long)]
+        dir: PathBuf,
+    },
     /// After most replicas lost their disks: record that blocks are lost, revoke every revoked key
     /// again, and let the replicas go on. Run it on the operator's machine.
     Resume {
@@ -190,6 +197,10 @@ pub async fn run(args: Args) -> Result<()> {
             );
         }
         Command::SetStore(args) => set_store::run(args)?,
+        Command::AdoptStore { dir } => {
+            Operator::open(&dir)?.adopt_store().await?;
+            println!("Every replica has adopted its store and the notary, and is filling them.");
+        }
         Command::Resume {
             dir,
             also_revoke,

@@ -7,6 +7,11 @@ use tally_cluster::Operator;
 use tally_history::{KEYS, Settings};
 use tally_node::{NodeFolder, Role, files};
 
+/// Takes `--notary` back.
+const IN_STORE: &str = "in-store";
+/// Takes `--endpoint` back.
+const AMAZON: &str = "amazon";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The network's folder, as `tally init` made it.
@@ -14,8 +19,8 @@ pub struct Args {
     dir: PathBuf,
     /// s3://BUCKET/PREFIX, or the full path of a folder on the replicas' machines.
     location: String,
-    /// Where the notary is, in the same form. It must be outside every machine's snapshots
-    /// [default: in the store]
+    /// Where the notary is, in the same form. It must be outside every machine's snapshots.
+    /// `in-store` puts it in the store [default: as it is set now, which is `in-store` at first]
     #[arg(long, value_name = "LOCATION")]
     notary: Option<String>,
     #[command(flatten)]
@@ -30,7 +35,7 @@ pub struct BucketArgs {
     /// The bucket's region [default: us-east-1]
     #[arg(long)]
     pub region: Option<String>,
-    /// The URL of an S3 server other than Amazon's.
+    /// The URL of an S3 server other than Amazon's. `set-store` keeps it until you give `amazon`.
     #[arg(long, value_name = "URL")]
     pub endpoint: Option<String>,
 }
@@ -56,12 +61,16 @@ pub fn run(args: Args) -> Result<()> {
         let table = table.or_insert(toml::Table::new().into()).as_table_mut();
         let table = table.context("`store` in node.toml is not a table")?;
         for (key, value) in &values {
-            table.remove(*key);
-            table.extend(value.clone().map(|value| (key.to_string(), value.into())));
+            match (*key, value.as_deref()) {
+                (_, None) => {}
+                ("notary", Some(IN_STORE)) | ("endpoint", Some(AMAZON)) => _ = table.remove(*key),
+                (_, Some(value)) => _ = table.insert(key.to_string(), value.into()),
+            }
         }
         Settings::of(&folder)?.check(folder.path(), keys.as_deref())?;
         folders.push(folder);
     }
+    let settings = Settings::of(folders.first().context("the network has no replica")?)?;
     // Only now, so that a refusal changes nothing.
     for folder in folders {
         if let Some(keys) = &keys {
@@ -74,5 +83,12 @@ pub fn run(args: Args) -> Result<()> {
          what its old store holds to the new one, copy node.toml and {KEYS} to its machine, and \
          start it."
     );
+    match settings.notary {
+        Some(place) => println!("The notary is at {place}."),
+        None => println!("The notary has no place of its own."),
+    }
+    if let Some(endpoint) = settings.endpoint {
+        println!("Buckets are reached at {endpoint}.");
+    }
     Ok(())
 }

@@ -39,6 +39,7 @@ pub(crate) fn upgrade_after(height: u64) -> Directive {
 impl Operator {
     /// Moves the network to this program's rules. Returns a height from which they hold.
     pub async fn upgrade(&self) -> Result<u64> {
+        self.found_notary_of_an_upgrade().await?;
         self.open_register().await?;
         let upgrade = |it: &ChainState| {
             Vec::from_iter((it.tip.version < VERSION).then(|| upgrade_after(it.tip.height)))

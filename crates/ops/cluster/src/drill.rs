@@ -63,6 +63,7 @@ impl LocalCluster {
         }
         // The drill's notary is new, and shows no loss.
         self.operator().resume_after_loss(&[], true).await?;
+        self.operator().adopt_store().await?;
         self.operator().take_over_from(restored).await?;
         self.wait_ready(&self.nodes()).await
     }

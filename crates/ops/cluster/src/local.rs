@@ -153,6 +153,7 @@ impl LocalCluster {
         }
         self.wait_ready(&self.nodes()).await?;
         if self.operator.is_of_an_earlier_release()? {
+            self.operator.found_notary_of_an_upgrade().await?;
             self.operator.open_register().await?;
         }
         Ok(())

@@ -2,18 +2,25 @@
 
 use std::collections::BTreeSet;
 
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tally_api::pb::{
-    ClaimChainRequest, NotarizedRequest, ReadNotaryRequest, restore_client::RestoreClient,
+    AdoptStoreRequest, ClaimChainRequest, NotarizedRequest, ReadNotaryRequest,
+    restore_client::RestoreClient,
 };
+use tally_node::Role;
 use tally_protocol::decode;
 use tally_recovery::Head;
-use tally_timing::{RESTART, SLOWEST_ANSWER};
+use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::{Instant, timeout, timeout_at};
-use tonic::{Status, transport::Channel};
+use tonic::{Code, Status, transport::Channel};
 
-use crate::{Operator, loss::restore_client};
+use crate::{
+    Operator,
+    loss::{disks, restore_client},
+    retry,
+};
 
 /// No replica could use the notary. It says why.
 #[derive(Debug, derive_more::Display)]
@@ -62,6 +69,50 @@ impl Operator {
     /// `None` if the notary knows nothing of the network.
     pub async fn notary_head(&self) -> Result<Option<Head>, NotaryDown> {
         Ok(self.read_notary().await?.head)
+    }
+
+    /// Makes the places in the replicas' settings their store and their notary, although those are
+    /// empty or retired. The replicas then fill them.
+    pub async fn adopt_store(&self) -> Result<()> {
+        let members = self.keyring().keys();
+        let mut may_found = !matches!(self.notary_head().await, Ok(Some(_)));
+        for member in &members.replicas {
+            let request = AdoptStoreRequest { may_found };
+            let adopt = async |mut it: RestoreClient<Channel>| it.adopt_store(request).await;
+            let adopt = || disks::call(self.folder(), member.index, adopt);
+            // It may have just restarted, or resumed.
+            (retry(RESTART, HICCUP, adopt).await).context("this is safe to repeat")?;
+            may_found = false;
+        }
+        Ok(())
+    }
+
+    /// Disks from before there was a notary cannot tell an upgrade from a rollback beside a bare mount
+    /// point. A folder that has seen no upgrade says that it is the first.
+    pub(crate) async fn found_notary_of_an_upgrade(&self) -> Result<()> {
+        if self.folder().config.role != Role::Operator || !self.is_of_an_earlier_release()? {
+            return Ok(());
+        }
+        let disks = disks::ask_members(self.folder()).await;
+        if !disks.have_run() || disks.any(|it| it.knows_the_notary) {
+            return Ok(());
+        }
+        let found = async |mut replica: RestoreClient<Channel>| {
+            timeout(
+                RESTART,
+                replica.adopt_store(AdoptStoreRequest { may_found: true }),
+            )
+            .await
+        };
+        // The replicas' alarms say why it has failed.
+        join_all(self.restore_clients()?.map(found)).await;
+        Ok(())
+    }
+
+    /// The same as [`read_notary`](Self::read_notary), but an empty one counts as down.
+    pub(crate) async fn read_founded_notary(&self) -> Result<Reading, NotaryDown> {
+        let founded = Some(self.read_notary().await?).filter(|it| it.head.is_some());
+        founded.ok_or_else(|| NotaryDown("it is empty".to_owned()))
     }
 
     /// The newest reading of any replica. One with an empty disk cannot tell a bare mount point from
@@ -119,16 +170,19 @@ impl Reading {
         self.head.is_some_and(|it| it.tip.is_some())
     }
 
-    /// Makes `chain` the next, unless another resume has been quicker.
-    pub async fn claim(mut self, chain: u64) -> anyhow::Result<()> {
+    /// Makes `chain` the next, unless another resume has been quicker. Returns whether it did, which a
+    /// resume that `is_forced` need not if the notary takes no write.
+    pub async fn claim(mut self, chain: u64, is_forced: bool) -> Result<bool> {
         let claims = self.head.map_or(0, |it| it.claims);
-        let claimed = self
-            .replica
-            .claim_chain(ClaimChainRequest { claims, chain });
-        timeout(RESTART, claimed)
+        let claimed = (self.replica).claim_chain(ClaimChainRequest { claims, chain });
+        let silent = || Status::resource_exhausted(NotaryDown::silent().to_string());
+        match timeout(RESTART, claimed)
             .await
-            .map_err(|_| NotaryDown::silent())?
-            .map_err(|it| anyhow::anyhow!("{}", it.message()))?;
-        Ok(())
+            .unwrap_or_else(|_| Err(silent()))
+        {
+            Ok(_) => Ok(true),
+            Err(status) if is_forced && status.code() == Code::ResourceExhausted => Ok(false),
+            Err(status) => bail!("{}", status.message()),
+        }
     }
 }

@@ -8,7 +8,10 @@ use parking_lot::Mutex;
 use tally_api::pb::{GetRegisterRequest, RegisterHistory, authority_client::AuthorityClient};
 use tally_node::{Role, amendments};
 use tally_protocol::{Change, Register, SignedAmendment, decode, encode};
-use tally_register::{Clerk, Remembered, Snapshot, Step, notary};
+use tally_register::{
+    Clerk, Remembered, Snapshot, Step,
+    notary::{self, Record},
+};
 use tally_timing::{HICCUP, STALL};
 use tonic::Code;
 
@@ -247,8 +250,22 @@ impl Operator {
             records => records.context("cannot read the register from the notary")?,
         };
         let records = records.iter().map(|(name, bytes)| (&**name, &**bytes));
-        let mut remembered = notary::read(self.genesis(), records);
+        let mut remembered = notary::read(self.genesis(), records.clone());
         remembered.settled.extend(self.cached_amendments()?);
+        let is_settled = |name: &str| Record::of(name) == Some(Record::Settled);
+        for (damaged, _) in records.filter(|(name, bytes)| bytes.is_empty() && is_settled(name)) {
+            // The name still says which amendment was taken.
+            let mut copies = remembered.settled.iter().chain(&remembered.proposed);
+            let copy = copies
+                .find(|it| Record::Settled.name(it) == damaged)
+                .cloned();
+            ensure!(
+                copy.is_some() || is_forced,
+                "the notary's register/{damaged} is damaged: resume from a folder that has seen that \
+                 order, or give --force to go on without it"
+            );
+            remembered.settled.extend(copy);
+        }
         Ok(remembered)
     }
 

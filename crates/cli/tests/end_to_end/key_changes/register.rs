@@ -358,6 +358,7 @@ async fn a_notary_that_is_emptied_gets_its_orders_back_along_with_its_tips() {
             .wait_for_height(network.tip().await.height + 8)
             .await;
         fs::rename(network.dir().join("notary"), network.dir().join("gone")).unwrap();
+        tally(network.dir(), "backup adopt-store").await.success();
         // By then each replica has given it a tip.
         let height = network.tip().await.height + 120;
         let has_tips = async || {

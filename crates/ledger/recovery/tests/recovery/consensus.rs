@@ -57,6 +57,8 @@ impl World {
             return Ok(());
         }
         let (leader, term) = self.elect(chain, &group);
+        let closed = self.disks[leader].blocks.len() as u64;
+        self.tell(leader, |it| it.handle_closed(term, closed));
         let mut stored = Vec::new();
         for follower in group {
             if self.replicate(leader, follower)? && self.machine(follower).is_some() {
@@ -196,7 +198,14 @@ impl World {
         };
         self.tell(replica, |it| it.handle_ledger(at, restored_ms, |_| true));
         self.move_gate(replica, Gate::CaughtUp);
-        if let Some(height) = self.machine(replica).and_then(|it| it.wanted_block()) {
+        self.compare_blocks(replica);
+    }
+
+    pub fn compare_blocks(&mut self, replica: usize) {
+        let (blocks, mut compared) = (self.disks[replica].blocks.clone(), None);
+        while let Some(height) = self.machine(replica).and_then(|it| it.wanted_block())
+            && compared.replace(height) != Some(height)
+        {
             let read = self.processes[replica].as_ref().unwrap().tip;
             let notarys = read.filter(|_| self.lacks(Without::ComparingTheTip));
             let hash = notarys.map_or(blocks[height as usize - 1].hash(), |it| it.hash);

@@ -15,6 +15,13 @@ fn tip(chain: u64, height: u64) -> Tip {
     }
 }
 
+fn founded() -> Notary<Store> {
+    let notary = Notary(Store::default());
+    assert_eq!(notary.head().unwrap(), None);
+    notary.begin().unwrap();
+    notary
+}
+
 fn flip_a_bit_of_the_last(notary: &Notary<Store>, folder: &str) {
     let mut objects = notary.0.objects.borrow_mut();
     let last = objects.iter_mut().rfind(|it| it.0.starts_with(folder));
@@ -23,13 +30,13 @@ fn flip_a_bit_of_the_last(notary: &Notary<Store>, folder: &str) {
 
 #[test]
 fn a_day_of_tips_leaves_a_few_objects_and_is_read_in_four_calls() {
-    let notary = Notary(Store::default());
+    let notary = founded();
     for second in 0..86_400 {
-        if second % 10 == 0 {
-            notary.maintain(0).unwrap();
-        }
         notary.add_tip(&tip(0, 8 * second)).unwrap();
         assert!(notary.0.objects.borrow().len() < 20);
+        if second % 10 == 0 {
+            notary.prune(&tip(0, 8 * second)).unwrap();
+        }
     }
     notary.0.calls.set(0);
     let head = notary.head().unwrap().unwrap();
@@ -39,23 +46,22 @@ fn a_day_of_tips_leaves_a_few_objects_and_is_read_in_four_calls() {
 
 #[test]
 fn only_one_of_two_resumes_gets_the_next_chain_and_the_old_one_is_told() {
-    let notary = Notary(Store::default());
-    assert_eq!(notary.head().unwrap(), None);
-    assert_eq!(notary.maintain(0).unwrap(), 0);
+    let notary = founded();
+    assert_eq!(notary.visit(0).unwrap().head.chain, 0);
     let won = [70, 80, 70].map(|chain| notary.claim(1, chain).unwrap());
     assert_eq!(won, [true, false, true]);
-    assert_eq!(notary.maintain(0).unwrap(), 70);
+    assert_eq!(notary.visit(0).unwrap().head.chain, 70);
 }
 
 #[test]
 fn a_tip_that_arrives_late_takes_nothing_back() {
-    let notary = Notary(Store::default());
+    let notary = founded();
     notary.0.fails_from.set(Some(0));
     for late in [tip(70, 9), tip(0, 500)] {
         notary.add_tip(&late).unwrap_err();
     }
     notary.0.fails_from.set(None);
-    notary.maintain(70).unwrap();
+    notary.visit(70).unwrap();
     notary.add_tip(&tip(70, 10)).unwrap();
     notary.0.deliver_delayed();
     assert_eq!(notary.head().unwrap().unwrap().tip, Some(tip(70, 10)));
@@ -63,23 +69,23 @@ fn a_tip_that_arrives_late_takes_nothing_back() {
 
 #[test]
 fn damage_never_reads_as_an_empty_notary_and_a_serving_replica_mends_it() {
-    let notary = Notary(Store::default());
-    notary.maintain(70).unwrap();
+    let notary = founded();
+    notary.visit(70).unwrap();
     notary.add_tip(&tip(70, 1)).unwrap();
     flip_a_bit_of_the_last(&notary, "tips");
     assert!(notary.head().is_err());
     notary.add_tip(&tip(70, 2)).unwrap();
     flip_a_bit_of_the_last(&notary, "chains");
     assert!(notary.head().is_err());
-    notary.maintain(70).unwrap();
+    notary.visit(70).unwrap();
     let head = notary.head().unwrap().unwrap();
     assert_eq!((head.chain, head.tip), (70, Some(tip(70, 2))));
 }
 
 #[test]
 fn a_failed_call_never_reads_as_an_earlier_head() {
-    let notary = Notary(Store::default());
-    notary.maintain(0).unwrap();
+    let notary = founded();
+    notary.visit(0).unwrap();
     (1..4).for_each(|height| notary.add_tip(&tip(0, height)).unwrap());
     for call in 0..4 {
         (notary.0.fails_from).set(Some(notary.0.calls.get() + call));
@@ -89,15 +95,61 @@ fn a_failed_call_never_reads_as_an_earlier_head() {
 
 #[test]
 fn the_first_order_keeps_a_name_and_a_damaged_one_is_never_left_out() {
-    let notary = Notary(Store::default());
+    let notary = founded();
     for (name, order, held) in [("02", "b", "b"), ("01", "a", "a"), ("02", "c", "b")] {
         let found = notary.notarize(name, order.as_bytes()).unwrap();
         assert_eq!(found, held.as_bytes());
     }
-    let read = |from| notary.notarized(from)?.collect::<std::io::Result<Vec<_>>>();
-    assert_eq!(read("").unwrap()[..1], [("01".into(), b"a".into())]);
-    assert_eq!(read("02").unwrap(), [("02".into(), b"b".into())]);
+    assert_eq!(notary.orders("").unwrap(), ["01", "02"]);
+    assert_eq!(notary.orders("02").unwrap(), ["02"]);
     assert!(notary.notarize("../chains/0", b"").is_err());
     flip_a_bit_of_the_last(&notary, "register");
-    assert!(read("").is_err());
+    assert_eq!(notary.orders("").unwrap(), ["01", "02"]);
+    let read = || ["01", "02"].map(|it| notary.order(it).unwrap());
+    assert_eq!(read(), [Some(b"a".into()), None]);
+    notary.notarize("02", b"b").unwrap();
+    assert_eq!(read(), [Some(b"a".into()), Some(b"b".into())]);
+}
+
+#[test]
+fn a_bare_mount_point_takes_nothing_from_a_replica_that_serves() {
+    let notary = founded();
+    notary.add_tip(&tip(0, 1)).unwrap();
+    notary.0.set_unmounted(true);
+    assert!(!notary.has_tip(&tip(0, 1)).unwrap());
+    assert!(notary.visit(0).is_err() && notary.orders("").is_err());
+    assert!(notary.notarize("01", b"a").is_err());
+    notary.retire().unwrap();
+    assert!(notary.0.objects.borrow().is_empty());
+}
+
+#[test]
+fn no_network_begins_beside_the_orders_of_an_earlier_start() {
+    let notary = founded();
+    notary.begin().unwrap();
+    notary.notarize("01", b"a").unwrap();
+    assert!(notary.begin().is_err());
+}
+
+#[test]
+fn a_write_that_is_answered_and_not_kept_fails() {
+    let notary = founded();
+    notary.0.drops_writes.set(true);
+    assert!(notary.add_tip(&tip(0, 1)).is_err() && notary.visit(70).is_err());
+}
+
+#[test]
+fn a_retired_place_is_not_believed_though_a_copy_of_it_is() {
+    let old = founded();
+    old.add_tip(&tip(0, 1)).unwrap();
+    old.retire().unwrap();
+    assert!(old.head().is_err() && old.visit(0).unwrap().is_retired);
+    let new = Notary(Store {
+        objects: old.0.objects.clone(),
+        location: "new",
+        ..Store::default()
+    });
+    assert_eq!(new.head().unwrap().unwrap().tip, Some(tip(0, 1)));
+    old.adopt(0).unwrap();
+    assert_eq!(old.head().unwrap(), new.head().unwrap());
 }

@@ -99,20 +99,16 @@ impl World {
             .then_some(())?;
         let read = |it: &usize| self.machine(*it)?.credit(self.notary.head().ok()?).ok();
         let readings: Option<Vec<_>> = self.members().iter().map(read).collect();
-        let notary = readings.map(|it| it[0]);
+        let notary = readings.and_then(|it| it[0]);
         if notary.is_none() && !may_force {
             return Some(Resume::NoNotary);
         }
         let Ok(plan) = plan(&self.holdings(&reports)) else {
             return Some(Resume::Misfit);
         };
-        let chain = self.time_from(reports.next_loss_ms(notary.flatten()));
+        let chain = self.time_from(reports.next_loss_ms(notary));
         if let Some(head) = notary.filter(|_| !self.lacks(Without::Claim)) {
-            let claims = head.map_or(0, |it| it.claims);
-            if head.is_none() {
-                (self.claimed, self.notarized) = (0, None);
-            }
-            self.notary.claim(claims, chain).ok()?.then_some(())?;
+            self.notary.claim(head.claims, chain).ok()?.then_some(())?;
         }
         // A chain that neither a disk nor the notary has shown may have had this name, or a later one.
         self.served.split_off(&chain);
@@ -230,6 +226,11 @@ impl World {
     pub fn heal(&mut self) -> Checked {
         self.kill_chance = 0.0;
         self.notary.0.fails_from.set(None);
+        self.notary.0.set_unmounted(false);
+        require(
+            self.notary.0.hidden.borrow().is_empty(),
+            "a bare mount point was written to",
+        )?;
         let mut emptied = Vec::new();
         // Each of five disks may take two refusals and its emptying.
         for _ in 0..20 {

@@ -99,8 +99,15 @@ impl Run {
                 let soon = world.notary.0.calls.get() + world.random.random_range(0..8);
                 world.notary.0.fails_from.set(Some(soon));
             }
-            19 => world.notary.0.fails_from.set(None),
-            20 => world.notary.0.deliver_delayed(),
+            19 => {
+                world.notary.0.fails_from.set(None);
+                world.notary.0.set_unmounted(false);
+                world.adopt_store(replica);
+            }
+            20 => {
+                world.notary.0.deliver_delayed();
+                world.show_last_block(replica);
+            }
             21 | 22 => self.snapshots.push(Snapshot::of(world)),
             23 => self.change_members()?,
             24 if has_operator => {
@@ -111,6 +118,9 @@ impl Run {
             27 if world.random.random() => world.resume = Resume::Idle,
             27 if has_operator => world.lose_archives(),
             28 if has_operator && world.random.random_bool(0.2) => self.lose_the_notary(),
+            28 if world.leaves == 0 && !world.lacks(Without::Leave) => {
+                world.notary.0.set_unmounted(true)
+            }
             29..32 if has_operator => self.spoil_disks(replica),
             32 if world.faults == Faults::UnnoticedRollbacks => self.fork()?,
             33 => (0..8).for_each(|_| world.step_resume()),
@@ -168,6 +178,7 @@ impl Run {
 
     /// Gives the chain a second history, by a rollback that takes the notary along.
     fn fork(&mut self) -> Checked {
+        self.world.notary.0.set_unmounted(false);
         let (before, world) = (Snapshot::of(&mut self.world), &mut self.world);
         for _ in 0..world.random.random_range(1..4) {
             world.leader = None;

@@ -11,6 +11,12 @@ use tally_recovery::Objects;
 #[derive(Default)]
 pub struct Store {
     pub objects: RefCell<BTreeMap<String, Vec<u8>>>,
+    /// Those under the mount point, or the real ones while the store `is_unmounted`.
+    pub hidden: RefCell<BTreeMap<String, Vec<u8>>>,
+    pub is_unmounted: Cell<bool>,
+    /// It says that it has taken each write, and keeps none.
+    pub drops_writes: Cell<bool>,
+    pub location: &'static str,
     pub calls: Cell<u64>,
     /// Every call from this one on fails.
     pub fails_from: Cell<Option<u64>>,
@@ -22,6 +28,13 @@ impl Store {
     pub fn deliver_delayed(&self) {
         for (name, bytes) in self.delayed.take() {
             self.objects.borrow_mut().entry(name).or_insert(bytes);
+        }
+    }
+
+    pub fn set_unmounted(&self, is_unmounted: bool) {
+        if self.is_unmounted.replace(is_unmounted) != is_unmounted {
+            self.objects.swap(&self.hidden);
+            self.delayed.take();
         }
     }
 
@@ -38,6 +51,7 @@ impl Objects for Store {
     fn create(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
         let (called, name) = (self.call(), name.to_owned());
         match called {
+            Ok(()) if self.drops_writes.get() => {}
             Ok(()) => _ = self.objects.borrow_mut().entry(name).or_insert(bytes),
             Err(_) => self.delayed.borrow_mut().push((name, bytes)),
         }
@@ -62,7 +76,7 @@ impl Objects for Store {
         Ok(())
     }
 
-    fn check_identity(&self) -> io::Result<()> {
-        Ok(())
+    fn location(&self) -> &str {
+        self.location
     }
 }

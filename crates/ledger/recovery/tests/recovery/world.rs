@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tally_recovery::{
     Contents, Found, Head, Leave, Notary, Origin, Output, Phase, Record, Recovery, Report, Reports,
-    Tip, named_by,
+    Sighting, Tip, Visit, named_by,
 };
 
 use crate::{
@@ -311,6 +311,10 @@ impl World {
                 .for_each(|it| *it = Some(running.clone()));
         }
         self.tell(replica, |it| it.handle_peers(reports));
+        if self.machine(replica).is_some_and(Recovery::would_begin) {
+            let reading = self.notary.begin().map_err(|it| it.to_string());
+            self.tell(replica, |it| it.handle_founded(reading));
+        }
     }
 
     pub fn read_notary(&mut self, replica: usize) {
@@ -351,14 +355,47 @@ impl World {
             position,
             term: terms.get(position.0),
         };
-        let newest =
-            (self.notary.maintain(chain)).and_then(|it| self.notary.add_tip(&tip).map(|()| it));
-        if newest.is_ok() {
-            (self.claimed, self.notarized) = (chain, Some(tip));
+        let Ok(Visit { head, .. }) = self.notary.visit(chain) else {
+            return;
+        };
+        if !self.lacks(Without::Notary) && !self.lacks(Without::ComparingTheTip) {
+            self.tell(replica, |it| it.handle_visit(head));
+            self.compare_blocks(replica);
         }
-        self.tell(replica, |it| {
-            it.handle_written(tip, newest.map_err(|it| it.to_string()))
-        });
+        let may_write =
+            |it: &Recovery| it.may_serve() && !head.tip.is_some_and(|tip| it.doubts(&tip.into()));
+        if self.machine(replica).is_some_and(may_write) && self.notary.add_tip(&tip).is_ok() {
+            (self.claimed, self.notarized) = (chain, Some(tip));
+            self.tell(replica, |it| it.handle_written(tip));
+            _ = self.notary.prune(&tip);
+        }
+    }
+
+    /// A gateway shows a replica the last block that was served.
+    pub fn show_last_block(&mut self, replica: usize) {
+        if let Some((&chain, blocks)) = self.served.last_key_value()
+            && self.gate(replica) != Gate::LogClosed
+        {
+            let (height, hash) = (blocks.len() as u64, blocks.last().unwrap().hash());
+            self.tell(replica, |it| {
+                it.handle_sighting(Sighting {
+                    chain,
+                    height,
+                    hash,
+                })
+            });
+        }
+    }
+
+    /// The operator does so only once the store is mounted.
+    pub fn adopt_store(&mut self, replica: usize) {
+        if let Some(machine) = self.machine(replica).filter(|it| it.may_serve())
+            && !self.notary.0.is_unmounted.get()
+            && self.notary.0.objects.borrow().is_empty()
+        {
+            _ = self.notary.adopt(machine.report().chain);
+            (self.claimed, self.notarized) = (0, None);
+        }
     }
 }
 

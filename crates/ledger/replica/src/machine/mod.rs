@@ -180,6 +180,14 @@ impl Replica {
         self.log.leader == Some(self.index)
     }
 
+    /// The term that this replica leads, and the last block that it has closed.
+    pub fn closed(&self) -> Option<(u64, u64)> {
+        Some((
+            self.lead.term(),
+            self.lead.sequencer.as_ref()?.closed_height(),
+        ))
+    }
+
     pub fn leader(&self) -> Option<u32> {
         self.log.leader
     }

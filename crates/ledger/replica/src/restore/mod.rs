@@ -8,6 +8,7 @@ mod markers;
 mod notary;
 mod peers;
 mod service;
+mod tips;
 
 use std::{
     sync::{Arc, OnceLock, Weak},
@@ -22,20 +23,20 @@ use tally_files::{create_folder, with_remote_reads};
 use tally_history::NotaryStore;
 use tally_node::{Chain, FirstStart, InternalServer, NodeFolder, NodeStatus, Role, status};
 use tally_protocol::PublicKey;
-use tally_recovery::{Leave, Notary, Output, Problem, Recovery, Report, Term};
+use tally_recovery::{Leave, Notary, Output, Phase, Problem, Recovery, Report, Sighting, Term};
 use tally_timing::{RESTART, SLOWEST_ANSWER};
 use tokio::{
     net::TcpListener,
     sync::{mpsc, watch},
     task::spawn_blocking,
-    time::sleep,
+    time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
 use self::blocks::Blocks;
 pub use self::{
     data::{REPLACED, finish_replacing, mark_restored, read_record},
-    notary::{LEADER_WRITES_EVERY, MAINTAIN_EVERY},
+    tips::{LEADER_WRITES_EVERY, LONGEST_VISIT, VISIT_EVERY},
 };
 use crate::{
     driver::Driver,
@@ -60,6 +61,7 @@ pub type NewTerm = (u64, Term);
 pub struct Restore {
     folder: NodeFolder,
     notary: Notary<NotaryStore>,
+    health: Mutex<tips::Health>,
     blocks: Blocks,
     /// The log's.
     bodies: Bodies,
@@ -80,6 +82,7 @@ struct Shown {
     problems: Vec<Problem>,
     waiting_for: Vec<u32>,
     may_serve: bool,
+    would_begin: bool,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -117,6 +120,7 @@ impl Restore {
         let restore = Arc::new(Self {
             folder: folder.clone(),
             notary: storage.notary.clone(),
+            health: tips::Health::new().into(),
             blocks,
             bodies: storage.bodies.clone(),
             first_tip: Arc::downgrade(tip),
@@ -144,6 +148,7 @@ impl Restore {
             floor = restore.step_after(|it| *it == Step::Waiting) => floor,
             failed = restore.watch_peers() => failed,
             failed = restore.read_notary() => failed,
+            failed = restore.found_notary() => failed,
             failed = serve => failed,
             () = sleep(RESTART), if may_heal => Err(StartOver.into()),
         }?;
@@ -171,7 +176,7 @@ impl Restore {
             failed = self.watch_peers() => failed,
             failed = self.read_notary() => failed,
             failed = self.follow_ledger(&driver, &log, new_terms, followed) => failed,
-            failed = self.write_tips(&driver, &log, tips) => failed,
+            failed = tips::Writer::new(&self, &driver, &log, tips).run() => failed,
         }
     }
 
@@ -182,7 +187,46 @@ impl Restore {
 
     pub fn alarm(&self) -> Option<String> {
         let makeshift = self.notary.0.is_makeshift.then_some(Problem::NoNotary);
-        alarm(self.shown.borrow().problems.iter().chain(&makeshift))
+        let notarys = self.health.lock().problem(Instant::now());
+        alarm((self.shown.borrow().problems.iter().chain(&notarys)).chain(&makeshift))
+    }
+
+    /// Whether a resume is giving the new chain the orders that it lacks.
+    pub fn is_recording(&self) -> bool {
+        self.shown.borrow().report.phase == Phase::Recording
+    }
+
+    /// Whether the replica soon finds that block in its history. If it finds that it never can, it
+    /// stops serving.
+    pub async fn finds(self: &Arc<Self>, seen: Sighting) -> Result<bool> {
+        let mut shown = self.shown.subscribe();
+        self.tell(move |it| it.handle_sighting(seen)).await?;
+        let settled = async {
+            self.compare_blocks().await?;
+            while shown.borrow_and_update().may_serve
+                && self.ask(move |it| it.doubts(&seen)).await?
+            {
+                shown.changed().await?;
+            }
+            Ok(self.shown.borrow().may_serve)
+        };
+        timeout(SLOWEST_ANSWER, settled).await.unwrap_or(Ok(false))
+    }
+
+    /// Gives the machine the hashes that it wants.
+    async fn compare_blocks(self: &Arc<Self>) -> Result<()> {
+        let mut compared = None;
+        while let Some(height) = self.ask(Recovery::wanted_block).await?
+            && compared.replace(height) != Some(height)
+        {
+            let recent =
+                (self.driver.get()).and_then(|it| it.tip.borrow().view.recent_hash(height));
+            let blocks = self.blocks.clone();
+            let read = move || recent.or_else(|| with_remote_reads(|| blocks.hash(height)));
+            let hash = spawn_blocking(read).await?.map(|it| it.0);
+            self.tell(move |it| it.handle_block(height, hash)).await?;
+        }
+        Ok(())
     }
 
     /// `leave`, unless the network must not begin with it.
@@ -201,7 +245,7 @@ impl Restore {
     /// Passes on each tip once the machine has `followed` the ledger to it.
     async fn follow_ledger(
         self: &Arc<Self>,
-        driver: &Driver,
+        driver: &Arc<Driver>,
         log: &Consensus,
         mut new_terms: mpsc::UnboundedReceiver<NewTerm>,
         followed: watch::Sender<Arc<Tip>>,
@@ -215,7 +259,7 @@ impl Restore {
                 driver.ask(Replica::is_caught_up),
             );
             let last = log.last().map(|it| (it.term, it.index));
-            let told = tip.clone();
+            let (told, leader) = (tip.clone(), driver.clone());
             let wanted = self.tell(move |machine| {
                 (terms.into_iter())
                     .for_each(|(previous, term)| machine.handle_term(previous, term));
@@ -223,13 +267,13 @@ impl Restore {
                 let is_revoked = |key: &_| tip.view.is_revoked(&PublicKey(*key));
                 machine.handle_ledger(at, tip.header.restored_ms, is_revoked);
                 machine.handle_log(last, voters.bits(), is_caught_up);
+                if let Some((term, height)) = leader.ask(Replica::closed) {
+                    machine.handle_closed(term, height);
+                }
                 machine.wanted_block()
             });
-            if let Some(height) = wanted.await? {
-                let (blocks, recent) = (self.blocks.clone(), told.view.recent_hash(height));
-                let read = move || recent.or_else(|| with_remote_reads(|| blocks.hash(height)));
-                let hash = spawn_blocking(read).await?.map(|it| it.0);
-                self.tell(move |it| it.handle_block(height, hash)).await?;
+            if wanted.await?.is_some() {
+                self.compare_blocks().await?;
             }
             followed.send_replace(told);
             tokio::select! {
@@ -247,6 +291,14 @@ impl Restore {
             .await?
             .step
             .check()
+    }
+
+    async fn ask<T: Send + 'static>(
+        self: &Arc<Self>,
+        question: impl FnOnce(&Recovery) -> T + Send + 'static,
+    ) -> Result<T> {
+        let restore = self.clone();
+        Ok(spawn_blocking(move || question(&restore.machine.lock())).await?)
     }
 
     async fn tell<T: Send + 'static>(
@@ -275,6 +327,7 @@ impl Restore {
             problems: machine.problems(),
             waiting_for: machine.waiting_for(),
             may_serve,
+            would_begin: machine.would_begin(),
         });
         if before.may_serve != may_serve {
             self.let_serve(may_serve);

@@ -29,7 +29,7 @@ impl Restore {
         loop {
             let members = links::members(&self.folder).bits();
             let peers = named_by(self.tell(move |it| it.peers(members)).await?);
-            let ask = async |peer| (peer, self.ask(&links, peer).await);
+            let ask = async |peer| (peer, self.report_of(&links, peer).await);
             let reports = Reports(join_all(peers.map(ask)).await.into_iter().collect());
             self.tell(|it| it.handle_peers(reports)).await?;
             let is_well = is_well(&self.shown.borrow());
@@ -37,7 +37,7 @@ impl Restore {
         }
     }
 
-    async fn ask(&self, links: &Links, peer: u32) -> Option<Report> {
+    async fn report_of(&self, links: &Links, peer: u32) -> Option<Report> {
         let mut client = tally_node::client!(RestoreClient, links.to(peer).ok()?);
         let charter = charter_bytes(self.folder.keyring());
         let answer = timeout(SLOWEST_ANSWER, client.get_disk(GetDiskRequest { charter })).await;

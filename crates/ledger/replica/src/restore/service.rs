@@ -6,9 +6,9 @@ use anyhow::{Error, Result, ensure};
 use tally_api::{
     adopt_charter,
     pb::{
-        BeginRequest, ClaimChainRequest, ClaimChainResponse, Disk, GetBlocksRequest,
-        GetDiskRequest, HeldBlocks, Loss, NotarizedOrder, NotarizedOrders, NotarizedRequest,
-        NotaryHead, ReadNotaryRequest,
+        AdoptStoreRequest, AdoptStoreResponse, BeginRequest, ClaimChainRequest, ClaimChainResponse,
+        Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss, NotarizedOrder, NotarizedOrders,
+        NotarizedRequest, NotaryHead, ReadNotaryRequest,
         restore_server::{self, RestoreServer},
     },
 };
@@ -107,12 +107,18 @@ impl restore_server::Restore for Service {
 
     async fn claim_chain(&self, request: Request<ClaimChainRequest>) -> Served<ClaimChainResponse> {
         let ClaimChainRequest { claims, chain } = from_operator(request)?;
-        respond(
-            match self.0.ask_notary(move |it| it.claim(claims, chain)).await {
-                Ok(false) => Err("another resume has just claimed the next chain".to_owned()),
-                claimed => claimed.map(|_| ClaimChainResponse {}),
-            },
-        )
+        match self.0.ask_notary(move |it| it.claim(claims, chain)).await {
+            Ok(true) => Ok(ClaimChainResponse {}.into()),
+            Ok(false) => Err(Status::aborted(
+                "another resume has just claimed the next chain",
+            )),
+            Err(why) => Err(Status::resource_exhausted(why)),
+        }
+    }
+
+    async fn adopt_store(&self, request: Request<AdoptStoreRequest>) -> Served<AdoptStoreResponse> {
+        let adopted = self.0.adopt_store(from_operator(request)?.may_found).await;
+        respond(adopted.map(|()| AdoptStoreResponse {}))
     }
 
     async fn notarized(&self, request: Request<NotarizedRequest>) -> Served<NotarizedOrders> {
@@ -121,12 +127,9 @@ impl restore_server::Restore for Service {
             // It may be a bare mount point, and another replica may reach the real one.
             (notary.head()?).ok_or_else(|| io::Error::other("it is empty"))?;
             let (began, mut orders) = (Instant::now(), Vec::new());
-            for found in notary.notarized(&from)?.take(ORDERS_PER_PAGE) {
-                let (name, order) = found?;
-                orders.push(NotarizedOrder {
-                    name,
-                    order: order.into(),
-                });
+            for name in notary.orders(&from)?.into_iter().take(ORDERS_PER_PAGE) {
+                let order = notary.order(&name)?.unwrap_or_default().into();
+                orders.push(NotarizedOrder { name, order });
                 if began.elapsed() > SLOWEST_ANSWER {
                     break;
                 }

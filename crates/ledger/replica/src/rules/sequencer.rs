@@ -91,6 +91,10 @@ impl Sequencer {
         }
     }
 
+    pub fn closed_height(&self) -> u64 {
+        self.closer.height()
+    }
+
     pub fn into_closer(self) -> Closer {
         self.closer
     }

@@ -14,6 +14,7 @@ impl Operator {
     /// Begins the chain if this folder still has the [`FirstStart`], every replica answers, and neither
     /// a disk nor the notary shows that the network has run. Returns whether it did.
     pub async fn begin_if_new(&self) -> Result<bool> {
+        self.found_notary_of_an_upgrade().await?;
         let (folder, leave) = (self.folder(), FirstStart::of(self.folder()));
         if !self.first_replicas().any(|it| leave.is_granted(it)) {
             return Ok(false);
@@ -28,7 +29,7 @@ impl Operator {
                 return Ok(false);
             };
             ensure!(!notary.is_makeshift, "{}", Problem::NoNotary);
-            has_run = notary.head.is_some();
+            has_run = notary.head.is_some_and(|it| it.shows_a_run());
         }
         self.spend_first_start()?;
         if has_run {
@@ -48,7 +49,7 @@ impl Operator {
         };
         let told = retry(RESTART, HICCUP, tell_all).await;
         told.context(
-            "the chain has not begun: start every replica, and run `tally backup resume`",
+            "the chain has not begun: start every replica, and run `tally backup resume --force`",
         )?;
         Ok(true)
     }

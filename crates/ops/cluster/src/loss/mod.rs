@@ -1,7 +1,7 @@
 //! Going on after a restore that lost blocks, and the record of revocations that makes that safe.
 
 mod beginning;
-mod disks;
+pub(crate) mod disks;
 mod key_sets;
 mod lost_charters;
 
@@ -88,8 +88,9 @@ impl Operator {
                 "replica-{replica} runs an older program: restart it with this one first"
             );
         }
+        self.found_notary_of_an_upgrade().await?;
         if !is_forced {
-            (self.notary_head().await).context(
+            (self.read_founded_notary().await).context(
                 "nothing was done. Bring the notary back, or give --force to go on without it",
             )?;
         }
@@ -116,7 +117,7 @@ impl Operator {
         let stop = self.next_loss(&disks, None, others)?;
         let stopped_ms = stop.time_ms;
         let disks = disks::stop(folder, stop).await?;
-        let notary = match self.read_notary().await {
+        let notary = match self.read_founded_notary().await {
             Err(_) if is_forced => None,
             first => Some(self.check_nobody_serves(first?.head).await?),
         };
@@ -126,15 +127,15 @@ impl Operator {
         let Plan { replaced, height } = plan(&holdings).context("the replicas have stopped")?;
         let kept = || holdings.iter().filter(|it| replaced & 1 << it.replica == 0);
         self.end_old_keys_by(height, kept())?;
-        let loss = Loss {
+        let mut loss = Loss {
             replaced,
             stopped_ms,
             height,
-            is_forced: notary.is_none(),
+            is_forced: true,
             ..self.next_loss(&disks, head, others)?
         };
         if let Some(notary) = notary {
-            (notary.claim(loss.time_ms).await)
+            loss.is_forced = !(notary.claim(loss.time_ms, is_forced).await)
                 .context("the replicas have stopped, so run this again")?;
         }
         self.amend(|record| record.is_resuming = true)?;
@@ -202,7 +203,7 @@ impl Operator {
     /// claim of the next chain would stop that copy, which may be the real network.
     async fn check_nobody_serves(&self, head: Option<Head>) -> Result<Reading> {
         sleep(SIGN_OF_LIFE).await;
-        let again = self.read_notary().await?;
+        let again = self.read_founded_notary().await?;
         ensure!(
             again.head == head,
             "another copy of this network is serving, and uses the same notary, so these replicas \

@@ -10,13 +10,17 @@ use tokio::time::sleep;
 
 use super::{ALL, Paid, Replicas, files_under, settings};
 use crate::{
-    harness::{Ran, TALLY, run, text, turn},
+    harness::{Ran, TALLY, copy_folder, eventually, run, text, turn},
     replicas::rollbacks::Snapshot,
 };
 
 impl Replicas {
     async fn try_resume(&self) -> Ran {
         run(["backup", "resume", "--dir", text(self.dir())]).await
+    }
+
+    async fn adopt_store(&self) -> Ran {
+        run(["backup", "adopt-store", "--dir", text(self.dir())]).await
     }
 
     /// Rolls `part` of every folder back past a payment, and leaves the replicas stopped. Returns the
@@ -179,11 +183,18 @@ async fn a_replica_that_has_lost_its_store_and_its_way_to_the_notary_holds_up_no
 }
 
 #[tokio::test]
-async fn a_notary_that_is_lost_is_made_again_only_by_replicas_that_run() {
+async fn a_notary_that_is_lost_is_made_again_only_by_replicas_that_run_and_on_the_operators_word() {
     let mut replicas = Replicas::start().await;
     let [notary, gone] = ["notary", "gone"].map(|it| replicas.dir().join(it));
     replicas.notarize_the_tip().await;
     fs::rename(&notary, gone).unwrap();
+    for replica in ALL {
+        replicas
+            .alarm_with(replica, "tally backup adopt-store")
+            .await;
+    }
+    assert!(replicas.operator().notary_head().await.is_err());
+    replicas.adopt_store().await.success();
     replicas.notarize_the_tip().await;
     replicas.restart_all().await;
     replicas.kill_all();
@@ -193,7 +204,9 @@ async fn a_notary_that_is_lost_is_made_again_only_by_replicas_that_run() {
     replicas.kill_all();
     fs::remove_dir_all(&notary).unwrap();
     (replicas.assert_start_and_serve_nobody("it is empty")).await;
+    replicas.adopt_store().await.fails_with("it does not serve");
     replicas.force_resume().await;
+    replicas.adopt_store().await.success();
     replicas.notarize_the_tip().await;
 }
 
@@ -388,4 +401,63 @@ async fn an_older_network_with_no_shared_store_says_so_and_notices_a_rollback_of
     (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
     replicas.try_resume().await.success();
     replicas.assert_all_keep(&kept).await;
+}
+
+#[tokio::test]
+async fn a_rollback_that_a_stale_notary_hid_stops_being_served_once_the_real_one_is_back() {
+    let mut replicas = Replicas::start().await;
+    replicas.notarize_the_tip().await;
+    let earlier = Snapshot::of(&replicas);
+    replicas.restart_all().await;
+    replicas.pay(1).await;
+    replicas.notarize_the_tip().await;
+    replicas.kill_all();
+    let [notary, real, stale] = ["notary", "real", "stale"].map(|it| replicas.dir().join(it));
+    fs::rename(&notary, &real).unwrap();
+    earlier.roll_back_unnoticed();
+    replicas.forget_heights();
+    replicas.restart_all().await;
+    fs::rename(&notary, stale).unwrap();
+    fs::rename(real, &notary).unwrap();
+    for replica in ALL {
+        replicas.alarm_with(replica, "blocks may be lost").await;
+        assert!(replicas.only(replica).tip().await.is_err());
+    }
+    replicas.try_resume().await.success();
+    replicas.pay(1).await;
+}
+
+#[tokio::test]
+async fn the_place_that_a_notary_has_moved_from_hides_no_rollback() {
+    let mut replicas = Replicas::start().await;
+    replicas.notarize_the_tip().await;
+    replicas.restart_all().await;
+    let before = Snapshot::of(&replicas);
+    let (dir, new) = (replicas.dir().to_owned(), replicas.dir().join("new"));
+    copy_folder(&dir.join("notary"), &new);
+    let store = Settings::of(&replicas.folder(ALL[0]).unwrap())
+        .unwrap()
+        .location;
+    let set_store = [
+        "backup",
+        "set-store",
+        "--dir",
+        text(&dir),
+        store.as_deref().unwrap_or(NodeFolder::DEFAULT_STORE),
+    ];
+    run(set_store.into_iter().chain(["--notary", text(&new)]))
+        .await
+        .success();
+    assert!(run(set_store).await.success().contains(text(&new)));
+    replicas.restart_all().await;
+    replicas.pay(1).await;
+    let old = NotaryStore::former(&replicas.folder(ALL[0]).unwrap(), "../notary".into()).unwrap();
+    eventually("the old place is retired", async || old.head().err()).await;
+    replicas.kill_all();
+    before.roll_back("");
+    (replicas.assert_start_and_serve_nobody("the notary has moved")).await;
+    replicas
+        .try_resume()
+        .await
+        .fails_with("the notary has moved");
 }

@@ -1,0 +1,271 @@
+//! While the replica serves: gives the notary tips, and compares its history with the notary's.
+//!
+//! No payment waits for any of it. The leader's tips have a task to themselves, so that a slow store's
+//! other calls leave no gap between them.
+
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Error, Result, ensure};
+use tally_consensus::Consensus;
+use tally_history::NotaryStore;
+use tally_node::metrics::{self, Gauge};
+use tally_recovery::{Problem, RETIRED, Tip, Visit};
+use tally_timing::RESTART;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use super::Restore;
+use crate::{driver::Driver, duty::Duty};
+
+/// So much can be rolled back unnoticed, beside the time that a write takes.
+pub const LEADER_WRITES_EVERY: Duration = Duration::from_secs(1);
+/// Every replica then adds its tip too, in case the leader alone is cut off from the notary.
+pub const VISIT_EVERY: Duration = Duration::from_secs(10);
+/// A block that has waited this long for the notary is an alarm.
+const LONGEST_GAP: Duration = LEADER_WRITES_EVERY.saturating_mul(5);
+/// A visit makes some twenty calls.
+pub const LONGEST_VISIT: Duration = VISIT_EVERY.saturating_mul(3);
+/// In a move of the notary, the replicas restart in turn, and use the retired place until they do.
+const LONGEST_MOVE: Duration = RESTART.saturating_mul(30);
+
+pub struct Health {
+    tips: Duty,
+    visits: Duty,
+    retired_since: Option<Instant>,
+    /// The last visit missed a tip that a peer had written.
+    is_unshared: bool,
+    unretired: Option<String>,
+}
+
+impl Health {
+    pub fn new() -> Self {
+        Self {
+            tips: Duty::within(LONGEST_GAP),
+            visits: Duty::within(LONGEST_VISIT),
+            retired_since: None,
+            is_unshared: false,
+            unretired: None,
+        }
+    }
+
+    pub fn problem(&self, now: Instant) -> Option<Problem> {
+        let is_left_behind = (self.retired_since).is_some_and(|it| now > it + LONGEST_MOVE);
+        let failure = self.visits.fault(now).or_else(|| self.tips.fault(now));
+        (failure.or_else(|| is_left_behind.then(|| RETIRED.to_owned())))
+            .map(Problem::NotNotarized)
+            .or_else(|| self.is_unshared.then_some(Problem::Unshared))
+            .or_else(|| self.unretired.clone().map(Problem::Unretired))
+    }
+}
+
+pub struct Writer<'a> {
+    restore: &'a Arc<Restore>,
+    driver: &'a Driver,
+    log: &'a Consensus,
+    /// Those that the machine has followed the ledger to.
+    tips: watch::Receiver<Arc<crate::Tip>>,
+    gauge: Gauge,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(
+        restore: &'a Arc<Restore>,
+        driver: &'a Driver,
+        log: &'a Consensus,
+        tips: watch::Receiver<Arc<crate::Tip>>,
+    ) -> Self {
+        let help = "The last block that this replica has notarized";
+        let gauge = metrics::gauge("notary_height", help);
+        Self {
+            restore,
+            driver,
+            log,
+            tips,
+            gauge,
+        }
+    }
+
+    /// It never ends.
+    pub async fn run(self) -> Result<()> {
+        tokio::join!(self.keep_writing(), self.keep_visiting());
+        Ok(())
+    }
+
+    async fn keep_writing(&self) {
+        let (mut tips, health) = (self.tips.clone(), &self.restore.health);
+        let mut last = None::<(Instant, Tip)>;
+        loop {
+            _ = timeout(LEADER_WRITES_EVERY, tips.changed()).await;
+            let Some(tip) = self.newest().filter(|_| self.log.status().borrow().leading) else {
+                health.lock().tips.end(Ok(()));
+                last = None;
+                continue;
+            };
+            let is_recent = |(at, last): (Instant, Tip)| {
+                at.elapsed() < LEADER_WRITES_EVERY && last.position.0 == tip.position.0
+            };
+            if last.is_some_and(is_recent) {
+                continue;
+            }
+            health
+                .lock()
+                .tips
+                .begin(last.map_or_else(Instant::now, |it| it.0));
+            let written = self.write_after(last.map(|it| it.1)).await;
+            last = written.as_ref().ok().copied().flatten();
+            let has_failed = written.is_err();
+            health.lock().tips.end(written.map(drop));
+            if has_failed {
+                sleep(LEADER_WRITES_EVERY).await;
+            }
+        }
+    }
+
+    async fn write_after(&self, last: Option<Tip>) -> Result<Option<(Instant, Tip)>> {
+        let is_known =
+            (self.restore).ask_notary(move |it| last.map_or(Ok(false), |last| it.has_tip(&last)));
+        if !is_known.await.map_err(Error::msg)? && self.compare().await?.is_none() {
+            return Ok(None);
+        }
+        self.write().await
+    }
+
+    async fn keep_visiting(&self) {
+        let (mut tips, health) = (self.tips.clone(), &self.restore.health);
+        loop {
+            if self.newest().is_none() {
+                health.lock().visits.end(Ok(()));
+                _ = timeout(LEADER_WRITES_EVERY, tips.changed()).await;
+                continue;
+            }
+            health.lock().visits.begin(Instant::now());
+            let visited = self.visit().await;
+            let is_done = matches!(visited, Ok(true));
+            health.lock().visits.end(visited.map(drop));
+            sleep(if is_done {
+                VISIT_EVERY
+            } else {
+                LEADER_WRITES_EVERY
+            })
+            .await;
+        }
+    }
+
+    /// `false` if the replica has fallen behind or stopped serving meanwhile.
+    async fn visit(&self) -> Result<bool> {
+        let restore = self.restore;
+        let owed = restore.tell(|it| it.notarized_by_peers()).await?;
+        let Some(Visit { head, is_retired }) = self.compare().await? else {
+            return Ok(false);
+        };
+        let Some((_, own)) = self.write().await? else {
+            return Ok(false);
+        };
+        let found = head.tip.filter(|it| it.chain == own.chain);
+        {
+            let mut health = restore.health.lock();
+            health.is_unshared = found.map_or(0, |it| it.height) < owed && !restore.notary.0.is_own;
+            health.retired_since =
+                is_retired.then(|| health.retired_since.unwrap_or_else(Instant::now));
+        }
+        let retired = self.retire_the_former().await;
+        restore.health.lock().unretired = retired.err().map(|it| format!("{it:#}"));
+        let pruned = restore.ask_notary(move |it| it.prune(&own)).await;
+        pruned.map(|()| true).map_err(Error::msg)
+    }
+
+    /// `None` unless the notary's tip is of this replica's history. Tips of another history would
+    /// push out those that show the rollback.
+    async fn compare(&self) -> Result<Option<Visit>> {
+        let (restore, chain) = (self.restore, self.restore.chain().0);
+        let visit = restore.ask_notary(move |notary| {
+            if notary.0.is_own {
+                notary.adopt(chain)?;
+            }
+            notary.visit(chain)
+        });
+        let visit = visit.await.map_err(Error::msg)?;
+        restore.tell(move |it| it.handle_visit(visit.head)).await?;
+        let is_own = match visit.head.tip {
+            Some(tip) => restore.finds(tip.into()).await?,
+            None => true,
+        };
+        Ok(is_own.then_some(visit))
+    }
+
+    /// Returns the tip and when it was the newest, unless the replica no longer serves.
+    async fn write(&self) -> Result<Option<(Instant, Tip)>> {
+        let (at, Some(tip)) = (Instant::now(), self.newest()) else {
+            return Ok(None);
+        };
+        let written = self.restore.ask_notary(move |it| it.add_tip(&tip)).await;
+        written.map_err(Error::msg)?;
+        self.restore.tell(move |it| it.handle_written(tip)).await?;
+        self.gauge.set(tip.height as i64);
+        Ok(Some((at, tip)))
+    }
+
+    async fn retire_the_former(&self) -> Result<()> {
+        let restore = self.restore;
+        let Some(place) = restore.tell(|it| it.former_notary()).await? else {
+            return Ok(());
+        };
+        let former = NotaryStore::former(&restore.folder, place.clone()).context(place.clone())?;
+        let retired = restore
+            .ask_notary(move |_| io::Result::Ok(former.retire()))
+            .await;
+        retired.map_err(Error::msg)?.context(place)?;
+        restore.tell(|it| it.handle_retired()).await
+    }
+
+    /// Unless the replica does not serve, or its last block is of an earlier term.
+    fn newest(&self) -> Option<Tip> {
+        self.driver.serving_tip().ok()?;
+        let (served, term) = (self.tips.borrow().clone(), self.log.status().borrow().term);
+        let (header, close) = (
+            &served.header,
+            served.position.filter(|it| it.term == term)?,
+        );
+        Some(Tip {
+            chain: self.restore.chain().0,
+            height: header.height,
+            hash: header.hash().0,
+            clock_ms: header.clock_ms,
+            position: (close.term, close.index),
+            term: self.restore.shown.borrow().report.terms.get(close.term),
+        })
+    }
+}
+
+impl Restore {
+    /// The operator says that the places in the settings are the right ones, whatever they lack.
+    pub(super) async fn adopt_store(self: &Arc<Self>, may_found: bool) -> Result<()> {
+        let shown = self.shown.borrow().clone();
+        // A replica that waits would take the old tips there for the network's newest.
+        ensure!(
+            shown.may_serve || !shown.report.knows_the_notary,
+            "it does not serve: `tally status` says why"
+        );
+        let adopted = self.ask_notary(move |notary| {
+            if may_found || notary.0.is_own {
+                notary.adopt(shown.report.chain)?;
+            }
+            notary.head()
+        });
+        ensure!(
+            adopted.await.map_err(Error::msg)?.is_some(),
+            "it finds {} empty, and another replica does not: mount it, or correct its node.toml",
+            self.notary.0.name()
+        );
+        self.tell(|it| it.handle_retired()).await?;
+        let store = self.driver.get().and_then(|it| it.store.get()).cloned();
+        let data = self.folder.data_dir();
+        tokio::task::spawn_blocking(move || store.map_or(Ok(()), |it| it.adopt(&data))).await?
+    }
+}
