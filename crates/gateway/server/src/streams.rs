@@ -9,7 +9,7 @@ use tally_api::{
     pb::{self, replica_client::ReplicaClient, tally_client::TallyClient},
 };
 use tally_gateway_machine::{Block, StreamId};
-use tally_node::{NodeFolder, Peer, Tls, threads};
+use tally_node::{LastHeader, NodeFolder, Peer, Tls, threads};
 use tally_protocol::HeaderChecker;
 use tally_timing::{HICCUP, RETRY_PAUSE};
 use tokio::{
@@ -110,6 +110,7 @@ fn watch(body: Body, inbox: Inbox, stream: StreamId) -> Body {
 pub(crate) struct Streams {
     inbox: Inbox,
     headers: Arc<HeaderChecker>,
+    last_header: LastHeader,
     blocks: Kind,
     accounts: Kind,
     offers: Kind,
@@ -127,7 +128,10 @@ impl Streams {
         for replica in blocks.replicas.iter().chain(&offers.replicas) {
             warming.spawn(keep_connected(replica.clone()));
         }
+        let last_header = LastHeader::of(folder);
+        warming.spawn(last_header.clone().keep_saving(folder.path().into()));
         Ok(Self {
+            last_header,
             _warming: warming,
             // These connections carry nothing else, unless a follower relays the offers.
             copies: Copies::new(offers.replicas.clone()),
@@ -158,6 +162,8 @@ impl Streams {
             self.headers.clone(),
             Arc::new(Semaphore::new(QUEUED_MESSAGES)),
         );
+        let last_header = self.last_header.clone();
+        let request = last_header.shown_in(request, headers.keyring());
         self.blocks.start(&self.inbox, stream, async move {
             let mut summaries = client.follow(request).await?.into_inner();
             while let Some(summary) = summaries.message().await? {
@@ -171,6 +177,7 @@ impl Streams {
                     true => check()?,
                     false => spawn_blocking(check).await??,
                 };
+                last_header.note(block.header());
                 _ = inbox.send(Input::Block(
                     block.into(),
                     room.clone().acquire_owned().await?,

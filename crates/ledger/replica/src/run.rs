@@ -300,6 +300,7 @@ async fn start(
         voter: Some(Voter {
             offers,
             registrar: registrar.clone(),
+            restore: restore.clone(),
         }),
     };
     let server = InternalServer::on_chain(&folder.tls, restore.chain())

@@ -13,8 +13,9 @@ use tally_api::{
     },
 };
 use tally_ledger::{ApplyError, View};
-use tally_node::{Peer, Role};
+use tally_node::{LastHeader, Peer, Role};
 use tally_protocol::{AccountId, Entry};
+use tally_recovery::Sighting;
 use tally_timing::ELECTION;
 use tokio::{task::spawn_blocking, time::timeout};
 use tonic::{Request, Response, Status, Streaming};
@@ -23,6 +24,7 @@ use crate::{
     authority,
     offers::{Grants, Offers},
     register::Registrar,
+    restore::Restore,
     serving::Serving,
 };
 
@@ -54,6 +56,7 @@ pub struct Service {
 pub struct Voter {
     pub offers: Offers,
     pub registrar: Arc<Registrar>,
+    pub restore: Arc<Restore>,
 }
 
 impl Service {
@@ -141,7 +144,24 @@ impl Replica for Service {
         };
         check_release()?;
         let keyring = self.serving.keyring.clone();
+        let is_found = match (
+            &self.voter,
+            LastHeader::shown_by(request.get_ref(), &keyring),
+        ) {
+            (Some(voter), Some(header)) => {
+                let seen = Sighting {
+                    chain: header.restored_ms,
+                    height: header.height,
+                    hash: header.hash().0,
+                };
+                voter.restore.finds(seen).await.unwrap_or(false)
+            }
+            _ => true,
+        };
         self.serving.serving_tip()?;
+        if !is_found {
+            return Err(Status::unavailable("this replica is behind the caller"));
+        }
         _ = timeout(ELECTION, self.serving.feed.wait_for_a_block()).await;
         let mut sent = 0;
         let add_charter = move |mut summary: BlockSummary| {

@@ -15,6 +15,7 @@ mod reads;
 mod restores;
 pub mod rollbacks;
 mod store;
+mod witnesses;
 
 use std::{ops::Deref, path::PathBuf};
 

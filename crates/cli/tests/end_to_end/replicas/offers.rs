@@ -202,7 +202,7 @@ async fn a_follower_of_the_feed_can_come_back_for_what_it_missed_and_copy_the_ac
         .await;
     let (height, mut service) = (paid[0].1.height(), replicas.service(ALL[1]));
     let mut first = async |wanted| {
-        let mut feed = service.follow(wanted).await.unwrap().into_inner();
+        let mut feed = service.follow(wanted.clone()).await.unwrap().into_inner();
         BlockSummary::try_from(feed.message().await.unwrap().unwrap()).unwrap()
     };
     let wanted = pb::FollowRequest {

@@ -221,8 +221,13 @@ impl Restore {
         {
             let recent =
                 (self.driver.get()).and_then(|it| it.tip.borrow().view.recent_hash(height));
-            let blocks = self.blocks.clone();
-            let read = move || recent.or_else(|| with_remote_reads(|| blocks.hash(height)));
+            let (blocks, may_serve) = (self.blocks.clone(), self.shown.borrow().may_serve);
+            // A node that has been away for days must not make a replica that serves wait for its store.
+            let read = move || match recent {
+                Some(_) => recent,
+                None if may_serve => blocks.hash(height),
+                None => with_remote_reads(|| blocks.hash(height)),
+            };
             let hash = spawn_blocking(read).await?.map(|it| it.0);
             self.tell(move |it| it.handle_block(height, hash)).await?;
         }

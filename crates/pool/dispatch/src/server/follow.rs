@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use tally_api::pb::{FollowRequest, replica_client::ReplicaClient};
 use tally_api::{BlockPathAnswer, BlockSummary, Call, adopt_charter};
 use tally_client::Client;
-use tally_node::{Role, Tls};
+use tally_node::{LastHeader, Role, Tls};
 use tally_protocol::{BlockPath, CheckedHeader, HeaderChecker, Keyring};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -30,6 +30,7 @@ struct Follower<'a> {
     shared: &'a Shared,
     tls: &'a Tls,
     headers: HeaderChecker,
+    last_header: LastHeader,
     reads: Client,
 }
 
@@ -38,6 +39,7 @@ pub(super) async fn run(
     shared: &Shared,
     tls: &Tls,
     keyring: &Keyring,
+    last_header: LastHeader,
     replicas: &[String],
     wanted_paths: UnboundedReceiver<u64>,
 ) -> Result<()> {
@@ -45,6 +47,7 @@ pub(super) async fn run(
         shared,
         tls,
         headers: HeaderChecker::new(keyring.clone()),
+        last_header,
         reads: tls.replica_client(replicas)?,
     };
     let channels = tls.channels(Role::Replica, replicas)?;
@@ -78,7 +81,7 @@ impl Follower<'_> {
             ..Default::default()
         };
         let mut summaries = tally_node::client!(ReplicaClient, replica)
-            .follow(request)
+            .follow(self.last_header.shown_in(request, self.headers.keyring()))
             .await?
             .into_inner();
         while let Some(summary) = summaries.message().await? {
@@ -109,6 +112,7 @@ impl Follower<'_> {
                     .with(|machine, now| machine.handle_revoked(now, key));
             }
             let header = self.headers.check(header)?;
+            self.last_header.note(&header);
             if !self
                 .shared
                 .with(|machine, now| machine.handle_header(now, &header))

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tally_node::metrics::Stage;
-use tally_node::{InternalServer, NodeFolder, Role, Tls, threads};
+use tally_node::{InternalServer, LastHeader, NodeFolder, Role, Tls, threads};
 use tally_pool_link::wire;
 use tally_pool_link::wire::to_prover::Message;
 use tally_protocol::Keyring;
@@ -33,7 +33,12 @@ use crate::machine::{Config, Dispatcher, LinkId, Output, TICK, Time};
 
 /// Serves until `shutdown`, then finishes the proofs in progress and sends the rest elsewhere.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
-    let server = Server::new(&folder.tls, folder.keyring(), &folder.ticket_key()?[..]);
+    let server = Server {
+        last_header: LastHeader::of(&folder),
+        ..Server::new(&folder.tls, folder.keyring(), &folder.ticket_key()?[..])
+    };
+    let saving = server.last_header.clone().keep_saving(folder.path().into());
+    let _saving = AbortOnDropHandle::new(tokio::spawn(saving));
     monitor::publish_status(server.shared.clone());
     let (ticket_key, shared) = (
         folder.keep_reading(NodeFolder::ticket_key)?,
@@ -56,6 +61,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
 pub struct Server {
     tls: Tls,
     keyring: Keyring,
+    last_header: LastHeader,
     shared: Shared,
     wanted_paths: UnboundedReceiver<u64>,
 }
@@ -178,6 +184,7 @@ impl Server {
         Self {
             tls: tls.clone(),
             keyring: keyring.clone(),
+            last_header: LastHeader::default(),
             shared: Shared(Arc::new(Mutex::new(state))),
             wanted_paths,
         }
@@ -195,6 +202,7 @@ impl Server {
         let Self {
             tls,
             keyring,
+            last_header,
             shared,
             wanted_paths,
         } = self;
@@ -220,7 +228,7 @@ impl Server {
             served = server.serve(listener, handed_over.clone()) => served,
             () = links::serve(&shared, links) => Ok(()),
             failed = links::announce(&tls, dispatchers) => failed,
-            failed = follow::run(&shared, &tls, &keyring, replicas, wanted_paths) => failed,
+            failed = follow::run(&shared, &tls, &keyring, last_header, replicas, wanted_paths) => failed,
             () = keep_time(&shared) => Ok(()),
             () = stopping => Ok(()),
         }

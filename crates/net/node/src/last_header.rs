@@ -1,0 +1,93 @@
+//! The newest header that a node has seen, by which it is a witness of a rollback.
+//!
+//! The notary misses the blocks of the last second, and those made while it was down. So a gateway or
+//! dispatcher shows this header whenever it asks for the feed, and the replica looks for that block.
+
+use std::{fs, path::PathBuf, sync::Arc};
+
+use parking_lot::Mutex;
+use tally_api::{adopt_charter, charter_bytes, pb::FollowRequest};
+use tally_protocol::{CheckedHeader, Keyring, SignedHeader, decode, encode};
+use tally_timing::READING_LIFE;
+use tokio::{task::spawn_blocking, time::sleep};
+
+use crate::NodeFolder;
+
+const FILE: &str = "last-header";
+
+/// Clones share it.
+#[derive(Clone, Default)]
+pub struct LastHeader(Arc<Mutex<Option<CheckedHeader>>>);
+
+impl LastHeader {
+    /// The header's proof is its checksum. A file that is missing or damaged only witnesses less.
+    pub fn of(folder: &NodeFolder) -> Self {
+        let bytes = fs::read(folder.path().join(FILE)).unwrap_or_default();
+        Self(Arc::new(check(&bytes, folder.keyring()).into()))
+    }
+
+    /// It never ends. Nothing waits for the file, and a folder that cannot be written does without.
+    pub async fn keep_saving(self, folder: PathBuf) {
+        let mut saved = None;
+        loop {
+            sleep(READING_LIFE).await;
+            if let Some(bytes) = self.bytes().filter(|it| saved.as_ref() != Some(it)) {
+                saved = Some(bytes.clone());
+                let path = folder.join(FILE);
+                if let Ok(Err(error)) = spawn_blocking(move || write_in_place(path, &bytes)).await {
+                    tracing::debug!(%error, "cannot save the last header");
+                }
+            }
+        }
+    }
+
+    pub fn note(&self, header: &CheckedHeader) {
+        let place = |it: &CheckedHeader| (it.restored_ms, it.height);
+        let mut last = self.0.lock();
+        if last.as_ref().map(place) < Some(place(header)) {
+            *last = Some(header.clone());
+        }
+    }
+
+    pub fn shown_in(&self, request: FollowRequest, keyring: &Keyring) -> FollowRequest {
+        FollowRequest {
+            last_header: self.bytes().unwrap_or_default().into(),
+            charter: charter_bytes(keyring),
+            ..request
+        }
+    }
+
+    /// What a request shows, if a majority has attested it. The keys may be among what the replica has
+    /// lost, so a later charter than its own counts. An earlier one would revive replaced keys.
+    pub fn shown_by(request: &FollowRequest, keyring: &Keyring) -> Option<CheckedHeader> {
+        check(&request.last_header, keyring).or_else(|| {
+            let theirs = keyring.afresh();
+            adopt_charter(&theirs, &request.charter).ok()?;
+            let is_later = theirs.charter_serial() > keyring.charter_serial();
+            check(&request.last_header, &theirs).filter(|_| is_later)
+        })
+    }
+
+    fn bytes(&self) -> Option<Vec<u8>> {
+        self.0.lock().as_ref().map(|it| encode(it.signed()))
+    }
+}
+
+fn check(bytes: &[u8], keyring: &Keyring) -> Option<CheckedHeader> {
+    decode::<SignedHeader>("header", bytes)
+        .ok()?
+        .check(keyring)
+        .ok()
+}
+
+/// No name comes and goes, so the folder of a running node can still be copied.
+fn write_in_place(path: PathBuf, bytes: &[u8]) -> std::io::Result<()> {
+    let mut options = fs::File::options();
+    let file = options
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(path)?;
+    std::os::unix::fs::FileExt::write_all_at(&file, bytes, 0)?;
+    file.set_len(bytes.len() as u64)
+}
