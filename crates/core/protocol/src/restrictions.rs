@@ -1,6 +1,8 @@
 //! The part of a lost amendment that the replicas may put back with no key: what it forbids.
 
-use crate::{AccountId, Amendment, Change, Control, Controls, Drafted, Genesis, Register};
+use crate::{
+    AccountId, Amendment, Change, Control, Controls, Drafted, Genesis, Register, Rulebook,
+};
 
 /// What a change sets, if a later change can set it otherwise.
 #[derive(PartialEq, Eq)]
@@ -9,6 +11,7 @@ enum Subject<'a> {
     Ceiling,
     Permits,
     TicketKey,
+    Rulebook,
     Node(&'a str),
 }
 
@@ -43,7 +46,16 @@ impl Change {
             Self::Control(Control::RequirePermits(_)) => Some(Subject::Permits),
             Self::TicketKey(_) => Some(Subject::TicketKey),
             Self::Node(node) => Some(Subject::Node(&node.name)),
-            _ => None,
+            // Every opening has the first, and chooses nothing by it.
+            Self::Rulebook(it) => (it.serial > Rulebook::FIRST.serial).then_some(Subject::Rulebook),
+            Self::LeastRelease(_)
+            | Self::LeastLeaps(_)
+            | Self::RequireRegistration
+            | Self::Register(_)
+            | Self::Revoke(_)
+            | Self::Dismiss(_)
+            | Self::Charter(_)
+            | Self::EarlierControl(_) => None,
         }
     }
 }

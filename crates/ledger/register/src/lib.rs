@@ -7,9 +7,11 @@
 //! 4. Every replica then tells the notary that it is [settled](notary::Record::Settled).
 //! 5. After a loss of blocks, a clerk replays what is [`Remembered`] by the notary and by its folder.
 
+mod charters;
 mod clerk;
 pub mod notary;
 mod replay;
 
+pub use charters::Undone;
 pub use clerk::{Clerk, Snapshot, Step};
 pub use replay::Remembered;

@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 
 use tally_protocol::{
-    Amendment, Change, Control, Genesis, Register, SignedAmendment, SignedCharter, SigningKey,
+    Amendment, Change, Charter, Control, Genesis, Register, SignedAmendment, SignedCharter,
+    SigningKey,
 };
+
+use crate::Undone;
 
 /// The amendments that are known outside the ledger. Their signatures have been checked.
 #[derive(Clone, Debug, Default)]
@@ -39,18 +42,66 @@ impl Remembered {
     }
 
     pub fn newest_charter(&self) -> Option<&SignedCharter> {
-        let changes = self.settled.iter().flat_map(|it| &it.changes);
-        let charters = changes.filter_map(|change| match change {
-            Change::Charter(charter) => Some(charter),
-            _ => None,
-        });
+        let charters = self.settled.iter().flat_map(|it| charters_of(it));
         charters.max_by_key(|it| it.serial)
+    }
+
+    /// All that the charters which `register` lacks had ended, and that its own allows.
+    pub fn undone(&self, genesis: &Genesis, register: &Register) -> Vec<Undone> {
+        let in_force = charter_in(genesis, register);
+        let lost = self.lost_charters(genesis, register).into_iter();
+        lost.flat_map(|(lost, before)| Undone::of(&lost, &before, &in_force))
+            .collect()
+    }
+
+    /// Has `next` end as much of that again as it [can](Undone::redo).
+    pub fn redo(&self, genesis: &Genesis, register: &Register, next: &mut Charter) {
+        for (lost, before) in self.lost_charters(genesis, register) {
+            (Undone::of(&lost, &before, next).iter()).for_each(|it| it.redo(next));
+        }
+    }
+
+    /// In order, each with the one that it was made from.
+    fn lost_charters(
+        &self,
+        genesis: &Genesis,
+        register: &Register,
+    ) -> Vec<(SignedCharter, Charter)> {
+        let mut all = Vec::from_iter(self.settled.iter().chain(register.history()));
+        all.sort_by_key(|it| it.drafted);
+        let all = Vec::from_iter(all.into_iter().flat_map(|it| charters_of(it)));
+        // The history also holds those that came too late for their serials, and had no effect.
+        let mut newest = None;
+        let taken = register.history().iter().flat_map(|it| charters_of(it));
+        let taken = Vec::from_iter(taken.filter(|it| {
+            let is_newer = newest < Some(it.serial);
+            newest = newest.max(Some(it.serial));
+            is_newer
+        }));
+        let lost = all.iter().enumerate().filter(|(_, it)| !taken.contains(it));
+        let with_its_base = |(place, lost): (usize, &&SignedCharter)| {
+            // The one in force may have come in no amendment.
+            let earlier = register
+                .charter()
+                .into_iter()
+                .chain(all[..place].iter().copied());
+            let before = earlier
+                .filter(|it| it.serial < lost.serial)
+                .max_by_key(|it| it.serial);
+            (
+                (*lost).clone(),
+                before.map_or_else(|| genesis.first_charter(), |it| Charter::clone(it)),
+            )
+        };
+        lost.map(with_its_base).collect()
     }
 
     /// The amendments that give `register` all that it lacks, in order.
     ///
     /// After a plain loss those are the lost ones themselves. If the register has gone another way
     /// since, each is signed again to follow it, without the changes that a later one has overruled.
+    /// One whose charter is [undone](Self::undone) must still count as lost, so its stamp stays unused,
+    /// and its other changes get the one beside it.
     pub fn replay(
         &self,
         genesis: &Genesis,
@@ -66,6 +117,22 @@ impl Remembered {
             .chain(&undecided);
         let mut lost = Vec::from_iter(all.filter(|it| stamps.insert(it.drafted)));
         lost.sort_by_key(|it| it.drafted);
+        let (in_force, mut undone) = (
+            charter_in(genesis, register),
+            self.lost_charters(genesis, register),
+        );
+        undone.retain(|(lost, before)| !Undone::of(lost, before, &in_force).is_empty());
+        let is_blocked = |it: &Change| matches!(it, Change::Charter(it) if undone.iter().any(|(lost, _)| lost == it));
+        let unblocked = |lost: &Amendment| {
+            let mut rest = lost.clone();
+            rest.changes.retain(|it| !is_blocked(it));
+            if rest == *lost {
+                return Some(rest);
+            }
+            rest.drafted.random ^= 1;
+            Some(rest).filter(|it| !it.changes.is_empty() && stamps.insert(it.drafted))
+        };
+        let lost = Vec::from_iter(lost.into_iter().filter_map(unblocked));
         let mut register = register.clone();
         let follow = |lost: &Amendment| {
             let changes = lost.changes.iter().map(Change::as_order);
@@ -87,7 +154,7 @@ impl Remembered {
             (register.amend(genesis, &signed, 0)).expect("it expects this revision");
             signed
         };
-        lost.into_iter().map(follow).collect()
+        lost.iter().map(follow).collect()
     }
 
     /// The revocations and freezes among the proposals that may have been taken just before the loss.
@@ -109,6 +176,17 @@ impl Remembered {
         });
         restrictions.filter(|it| !it.changes.is_empty()).collect()
     }
+}
+
+fn charters_of(amendment: &Amendment) -> impl Iterator<Item = &SignedCharter> {
+    amendment.changes.iter().filter_map(|change| match change {
+        Change::Charter(charter) => Some(charter),
+        _ => None,
+    })
+}
+
+fn charter_in(genesis: &Genesis, register: &Register) -> Charter {
+    (register.charter()).map_or_else(|| genesis.first_charter(), |it| Charter::clone(it))
 }
 
 /// A charter names heights of the lost chain, so a resume first fits it to the new one, and orders

@@ -376,7 +376,7 @@ impl Operator {
     pub async fn publish(&self) -> Result<()> {
         self.prepare_to_amend().await?;
         self.import_if_upgraded().await?;
-        self.amend_charter(|_| Ok(())).await
+        self.redo_lost_charters().await
     }
 
     /// For wallets that are yet to be made.

@@ -36,7 +36,7 @@ impl Operator {
         self.wait_for_ledger("control").await?;
         match self.has_register()? {
             true => {
-                self.amend_register("control", |_| Ok(vec![Change::Control(control)]))
+                self.amend_register_at_once("control", |_| Ok(vec![Change::Control(control)]))
                     .await
             }
             false => self.order_numbered(control).await,

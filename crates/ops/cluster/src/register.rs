@@ -13,6 +13,7 @@ use tally_register::{
     notary::{self, Record},
 };
 use tally_timing::{HICCUP, STALL};
+use tokio::time::timeout;
 use tonic::Code;
 
 use crate::{
@@ -20,6 +21,13 @@ use crate::{
     directives::{ORDER_TIMEOUT, READ_TIMEOUT},
     retry,
 };
+
+/// What a command's own amendment does about those that the ledger has lost.
+#[derive(Clone, Copy, PartialEq)]
+enum Lost {
+    GoFirst,
+    Wait,
+}
 
 impl Operator {
     fn cache_path(&self) -> PathBuf {
@@ -190,15 +198,42 @@ impl Operator {
         what: &str,
         draft: impl Fn(&Register) -> Result<Vec<Change>>,
     ) -> Result<u64> {
+        self.order_amendment(what, Lost::GoFirst, draft).await
+    }
+
+    /// The same for a control or a revocation. Lost amendments may have to wait for the notary, and
+    /// must not hold it up. None of them can overrule it.
+    pub(crate) async fn amend_register_at_once(
+        &self,
+        what: &str,
+        draft: impl Fn(&Register) -> Result<Vec<Change>>,
+    ) -> Result<u64> {
+        let height = self.order_amendment(what, Lost::Wait, draft).await?;
+        self.try_to_order_the_lost().await;
+        Ok(height)
+    }
+
+    /// Whatever is left stays remembered, for the next command.
+    pub(crate) async fn try_to_order_the_lost(&self) {
+        let nothing = |_: &Register| Ok(Vec::new());
+        _ = timeout(2 * STALL, self.amend_register("change", nothing)).await;
+    }
+
+    async fn order_amendment(
+        &self,
+        what: &str,
+        lost: Lost,
+        draft: impl Fn(&Register) -> Result<Vec<Change>>,
+    ) -> Result<u64> {
         let (clerk, height, refusal) = (Mutex::new(self.clerk()?), Mutex::new(0), Mutex::new(None));
         let has_ordered = Mutex::new(false);
         let needed = async || {
             let snapshot = self.read_snapshot().await?;
             *height.lock() = snapshot.height;
-            let remembered = Remembered {
-                settled: [self.cached_amendments()?, snapshot.lost.clone()].concat(),
-                proposed: Vec::new(),
-            };
+            let mut remembered = Remembered::default();
+            if lost == Lost::GoFirst {
+                remembered.settled = [self.cached_amendments()?, snapshot.lost.clone()].concat();
+            }
             let mut clerk = clerk.lock();
             let amendments = match clerk.next_step(&snapshot, &remembered) {
                 Step::Wait => bail!("the replicas do not serve"),

@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use tally_node::Peer;
-use tally_protocol::{Change, Directive, PublicKey, Register, RegisteredKey};
+use tally_node::{Peer, Role};
+use tally_protocol::{AmendmentError, Change, Directive, PublicKey, Register, RegisteredKey};
 
 use crate::{Operator, imports::OLD};
 
@@ -79,6 +79,10 @@ impl Operator {
 
     /// Also returns the keys that the name stood for.
     pub async fn revoke_named(&self, name_or_key: &str) -> Result<(u64, Vec<PublicKey>)> {
+        ensure!(
+            self.folder().config.role != Role::Officer,
+            AmendmentError::BeyondAnOfficer
+        );
         self.wait_for_ledger("revocation").await?;
         let drafted = Mutex::new(Vec::new());
         let draft = |register: &Register| {
@@ -87,7 +91,15 @@ impl Operator {
             Ok(changes)
         };
         let height = match self.has_register()? {
-            true => self.amend_register("revocation", draft).await?,
+            true => {
+                // An amendment can lose every race to a stolen officer's, and a bare revocation has none.
+                if let Ok(changes) = draft(&self.cached_register()?) {
+                    self.revoke_bare(&keys_in(&changes)).await?;
+                }
+                // They may tell what the name stands for.
+                self.try_to_order_the_lost().await;
+                self.amend_register_at_once("revocation", draft).await?
+            }
             false => {
                 self.revoke_unregistered(&keys_in(&draft(&Register::default())?))
                     .await?
@@ -104,6 +116,10 @@ impl Operator {
     async fn revoke_unregistered(&self, keys: &[PublicKey]) -> Result<u64> {
         self.keep_addresses_of(keys)?;
         self.record_revoked(keys.iter().copied())?;
+        self.revoke_bare(keys).await
+    }
+
+    async fn revoke_bare(&self, keys: &[PublicKey]) -> Result<u64> {
         self.order_for_good("revocation", |chain| {
             let lacking = keys.iter().filter(|it| !chain.revoked.contains(it));
             lacking.copied().map(Directive::Revoke).collect()

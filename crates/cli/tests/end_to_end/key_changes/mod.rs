@@ -3,6 +3,7 @@
 mod blind;
 mod copies;
 pub mod least_release;
+mod lost_orders;
 mod moves;
 mod reach;
 pub mod register;

@@ -51,7 +51,9 @@ impl Lead {
     pub fn take(&mut self, now: Duration, stream: StreamId, entry: Entry) -> Result<(), NoCredit> {
         let sequencer = self.sequencer.as_mut().ok_or(NoCredit)?;
         if entry.needs_own_block() {
-            return sequencer.handle_entry_for_own_block(stream, entry.to_bytes());
+            let is_officers =
+                matches!(&entry, Entry::Directive(it) if it.directive.officer().is_some());
+            return sequencer.handle_entry_for_own_block(stream, entry.to_bytes(), is_officers);
         }
         sequencer.handle_entry(now, stream, entry.to_bytes())?;
         self.checked.push_back(entry);

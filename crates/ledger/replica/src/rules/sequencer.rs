@@ -49,7 +49,7 @@ pub struct Sequencer {
     gathered_since: Duration,
     open: OpenBlock,
     /// These go to the log with the close of the next block that has nothing else.
-    for_own_block: Vec<(StreamId, Bytes)>,
+    for_own_block: Vec<(bool, (StreamId, Bytes))>,
     /// No block is reserved until this one is closed.
     may_reserve_after: u64,
     /// The sender of each entry in each group that is not stored yet, oldest first.
@@ -150,14 +150,17 @@ impl Sequencer {
     }
 
     /// Takes a checked entry that [needs its own block](Entry::needs_own_block). It is its stream's
-    /// only one, since it does not keep its place among the others.
+    /// only one, since it does not keep its place among the others. The first of several amendments
+    /// wins, so those of officers come after the authority's.
     pub fn handle_entry_for_own_block(
         &mut self,
         id: StreamId,
         entry: Bytes,
+        is_officers: bool,
     ) -> Result<(), NoCredit> {
         self.admission.admit(id, entry.len())?;
-        self.for_own_block.push((id, entry));
+        let place = (self.for_own_block).partition_point(|it| it.0 <= is_officers);
+        self.for_own_block.insert(place, (is_officers, (id, entry)));
         Ok(())
     }
 
@@ -213,7 +216,7 @@ impl Sequencer {
             }
             OpenBlock::Empty | OpenBlock::Reserved => {
                 assert!(closes, "only its close is due in a block without batches");
-                mem::take(&mut self.for_own_block)
+                self.for_own_block.drain(..).map(|it| it.1).collect()
             }
         };
         let (senders, mut entries): (_, Vec<_>) = group.into_iter().unzip();

@@ -262,7 +262,7 @@ fn amendments_get_one_block_in_eight_to_themselves_and_no_batch_is_lost() {
             leader.sequencer.handle_opened(at + 1);
             (leader
                 .sequencer
-                .handle_entry_for_own_block(at + 1, AMENDMENT))
+                .handle_entry_for_own_block(at + 1, AMENDMENT, false))
             .unwrap();
         }
         for entry in leader
@@ -289,4 +289,20 @@ fn amendments_get_one_block_in_eight_to_themselves_and_no_batch_is_lost() {
     for eight in blocks[..40].windows(8) {
         assert_eq!(eight.iter().filter(|it| it.1 > 0).count(), 1);
     }
+}
+
+#[test]
+fn the_authoritys_amendment_goes_before_those_of_officers_that_came_first() {
+    let mut leader = Leader::new(1);
+    for (id, is_officers) in [(2, true), (3, false), (4, true), (5, false)] {
+        leader.sequencer.handle_opened(id);
+        let entry = vec![id as u8; 100].into();
+        (leader
+            .sequencer
+            .handle_entry_for_own_block(id, entry, is_officers))
+        .unwrap();
+    }
+    let groups = (0..2000).filter_map(|at| leader.sequencer.poll_group(ms(at), || 0));
+    let amendments = groups.flatten().filter(|it| it.len() == 100);
+    assert_eq!(Vec::from_iter(amendments.map(|it| it[0])), [3, 5, 2, 4]);
 }

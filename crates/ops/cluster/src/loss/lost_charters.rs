@@ -1,10 +1,12 @@
 //! Charters of lost blocks that only the notary and the gateways still hold. Gateways take no other under the same
 //! serial, so the operator must go on from theirs.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail, ensure};
 use tally_client::{Client, Link};
 use tally_node::{ClientFile, Peer};
-use tally_protocol::{Member, Retired, SignedCharter};
+use tally_protocol::{Change, Member, Retired, SignedCharter};
 use tally_timing::{HICCUP, SLOWEST_ANSWER};
 
 use crate::{Operator, retry};
@@ -29,6 +31,35 @@ impl Operator {
                 .or_else(|why| is_forced.then_some(()).ok_or(why)),
             None => Ok(()),
         }
+    }
+
+    /// Orders the next charter, which ends again what lost ones had ended. It fails if some of that
+    /// needs new keys.
+    pub(crate) async fn redo_lost_charters(&self) -> Result<()> {
+        let (remembered, genesis) = (self.remembered(true).await?, self.genesis());
+        let register = self.snapshot().await?.register;
+        self.amend_charter(|next| {
+            remembered.redo(genesis, &register, next);
+            Ok(())
+        })
+        .await?;
+        if self.has_register()? {
+            self.amend_register("change", |_| Ok(Vec::new())).await?;
+        }
+        let mut register = self.snapshot().await?.register;
+        // The replica that has answered may be a block behind.
+        if let Some(charter) = self.keyring().charter() {
+            register.change(genesis, &Change::Charter(charter), 0);
+        }
+        let undone = remembered.undone(genesis, &register);
+        let names = Vec::from_iter(BTreeSet::from_iter(undone.iter().map(ToString::to_string)));
+        ensure!(
+            names.is_empty(),
+            "wallets are told, but keys that lost blocks had replaced are valid again. Run `tally \
+             credential replace` for {}, and then run this again",
+            names.join(", ")
+        );
+        Ok(())
     }
 
     fn take_up(&self, shown: &SignedCharter, holder: &str) -> Result<()> {

@@ -1,0 +1,93 @@
+//! Orders that a resume without the notary has missed. Each is judged by its effect.
+
+use std::fs;
+
+use tally_cluster::Operator;
+use tally_node::Peer;
+use tempfile::TempDir;
+
+use super::register::{lose, tally};
+use crate::harness::{Network, copy_of_operator, eventually};
+
+fn cut_off_the_notary(network: &Network) {
+    fs::rename(network.dir().join("notary"), network.dir().join("aside")).unwrap();
+}
+
+fn bring_back_the_notary(network: &Network) {
+    let notary = network.dir().join("notary");
+    // A write that was under way may have made the folder again.
+    _ = fs::remove_dir_all(&notary);
+    fs::rename(network.dir().join("aside"), notary).unwrap();
+}
+
+/// Gives the `orders` from the network's own folder, and loses their blocks while the notary is down.
+/// Returns a copy of the folder that has not seen them.
+async fn lose_with_the_notary_down(network: &Network, orders: &[&str]) -> TempDir {
+    let old = copy_of_operator(network.dir());
+    let give = async || {
+        for order in orders {
+            tally(network.dir(), order).await.success();
+        }
+        let is_notarized = async || {
+            network
+                .operator()
+                .snapshot()
+                .await
+                .ok()
+                .filter(|it| it.is_notarized())
+        };
+        eventually("the notary has them", is_notarized).await;
+        cut_off_the_notary(network);
+    };
+    lose(network, give).await;
+    old
+}
+
+async fn wait_until_an_order_is_missed(network: &Network, is_missed: bool) {
+    for replica in (0..3).map(Peer::replica) {
+        let agrees = async || {
+            let alarm = network.status(replica).await.ok()?.alarm;
+            (alarm.is_some_and(|it| it.contains("credential publish")) == is_missed).then_some(())
+        };
+        eventually("the replica has compared the orders", agrees).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_change_of_issuer_is_made_again_by_the_publish_that_the_alarm_asks_for() {
+    let network = Network::start().await;
+    let old = lose_with_the_notary_down(&network, &["credential replace issuer"]).await;
+    // A resume would take up the charter that they hold.
+    (network.nodes_of(tally_node::Role::Gateway).iter()).for_each(|it| network.kill(*it));
+    let issuer_in = |folder| Operator::open(folder).unwrap().keyring().keys().issuer;
+    let new = issuer_in(network.dir());
+    tally(old.path(), "backup resume --force").await.success();
+    assert_ne!(issuer_in(old.path()), new);
+    bring_back_the_notary(&network);
+    wait_until_an_order_is_missed(&network, true).await;
+    tally(old.path(), "control permits off").await.success();
+    wait_until_an_order_is_missed(&network, true).await;
+    tally(old.path(), "credential publish").await.success();
+    wait_until_an_order_is_missed(&network, false).await;
+    assert_eq!(issuer_in(old.path()), new);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_order_that_waits_for_the_notary_holds_up_no_freeze_revocation_or_resume() {
+    let network = Network::start().await;
+    let [thawed, frozen] = [(); 2].map(|()| network.account().id());
+    tally(network.dir(), &format!("control freeze {thawed}"))
+        .await
+        .success();
+    let old = lose_with_the_notary_down(&network, &[&format!("control unfreeze {thawed}")]).await;
+    tally(old.path(), "backup resume --force").await.success();
+    for command in [
+        &format!("control freeze {frozen}"),
+        "credential revoke prover-1",
+        "backup resume --force",
+    ] {
+        tally(network.dir(), command).await.success();
+    }
+    let shown = tally(network.dir(), "control show --json").await.json();
+    assert_eq!(shown["frozen"], serde_json::json!([frozen]));
+}
