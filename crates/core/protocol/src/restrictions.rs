@@ -88,8 +88,9 @@ impl Register {
             return Vec::new();
         }
         let is_lacking = |change: &Change| {
-            change.restricts(self.controls())
-                && !self.enforces(change)
+            // Later releases close holes, this one's own among them. No block of release 0.5.0 names one.
+            (change.restricts(self.controls()) || matches!(change, Change::LeastRelease(6..)))
+                && !self.lists(change)
                 && !(self.history().iter()).any(|it| it.overrules(change, lost.drafted))
         };
         lost.changes
@@ -99,9 +100,17 @@ impl Register {
             .collect()
     }
 
-    fn enforces(&self, restriction: &Change) -> bool {
+    /// Whether the ledger judges transactions by its controls. Release 0.5.0 took no notice of any while
+    /// all were reinstated ones, and its blocks must replay with the same verdicts.
+    pub fn applies_controls(&self) -> bool {
+        self.controls().serial != 0 || self.is_past_release_5()
+    }
+
+    /// Whether it has that restriction.
+    pub fn lists(&self, restriction: &Change) -> bool {
         let controls = self.controls();
         match restriction {
+            Change::LeastRelease(release) => self.least_release() >= *release,
             Change::Revoke(key) => self.is_revoked(key),
             Change::Dismiss(name) => self.is_dismissed(name),
             Change::Control(Control::Freeze(account)) => controls.frozen.contains(account),

@@ -87,6 +87,27 @@ pub fn reinstatement(register: &Register, lost: &[SignedAmendment]) -> Option<Si
     })
 }
 
+/// The controls of `lost` amendments that stop nothing yet, as when their officer has been revoked since.
+pub fn unenforced(register: &Register, lost: &[SignedAmendment]) -> Vec<Change> {
+    let of = |amendment: &SignedAmendment| {
+        let is_unenforced = |change: &Change| {
+            let mut all = lost.iter().chain(register.history());
+            matches!(change, Change::Control(_))
+                && change.restricts(register.controls())
+                && !(register.lists(change) && register.applies_controls())
+                && !all.any(|it| it.overrules(change, amendment.drafted))
+        };
+        Vec::from_iter(
+            amendment
+                .changes
+                .iter()
+                .map(Change::as_order)
+                .filter(is_unenforced),
+        )
+    };
+    lost.iter().flat_map(of).collect()
+}
+
 #[test]
 fn a_ceiling_waits_for_the_notary_only_if_it_rises() {
     let in_force = Controls {

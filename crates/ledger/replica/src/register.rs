@@ -188,7 +188,14 @@ impl Registrar {
 
     pub fn alarm(&self) -> Option<String> {
         self.offers.driver.serving_tip().ok()?;
-        let count = self.lost().len();
+        let lost = self.lost();
+        let count = lost.len();
+        if let Some(control) = notary::unenforced(&self.register(), &lost).first() {
+            return Some(format!(
+                "the ledger lacks {count} of the orders that the notary holds, and \"{control}\" is NOT \
+                 in force: run `tally credential publish` at once"
+            ));
+        }
         // Only the authority can sign them again, so that they follow what the ledger has taken since.
         if count > 0 {
             return Some(format!(

@@ -146,8 +146,7 @@ impl<'a> Judge<'a> {
             return Err(Rejection::Supply);
         }
         let supply = change.apply_to(self.supply).ok_or(Rejection::Supply)?;
-        // Until the first control there is nothing to look up.
-        if self.directives.register.controls().serial != 0 {
+        if self.directives.register.applies_controls() {
             self.pass_controls(intent.account(), &current, supply)?;
         }
         self.supply = supply;

@@ -150,7 +150,12 @@ impl Books {
         }
         let opens = old == accounts.unopened && intent.account() != self.issuer;
         if let Some(why) = self.directives.forbids(intent, supply, opens) {
-            report.flag(|it| &mut it.forbidden_committed, format_args!("{id} {why}"));
+            match self.directives.register.applies_controls() {
+                true => report.flag(|it| &mut it.forbidden_committed, format_args!("{id} {why}")),
+                false => report
+                    .let_through
+                    .push((report.height, format!("{id} {why}"))),
+            }
         }
         for nullifier in intent.nullifiers() {
             if !self.spent.insert(&nullifier)? {

@@ -27,6 +27,9 @@ pub struct Report {
     pub restores: Vec<u64>,
     /// Each revocation, charter, control and permit that counted, after its block.
     pub orders: Vec<(u64, String)>,
+    /// Each transaction that release 0.5.0 let past a reinstated control, after its block. No later
+    /// release can take those back, so they fail no audit.
+    pub let_through: Vec<(u64, String)>,
     pub violations: Violations,
     /// The first few violations, in words.
     pub findings: Vec<String>,
@@ -99,6 +102,12 @@ impl fmt::Display for Report {
         }
         for (height, order) in &self.orders {
             writeln!(f, "ordered       in block {height}: {order}")?;
+        }
+        for (height, what) in &self.let_through {
+            writeln!(
+                f,
+                "WARNING       in block {height}: {what}, which release 0.5.0 did not stop"
+            )?;
         }
         write!(f, "violations    {}", self.violations.total())?;
         self.findings

@@ -2,8 +2,10 @@
 
 use std::fs;
 
+use tally_api::Cause;
 use tally_cluster::Operator;
 use tally_node::Peer;
+use tally_protocol::Outcome;
 use tempfile::TempDir;
 
 use super::register::{lose, tally};
@@ -90,4 +92,35 @@ async fn a_lost_order_that_waits_for_the_notary_holds_up_no_freeze_revocation_or
     }
     let shown = tally(network.dir(), "control show --json").await.json();
     assert_eq!(shown["frozen"], serde_json::json!([frozen]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_account_whose_freeze_the_leader_has_put_back_cannot_pay() {
+    let network = Network::start().await;
+    let thief = network.account();
+    let old =
+        lose_with_the_notary_down(&network, &[&format!("control freeze {}", thief.id())]).await;
+    tally(old.path(), "backup resume --force").await.success();
+    bring_back_the_notary(&network);
+    let is_listed = async || {
+        network
+            .operator()
+            .rules(&[])
+            .await
+            .ok()
+            .filter(|it| !it.frozen.is_empty())
+    };
+    eventually("the freeze is back", is_listed).await;
+    let payment = thief.payment(&network.tip().await, &network.issuer(), 1);
+    let is_stopped = async || match network
+        .reader
+        .client()
+        .ask(network.submit(&payment.intent).at_least(0))
+        .await
+    {
+        Ok(Outcome::Committed(_)) => panic!("the frozen account has paid"),
+        answer => answer.err().filter(|it| it.cause() == Cause::Frozen),
+    };
+    eventually("the payment is stopped", is_stopped).await;
+    tally(old.path(), "audit").await.success();
 }

@@ -205,3 +205,22 @@ fn a_reinstated_amendment_only_restricts_and_undoes_no_later_one() {
     let frozen = &chain.view().register().controls().frozen;
     assert_eq!(*frozen, [account(0), account(2)].into());
 }
+
+#[test]
+fn a_reinstated_freeze_stops_payments_except_in_blocks_that_release_5_may_have_judged() {
+    let mut chain = Chain::new(4, 100);
+    chain.close(&[amendment(&chain, Change::LeastRelease(5))]);
+    let freeze = Change::Control(Control::Freeze(account(0)));
+    for (change, verdict) in [
+        (freeze, Ok(())),
+        (Change::LeastRelease(6), Err(Rejection::Frozen)),
+    ] {
+        let mut lost = draft(&chain, vec![change]);
+        lost.drafted.random = 1;
+        chain.close(&[chain.directive(Directive::Reinstate(lost.into()))]);
+        assert_eq!(
+            chain.close(&[chain.batch(&[&chain.next(account(0))])]),
+            [verdict]
+        );
+    }
+}
