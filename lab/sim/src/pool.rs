@@ -322,6 +322,7 @@ impl World {
             Some(
                 Message::Dispatcher(_)
                 | Message::Charter(_)
+                | Message::Chain(_)
                 | Message::Rulebook(_)
                 | Message::Void(_),
             )

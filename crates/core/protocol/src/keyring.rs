@@ -123,6 +123,11 @@ impl Keyring {
         }
     }
 
+    /// After a loss of blocks, the rulebook in force may have an earlier serial.
+    pub fn replace_rulebook(&self, told: Rulebook) {
+        *self.0.rulebook.write() = told.into();
+    }
+
     pub fn issuer_account(&self) -> AccountId {
         self.issuer_under(&self.keys())
     }

@@ -19,6 +19,8 @@ const SMALL_JOB_BYTES: usize = 32 << 10;
 
 pub struct Engine {
     keyring: Keyring,
+    /// That of its rulebook.
+    chain: parking_lot::Mutex<u64>,
     keys: Reloaded<Keys>,
     effort: Effort,
     proofs_made: AtomicU64,
@@ -114,6 +116,7 @@ impl Engine {
         );
         Ok(Self {
             keyring,
+            chain: 0.into(),
             keys,
             effort,
             proofs_made: AtomicU64::new(0),
@@ -157,8 +160,17 @@ impl Engine {
     }
 
     /// Fails if the rulebook has a rule that this program's kernel could not apply.
-    pub(crate) fn follow_rulebook(&self, rulebook: &[u8]) -> Result<()> {
-        self.keyring.follow_rulebook(decode("rulebook", rulebook)?);
+    /// A dispatcher of release 0.5.0 names no chain.
+    pub(crate) fn follow_rulebook(&self, chain: Option<u64>, rulebook: &[u8]) -> Result<()> {
+        let (told, mut newest) = (decode("rulebook", rulebook)?, self.chain.lock());
+        match chain.unwrap_or(*newest) {
+            chain if chain > *newest => {
+                *newest = chain;
+                self.keyring.replace_rulebook(told);
+            }
+            chain if chain == *newest => self.keyring.follow_rulebook(told),
+            _ => {}
+        }
         Ok(())
     }
 
@@ -243,5 +255,41 @@ impl Engine {
         let witness = keys.secrets().map(Arc::as_ref).find_map(open);
         let witness = witness.ok_or(tally_kernel::SealError::Unreadable)?;
         Ok((intent, witness, reference, path))
+    }
+}
+
+#[test]
+fn the_rulebook_of_a_later_chain_holds_whatever_its_serial() {
+    use tally_protocol::{
+        Grant, Rulebook, encode,
+        testing::{TestNetwork, key},
+    };
+
+    let network = TestNetwork::default();
+    let (secret, credential) = (
+        SealingSecret::new(&[1; 32]),
+        network.certify(Grant::Prover, &key(9)),
+    );
+    let engine = Engine::new(
+        network.keyring().clone(),
+        secret,
+        key(9),
+        credential,
+        ProveMode::Burn,
+    )
+    .unwrap();
+    for (chain, serial, in_force) in [
+        (Some(0), 3, 3),
+        (Some(7), 1, 1),
+        (Some(0), 3, 1),
+        (None, 2, 2),
+        (Some(7), 1, 2),
+    ] {
+        let told = encode(&Rulebook {
+            serial,
+            ..Rulebook::FIRST
+        });
+        engine.follow_rulebook(chain, &told).unwrap();
+        assert_eq!(engine.keyring.rulebook().serial, in_force);
     }
 }

@@ -275,6 +275,7 @@ impl Node {
         };
         sender.send(from_prover::Message::Hello(hello).into())?;
         self.state.lock().outboxes.insert(link, sender);
+        let mut chain = None;
         let link_ends = exchange(stream, &mut outbox, |messages: &mut Vec<ToProver>| {
             // After a pause, its first round of proofs would otherwise be wasted.
             let is_void = |it: &ToProver| matches!(it.message, Some(Message::Void(_)));
@@ -294,7 +295,10 @@ impl Node {
                     Message::Echo(echo) => self.with(|slots, _| slots.handle_echo(link, echo)),
                     Message::Dispatcher(address) => self.discovery.hear_of(address),
                     Message::Charter(charter) => self.setup.engine.follow(&charter)?,
-                    Message::Rulebook(rulebook) => self.setup.engine.follow_rulebook(&rulebook)?,
+                    Message::Chain(named) => chain = Some(named),
+                    Message::Rulebook(rulebook) => {
+                        self.setup.engine.follow_rulebook(chain, &rulebook)?
+                    }
                     Message::Refused(why) => bail!(why),
                 }
             }

@@ -118,6 +118,8 @@ pub struct Dispatcher {
     barred: BTreeMap<String, (Time, &'static str)>,
     revoked: HashSet<PublicKey>,
     requirements: Requirements,
+    /// Theirs. A later one may have fewer amendments.
+    chain_of_requirements: u64,
     others: BTreeMap<u32, wire::Address>,
 
     proof_time: Duration,
@@ -201,6 +203,7 @@ impl Dispatcher {
             barred: BTreeMap::new(),
             revoked: HashSet::default(),
             requirements: Requirements::default(),
+            chain_of_requirements: 0,
             others: BTreeMap::new(),
             last_idle: Time::ZERO,
             last_staffed: None,

@@ -165,9 +165,16 @@ impl Dispatcher {
         }
     }
 
-    pub fn handle_requirements(&mut self, now: Time, requirements: Requirements) {
-        if requirements.revision < self.requirements.revision {
-            return;
+    /// Returns whether they are the newest so far.
+    pub fn handle_requirements(
+        &mut self,
+        now: Time,
+        chain: u64,
+        requirements: Requirements,
+    ) -> bool {
+        if (chain, requirements.revision) < (self.chain_of_requirements, self.requirements.revision)
+        {
+            return false;
         }
         for link in self
             .provers
@@ -182,8 +189,9 @@ impl Dispatcher {
             self.turn_away(now, link, OUTDATED, Dismissal::Unwelcome);
         }
         self.proofs.retain(|_, made| !requirements.lacks(&made.key));
-        self.requirements = requirements;
+        (self.chain_of_requirements, self.requirements) = (chain, requirements);
         self.fill_slots(now);
+        true
     }
 
     /// A prover that the end of an upgrade would turn away for its program.

@@ -99,20 +99,21 @@ impl Follower<'_> {
                 ..REQUIREMENTS_BYTES_IN_PLACE => summary.try_into()?,
                 _ => spawn_blocking(|| summary.try_into()).await??,
             };
+            let header = self.headers.check(header)?;
+            self.last_header.note(&header);
             if let Some(requirements) = requirements {
-                if let Some(rulebook) = &requirements.rulebook {
-                    self.shared.pass_on_rulebook(rulebook);
+                let (chain, rulebook) = (header.restored_ms, requirements.rulebook.clone());
+                if (self.shared).with(|it, now| it.handle_requirements(now, chain, requirements))
+                    && let Some(rulebook) = &rulebook
+                {
+                    self.shared.pass_on_rulebook(chain, rulebook);
                 }
-                self.shared
-                    .with(|machine, now| machine.handle_requirements(now, requirements));
             }
             for key in revoked {
                 self.tls.refuse_key(key);
                 self.shared
                     .with(|machine, now| machine.handle_revoked(now, key));
             }
-            let header = self.headers.check(header)?;
-            self.last_header.note(&header);
             if !self
                 .shared
                 .with(|machine, now| machine.handle_header(now, &header))

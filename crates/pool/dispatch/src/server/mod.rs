@@ -82,8 +82,8 @@ struct State {
     wanted_paths: UnboundedSender<u64>,
     /// The newest, if there is one, for provers and the scaler, which do not follow the replicas.
     charter: Bytes,
-    /// Tells a prover of the rulebook in force.
-    rulebook: Option<wire::ToProver>,
+    /// These tell a prover of the chain, and of its rulebook.
+    rulebook: Vec<wire::ToProver>,
 }
 
 impl Shared {
@@ -100,16 +100,15 @@ impl Shared {
         state.charter = charter;
     }
 
-    fn pass_on_rulebook(&self, rulebook: &tally_protocol::Rulebook) {
+    fn pass_on_rulebook(&self, chain: u64, rulebook: &tally_protocol::Rulebook) {
         let mut state = self.0.lock();
-        let message =
-            wire::ToProver::from(Message::Rulebook(tally_protocol::encode(rulebook).into()));
-        if state.rulebook.as_ref() != Some(&message) {
-            state
-                .provers
-                .values()
-                .for_each(|it| _ = it.send(message.clone()));
-            state.rulebook = Some(message);
+        let rulebook = Message::Rulebook(tally_protocol::encode(rulebook).into());
+        let messages = [Message::Chain(chain), rulebook].map(wire::ToProver::from);
+        if state.rulebook != messages {
+            for prover in state.provers.values() {
+                messages.iter().for_each(|it| _ = prover.send(it.clone()));
+            }
+            state.rulebook = messages.into();
         }
     }
 
@@ -128,7 +127,7 @@ impl Shared {
         if !state.charter.is_empty() {
             _ = prover.send(Message::Charter(state.charter.clone()).into());
         }
-        if let Some(message) = &state.rulebook {
+        for message in &state.rulebook {
             _ = prover.send(message.clone());
         }
         if state.is_unused {
@@ -179,7 +178,7 @@ impl Server {
             provers: HashMap::default(),
             wanted_paths: wanted,
             charter: Bytes::new(),
-            rulebook: None,
+            rulebook: Vec::new(),
         };
         Self {
             tls: tls.clone(),
