@@ -202,7 +202,7 @@ async fn a_follower_of_the_feed_can_come_back_for_what_it_missed_and_copy_the_ac
         .await;
     let (height, mut service) = (paid[0].1.height(), replicas.service(ALL[1]));
     let mut first = async |wanted| {
-        let mut feed = service.follow(wanted.clone()).await.unwrap().into_inner();
+        let mut feed = service.follow(wanted).await.unwrap().into_inner();
         BlockSummary::try_from(feed.message().await.unwrap().unwrap()).unwrap()
     };
     let wanted = pb::FollowRequest {
@@ -211,7 +211,7 @@ async fn a_follower_of_the_feed_can_come_back_for_what_it_missed_and_copy_the_ac
         notes: true,
         ..Default::default()
     };
-    let whole = first(wanted).await;
+    let whole = first(wanted.clone()).await;
     assert_eq!(whole.changes, intents.iter().map(row).collect::<Vec<_>>());
     let outputs = intents.iter().flat_map(Intent::outputs);
     assert!(whole.outputs().map(Result::unwrap).eq(outputs));
