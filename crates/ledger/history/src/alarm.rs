@@ -43,6 +43,10 @@ impl Store {
         *failure = Some((Instant::now(), alarm));
     }
 
+    pub(crate) fn forget_failure(&self) {
+        self.trouble.lock().failure = None;
+    }
+
     /// One segment's failure is an alarm and stops no other work, unless the store itself is down.
     pub(crate) fn pass_over<T>(&self, result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
         let error = match result {

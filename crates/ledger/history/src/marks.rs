@@ -51,6 +51,7 @@ impl Store {
             self.check_founded()?;
             *self.mark.lock() = Some(self.mark_anew(data)?);
         }
+        self.forget_failure();
         Ok(())
     }
 

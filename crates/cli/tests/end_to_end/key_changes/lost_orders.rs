@@ -4,12 +4,15 @@ use std::fs;
 
 use tally_api::Cause;
 use tally_cluster::Operator;
-use tally_node::Peer;
+use tally_node::{Peer, Role};
 use tally_protocol::Outcome;
 use tempfile::TempDir;
 
-use super::register::{lose, tally};
-use crate::harness::{Network, copy_of_operator, eventually};
+use super::{
+    copies::issue,
+    register::{lose, tally},
+};
+use crate::harness::{Network, TALLY, copy_of_operator, eventually, text};
 
 fn cut_off_the_notary(network: &Network) {
     fs::rename(network.dir().join("notary"), network.dir().join("aside")).unwrap();
@@ -58,9 +61,13 @@ async fn wait_until_an_order_is_missed(network: &Network, is_missed: bool) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lost_change_of_issuer_is_made_again_by_the_publish_that_the_alarm_asks_for() {
     let network = Network::start().await;
+    // So that only the notary remembers the charter.
+    (network
+        .nodes()
+        .into_iter()
+        .filter(|it| it.role != Role::Replica))
+    .for_each(|it| network.kill(it));
     let old = lose_with_the_notary_down(&network, &["credential replace issuer"]).await;
-    // A resume would take up the charter that they hold.
-    (network.nodes_of(tally_node::Role::Gateway).iter()).for_each(|it| network.kill(*it));
     let issuer_in = |folder| Operator::open(folder).unwrap().keyring().keys().issuer;
     let new = issuer_in(network.dir());
     tally(old.path(), "backup resume --force").await.success();
@@ -123,4 +130,25 @@ async fn an_account_whose_freeze_the_leader_has_put_back_cannot_pay() {
     };
     eventually("the payment is stopped", is_stopped).await;
     tally(old.path(), "audit").await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dispatcher_that_runs_through_a_loss_of_orders_takes_a_new_prover() {
+    let network = Network::start().await;
+    let old = lose_with_the_notary_down(&network, &["control permits off"; 6]).await;
+    let new = old.path().join("new");
+    let issue = format!("credential {} --out {}", issue("prover"), text(&new));
+    for command in ["backup resume --force", "backup adopt-store", &issue] {
+        tally(old.path(), command).await.success();
+    }
+    (network.nodes_of(Role::Prover).into_iter()).for_each(|it| network.kill(it));
+    let mut prover = tokio::process::Command::new(TALLY);
+    let _prover = prover
+        .args(["prover", "--dir", text(&new)])
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    network
+        .pay(&mut network.account(), &network.account(), 1)
+        .await;
 }

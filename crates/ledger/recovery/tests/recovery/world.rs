@@ -311,7 +311,10 @@ impl World {
                 .for_each(|it| *it = Some(running.clone()));
         }
         self.tell(replica, |it| it.handle_peers(reports));
-        if self.machine(replica).is_some_and(Recovery::would_begin) {
+        // A first start cannot tell a bare mount point from a new store.
+        if !self.notary.0.is_unmounted.get()
+            && self.machine(replica).is_some_and(Recovery::would_begin)
+        {
             let reading = self.notary.begin().map_err(|it| it.to_string());
             self.tell(replica, |it| it.handle_founded(reading));
         }

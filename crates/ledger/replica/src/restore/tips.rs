@@ -139,7 +139,8 @@ impl<'a> Writer<'a> {
     async fn keep_visiting(&self) {
         let (mut tips, health) = (self.tips.clone(), &self.restore.health);
         loop {
-            if self.newest().is_none() {
+            // Also while no block comes: the leader may have stopped for what it has read there.
+            if !self.restore.shown.borrow().may_serve {
                 health.lock().visits.end(Ok(()));
                 _ = timeout(LEADER_WRITES_EVERY, tips.changed()).await;
                 continue;

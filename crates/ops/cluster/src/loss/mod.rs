@@ -146,15 +146,16 @@ impl Operator {
         let leap = ResumesLeap::past(head);
         let needed = async || {
             let shown = self.read_chain().await;
+            // A leader that waits for its first rulebook takes nothing before that. A lost charter's
+            // amendment comes only once the charter below has taken effect.
+            let lost = self.lost_amendments(&remembered).await?;
+            if !lost.is_empty() {
+                return Ok(lost.iter().map(|it| it.to_directive()).collect());
+            }
             if shown
                 .is_ok_and(|it| it.tip.restored_ms >= time_ms && it.revoked.is_superset(&revoked))
             {
                 return Ok(Vec::new());
-            }
-            // A leader that waits for its first rulebook takes nothing before that.
-            let lost = self.lost_amendments(&remembered).await?;
-            if !lost.is_empty() {
-                return Ok(lost.iter().map(|it| it.to_directive()).collect());
             }
             if let Some(leap) = leap.lacking(self).await? {
                 return Ok(vec![leap.to_directive()]);

@@ -25,6 +25,8 @@ pub enum Lie {
     Short,
     /// The truth, but only once this object has been deleted.
     After(String),
+    /// The truth, but only after this long.
+    Late(Duration),
 }
 
 pub struct Call<'a> {
@@ -115,6 +117,7 @@ async fn answer(
     match &lie {
         Some(Lie::Page) => return object(b"<html><body>Back soon</body></html>".to_vec()),
         Some(Lie::Forbidden) => return StatusCode::FORBIDDEN.into_response(),
+        Some(Lie::Late(delay)) => tokio::time::sleep(*delay).await,
         Some(Lie::After(other)) => {
             while contents.objects.lock().contains_key(other) {
                 tokio::time::sleep(Duration::from_millis(20)).await;

@@ -8,6 +8,7 @@ mod foreign;
 mod logged;
 mod marks;
 mod notary;
+mod notary_faults;
 mod outages;
 mod s3;
 mod saved;

@@ -8,7 +8,7 @@ use tally_node::{FirstStart, NodeFolder};
 use tally_protocol::LIFETIME_BLOCKS;
 use tokio::time::sleep;
 
-use super::{ALL, Paid, Replicas, files_under, settings};
+use super::{ALL, Paid, Replicas, files_under, notary_faults::mount, settings};
 use crate::{
     harness::{Ran, TALLY, copy_folder, eventually, run, text, turn},
     replicas::rollbacks::Snapshot,
@@ -19,7 +19,19 @@ impl Replicas {
         run(["backup", "resume", "--dir", text(self.dir())]).await
     }
 
-    async fn adopt_store(&self) -> Ran {
+    pub async fn wait_until_no_alarm(&self) {
+        for replica in ALL {
+            let is_calm = async || {
+                self.status(replica)
+                    .await
+                    .ok()
+                    .filter(|it| it.alarm.is_none())
+            };
+            eventually("the replica has no alarm", is_calm).await;
+        }
+    }
+
+    pub async fn adopt_store(&self) -> Ran {
         run(["backup", "adopt-store", "--dir", text(self.dir())]).await
     }
 
@@ -394,8 +406,11 @@ async fn a_network_on_several_machines_begins_only_with_a_shared_store() {
 async fn an_older_network_with_no_shared_store_says_so_and_notices_a_rollback_of_its_data() {
     let mut replicas = Replicas::start().await;
     pretend_to_be_on_several_machines(&replicas);
-    replicas.restart_all().await;
+    for replica in ALL {
+        replicas.restart(replica).await.unwrap();
+    }
     let kept = [replicas.pay(1).await];
+    replicas.notarize_the_tip().await;
     replicas.alarm_with(ALL[0], "share no notary").await;
     replicas.lose_a_payment("data").await;
     (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
@@ -410,15 +425,17 @@ async fn a_rollback_that_a_stale_notary_hid_stops_being_served_once_the_real_one
     let earlier = Snapshot::of(&replicas);
     replicas.restart_all().await;
     replicas.pay(1).await;
+    replicas.pass_blocks(100).await;
     replicas.notarize_the_tip().await;
     replicas.kill_all();
     let [notary, real, stale] = ["notary", "real", "stale"].map(|it| replicas.dir().join(it));
     fs::rename(&notary, &real).unwrap();
     earlier.roll_back_unnoticed();
+    fs::rename(&notary, &stale).unwrap();
+    mount(&stale, &notary);
     replicas.forget_heights();
     replicas.restart_all().await;
-    fs::rename(&notary, stale).unwrap();
-    fs::rename(real, &notary).unwrap();
+    mount(&real, &notary);
     for replica in ALL {
         replicas.alarm_with(replica, "blocks may be lost").await;
         assert!(replicas.only(replica).tip().await.is_err());

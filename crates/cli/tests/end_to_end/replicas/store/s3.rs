@@ -97,6 +97,13 @@ async fn be_strict(listener: tokio::net::TcpListener, server: SocketAddr) {
 }
 
 pub async fn replicas_with_store_at(address: SocketAddr) -> Replicas {
+    let replicas = replicas_that_name_a_store_at(address).await;
+    replicas.adopt_store().await.success();
+    replicas.wait_until_no_alarm().await;
+    replicas
+}
+
+async fn replicas_that_name_a_store_at(address: SocketAddr) -> Replicas {
     let replicas = Replicas::start_with(settings(Some("none"))).await;
     let (keys, endpoint) = (replicas.dir().join("keys"), format!("http://{address}"));
     fs::write(&keys, keys_with(PASSWORD)).unwrap();
@@ -115,7 +122,7 @@ async fn an_alarm_says_why_the_store_cannot_be_reached() {
     // Bound, so that nobody else takes the port, and not listening.
     let closed = tokio::net::TcpSocket::new_v4().unwrap();
     closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let replicas = replicas_with_store_at(closed.local_addr().unwrap()).await;
+    let replicas = replicas_that_name_a_store_at(closed.local_addr().unwrap()).await;
     replicas.alarm_with(ALL[0], "Connection refused").await;
     replicas.pay(1).await;
     replicas.finish().await;
