@@ -113,9 +113,9 @@ impl Recovery {
         if !found.has_usable_log {
             found.record.origin = Origin::Lost;
         }
-        if found.record.origin == Origin::Lost && found.record.notary.is_some() {
+        if found.record.origin == Origin::Lost {
             // A backup names the notary of whoever made it, which a drill must never retire.
-            found.record.notary = Some(found.notary.clone());
+            found.record.notary.take_if(|it| *it != found.notary);
         }
         Self {
             me,

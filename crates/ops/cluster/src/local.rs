@@ -153,7 +153,6 @@ impl LocalCluster {
         }
         self.wait_ready(&self.nodes()).await?;
         if self.operator.is_of_an_earlier_release()? {
-            self.operator.found_notary_of_an_upgrade().await?;
             self.operator.open_register().await?;
         }
         Ok(())
@@ -178,6 +177,7 @@ impl LocalCluster {
                 if status.as_ref().is_ok_and(|it| it.ready) {
                     break;
                 }
+                self.operator.found_notary_of_an_upgrade().await?;
                 self.allow_awaited_leap().await?;
                 if Instant::now() > deadline {
                     let log = last_lines(&self.log_path(node), LOG_LINES);

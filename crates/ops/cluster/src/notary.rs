@@ -11,7 +11,7 @@ use tally_api::pb::{
 };
 use tally_node::Role;
 use tally_protocol::decode;
-use tally_recovery::Head;
+use tally_recovery::{Head, Reports};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::{Instant, timeout, timeout_at};
 use tonic::{Code, Status, transport::Channel};
@@ -94,7 +94,15 @@ impl Operator {
             return Ok(());
         }
         let disks = disks::ask_members(self.folder()).await;
-        if !disks.have_run() || disks.any(|it| it.knows_the_notary) {
+        match disks.have_run() {
+            true => self.found_first_notary(&disks).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Unless this folder or one of the `disks` shows that there has been one.
+    pub(crate) async fn found_first_notary(&self, disks: &Reports) -> Result<()> {
+        if self.has_register()? || disks.any(|it| it.knows_the_notary) {
             return Ok(());
         }
         let found = async |mut replica: RestoreClient<Channel>| {

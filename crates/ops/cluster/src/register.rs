@@ -309,7 +309,13 @@ impl Operator {
         &self,
         remembered: &Remembered,
     ) -> Result<Vec<SignedAmendment>> {
-        let register = self.read_snapshot().await?.register;
+        let mut register = self.read_snapshot().await?.register;
+        // A resume orders its charter in no amendment. Only replicas that serve show it.
+        if let Ok(rules) = self.read_rules(&[]).await
+            && let Ok(charter) = decode("charter", &rules.charter)
+        {
+            register.change(self.genesis(), &Change::Charter(charter), 0);
+        }
         Ok(remembered.replay(self.genesis(), &self.authority()?, &register))
     }
 }

@@ -68,6 +68,11 @@ async fn a_lost_change_of_issuer_is_made_again_by_the_publish_that_the_alarm_ask
         .filter(|it| it.role != Role::Replica))
     .for_each(|it| network.kill(it));
     let old = lose_with_the_notary_down(&network, &["credential replace issuer"]).await;
+    for replica in network.nodes_of(Role::Replica) {
+        network.kill(replica);
+        _ = fs::remove_file(network.folder_path(replica).join("charter.json"));
+    }
+    (network.nodes_of(Role::Replica).into_iter()).for_each(|it| network.start(it).unwrap());
     let issuer_in = |folder| Operator::open(folder).unwrap().keyring().keys().issuer;
     let new = issuer_in(network.dir());
     tally(old.path(), "backup resume --force").await.success();

@@ -49,7 +49,7 @@ impl Operator {
         };
         let told = retry(RESTART, HICCUP, tell_all).await;
         told.context(
-            "the chain has not begun: start every replica, and run `tally backup resume --force`",
+            "the chain has not begun: start every replica, and run `tally backup resume`",
         )?;
         Ok(true)
     }

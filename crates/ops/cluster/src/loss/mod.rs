@@ -81,14 +81,14 @@ impl Operator {
     ) -> Result<Resumed> {
         let folder = self.folder();
         (self.authority()).context("a resume needs the operator's folder, so nothing was done")?;
-        self.ask_every_replica().await?;
+        let disks = self.ask_every_replica().await?;
         for (replica, disk) in disks::describe_members(folder).await {
             ensure!(
                 disk.is_none_or(|it| it.phase() != disk::Phase::Unspecified),
                 "replica-{replica} runs an older program: restart it with this one first"
             );
         }
-        self.found_notary_of_an_upgrade().await?;
+        self.found_first_notary(&disks).await?;
         if !is_forced {
             (self.read_founded_notary().await).context(
                 "nothing was done. Bring the notary back, or give --force to go on without it",

@@ -24,6 +24,9 @@ async fn a_copy_beside_the_real_store_harms_no_backup_and_is_never_restored_unas
     .concat();
 
     replicas.edit_store_settings(|it| _ = it.insert("notary".into(), "../drill".into()));
+    let own =
+        tally_history::NotaryStore::former(&replicas.folder(ALL[0]).unwrap(), "../drill".into());
+    own.unwrap().adopt(0).unwrap();
     replicas.restore_all(&[]).await;
     for _ in 0..8 {
         replicas.pay_and_back_up().await;

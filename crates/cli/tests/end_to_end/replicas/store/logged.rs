@@ -214,6 +214,9 @@ async fn a_resume_takes_a_backup_that_is_newer_than_snapshots_with_an_open_block
         replicas.unsync_archive(replica);
     }
     fs::remove_dir_all(replicas.dir().join("notary")).unwrap();
+    let folder = replicas.folder(ALL[0]).unwrap();
+    let new = tally_history::NotaryStore::open(&folder, &Default::default(), None);
+    new.unwrap().adopt(0).unwrap();
     ALL.iter().for_each(|node| replicas.start_node(*node));
     for replica in ALL {
         let height = async || replicas.status(replica).await.ok()?.height;
