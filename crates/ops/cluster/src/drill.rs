@@ -62,8 +62,12 @@ impl LocalCluster {
             self.start(node)?;
         }
         // The drill's notary is new, and shows no loss.
-        self.operator().resume_after_loss(&[], true).await?;
-        self.operator().adopt_store().await?;
+        // The resume ends by registering the drill's keys, which needs that notary.
+        let operator = self.operator();
+        let adopted = crate::retry(crate::loss::START_TIMEOUT, tally_timing::HICCUP, || {
+            operator.adopt_store()
+        });
+        tokio::try_join!(operator.resume_after_loss(&[], true), adopted)?;
         self.operator().take_over_from(restored).await?;
         self.wait_ready(&self.nodes()).await
     }

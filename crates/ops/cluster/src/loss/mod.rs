@@ -25,7 +25,7 @@ use crate::{Operator, directives::upgrade_after, leaps::ResumesLeap, notary::Rea
 
 const RECORD: &str = "directives.json";
 /// Outlasts the loading of a large checkpoint, the replay of the log after it, and an election.
-const START_TIMEOUT: std::time::Duration = RESTART.saturating_mul(30);
+pub(crate) const START_TIMEOUT: std::time::Duration = RESTART.saturating_mul(30);
 /// A network that runs gives the notary a tip or two in this time.
 const SIGN_OF_LIFE: std::time::Duration = SLOWEST_ANSWER;
 
