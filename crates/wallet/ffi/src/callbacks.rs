@@ -30,7 +30,7 @@ impl Entered {
 impl Drop for Entered {
     fn drop(&mut self) {
         // It is 0 already in the child of a callback that has forked.
-        _ = UNDER_WAY.try_update(SeqCst, SeqCst, |it| it.checked_sub(1));
+        _ = UNDER_WAY.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1));
     }
 }
 
