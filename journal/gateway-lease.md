@@ -1,5 +1,7 @@
 # A lease for each gateway's batches
 
+Gateways no longer rely on this: see [the evidence for "accepted"](accepted-on-evidence.md).
+
 ## The problem
 
 Gateways stop waiting for one that has vanished, and then say `accepted` again. A claim that it had just sent could land when the cut healed, and take the nonce of such a payment

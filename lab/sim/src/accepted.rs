@@ -8,13 +8,13 @@ use rand::prelude::*;
 use crate::network::{Network, Node};
 use crate::setting::{GATEWAYS, millis};
 use crate::users::ACCOUNT_OF_DEVICE;
-use crate::world::World;
+use crate::world::{PROMISING, World};
 
 /// Each taps up to three times, which is 10 s of work for one prover.
 const PHONES: usize = 100;
 const TAPPING: Duration = Duration::from_secs(3);
 const GIVE_UP: Duration = Duration::from_secs(120);
-const SETTLED_BY: Duration = Duration::from_secs(45);
+const SETTLED_WITHIN: Duration = Duration::from_secs(42);
 
 /// Returns how many accepted payments had yet to commit when the phones left. It fails unless all did.
 pub fn leave_at_accepted(seed: u64) -> Result<usize> {
@@ -24,19 +24,19 @@ pub fn leave_at_accepted(seed: u64) -> Result<usize> {
 
 fn leave_before(seed: u64, fault: impl FnOnce(&mut World) -> Result<()>) -> Result<usize> {
     let mut world = World::with_one_prover(Network::new(seed, false), PHONES, &[])?;
-    world.run_until(TAPPING)?;
+    world.run_until(PROMISING)?;
     for index in ACCOUNT_OF_DEVICE.len()..world.devices.len() {
         for _ in 0..world.net.rng.random_range(1..=3) {
             let delay = TAPPING.mul_f64(world.net.rng.random());
             world.tap_later(index, delay, GIVE_UP);
         }
     }
-    let leaving = 2 * TAPPING + millis(&mut world.net.rng, 0..1000) - TAPPING / 6;
+    let leaving = PROMISING + TAPPING + millis(&mut world.net.rng, 0..1000) - TAPPING / 6;
     world.run_until(leaving)?;
     (0..world.devices.len()).for_each(|index| world.net.crash(Node::Device(index)));
     let owed = world.oracle.promised.count_uncommitted();
     fault(&mut world)?;
-    world.run_until(SETTLED_BY)?;
+    world.run_until(PROMISING + SETTLED_WITHIN)?;
     let lost = world.oracle.promised.count_uncommitted();
     ensure!(lost == 0, "{lost} of {owed} accepted payments failed");
     Ok(owed)

@@ -14,7 +14,7 @@ use crate::device::Question;
 use crate::network::{Network, Node};
 use crate::setting::{DISPATCHERS, GATEWAYS, OPENING_BALANCE, millis};
 use crate::users::ACCOUNT_OF_DEVICE;
-use crate::world::{Summary, TICK, World};
+use crate::world::{PROMISING, Summary, TICK, World};
 
 /// With the chains, that is about 20 s of work for one prover.
 const PHONES: usize = 40;
@@ -47,7 +47,7 @@ const TROUBLES: [Trouble; 8] = [
 pub fn backlog_in_trouble(seed: u64, print_trace: bool) -> Result<Summary> {
     let mut world =
         World::with_one_prover(Network::new(seed, print_trace), PHONES, &CHAINS.map(key))?;
-    world.run_until(TAPPING)?;
+    world.run_until(PROMISING)?;
     world.build_backlog()?;
     (0..world.devices.len()).for_each(|index| world.net.crash(Node::Device(index)));
     let owed = world.oracle.promised.open().count();
@@ -108,26 +108,38 @@ impl World {
     }
 
     fn send_chain(&mut self, owner: &SigningKey) -> Result<()> {
-        let (genesis, account) = (self.setting.genesis().clone(), self.account_of(owner));
-        let mut state = AccountState::funded(owner.public(), OPENING_BALANCE);
         let gateway = self.net.rng.random_range(0..GATEWAYS);
-        let deadline_ms = (self.net.now + GIVE_UP).as_millis() as u64;
-        for _ in 0..CHAIN_LENGTH {
-            let draft = Draft::new(account, state, self.net.rng.random(), deadline_ms);
-            let SignedIntent { intent, witness } = draft.sign(&genesis, owner, Vec::new())?;
-            (self.oracle).built((usize::MAX, 0), &intent, Vec::new(), false)?;
-            state = witness.new;
-            let call = Call::Prove {
-                intent: intent.bytes().clone(),
-                sealed_witness: witness.seal(&genesis.first_charter(), intent.id())?,
-                ticket: Default::default(),
-                own_proof_ms: 0,
-                anchor_height: None,
-                patience_ms: 0,
-            };
+        for signed in self.sign_chain(owner, CHAIN_LENGTH)? {
+            let call = self.prove_call(&signed)?;
             self.call_arrived(gateway, 0, Question::stray(self.net.now, gateway, call))?;
         }
         self.poll(Node::Gateway(gateway))
+    }
+
+    /// The first transactions of an account that uses no wallet.
+    pub fn sign_chain(&mut self, owner: &SigningKey, length: usize) -> Result<Vec<SignedIntent>> {
+        let account = self.account_of(owner);
+        let mut state = AccountState::funded(owner.public(), OPENING_BALANCE);
+        let deadline_ms = self.oracle.promised.clock_ms + GIVE_UP.as_millis() as u64;
+        let sign = |_| {
+            let draft = Draft::new(account, state, self.net.rng.random(), deadline_ms);
+            let signed = draft.sign(self.setting.genesis(), owner, Vec::new())?;
+            (self.oracle).built((usize::MAX, 0), &signed.intent, Vec::new(), false)?;
+            state = signed.witness.new;
+            Ok(signed)
+        };
+        (0..length).map(sign).collect()
+    }
+
+    pub fn prove_call(&self, SignedIntent { intent, witness }: &SignedIntent) -> Result<Call> {
+        Ok(Call::Prove {
+            intent: intent.bytes().clone(),
+            sealed_witness: witness.seal(&self.setting.genesis().first_charter(), intent.id())?,
+            ticket: Default::default(),
+            own_proof_ms: 0,
+            anchor_height: None,
+            patience_ms: 0,
+        })
     }
 
     /// Lets time pass, and fails at the tick in which an accepted job's last copy goes.

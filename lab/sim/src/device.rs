@@ -16,7 +16,7 @@ use tally_wallet_machine::{
 
 use crate::network::{LinkId, Network, Node};
 use crate::replica::Heard;
-use crate::setting::{FUNDED, GATEWAYS, Setting, Time, millis, pick};
+use crate::setting::{FUNDED, Setting, Time, millis, pick};
 use crate::world::World;
 
 /// A phone turns to another gateway after this much silence.
@@ -156,7 +156,7 @@ impl Device {
             is_listening: false,
             has_clock_jumped: false,
             last_found: 0,
-            gateway: account % GATEWAYS,
+            gateway: account % setting.gateways,
             calls: BTreeMap::new(),
         }
     }
@@ -313,7 +313,10 @@ impl World {
         }
         for _ in 0..COPIES * u32::from(self.net.chance(self.net.fault_rates.repeat)) {
             let (to, copy) = (
-                pick(&mut self.net.rng, &[to, to, (to + 1) % GATEWAYS]),
+                pick(
+                    &mut self.net.rng,
+                    &[to, to, (to + 1) % self.setting.gateways],
+                ),
                 question.clone(),
             );
             let delay = millis(&mut self.net.rng, 0..4000);
@@ -345,7 +348,7 @@ impl World {
         }
         let is_elsewhere = |it: &Refusal| it.cause().is_local_to_server();
         if (heard.as_ref()).is_none_or(|it| it.as_ref().is_err_and(is_elsewhere)) {
-            it.gateway = (question.gateway + 1) % GATEWAYS;
+            it.gateway = (question.gateway + 1) % self.setting.gateways;
         }
         match heard {
             Some(reply) => _ = (it.wallet).handle_reply(clock, &self.setting.headers, call, reply),

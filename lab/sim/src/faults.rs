@@ -106,7 +106,7 @@ impl World {
         self.repairs.push((self.net.now + lasts, Box::new(repair)));
     }
 
-    fn crash(&mut self, node: Node, lasts: Duration) {
+    pub fn crash(&mut self, node: Node, lasts: Duration) {
         if self.net.is_running(node) {
             self.net.note(node, "crashes");
             self.net.crash(node);
@@ -137,7 +137,7 @@ impl World {
         self.oracle.were_most_dates_wrong |= 2 * wrong.count() > self.replicas.len();
     }
 
-    fn pause(&mut self, node: Node, lasts: Duration) {
+    pub fn pause(&mut self, node: Node, lasts: Duration) {
         if self.net.is_running(node) {
             self.net.note(node, "pauses");
             self.net.machine(node).is_paused = true;
@@ -170,7 +170,7 @@ impl World {
     }
 
     /// One way or both.
-    fn cut(&mut self, ours: Vec<Node>, theirs: Vec<Node>, lasts: Duration) {
+    pub fn cut(&mut self, ours: Vec<Node>, theirs: Vec<Node>, lasts: Duration) {
         ours.iter()
             .for_each(|it| self.net.note(*it, "nodes cut off"));
         let ways = pick(
@@ -220,7 +220,8 @@ impl World {
             Node::Mirror(index) => self.mirrors[index] = Mirror::new(net.now, index, setting)?,
             Node::Gateway(index) => {
                 let mut journal = std::mem::take(&mut self.gateways[index].journal);
-                if !self.gateways[index].keeps_its_disk && net.rng.random() {
+                let is_kept = self.gateways[index].keeps_its_disk || setting.journal_jobs.is_some();
+                if !is_kept && net.rng.random() {
                     net.note(node, "gateways wiped");
                     journal.clear();
                 }
@@ -284,6 +285,7 @@ impl World {
         }
         self.log.members[index] = Member::after(replica.tip_taken);
         self.replicas.insert(index, replica);
+        self.rosters.remove(&index);
         if self.log.leader == Some(index) {
             self.begin_term(None);
         }

@@ -12,13 +12,13 @@ use tally_gateway_machine::{
     self as machine, Block, Client, Config, Decoded, Output, Probed, Read, StreamId,
 };
 use tally_pool_link::Router;
-use tally_protocol::{Grant, SigningKey, VERSION};
+use tally_protocol::{Grant, Intent, SigningKey, VERSION};
 use tally_timing::STALL;
 
 use crate::device::Question;
 use crate::network::{LinkId, Network, Node};
 use crate::replica::{Heard, SILENCE};
-use crate::setting::{DISPATCHERS, GATEWAYS, Setting, millis};
+use crate::setting::{DISPATCHERS, Setting, millis};
 use crate::world::World;
 
 pub struct Gateway {
@@ -90,11 +90,12 @@ impl World {
                 world.gateways[index].router.handle_tick(world.net.now);
                 Ok(())
             });
-        for peer in (0..GATEWAYS).filter(|peer| *peer != index) {
+        for peer in (0..self.setting.gateways).filter(|peer| *peer != index) {
             (self.gateways[index].machine).meet(self.epoch + self.net.now, peer as u32, false);
         }
         (0..DISPATCHERS).for_each(|to| self.dial_as_gateway(index, to));
         self.introduce_mirrors(index);
+        self.keep_calling_rosters(index);
     }
 
     pub fn introduce_mirrors(&mut self, index: usize) {
@@ -105,7 +106,7 @@ impl World {
     }
 
     /// Gives the machine an input.
-    fn tell_gateway(
+    pub fn tell_gateway(
         &mut self,
         index: usize,
         input: impl FnOnce(&mut machine::Gateway<Caller>, Instant),
@@ -117,6 +118,10 @@ impl World {
     pub fn call_arrived(&mut self, index: usize, link: LinkId, question: Question) -> Result<()> {
         let request = Request::clone(&question.request);
         let call = Decoded::new(&self.setting.genesis().network(), request, VERSION.into())?;
+        if let Call::Prove { intent, .. } | Call::Submit { intent, .. } = &question.request.call {
+            let intent = Intent::decode(&self.setting.genesis().network(), intent.clone())?;
+            self.oracle.promised.arrived(intent.id());
+        }
         let (is_gone, client) = (
             Rc::new(Cell::new(false)),
             Client::Connection(question.device as u64),
@@ -171,8 +176,16 @@ impl World {
         const SYNC: std::time::Duration = std::time::Duration::from_millis(5);
         self.net.after(Node::Gateway(index), SYNC, move |world| {
             let journal = &mut world.gateways[index].journal;
-            journal.extend(write.segment);
             journal.retain(|number, _| !write.obsolete.contains(number));
+            let segments = journal.values().chain(write.segment.iter().map(|it| &it.1));
+            let jobs = segments.map(|it| it.jobs.len()).sum();
+            if world.setting.journal_jobs.is_some_and(|room| room < jobs) {
+                world
+                    .net
+                    .note(Node::Gateway(index), "writes to a full disk");
+                return world.tell_gateway(index, |it, now| it.handle_journal_failed(now));
+            }
+            journal.extend(write.segment);
             world.tell_gateway(index, |it, now| it.handle_journal_written(now))
         });
     }

@@ -227,6 +227,7 @@ impl Oracle {
             header.clock_ms, header.transaction_count
         ));
         self.check_times(net.now, header)?;
+        self.promised.clock_ms = header.clock_ms;
         if self.clock.check(header, close_index)? {
             net.note(replica, "leaps of the chain clock");
         }
@@ -243,6 +244,9 @@ impl Oracle {
                 let age = height.saturating_sub(batch.window_of(index).0.height);
                 let late_ms = i128::from(header.clock_ms) - i128::from(intent.deadline());
                 *self.rejected.entry(intent.id()).or_default() += u32::from(verdict.is_err());
+                if matches!(verdict, Err(Rejection::NoteSpent | Rejection::Frozen)) {
+                    self.promised.barred(intent.id());
+                }
                 if verdict.is_ok() {
                     ensure!(
                         age <= LIFETIME,
@@ -303,6 +307,10 @@ impl Oracle {
             "a minority's clocks have misdated block {height}"
         );
         Ok(())
+    }
+
+    pub fn newest_header(&self) -> Option<&Header> {
+        self.chain.last().map(|(block, ..)| &block.signed.header)
     }
 
     /// A gateway gives this answer.

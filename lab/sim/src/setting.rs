@@ -15,6 +15,7 @@ use tally_wallet_machine::{Keys, Seed};
 /// Time since the run began.
 pub type Time = Duration;
 
+/// Unless a scene asks for more.
 pub const GATEWAYS: usize = 2;
 pub const DISPATCHERS: usize = 2;
 /// Account 0 is the issuer, the next ones are funded, and the rest must be paid to open.
@@ -31,6 +32,9 @@ pub struct Setting {
     pub headers: HeaderChecker,
     pub verifier: Verifier,
     pub pool_secret: SealingSecret,
+    pub gateways: usize,
+    /// How many jobs fit in a gateway's journal. Such disks are small, and are never wiped.
+    pub journal_jobs: Option<usize>,
     pub provers: usize,
     /// What a dispatcher may hold. The small size is a few jobs.
     pub queue_bytes: usize,
@@ -70,6 +74,8 @@ impl Setting {
             pool_secret: SealingSecret::new(&TestNetwork::POOL_SECRET),
             network,
             seeds,
+            gateways: GATEWAYS,
+            journal_jobs: None,
             provers: pick(rng, &[2, 3, 4]),
             queue_bytes: pick(rng, &[24 << 10, 2 << 30]),
             resident_eras: pick(rng, &[0, 1, 2]),

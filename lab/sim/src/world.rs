@@ -19,6 +19,7 @@ use crate::oracle::Oracle;
 use crate::pool::{self, Prover};
 use crate::replica::{Mirror, Replica};
 use crate::rogue::Rogue;
+use crate::roster::Rosters;
 use crate::setting::{ACCOUNTS, DISPATCHERS, FUNDED, GATEWAYS, ISSUER, Setting, Time, pick};
 use crate::users::ACCOUNT_OF_DEVICE;
 
@@ -27,7 +28,9 @@ const WARM_UP: Duration = Duration::from_secs(3);
 const LIMP: Duration = Duration::from_secs(12);
 /// From tap to receipt while one machine limps: a stall, and the payment's own second.
 const RECEIPT_WITHIN: Duration = STALL.saturating_add(Duration::from_secs(1));
-const STORM: Duration = Duration::from_secs(45);
+/// Gateways that have just started say "accepted" by then.
+pub const PROMISING: Duration = Duration::from_secs(12);
+pub const STORM: Duration = Duration::from_secs(45);
 /// Room for a stray message (25 s), a wallet's longest wait for an answer (15 s), and blocks of 1 s.
 pub const SETTLE_WITHIN: Duration = Duration::from_secs(90);
 /// By then every stray message has arrived, and the rogue has used every witness.
@@ -67,6 +70,7 @@ pub struct World {
     pub dispatchers: Vec<Dispatcher>,
     pub provers: Vec<Prover>,
     pub devices: Vec<Device>,
+    pub rosters: Rosters,
     pub rogue: Rogue,
     pub business: Option<Business>,
     pub repairs: Vec<(Time, Box<dyn Act>)>,
@@ -119,14 +123,14 @@ impl World {
         };
         let nodes = (0..setting.replicas())
             .map(Node::Replica)
-            .chain((0..GATEWAYS).map(Node::Gateway))
+            .chain((0..setting.gateways).map(Node::Gateway))
             .chain((0..DISPATCHERS).map(Node::Dispatcher))
             .chain((0..setting.provers).map(Node::Prover))
             .chain((0..accounts.len()).map(Node::Device));
         nodes.for_each(|node| _ = net.machine(node));
         let mut world = Self {
             replicas: disks.iter().enumerate().map(open).collect::<Result<_>>()?,
-            gateways: (0..GATEWAYS)
+            gateways: (0..setting.gateways)
                 .map(|index| Gateway::new(index, epoch, &mut net, &setting))
                 .collect(),
             dispatchers: (0..DISPATCHERS)
@@ -141,6 +145,7 @@ impl World {
                 .collect(),
             oracle: Oracle::new(&setting)?,
             rogue: Rogue::new(&setting),
+            rosters: Rosters::default(),
             business: None,
             log: Log::default(),
             repairs: Vec::new(),
@@ -266,6 +271,7 @@ impl World {
         self.pay_while_one_limps(Self::limp)?;
         self.claim_all_and_sync()?;
         self.check_balances()?;
+        self.oracle.promised.check_kept()?;
         Ok(settled - healed)
     }
 

@@ -138,3 +138,13 @@ fn holds_roles_recovery_caps_and_fees_keep_their_promises_through_a_storm() {
     ];
     assert_reaches(&cases, 8, tally_sim::business_in_a_storm);
 }
+
+#[test]
+fn every_accepted_payment_commits_through_a_storm_of_rivals_and_leaves_nothing_behind() {
+    let run = |seed| {
+        let outcome = tally_sim::rivals_in_a_storm(seed, false);
+        outcome.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
+    };
+    let totals = Summary::total_counts(&Vec::from_iter((0..12).map(run)));
+    assert!(totals["promises kept"] > 200, "{totals:?}");
+}

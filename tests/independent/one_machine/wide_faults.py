@@ -35,7 +35,7 @@ def cut_from_replicas(cluster: Cluster, rng: Random, nodes: list[str]) -> None:
 
 
 def power_loss_with_a_backlog(cluster: Cluster, _: Random, nodes: list[str]) -> None:
-    """While the ledger stands still, the pool goes on proving and callers hear `accepted`."""
+    """While the ledger stands still, the pool goes on proving and jobs pile up at the gateways."""
     with cluster.fault("unwell", "pause", *cluster.replicas):
         cluster.send(signal.SIGSTOP, *cluster.replicas)
         time.sleep(BACKLOG_SECONDS)

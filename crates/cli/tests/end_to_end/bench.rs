@@ -459,8 +459,9 @@ async fn a_run_on_a_running_cluster_allows_for_the_faults_that_it_is_told_of() {
 #[tokio::test]
 async fn phones_that_leave_once_accepted_are_paid_for() {
     let _turn = turn().await;
-    // Twice what the pool can prove, so that it queues.
-    let bench = Bench::new("rate = [[0, 80], [3, 80]]\ngive_up_s = 20\nclaim = []");
+    // Twice what the pool can prove, so that it queues, once the new gateways can say "accepted".
+    let bench =
+        Bench::new("rate = [[0, 1], [15, 1], [15.01, 80], [18, 80]]\ngive_up_s = 20\nclaim = []");
     let phones = ["--offline-when-accepted", "--set", "wallets=20000"];
     bench.measure(&phones).await;
     let summary = bench.json("summary.json");

@@ -7,7 +7,7 @@ use serde_json::Value;
 use tally_api::{Call, Cause, NotesPage};
 use tally_kernel::{Moment, Note, Reclaim, SignedIntent};
 use tally_node::{
-    Peer, Role,
+    Peer, ProveMode, Role,
     testing::{Conditions, Proxy},
 };
 use tally_protocol::{Entry, IntentId, NeverReason, Outcome};
@@ -133,19 +133,20 @@ async fn a_made_up_state_never_reaches_the_log_and_a_spent_note_only_once() {
 }
 
 #[tokio::test]
-async fn a_payment_accepted_in_an_outage_commits_after_its_phone_has_left() {
+async fn a_payment_in_an_outage_is_not_called_accepted_and_commits_though_its_phone_has_left() {
     let network = Network::start().await;
     network
         .pay(&mut network.account(), &network.account(), 1)
         .await;
     let payment = chain(&network, &mut network.account(), 1).await.remove(0);
     detail_becomes(&network, "accounts_loaded", |it| it == true).await;
+    wait_for_promises(&network).await;
     let replicas = network.nodes_of(Role::Replica);
     replicas.iter().for_each(|it| network.pause(*it).unwrap());
-    let call = network.prove(&payment).at_least(0);
-    let outcome: Outcome = network.gateway(0).ask(call).await.unwrap();
-    assert!(matches!(outcome, Outcome::Accepted { .. }), "{outcome:?}");
     detail_becomes(&network, "trouble", |it| it == "no blocks are coming").await;
+    let call = network.prove(&payment).at_least(0);
+    let refusal = network.gateway(0).ask::<Outcome>(call).await.unwrap_err();
+    assert!(refusal.is_queued, "{refusal:?}");
     replicas.iter().for_each(|it| network.resume(*it).unwrap());
 
     let outcome = settle(&network.gateway(1), outcome_of(&payment.intent)).await;
@@ -155,7 +156,7 @@ async fn a_payment_accepted_in_an_outage_commits_after_its_phone_has_left() {
 
 #[tokio::test]
 async fn an_accepted_chain_outlives_its_gateway_though_no_folder_lists_the_gateways() {
-    let network = Network::start().await;
+    let network = with_one_slot().await;
     for gateway in network.nodes_of(Role::Gateway) {
         network.stop(gateway).await.unwrap();
         let mut folder = network.folder(gateway).unwrap();
@@ -168,7 +169,7 @@ async fn an_accepted_chain_outlives_its_gateway_though_no_folder_lists_the_gatew
     network
         .commit(&chain(&network, &mut network.account(), 1).await[0])
         .await;
-    accept_in_an_outage(&network, &payments).await;
+    accept_before_an_outage(&network, &payments).await;
     network.kill(Peer::gateway(0));
     commits_after_the_outage(&network, 1, &payments[2]).await;
     network.start(Peer::gateway(0)).unwrap();
@@ -177,13 +178,13 @@ async fn an_accepted_chain_outlives_its_gateway_though_no_folder_lists_the_gatew
 
 #[tokio::test]
 async fn accepted_payments_outlive_a_kill_of_every_gateway() {
-    let network = Network::start().await;
+    let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;
     detail_becomes(&network, "lacks_standby", |it| it == false).await;
     network
         .commit(&chain(&network, &mut network.account(), 1).await[0])
         .await;
-    accept_in_an_outage(&network, &payments).await;
+    accept_before_an_outage(&network, &payments).await;
     let gateways = network.nodes_of(Role::Gateway);
     gateways.iter().for_each(|it| network.kill(*it));
     gateways.iter().for_each(|it| network.start(*it).unwrap());
@@ -193,13 +194,13 @@ async fn accepted_payments_outlive_a_kill_of_every_gateway() {
 
 #[tokio::test]
 async fn a_stopping_gateway_stays_until_another_has_its_accepted_payments() {
-    let network = Network::start().await;
+    let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;
     detail_becomes(&network, "lacks_standby", |it| it == false).await;
     network
         .commit(&chain(&network, &mut network.account(), 1).await[0])
         .await;
-    accept_in_an_outage(&network, &payments).await;
+    accept_before_an_outage(&network, &payments).await;
     let [first, standby] = [0, 1].map(Peer::gateway);
     network.kill(first);
     let relieve = async {
@@ -217,13 +218,13 @@ async fn a_stopping_gateway_stays_until_another_has_its_accepted_payments() {
 
 #[tokio::test]
 async fn a_revoked_gateway_does_not_stay_for_payments_that_nobody_will_take_from_it() {
-    let network = Network::start().await;
+    let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;
     detail_becomes(&network, "lacks_standby", |it| it == false).await;
     network
         .commit(&chain(&network, &mut network.account(), 1).await[0])
         .await;
-    accept_in_an_outage(&network, &payments).await;
+    accept_before_an_outage(&network, &payments).await;
     let [revoked, standby] = [0, 1].map(Peer::gateway);
     network.kill(standby);
     detail_becomes(&network, "holds_last_copies", |it| it == true).await;
@@ -235,12 +236,28 @@ async fn a_revoked_gateway_does_not_stay_for_payments_that_nobody_will_take_from
     network.stop(revoked).await.unwrap();
 }
 
-/// Kills the replicas, and has gateway 0 accept the payments.
-async fn accept_in_an_outage(network: &Network, payments: &[SignedIntent]) {
+/// Its pool makes five proofs a second.
+async fn with_one_slot() -> Network {
+    let one_slot = Network::start_with(|shape, spec| {
+        (shape.dispatchers, shape.provers) = (1, 1);
+        (spec.allow_timer_proofs, spec.prover.mode) = (true, ProveMode::Hold);
+        spec.prover.slots = 1;
+    });
+    one_slot.await
+}
+
+/// Until gateway 0 can say "accepted".
+pub async fn wait_for_promises(network: &Network) {
+    detail_becomes(network, "not_accepting_because", Value::is_null).await;
+}
+
+/// Has gateway 0 accept the payments behind 8 s of others, and then kills the replicas.
+async fn accept_before_an_outage(network: &Network, payments: &[SignedIntent]) {
     detail_becomes(network, "accounts_loaded", |it| it == true).await;
-    let replicas = network.nodes_of(Role::Replica);
-    replicas.iter().for_each(|it| network.kill(*it));
-    let gateway = network.gateway(0);
+    wait_for_promises(network).await;
+    let (gateway, payee, tip) = (network.gateway(0), network.account(), network.tip().await);
+    let others = (0..40).map(|_| network.account().payment(&tip, &payee, 1));
+    join_all(others.map(|it| gateway.call(network.prove(&it).at_least(0)))).await;
     let calls = payments
         .iter()
         .map(|it| gateway.ask(network.prove(it).at_least(0)));
@@ -250,6 +267,8 @@ async fn accept_in_an_outage(network: &Network, payments: &[SignedIntent]) {
             "{outcome:?}"
         );
     }
+    let replicas = network.nodes_of(Role::Replica);
+    replicas.iter().for_each(|it| network.kill(*it));
 }
 
 async fn commits_after_the_outage(network: &Network, gateway: u32, payment: &SignedIntent) {

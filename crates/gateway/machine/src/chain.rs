@@ -16,7 +16,7 @@ use tally_protocol::{
 use crate::{
     accounts::{Accounts, State},
     block::Notes,
-    limits::{FAR_AHEAD, FRESH_FOR, LONG_OUTAGE, RECENT_BLOCKS, RECENT_NOTE_BYTES, SILENCE},
+    limits::{BLOCKS_AHEAD, FAR_AHEAD, FRESH_FOR, RECENT_BLOCKS, RECENT_NOTE_BYTES, SILENCE},
     placed::Placed,
     replicas::Replicas,
 };
@@ -28,6 +28,8 @@ pub(crate) struct Chain {
     /// The tip, encoded once.
     pub signed: Bytes,
     pub tip_came: Instant,
+    /// The first block after the last stall.
+    resumed_with: u64,
     /// How far it trailed the replicas then, beyond what one large block explains.
     pub lag: Duration,
     /// The tip is no lower than that of a replica which was asked at this time.
@@ -47,6 +49,7 @@ impl Chain {
     pub fn new(now: Instant, header: CheckedHeader, signed: Bytes) -> Self {
         Self {
             accounts: Accounts::new(header.height),
+            resumed_with: header.height,
             recent: [(header, None)].into(),
             note_bytes: 0,
             signed,
@@ -89,6 +92,9 @@ impl Chain {
         signed: Bytes,
         notes: Option<Notes>,
     ) {
+        if now > self.tip_came + Duration::from_millis(self.tip().interval_ms.into()) + SILENCE {
+            self.resumed_with = header.height;
+        }
         self.paths.take_if(|paths| paths.push(&header).is_err());
         self.note_bytes += notes.as_ref().map_or(0, Notes::memory);
         self.recent.push_back((header, notes));
@@ -143,9 +149,9 @@ impl Chain {
         min_height <= self.height() && self.confirmed.is_some_and(|at| now <= at + FRESH_FOR)
     }
 
-    /// A first block may be the last before an outage of any length.
-    pub fn has_had_a_block_lately(&self, now: Instant) -> bool {
-        self.recent.len() > 1 && now <= self.tip_came + LONG_OUTAGE
+    /// The first few blocks after a stall may have been closed before it, and their clocks are then old.
+    pub fn is_moving(&self, now: Instant, genesis: &Genesis) -> bool {
+        now <= self.quiet_after(genesis) && self.height() >= self.resumed_with + BLOCKS_AHEAD / 2
     }
 
     /// With no block by then, something is wrong. A version 1 header names no interval.

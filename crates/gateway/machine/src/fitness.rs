@@ -33,6 +33,8 @@ pub enum Unfit {
     NotStoring,
     #[error("this gateway or its link is much slower than another")]
     Slow,
+    #[error("this gateway reaches neither the other gateways nor most replicas")]
+    OutOfTouch,
 }
 
 impl Unfit {
@@ -85,6 +87,7 @@ pub(crate) struct Signs {
     /// Most other gateways fell silent when the blocks did, as when this one's zone is cut off.
     pub lost_its_peers: bool,
     pub hears_all_peers: bool,
+    pub is_out_of_touch: bool,
     pub peers_height: Option<u64>,
     pub delay: Duration,
     pub stuck_since: Option<Instant>,
@@ -279,6 +282,7 @@ impl Fitness {
             (is_cut_off, Unfit::CutOff),
             (self.health.is_resting(now), Unfit::Slow),
             (signs.is_revoked, Unfit::Revoked),
+            (signs.is_out_of_touch, Unfit::OutOfTouch),
             (is_passed_over, Unfit::NotStoring),
         ];
         let unfit = reasons

@@ -120,6 +120,9 @@ pub const ROSTER_PERIOD: Duration = part(PEER_SILENCE, 1, 2);
 pub const ROSTER_MEMORY: Duration = part(ROSTER_PERIOD, 3, 1);
 /// A failed gateway's holds last this long, by when its standby has announced those that still have a job.
 pub const ORPHANED_HOLD: Duration = part(PEER_SILENCE, 3, 1);
+/// A gateway that could not say "accepted" for this long raises an alarm. Strays last for about 70 s
+/// when blocks are at their longest.
+pub const LONGEST_OBSTACLE: Duration = part(RESTART, 9, 1);
 /// Other gateways' jobs: as much as a gateway's own, since each job has one copy.
 pub const DORMANT_BYTES: usize = JOB_BYTES;
 pub const DORMANT_OVERHEAD_BYTES: usize = 320;

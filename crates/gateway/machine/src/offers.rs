@@ -73,16 +73,6 @@ impl Offers {
         self.unstored.len()
     }
 
-    pub fn unstored_batches(&self) -> impl Iterator<Item = &Bytes> {
-        self.unstored.iter()
-    }
-
-    /// Abandons the stream too, since it counts on them.
-    pub fn drop_unstored(&mut self, now: Instant) {
-        self.unstored.clear();
-        (self.stream, self.open_at) = (None, now);
-    }
-
     pub fn stuck_since(&self) -> Option<Instant> {
         self.stuck_since
     }

@@ -1,13 +1,13 @@
 //! What the machine and its owner say to each other.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb};
 use tally_pool_link::Command;
 use tally_protocol::{Credential, Intent, Keyring, NetworkId, SealingKey, SigningKey, VERSION};
 
 use crate::{
-    Lane, LaneFigures, Read, Receipts, Trouble, Unfit, Verification,
+    Lane, LaneFigures, Obstacle, Read, Receipts, Trouble, Unfit, Verification,
     jobs::{Unverified, unverified},
     limits::JOB_OVERHEAD_BYTES,
     placed::Placed,
@@ -117,6 +117,14 @@ impl Decoded {
     }
 }
 
+/// A replica's list of the gateways that have called it lately.
+pub struct RosterAnswer {
+    pub replica: usize,
+    /// When the call was made.
+    pub asked: Instant,
+    pub entries: Vec<pb::RosterEntry>,
+}
+
 /// Names one opening of a stream, so that word from an abandoned one is ignored.
 pub type StreamId = u64;
 
@@ -181,6 +189,8 @@ pub struct Figures {
     pub dormant_jobs: usize,
     /// Nobody is told "accepted", since no other gateway takes copies, or one that runs is out of reach.
     pub lacks_standby: bool,
+    /// Why nobody is told "accepted", and for how long nobody could be.
+    pub obstacle: Option<(Obstacle, Duration)>,
     /// Accepted jobs would be lost if it stopped now.
     pub holds_last_copies: bool,
     /// The other gateways that it knows of.

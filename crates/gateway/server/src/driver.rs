@@ -8,8 +8,8 @@ use tally_api::{AccountRow, Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
-    Block, Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, Receipts, StreamId,
-    Verdicts,
+    Block, Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, Receipts, RosterAnswer,
+    StreamId, Verdicts,
     limits::{TICK, WORK_PER_ROUND},
 };
 use tally_node::{NodeFolder, Tls, threads};
@@ -43,6 +43,7 @@ pub(crate) enum Input {
     Pool(Vec<Event>),
     Verdicts(Verdicts),
     JournalWritten,
+    JournalFailed,
     Read(ReadId, ReplyBody),
     Probe(usize, Probed),
     Block(Box<Block>, OwnedSemaphorePermit),
@@ -50,7 +51,9 @@ pub(crate) enum Input {
     Accounts(StreamId, pb::AccountsPage, OwnedSemaphorePermit),
     AccountsLoaded(StreamId),
     Grant(StreamId, pb::Grant),
-    Roster(Vec<pb::RosterEntry>),
+    /// The gateways in node.toml.
+    Listed(Vec<pb::RosterEntry>),
+    Roster(RosterAnswer),
     Bulletin(u32, pb::Bulletin, OwnedSemaphorePermit),
     StreamEnded(StreamId, Option<u32>),
 }
@@ -222,6 +225,7 @@ impl Driver {
             Input::Pool(events) => machine.handle_pool(now, events),
             Input::Verdicts(verdicts) => machine.handle_verdicts(now, verdicts),
             Input::JournalWritten => machine.handle_journal_written(now),
+            Input::JournalFailed => machine.handle_journal_failed(now),
             Input::Read(id, reply) => machine.handle_read(now, id, reply),
             Input::Probe(replica, probed) => machine.handle_probe(now, replica, probed),
             Input::Block(block, _room) => {
@@ -242,16 +246,21 @@ impl Driver {
                 self.streams.copies.send_to(grant.copy_to);
                 machine.handle_grant(now, stream, &grant);
             }
-            Input::Roster(entries) => {
-                for entry in &entries {
-                    if let Some(shares_zone) = self.peers.meet(entry) {
-                        machine.meet(now, entry.gateway, shares_zone);
-                    }
-                }
-                machine.handle_roster(now, &entries);
+            Input::Listed(entries) => self.meet(now, &entries),
+            Input::Roster(answer) => {
+                self.meet(now, &answer.entries);
+                self.machine.handle_roster(now, &answer);
             }
             Input::Bulletin(from, bulletin, _room) => machine.handle_bulletin(now, from, bulletin),
             Input::StreamEnded(stream, leader) => machine.handle_stream_ended(now, stream, leader),
+        }
+    }
+
+    fn meet(&mut self, now: Instant, entries: &[pb::RosterEntry]) {
+        for entry in entries {
+            if let Some(shares_zone) = self.peers.meet(entry) {
+                self.machine.meet(now, entry.gateway, shares_zone);
+            }
         }
     }
 
@@ -262,7 +271,7 @@ impl Driver {
         }
         if let Some(write) = self.machine.poll_journal(now) {
             let (written, inbox) = (self.journal.clone().write(write), self.inbox.clone());
-            threads::others().spawn(written.map(move |()| _ = inbox.send(Input::JournalWritten)));
+            threads::others().spawn(written.map(move |input| _ = inbox.send(input)));
         }
         Responder::reply_all(self.replies.drain(..));
     }

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs,
+    io::ErrorKind,
     path::{Path, PathBuf},
 };
 
@@ -11,8 +12,9 @@ use prost::Message;
 use tally_api::pb::JournalSegment;
 use tally_gateway_machine::JournalWrite;
 use tally_node::{NodeFolder, files};
-use tally_timing::RETRY_PAUSE;
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::task::spawn_blocking;
+
+use crate::driver::Input;
 
 #[derive(Clone)]
 pub(crate) struct Journal(PathBuf);
@@ -42,33 +44,31 @@ impl Journal {
         Ok(segments)
     }
 
-    /// Returns once the segment is durable, however many tries that takes.
-    pub async fn write(self, write: JournalWrite) {
-        loop {
-            let (journal, write) = (self.clone(), write.clone());
-            let tried = spawn_blocking(move || journal.try_write(&write)).await;
-            let Err(error) = tried.unwrap_or_else(|panic| Err(panic.into())) else {
-                return;
-            };
-            let error = format!("{error:#}");
-            tracing::error!(error, "no payment can be called accepted");
-            sleep(RETRY_PAUSE).await;
-        }
+    pub async fn write(self, write: JournalWrite) -> Input {
+        let tried = spawn_blocking(move || self.try_write(&write)).await;
+        let Err(error) = tried.unwrap_or_else(|panic| Err(panic.into())) else {
+            return Input::JournalWritten;
+        };
+        let error = format!("{error:#}");
+        tracing::error!(error, "no payment can be called accepted");
+        Input::JournalFailed
     }
 
     fn try_write(&self, write: &JournalWrite) -> Result<()> {
         let path = |number: &u64| self.0.join(number.to_string());
+        write.obsolete.iter().for_each(|it| remove(&path(it)));
         if let Some((number, segment)) = &write.segment {
             files::write_secret(&path(number), files::with_checksum(segment.encode_to_vec()))?;
         }
-        write.obsolete.iter().for_each(|it| remove(&path(it)));
         Ok(())
     }
 }
 
 /// A file that stays costs only its room, until the next start finds that its jobs have ended.
 fn remove(path: &Path) {
-    if let Err(error) = fs::remove_file(path) {
+    if let Err(error) = fs::remove_file(path)
+        && error.kind() != ErrorKind::NotFound
+    {
         tracing::warn!(path = %path.display(), %error, "cannot remove a file");
     }
 }

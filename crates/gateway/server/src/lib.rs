@@ -15,7 +15,10 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tally_api::pb::tally_server::SERVICE_NAME;
-use tally_gateway_machine::{Figures, Unfit, limits::TICK};
+use tally_gateway_machine::{
+    Figures, Unfit,
+    limits::{LONGEST_OBSTACLE, TICK},
+};
 use tally_node::{NodeFolder, NodeStatus, serve_gateway, status, threads};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::{
@@ -133,11 +136,15 @@ fn state(figures: &Figures) -> &'static str {
 fn node_status(figures: &Figures, is_retired: bool) -> NodeStatus {
     let is_revoked = is_retired || figures.unfit == Some(Unfit::Revoked);
     let state = state(figures);
+    let lasting = (figures.obstacle).filter(|(_, lasted)| *lasted >= LONGEST_OBSTACLE);
+    let obstacle = lasting.map(|(why, _)| format!("it can call no payment accepted: {why}"));
     NodeStatus {
         ready: state == SERVING && figures.usable_replicas > 0,
         state: state.to_owned(),
         height: figures.height,
-        alarm: is_revoked.then(|| "its key is revoked".to_owned()),
+        alarm: is_revoked
+            .then(|| "its key is revoked".to_owned())
+            .or(obstacle),
         details: serde_json::json!({
             "refusing_because": figures.unfit.map(|why| why.to_string()),
             "trouble": figures.trouble.map(|(why, _)| why.to_string()),
@@ -146,6 +153,7 @@ fn node_status(figures: &Figures, is_retired: bool) -> NodeStatus {
             "jobs": figures.jobs,
             "peers": figures.peers,
             "dormant_jobs": figures.dormant_jobs,
+            "not_accepting_because": figures.obstacle.map(|(why, _)| why.to_string()),
             "lacks_standby": figures.lacks_standby,
             "holds_last_copies": figures.holds_last_copies,
             "shedding": figures.is_shedding,

@@ -127,6 +127,11 @@ pub(crate) fn show_figures(it: &Figures) {
         it.lacks_standby,
     );
     show(
+        "gateway_not_accepting_seconds",
+        "How long it has been unable to call any payment accepted",
+        it.obstacle.map_or(0, |(_, lasted)| lasted.as_secs()),
+    );
+    show(
         "gateway_holds_last_copies",
         "1 while accepted jobs would be lost with this gateway",
         it.holds_last_copies,

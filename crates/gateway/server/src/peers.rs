@@ -1,6 +1,6 @@
 //! The links to the other gateways, and how they are found.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use anyhow::Result;
 use tally_api::pb::{
@@ -9,7 +9,10 @@ use tally_api::pb::{
     standby_client::StandbyClient,
     standby_server::{self, StandbyServer},
 };
-use tally_gateway_machine::limits::{ROSTER_PERIOD, TICK};
+use tally_gateway_machine::{
+    RosterAnswer,
+    limits::{ROSTER_PERIOD, TICK},
+};
 use tally_node::{NodeFolder, Peer, Role, Tls, threads};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::{
@@ -55,7 +58,7 @@ impl Peers {
         };
         let mut listed: Vec<_> = (0..).zip(&config.gateways).map(entry).collect();
         listed.retain(|it| !it.address.is_empty());
-        _ = inbox.send(Input::Roster(listed.clone()));
+        _ = inbox.send(Input::Listed(listed.clone()));
         // A list that ends before this gateway's own place has closed up over a revoked one.
         if config.gateways.len() <= config.index as usize {
             listed.clear();
@@ -69,11 +72,9 @@ impl Peers {
             silent_ms: None,
         };
         let mut asking = JoinSet::new();
-        for replica in folder
-            .tls
-            .channels(tally_node::Role::Replica, &folder.replica_places())?
-        {
-            asking.spawn(keep_asking(replica, own.clone(), inbox.clone()));
+        let channels = (folder.tls).channels(Role::Replica, &folder.replica_places())?;
+        for (replica, channel) in channels.into_iter().enumerate() {
+            asking.spawn(keep_asking(replica, channel, own.clone(), inbox.clone()));
         }
         Ok(Self {
             tls: folder.tls.clone(),
@@ -113,13 +114,17 @@ impl Peers {
     }
 }
 
-async fn keep_asking(replica: Channel, own: RosterEntry, inbox: Inbox) {
-    let mut client = RosterClient::new(replica);
+async fn keep_asking(replica: usize, channel: Channel, own: RosterEntry, inbox: Inbox) {
+    let mut client = RosterClient::new(channel);
     loop {
         // Timed from the call's start, so that a long round trip does not let the lease lapse.
-        let next_call = sleep(ROSTER_PERIOD);
+        let (asked, next_call) = (Instant::now(), sleep(ROSTER_PERIOD));
         if let Ok(Ok(answer)) = timeout(SLOWEST_ANSWER, client.exchange(own.clone())).await {
-            _ = inbox.send(Input::Roster(answer.into_inner().entries));
+            _ = inbox.send(Input::Roster(RosterAnswer {
+                replica,
+                asked,
+                entries: answer.into_inner().entries,
+            }));
         }
         next_call.await;
     }

@@ -19,7 +19,7 @@ impl Person {
 
 impl Town {
     /// Its pool makes five proofs a second.
-    async fn with_one_slot() -> (Self, Person) {
+    pub(super) async fn with_one_slot() -> (Self, Person) {
         let one_slot = Self::start_with(|shape, spec| {
             (shape.gateways, shape.dispatchers, shape.provers) = (1, 1, 1);
             (spec.allow_timer_proofs, spec.prover.mode) = (true, ProveMode::Hold);
@@ -29,14 +29,17 @@ impl Town {
     }
 
     /// Leaves a payment of 5 under the key `k` behind 15 s of other people's.
-    async fn queue_a_payment(&self, payer: &Person, to: &Person) {
+    pub(super) async fn queue_a_payment(&self, payer: &Person, to: &Person) {
+        crate::gateway_rules::wait_for_promises(&self.network).await;
         let (network, tip) = (&self.network, self.network.tip().await);
         let (gateway, payee) = (network.gateway(0), network.account());
         let others = (0..75).map(|_| network.account().payment(&tip, &payee, 1));
         let calls = others.map(|it| gateway.call(network.prove(&it).at_least(0)));
         try_join_all(calls).await.unwrap();
         let pay = ["pay", &to.address, "5", "--key", "k", "--no-wait", "--json"];
-        let left = payer.run(&pay).await.stdout();
+        let ran = payer.run(&pay).await;
+        assert_eq!(ran.0.status.code(), Some(3));
+        let left = ran.stdout();
         assert!(left.contains(r#""status":"accepted""#), "{left}");
     }
 }

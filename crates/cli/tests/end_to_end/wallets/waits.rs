@@ -100,12 +100,9 @@ async fn a_payment_from_a_new_process_is_one_datagram_and_its_answer() {
 
 #[tokio::test]
 async fn an_accepted_payment_is_made_after_its_device_has_left() {
-    let (town, issuer) = Town::start().await;
+    let (town, issuer) = Town::with_one_slot().await;
     let ann = town.person("ann").await;
-    let replicas = town.network.nodes_of(Role::Replica);
-    replicas
-        .iter()
-        .for_each(|it| town.network.pause(*it).unwrap());
+    town.queue_a_payment(&issuer, &ann).await;
     let pay = [
         "pay",
         &ann.address,
@@ -115,12 +112,6 @@ async fn an_accepted_payment_is_made_after_its_device_has_left() {
         "--no-wait",
         "--json",
     ];
-    let left = issuer.run(&pay).await;
-    assert_eq!(left.0.status.code(), Some(3));
-    assert!(left.stdout().contains(r#""status":"accepted""#));
-    replicas
-        .iter()
-        .for_each(|it| town.network.resume(*it).unwrap());
     let arrived = async || (ann.money().await == [0, 5, 0]).then_some(());
     eventually("the payment arrives", arrived).await;
     assert_eq!(issuer.run(&pay).await.json()["repeat"], true);

@@ -63,6 +63,7 @@ impl<C: Caller> Gateway<C> {
         self.listeners.refuse_all(out, &refusal);
         out.relayed = Default::default();
         self.chain = None;
+        self.jobs.peers.start_afresh(now);
         self.feed.forget(now);
         self.offers = Offers::new(now);
         self.replicas.forget_heights();

@@ -13,7 +13,8 @@ use tally_protocol::{Intent, Keyring, PublicKey, SealingKey};
 
 use self::intake::Intake;
 use crate::{
-    Caller, Client, Config, Figures, JournalWrite, Output, ReadId, StreamId, Unfit, Verdicts,
+    Caller, Client, Config, Figures, JournalWrite, Output, ReadId, RosterAnswer, StreamId, Unfit,
+    Verdicts,
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
@@ -180,9 +181,8 @@ impl<C: Caller> Gateway<C> {
         self.jobs.peers.meet(now, peer, shares_zone);
     }
 
-    /// A replica's answer, which lists the gateways that have called it lately.
-    pub fn handle_roster(&mut self, now: Instant, entries: &[pb::RosterEntry]) {
-        self.jobs.peers.hear_roster(now, entries);
+    pub fn handle_roster(&mut self, now: Instant, answer: &RosterAnswer) {
+        (self.jobs.peers).hear_roster(now, answer, &self.keyring);
     }
 
     pub fn handle_bulletin(&mut self, now: Instant, from: u32, bulletin: pb::Bulletin) {
@@ -196,7 +196,8 @@ impl<C: Caller> Gateway<C> {
         self.jobs.recover(number, segment);
     }
 
-    /// Call it once [`Self::poll_output`] is empty, and answer with [`Self::handle_journal_written`].
+    /// Call it once [`Self::poll_output`] is empty, and answer with [`Self::handle_journal_written`]
+    /// or [`Self::handle_journal_failed`].
     pub fn poll_journal(&mut self, now: Instant) -> Option<JournalWrite> {
         self.jobs.poll_journal(self.chain.as_ref()?, now)
     }
@@ -209,6 +210,10 @@ impl<C: Caller> Gateway<C> {
     /// Part of a block has arrived.
     pub fn handle_feed_bytes(&mut self, now: Instant, stream: StreamId) {
         self.feed.bytes_came(now, stream);
+    }
+
+    pub fn handle_journal_failed(&mut self, now: Instant) {
+        self.jobs.journal_failed(now);
     }
 
     /// A stream of any kind has failed or ended early. `leader` is its refusal's hint.
@@ -268,6 +273,12 @@ impl<C: Caller> Gateway<C> {
         if let Some(chain) = &mut self.chain {
             chain.compare(now, &self.replicas);
         }
+        let ledger = (self.replicas).sounding(self.chain.as_ref().map_or(0, Chain::height));
+        if self.jobs.peers.take_attendance(now, ledger)
+            && let Some(chain) = &self.chain
+        {
+            self.jobs.end_unpromised(chain, &mut self.out);
+        }
         self.judge();
         if self.fitness.unfit() == Some(Unfit::Slow) {
             let refusal = Unfit::Slow.refusal();
@@ -282,7 +293,7 @@ impl<C: Caller> Gateway<C> {
         let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
         self.jobs.peers.stand(now, self.fitness.standing(now));
-        self.jobs.peers.tick(now, accounts);
+        self.jobs.peers.tick(now, &self.keyring.network(), accounts);
         self.end_waiting_reads(now);
         if let Some(chain) = &self.chain {
             let blocks = self.blocks(now, chain);
@@ -333,11 +344,6 @@ impl<C: Caller> Gateway<C> {
             return Some(output);
         }
         self.run_lanes();
-        if self.jobs.recall(now, self.offers.unstored_batches()) {
-            self.offers.drop_unstored(now);
-            self.steer();
-            self.advance();
-        }
         if let (Some(chain), room @ 1..) = (&self.chain, self.offers.room())
             && let room = [room, self.offers.spare_room(now)]
             && let Some(batch) = (self.jobs).next_batch(chain, &mut self.out, room, &self.batcher)
@@ -401,6 +407,7 @@ impl<C: Caller> Gateway<C> {
             unfit: self.fitness.unfit(),
             stuck_for: self.fitness.stuck_for(now, &self.signs()),
             trouble: self.fitness.trouble(now, &self.signs()),
+            obstacle: self.jobs.lasting_obstacle(self.chain.as_ref(), now),
             listeners: self.listeners.len(),
             reads: self.out.reads.len(),
             accounts: accounts.map_or(0, |it| it.len()),
@@ -456,6 +463,7 @@ impl<C: Caller> Gateway<C> {
             lost_its_peers: (self.chain.as_ref())
                 .is_some_and(|it| peers.most_were_lost_at(it.tip_came)),
             hears_all_peers: peers.are_all_heard(),
+            is_out_of_touch: peers.touch.is_lost(),
             peers_height: peers.highest(),
             delay: self.own_delay(),
             stuck_since: self.offers.stuck_since(),

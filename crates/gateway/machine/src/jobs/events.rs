@@ -260,7 +260,6 @@ impl<C: Caller> Jobs<C> {
             }
         }
         self.margin.block_came(out.now);
-        self.peers.note_block_at(out.now);
         self.marked.extend(self.early.drain(..));
         foreign
     }

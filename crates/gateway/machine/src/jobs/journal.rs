@@ -11,6 +11,7 @@ use std::{
 };
 
 use tally_api::pb::{JobCopy, JournalSegment};
+use tally_timing::RETRY_PAUSE;
 
 use super::{JobId, Jobs, job::Job, standby::copy_of};
 use crate::{
@@ -25,8 +26,7 @@ use crate::{
 /// A disk takes this in a few hundredths of a second.
 const SEGMENT_BYTES: usize = 16 << 20;
 
-/// Make the segment durable under its number, and then delete the obsolete ones.
-#[derive(Clone)]
+/// Delete the obsolete segments, and then try once to make the new one durable under its number.
 pub struct JournalWrite {
     pub segment: Option<(u64, JournalSegment)>,
     pub obsolete: Vec<u64>,
@@ -40,7 +40,11 @@ pub(super) struct Journal {
     needs: BTreeMap<u64, usize>,
     /// Segments whose count has been zero. It rises again if the job was only started anew.
     emptied: BTreeSet<u64>,
+    /// The old segments of jobs that are to be written again, which need them until then.
+    replaced: Vec<u64>,
     last_segment: u64,
+    /// The last write failed, and the next is due then.
+    retry_at: Option<Instant>,
     /// Since when `last_segment` has been on its way to the disk, and its jobs.
     writing: Option<(Instant, Vec<JobId>)>,
     /// What an earlier run left: each job with its segment, and the chain clock when that was written.
@@ -65,8 +69,7 @@ impl Journal {
 
     /// Has the job written, or written again.
     pub fn record<C>(&mut self, id: JobId, job: &mut Job<C>) {
-        self.leave(id, job);
-        job.segment = None;
+        self.replaced.extend(job.segment.take());
         self.enter(id, job);
     }
 
@@ -81,7 +84,31 @@ impl Journal {
     }
 
     pub fn is_stuck(&self, now: Instant) -> bool {
-        (self.writing.as_ref()).is_some_and(|(since, _)| now >= *since + PEER_SILENCE)
+        self.retry_at.is_some()
+            || (self.writing.as_ref()).is_some_and(|(since, _)| now >= *since + PEER_SILENCE)
+    }
+
+    /// Jobs wait for the first block, and no peer is known to have them.
+    pub fn holds_recovered(&self) -> bool {
+        !self.recovered.is_empty()
+    }
+
+    fn open(&mut self, segment: u64, jobs: usize) {
+        self.last_segment = segment;
+        self.needs.insert(segment, jobs);
+        self.emptied.insert(segment);
+    }
+
+    /// Call it while no write is under way.
+    fn take_obsolete(&mut self) -> Vec<u64> {
+        if self.unwritten.is_empty() {
+            mem::take(&mut self.replaced)
+                .into_iter()
+                .for_each(|it| self.release(it));
+        }
+        let mut obsolete = Vec::from_iter(mem::take(&mut self.emptied));
+        obsolete.retain(|it| self.needs[it] == 0 && self.needs.remove(it).is_some());
+        obsolete
     }
 }
 
@@ -89,19 +116,22 @@ impl<C: Caller> Jobs<C> {
     pub fn recover(&mut self, number: u64, segment: JournalSegment) {
         let journal = &mut self.journal;
         assert!(journal.writing.is_none() && number > journal.last_segment);
-        journal.last_segment = number;
-        journal.needs.insert(number, segment.jobs.len());
+        journal.open(number, segment.jobs.len());
         let jobs = segment.jobs.into_iter();
         (journal.recovered).extend(jobs.map(|it| (number, segment.clock_ms, it)));
     }
 
     /// Takes up some of the recovered jobs. True if more are left.
-    pub(super) fn resume(&mut self, chain: &Chain, out: &mut Outbox<C>) -> bool {
+    pub(super) fn resume(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>) -> bool {
+        // Only a block tells how much time they have left. A gateway that is stopping cannot wait for one.
+        if chain.is_none() && !self.peers.is_leaving() {
+            return false;
+        }
         for _ in 0..TAKEN_UP_AT_ONCE {
             let Some((segment, written, mut copy)) = self.journal.recovered.pop_front() else {
                 return false;
             };
-            let since = clock_ms(chain, out.now).saturating_sub(written);
+            let since = chain.map_or(0, |it| clock_ms(it, out.now).saturating_sub(written));
             let since = millis(Duration::from_millis(since));
             copy.waited_ms = copy.waited_ms.saturating_add(since);
             copy.time_left_ms = copy.time_left_ms.saturating_sub(since);
@@ -115,11 +145,20 @@ impl<C: Caller> Jobs<C> {
 
     pub fn poll_journal(&mut self, chain: &Chain, now: Instant) -> Option<JournalWrite> {
         let journal = &mut self.journal;
-        if journal.writing.is_some() || journal.unwritten.len() + journal.emptied.len() == 0 {
+        if journal.writing.is_some() || journal.retry_at > Some(now) {
+            return None;
+        }
+        let obsolete = journal.take_obsolete();
+        // After a failure even an empty segment is written, since nothing else shows that the disk is well.
+        let has_segment = !journal.unwritten.is_empty() || journal.retry_at.is_some();
+        if !has_segment && obsolete.is_empty() {
             return None;
         }
         journal.last_segment += 1;
         let (number, mut ids, mut jobs, mut bytes) = (journal.last_segment, vec![], vec![], 0);
+        if has_segment {
+            journal.open(number, 0);
+        }
         while bytes < SEGMENT_BYTES
             && let Some(id) = journal.unwritten.pop_first()
         {
@@ -131,23 +170,30 @@ impl<C: Caller> Jobs<C> {
             ids.push(id);
         }
         journal.writing = Some((now, ids));
-        // A job that is to be written again needs its old segment until then.
-        let mut obsolete = Vec::new();
-        if journal.unwritten.is_empty() {
-            obsolete.extend(mem::take(&mut journal.emptied));
-            obsolete.retain(|it| journal.needs[it] == 0 && journal.needs.remove(it).is_some());
-        }
         let clock_ms = clock_ms(chain, now);
         Some(JournalWrite {
-            segment: (!jobs.is_empty()).then_some((number, JournalSegment { clock_ms, jobs })),
+            segment: has_segment.then_some((number, JournalSegment { clock_ms, jobs })),
             obsolete,
         })
     }
 
     pub fn journal_written(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>) {
         let (_, ids) = self.journal.writing.take().expect("a write was asked for");
+        self.journal.retry_at = None;
         if let Some(chain) = chain {
             ids.into_iter().for_each(|id| self.accept(chain, out, id));
+        }
+    }
+
+    pub fn journal_failed(&mut self, now: Instant) {
+        let journal = &mut self.journal;
+        (journal.writing, journal.retry_at) = (None, Some(now + RETRY_PAUSE));
+        for id in self.table.ids() {
+            let job = &mut self.table[id];
+            if let Some(segment) = job.segment.take_if(|it| *it == journal.last_segment) {
+                journal.release(segment);
+                journal.enter(id, job);
+            }
         }
     }
 

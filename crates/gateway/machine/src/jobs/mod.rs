@@ -12,8 +12,8 @@ mod job;
 mod journal;
 mod junk;
 mod margin;
+mod obstacles;
 mod promises;
-mod recalls;
 mod reviews;
 mod rivals;
 mod rules;
@@ -44,9 +44,10 @@ pub(crate) use self::{
 };
 
 pub use self::journal::JournalWrite;
+pub use self::obstacles::Obstacle;
 pub use self::verifying::{Verdicts, Verification};
 use self::{
-    job::{Account, Lineage, Order},
+    job::{Account, Lineage, Order, Promise},
     journal::Journal,
     junk::Junk,
     margin::Margin,
@@ -85,8 +86,8 @@ pub(crate) struct Jobs<C> {
     last_tick: Instant,
     /// Until then peers may have holds that this gateway has not heard of.
     catching_up_until: Instant,
-    /// The batches from before that time began have been looked at.
-    has_recalled: bool,
+    /// When it could last have said "accepted", or else when it started.
+    could_promise_at: Instant,
     blocks: Blocks,
     pub admission: Admission,
     /// The jobs that [`Job::is_being_proved`].
@@ -118,17 +119,19 @@ enum Ending {
 
 impl<C: Caller> Jobs<C> {
     pub fn new(now: Instant, config: &Config) -> Self {
+        let mut peers = Peers::new(config.run);
+        peers.start_afresh(now);
         Self {
             keyring: config.keyring.clone(),
             key: config.credential.key,
-            peers: Peers::new(config.run),
+            peers,
             journal: Journal::default(),
             to_copy: VecDeque::new(),
             owed_copies: VecDeque::new(),
             unheeded: VecDeque::new(),
             last_tick: now,
             catching_up_until: now + PEER_SILENCE,
-            has_recalled: false,
+            could_promise_at: now,
             blocks: Blocks::Coming,
             table: Table::default(),
             marked: VecDeque::new(),
@@ -156,7 +159,9 @@ impl<C: Caller> Jobs<C> {
             dormant_jobs: self.peers.dormant_jobs(),
             lacks_standby: self.peers.any_is_cut_off(now)
                 || (!self.peers.is_alone() && !self.peers.any_takes_copies()),
-            holds_last_copies: !self.owed_copies.is_empty() || self.peers.hold_last_copies(),
+            holds_last_copies: !self.owed_copies.is_empty()
+                || self.peers.hold_last_copies()
+                || self.journal.holds_recovered(),
             peers: self.peers.count(),
             ..self.totals
         }
@@ -290,6 +295,9 @@ impl<C: Caller> Jobs<C> {
             return;
         };
         self.release_hold(out.now, &job);
+        if let Promise::Copied(copy) = job.promise {
+            self.peers.end(copy);
+        }
         self.marked.extend(self.table.rivals(&job.slot()));
         let is_late = job.intent.deadline <= chain.tip().clock_ms || job.patience_ends <= out.now;
         // A caller that left no time for a calm commit has shown nothing about commits.

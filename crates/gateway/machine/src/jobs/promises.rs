@@ -12,7 +12,7 @@ use tally_pool_link::{Command, TAKEN_ALONG, longest_promise};
 use tally_timing::RETRY_PAUSE;
 
 use super::{
-    Blocks, JobId, Jobs,
+    Blocks, JobId, Jobs, Obstacle,
     job::{Account, Job, Lineage, Promise, Waiter},
     look_up, pool_id, refuse,
     rules::time_for_pool,
@@ -24,6 +24,7 @@ use crate::{
     limits::{ACCEPT_AFTER, TICK},
     offers::millis,
     outbox::{Asker, Outbox},
+    peers::Grip,
 };
 
 impl<C: Caller> Jobs<C> {
@@ -56,17 +57,24 @@ impl<C: Caller> Jobs<C> {
         // One that is only held up on its way has no wait to tell of.
         let is_queued = job.ready_at().is_some();
         let is_too_late = is_queued && is_checked && !is_in_time;
-        // Wallets replace queued claims. Such a one gets a moment for a payment to come and lift it.
-        let is_second_claim = is_queued && is_owners && !is_checked && job.intent.is_claim;
+        // A claim is promised only with a payment that is built on it.
+        let is_lone_claim =
+            job.intent.is_claim && !(job.is_promised() && job.grip() == Some(Grip::Firm));
+        let is_queued_claim = is_queued && is_owners && is_lone_claim;
+        // The kernel does not check the era that an approval names.
+        let has_known_era =
+            job.intent.newest_era <= Some(self.keyring.era_of(chain.tip().next_position()));
+        let obstacle = self.obstacle(chain, now);
         let is_sure =
-            is_checked && is_in_time && !may_be_cut_off && chain.has_had_a_block_lately(now);
+            is_checked && is_in_time && has_known_era && !is_lone_claim && obstacle.is_none();
         // Silence would have its sender copy it to gateways that can do no more.
         let waits_everywhere = self.pool_reach == PoolReach::LostByAll
+            || (is_queued && is_checked && obstacle == Some(Obstacle::Strays))
             || (self.blocks == Blocks::Stopped
                 && is_owners
                 && !is_sure
-                && self.peers.are_all_heard());
-        if is_sure || (is_checked && !job.intent.is_claim) {
+                && (self.peers.are_all_heard() || self.peers.is_alone()));
+        if is_checked && !job.intent.is_claim {
             self.hold_line(chain, now, id);
         }
         if is_sure {
@@ -75,28 +83,22 @@ impl<C: Caller> Jobs<C> {
         let is_durable = self.is_durable(id);
         let job = &mut self.table[id];
         let (is_safe, will_be) = match job.promise {
-            _ if !is_sure || self.peers.any_is_cut_off(now) => (false, false),
+            _ if !is_sure => (false, false),
             Promise::Copied(copy) if self.peers.will_do(copy) => {
-                let is_heeded = job.hold.is_none_or(|it| it.0 <= self.peers.heeded(now));
+                let is_heeded = job.hold.is_some_and(|it| it.0 <= self.peers.heeded(now));
                 (is_heeded && self.peers.is_confirmed(copy), true)
             }
             _ if self.peers.is_alone() => (true, true),
             _ => (false, self.peers.any_takes_copies()),
         };
-        let (is_safe, will_be) = (
-            is_safe && is_durable,
-            will_be && !self.journal.is_stuck(now),
-        );
+        let must_stay = is_too_late || waits_everywhere || is_queued_claim;
         for waiter in std::mem::take(&mut job.waiters) {
             let proves_sooner = waiter.own_proof.is_some_and(|own| own < wait);
-            let must_stay = is_too_late
-                || waits_everywhere
-                || (is_second_claim && waiter.until <= Some(now + TICK));
             if !is_due(&waiter) {
                 job.waiters.push(waiter);
             } else if waiter.is_sender && is_open && (must_stay || proves_sooner) {
                 refuse(chain, out, waiter.asker, still_queued(wait));
-            } else if is_safe {
+            } else if is_safe && is_durable {
                 tell_accepted(chain, out, job, waiter.asker);
             } else if !will_be && !waiter.is_sender {
                 look_up(chain, out, waiter.asker, &job.intent);

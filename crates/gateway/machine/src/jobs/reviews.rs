@@ -26,6 +26,9 @@ impl<C: Caller> Jobs<C> {
         let now = out.now;
         self.blocks = blocks;
         self.note_tick(now);
+        if self.obstacle(chain, now).is_none() {
+            self.could_promise_at = now;
+        }
         for id in self.take_heeded(now) {
             self.accept(chain, out, id);
         }

@@ -2,16 +2,16 @@
 //!
 //! A wallet that pays while its claim is queued takes the claim's notes along, under the same nonce.
 //! So a promised payment, with the claims below it, *holds* its nonce at every gateway, and other
-//! claims yield. Any other rival may be its owner's cancel, and races it. A promised claim holds
-//! its nonce loosely: it still yields, and only keeps a second claim from being promised too.
+//! claims yield. Any other rival may be its owner's cancel, and races it. A claim with no
+//! payment on it is never promised, since it may have to yield.
 
 use std::time::Instant;
 
 use tally_api::pb::Promised;
 
-use super::{Blocks, JobId, Jobs, job::Job, standby::time_to_keep, table::Rivals};
+use super::{Ending, JobId, Jobs, job::Job, standby::time_to_keep, table::Rivals};
 use crate::{
-    Caller,
+    Caller, Unfit,
     chain::Chain,
     limits::{PEER_SILENCE, TICK},
     offers::millis,
@@ -38,13 +38,8 @@ impl<C: Caller> Jobs<C> {
     /// A job that is still being checked may be the owner's too.
     pub(super) fn is_contested(&self, now: Instant, job: &Job<C>) -> bool {
         let may_be_owners = |it: &Job<C>| it.is_owners || !it.is_waiting();
-        let least = if job.may_yield() {
-            Grip::Loose
-        } else {
-            Grip::Unchecked
-        };
-        self.has_rival(now, job, least, |it| {
-            it.grip() >= Some(least) || (may_be_owners(it) && !it.may_yield())
+        self.has_rival(now, job, Grip::Unchecked, |it| {
+            it.hold.is_some() || (may_be_owners(it) && !it.may_yield())
         })
     }
 
@@ -55,38 +50,40 @@ impl<C: Caller> Jobs<C> {
     /// Peers stop waiting for a gateway that stands still, or is cut off from them and the ledger.
     /// When it is back, they get as long to tell it what it has missed.
     pub(super) fn note_tick(&mut self, now: Instant) {
-        if self.has_stood_still(now)
-            || self.peers.may_take_this_one_for_gone(now)
-            || (self.blocks != Blocks::Coming && self.peers.any_is_silent())
-        {
+        if self.has_stood_still(now) || !self.peers.touch.holds(now) {
             self.catching_up_until = now + PEER_SILENCE;
         }
         self.last_tick = now;
+    }
+
+    /// Peers may have promised the nonces of jobs that they could not ask about. They knew of the promised ones.
+    pub fn end_unpromised(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+        for id in self.table.ids() {
+            if !self.table[id].is_promised() {
+                self.give_up(chain, out, id, Ending::Refuse(Unfit::OutOfTouch.refusal()));
+            }
+        }
     }
 
     fn has_stood_still(&self, now: Instant) -> bool {
         now + 2 * TICK >= self.last_tick + PEER_SILENCE
     }
 
-    pub(super) fn may_have_missed_holds(&self, now: Instant) -> bool {
+    pub(super) fn must_hear_peers_first(&self, now: Instant, job: &Job<C>) -> bool {
+        (job.may_yield() && self.may_have_missed_holds(now))
+            || (job.reference()).is_some_and(|it| !self.peers.touch.may_send(now, it.height))
+    }
+
+    fn may_have_missed_holds(&self, now: Instant) -> bool {
         (self.has_stood_still(now) || now < self.catching_up_until) && !self.peers.is_alone()
     }
 
-    /// Has the job and its ancestors hold their nonces: firmly, from the last payment down.
+    /// Has a payment and its ancestors hold their nonces.
     pub(super) fn hold_line(&mut self, chain: &Chain, now: Instant, id: JobId) {
-        let line = std::iter::successors(Some(id), |id| self.best_parent(*id));
-        let line = line.scan(Grip::Loose, |grip, id| {
-            let job = &self.table[id];
-            *grip = if job.intent.is_claim {
-                *grip
-            } else {
-                Grip::Firm
-            };
-            (job.grip() < Some(*grip)).then_some((id, *grip))
-        });
+        let line = (self.line(id)).take_while(|it| self.table[*it].grip() < Some(Grip::Firm));
         // A child's number then covers its ancestors'.
-        for (id, grip) in Vec::from_iter(line).into_iter().rev() {
-            self.hold(chain, now, id, grip);
+        for id in Vec::from_iter(line).into_iter().rev() {
+            self.hold(chain, now, id, Grip::Firm);
         }
     }
 

@@ -135,7 +135,7 @@ impl<C: Caller> Jobs<C> {
         }
         let mut may_send =
             job.proved().is_some() && parents == Lineage::Sent && !self.table.has_sent(&slot);
-        if may_send && job.may_yield() && self.may_have_missed_holds(out.now) {
+        if may_send && self.must_hear_peers_first(out.now, job) {
             self.early.push(id);
             may_send = false;
         }
@@ -171,7 +171,7 @@ impl<C: Caller> Jobs<C> {
             }
         }
         self.set_footing(chain, out.now, id, footing);
-        if self.table[id].is_promised() {
+        if self.table[id].is_promised() && !self.table[id].intent.is_claim {
             self.hold_line(chain, out.now, id);
         }
         if parents == Lineage::Owners && self.table[id].is_owners {

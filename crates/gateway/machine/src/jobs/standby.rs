@@ -107,7 +107,7 @@ impl<C: Caller> Jobs<C> {
     /// Takes up some of the jobs of peers that have failed, and leaves those of any that is back.
     /// Returns when to go on, if there may be more.
     pub fn stand_in(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>) -> Option<Instant> {
-        let has_more = chain.is_some_and(|chain| self.resume(chain, out));
+        let has_more = self.resume(chain, out);
         let (mut peers, mut left) = (
             std::mem::replace(&mut self.peers, Peers::new(0)),
             TAKEN_UP_AT_ONCE,

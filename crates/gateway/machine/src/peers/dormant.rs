@@ -7,10 +7,10 @@ use std::{
 
 use foldhash::HashMap;
 use tally_api::pb::JobCopy;
-use tally_protocol::Intent;
+use tally_protocol::{Intent, NetworkId};
 
 use crate::{
-    accounts::{Accounts, key_of},
+    accounts::{AccountKey, Accounts, State, key_of},
     jobs::JobId,
     limits::{DORMANT_OVERHEAD_BYTES, LONGEST_JOB},
     placed::{Placed, Slot},
@@ -19,6 +19,8 @@ use crate::{
 pub(crate) struct Sleeper {
     pub copy: JobCopy,
     slot: Slot,
+    /// Its gateway's number for the last copy of it.
+    copy_number: u64,
     pub queued_since: Instant,
     pub ends: Instant,
     /// The job that it became, unless the table had it already.
@@ -32,6 +34,7 @@ impl Sleeper {
         let span = |ms: u32| Duration::from_millis(ms.into()).min(LONGEST_JOB);
         Some(Self {
             slot: (key_of(&account), nonce),
+            copy_number: 0,
             queued_since: now.checked_sub(span(copy.waited_ms)).unwrap_or(now),
             ends: now + span(copy.time_left_ms),
             copy,
@@ -47,6 +50,8 @@ pub(crate) struct Dormant {
     sleepers: BTreeMap<u64, Sleeper>,
     /// Finds a copy that is sent twice.
     latest: HashMap<Slot, u64>,
+    /// Those of the present run, by `copy_number`.
+    by_copy: HashMap<u64, u64>,
     next: u64,
     /// Those below it are from a run that has ended.
     orphans_below: u64,
@@ -74,27 +79,46 @@ impl Dormant {
     }
 
     /// False if it is no job.
-    pub(super) fn keep(&mut self, now: Instant, copy: JobCopy) -> bool {
+    pub(super) fn keep(&mut self, now: Instant, copy_number: u64, copy: JobCopy) -> bool {
         let Some(sleeper) = Sleeper::new(now, copy) else {
             return false;
         };
         let (slot, ends, copy) = (sleeper.slot, sleeper.ends, &sleeper.copy);
         let latest = (self.latest.get(&slot)).filter(|it| **it >= self.orphans_below);
-        if let Some(known) = latest.and_then(|it| self.sleepers.get_mut(it))
+        if let Some(number) = latest
+            && let Some(known) = self.sleepers.get_mut(number)
             && known.copy.intent == copy.intent
         {
             known.ends = known.ends.max(ends);
+            self.by_copy.remove(&known.copy_number);
+            self.by_copy.insert(copy_number, *number);
+            known.copy_number = copy_number;
             return true;
         }
         self.bytes += size(copy);
         self.latest.insert(slot, self.next);
-        self.sleepers.insert(self.next, sleeper);
+        self.by_copy.insert(copy_number, self.next);
+        self.sleepers.insert(
+            self.next,
+            Sleeper {
+                copy_number,
+                ..sleeper
+            },
+        );
         self.next += 1;
         true
     }
 
     pub(super) fn orphan_all(&mut self) {
         self.orphans_below = self.next;
+        self.by_copy.clear();
+    }
+
+    /// A later copy of the same job outlives this word.
+    pub(super) fn end(&mut self, copy_number: u64) {
+        if let Some(number) = self.by_copy.remove(&copy_number) {
+            self.remove(number);
+        }
     }
 
     /// The next to be taken up: any if `all` are to be, and else only an orphan.
@@ -122,7 +146,13 @@ impl Dormant {
     }
 
     /// Looks at the next `most`, and drops those that a block has decided or whose time is over.
-    pub(super) fn sweep(&mut self, now: Instant, accounts: Option<&Accounts>, most: usize) {
+    pub(super) fn sweep(
+        &mut self,
+        now: Instant,
+        network: &NetworkId,
+        accounts: Option<&Accounts>,
+        most: usize,
+    ) {
         let (mut over, mut resume) = (Vec::new(), 0);
         for (count, (number, it)) in self.sleepers.range(self.swept_below..).enumerate() {
             if count == most {
@@ -131,16 +161,46 @@ impl Dormant {
             }
             let state = accounts.and_then(|accounts| accounts.get(&it.slot.0));
             if it.ends <= now || state.is_some_and(|state| state.nonce >= it.slot.1) {
-                over.push(*number);
+                over.push((*number, it.slot.0, state));
             }
         }
         self.swept_below = resume;
-        for number in over {
-            let sleeper = self.sleepers.remove(&number).expect("it was just read");
-            self.bytes -= size(&sleeper.copy);
-            if self.latest.get(&sleeper.slot) == Some(&number) {
-                self.latest.remove(&sleeper.slot);
+        for (number, account, state) in over {
+            self.remove(number);
+            state.inspect(|it| self.prune(network, account, *it));
+        }
+    }
+
+    /// Drops the descendants of a job that has lost to a rival, whose own nonces may never be used.
+    fn prune(&mut self, network: &NetworkId, account: AccountKey, state: State) {
+        let mut dead_end = None;
+        for nonce in state.nonce.saturating_add(1)..u64::MAX {
+            let Some(&number) = self.latest.get(&(account, nonce)) else {
+                return;
+            };
+            let Ok(intent) = Intent::decode(network, self.sleepers[&number].copy.intent.clone())
+            else {
+                return;
+            };
+            let start = intent.old_commitment();
+            if dead_end.map_or(state.has(&start), |it| it != start) {
+                return;
             }
+            dead_end = Some(intent.new_commitment());
+            self.remove(number);
+        }
+    }
+
+    fn remove(&mut self, number: u64) {
+        let Some(sleeper) = self.sleepers.remove(&number) else {
+            return;
+        };
+        self.bytes -= size(&sleeper.copy);
+        if self.latest.get(&sleeper.slot) == Some(&number) {
+            self.latest.remove(&sleeper.slot);
+        }
+        if number >= self.orphans_below {
+            self.by_copy.remove(&sleeper.copy_number);
         }
     }
 }

@@ -21,8 +21,6 @@ use crate::{
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Grip {
-    /// A claim's. No other claim is called accepted, and nothing yields.
-    Loose,
     /// A rival's that may be a stranger's. Nothing else is called accepted, and nothing yields.
     Unchecked,
     /// Claims yield, and nothing else is called accepted.
@@ -55,6 +53,11 @@ pub(super) struct Announcements {
     void: u64,
     /// What was last confirmed, which waits until the answers to it have gone.
     heeded: u64,
+    /// The peer has named its rivals for this gateway's holds up to this number, and those that it had
+    /// seen commit by then are in this gateway's blocks too.
+    pub answered: u64,
+    /// Later answers, each with the block that this gateway must reach first.
+    early_answers: VecDeque<(u64, u64)>,
     /// This gateway's last few, for its next bulletins.
     pub unsent: VecDeque<Promised>,
 }
@@ -87,13 +90,14 @@ impl Holds {
             });
             holds.retain(|known| (known.peer, known.intent) != (peer, it.intent));
             let left = Duration::from_millis(it.time_left_ms.into());
-            holds.extend((!it.is_over).then(|| Hold {
+            // Release 0.5.0 also tells of its claims, which yield.
+            let is_held = !it.is_over && (it.is_unchecked || !it.may_yield);
+            holds.extend(is_held.then(|| Hold {
                 peer,
                 intent: it.intent,
-                grip: match (it.may_yield, it.is_unchecked) {
-                    (false, _) => Grip::Firm,
-                    (true, true) => Grip::Unchecked,
-                    (true, false) => Grip::Loose,
+                grip: match it.is_unchecked {
+                    true => Grip::Unchecked,
+                    false => Grip::Firm,
                 },
                 number: before.saturating_add(place),
                 ends: now + left.clamp(ACCEPT_AFTER, LONGEST_JOB),
@@ -122,6 +126,28 @@ impl Holds {
 impl Announcements {
     pub fn start_run(&mut self) {
         (self.received, self.lost, self.heeded, self.void) = (0, 0, 0, 0);
+        (self.answered, self.early_answers) = Default::default();
+    }
+
+    /// `word` is meant for this run.
+    pub fn hear_answer(&mut self, word: &Bulletin) {
+        let (number, height) = (word.promises_heeded(), word.height());
+        // After a restore, heights start again from a lower one.
+        while self
+            .early_answers
+            .pop_back_if(|it| it.1 >= height)
+            .is_some()
+        {}
+        if number > self.early_answers.back().map_or(self.answered, |it| it.0) {
+            self.early_answers.push_back((number, height));
+        }
+    }
+
+    /// This gateway has that block.
+    pub fn reach(&mut self, height: u64) {
+        while let Some((number, _)) = self.early_answers.pop_front_if(|it| it.1 <= height) {
+            self.answered = number;
+        }
     }
 
     /// `word` brought `count` holds.

@@ -3,6 +3,7 @@
 
 mod dormant;
 mod holds;
+mod presence;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,22 +12,27 @@ use std::{
 
 use tally_api::{
     AccountRow,
-    pb::{Bulletin, JobCopy, Promised, RosterEntry, bulletin::State},
+    pb::{Bulletin, JobCopy, Promised, bulletin::State},
 };
 use tally_health::Silence;
-use tally_timing::{GATEWAY_LEASE, STALL};
+use tally_protocol::{Keyring, NetworkId};
 
-use self::holds::{Announcements, Holds};
 pub(crate) use self::{
     dormant::{Dormant, Sleeper},
     holds::{Grip, slot_of},
+    presence::Sounding,
+};
+use self::{
+    holds::{Announcements, Holds},
+    presence::{Calls, Strays, Touch},
 };
 use crate::{
+    RosterAnswer,
     accounts::{AccountKey, Accounts},
     jobs::JobId,
     limits::{
         ANNOUNCE_WITHIN, BULLETIN_BYTES, BULLETIN_PERIOD, COPY_WINDOW, DORMANT_BYTES,
-        DORMANT_SWEPT, ORPHANED_HOLD, PEER_SILENCE, ROSTER_MEMORY, TICK,
+        DORMANT_SWEPT, LONGEST_JOB, ORPHANED_HOLD, PEER_SILENCE, ROSTER_MEMORY, TICK,
     },
     placed::{Placed, Slot},
 };
@@ -40,6 +46,10 @@ pub(crate) struct CopyId {
 
 struct Peer {
     shares_zone: bool,
+    /// The operator has taken it out of the network.
+    is_revoked: bool,
+    /// It has been found gone, and its strays are reckoned with.
+    has_vanished: bool,
     /// Its last bulletin, without the copies. Absent while it is silent.
     word: Option<Bulletin>,
     heard_at: Option<Instant>,
@@ -67,6 +77,8 @@ struct Outgoing {
     unsent: VecDeque<JobCopy>,
     unconfirmed: VecDeque<(u64, JobId, usize)>,
     unconfirmed_bytes: usize,
+    /// For the next bulletin: copies whose jobs have ended.
+    ended: Vec<u64>,
 }
 
 /// A peer's copies here.
@@ -92,16 +104,14 @@ impl Peer {
         self.word.as_ref().filter(|it| it.your_run == run)
     }
 
-    /// It heeds no hold of this gateway's, and may be sending claims to the log. Those that a replica
-    /// took while its lease lasted show in the second block after that, unless the ledger stalls for
-    /// longer than one fault explains.
-    fn is_cut_off(&self, now: Instant, run: u64, block_before_last: Option<Instant>) -> bool {
-        let may_be_sending = |called_at: Instant| {
-            let lapsed = called_at + GATEWAY_LEASE;
-            now < called_at + ROSTER_MEMORY
-                || (block_before_last < Some(lapsed) && now < lapsed + STALL)
-        };
-        self.answer(run).is_none() && self.called_at.is_some_and(may_be_sending)
+    /// Neither this gateway nor a majority of the replicas has heard of it for so long.
+    fn has_been_silent(&self, time: Duration, calls: &Calls) -> bool {
+        (self.heard_at.max(self.called_at)).map(|at| at + time) < calls.by_majority
+    }
+
+    /// It knows that it may count as gone, if it runs at all.
+    fn is_out_of_touch(&self, now: Instant, calls: &Calls) -> bool {
+        calls.are_fresh(now) && self.has_been_silent(ROSTER_MEMORY, calls)
     }
 
     /// Whether the copies that it has are safe there.
@@ -183,10 +193,9 @@ pub(crate) struct Peers {
     announced: u64,
     /// That number when all holds were last announced again, and the soonest for the next time.
     renewed: (u64, Option<Instant>),
-    /// When a replica last said who has called it.
-    roster_at: Option<Instant>,
-    /// When the last block but one came, and the last.
-    blocks_came: [Option<Instant>; 2],
+    calls: Calls,
+    strays: Strays,
+    pub touch: Touch,
     /// The charter lists another gateway, met or not, or nothing says which there are.
     pub may_be_more: bool,
 }
@@ -203,15 +212,24 @@ impl Peers {
             has_voided: false,
             announced: 0,
             renewed: (0, None),
-            roster_at: None,
-            blocks_came: [None; 2],
+            calls: Calls::default(),
+            strays: Strays::default(),
+            touch: Touch::default(),
             may_be_more: false,
         }
+    }
+
+    /// Nothing is known of what was sent before now, since the process or the ledger's history is new.
+    pub fn start_afresh(&mut self, now: Instant) {
+        (self.strays, self.touch, self.height) = Default::default();
+        self.strays.may_have_left(now);
     }
 
     pub fn meet(&mut self, now: Instant, peer: u32, shares_zone: bool) {
         let known = self.all.entry(peer).or_insert_with(|| Peer {
             shares_zone,
+            is_revoked: false,
+            has_vanished: false,
             word: None,
             heard_at: None,
             called_at: None,
@@ -248,6 +266,7 @@ impl Peers {
             incoming.dormant.orphan_all();
             self.holds.orphan(now, from, &peer.announcements);
             peer.announcements.start_run();
+            self.strays.may_have_left(now);
         }
         peer.announcements.hear(promised.len(), &word);
         self.holds.hear(now, from, promised, word.promised_through);
@@ -256,12 +275,21 @@ impl Peers {
             incoming.lost = before;
         }
         incoming.received = incoming.received.max(word.sent);
-        for copy in copies {
-            if !(has_room && incoming.dormant.keep(now, copy)) {
+        for (place, copy) in (1..).zip(copies) {
+            if !(has_room
+                && incoming
+                    .dormant
+                    .keep(now, before.saturating_add(place), copy))
+            {
                 incoming.lost = incoming.received;
             }
         }
-        peer.heard_at = Some(now);
+        (word.ended_copies.drain(..)).for_each(|it| incoming.dormant.end(it));
+        if word.your_run == self.run {
+            peer.announcements.hear_answer(&word);
+            peer.announcements.reach(self.height);
+        }
+        (peer.heard_at, peer.has_vanished) = (Some(now), false);
         peer.silence.end();
         if word.state() != State::Stuck {
             peer.absence.end();
@@ -283,15 +311,24 @@ impl Peers {
         confirmed
     }
 
-    pub fn hear_roster(&mut self, now: Instant, entries: &[RosterEntry]) {
-        for (index, silent_ms) in entries
+    pub fn hear_roster(&mut self, now: Instant, answer: &RosterAnswer, keyring: &Keyring) {
+        (self.calls).answered(now, answer.replica, answer.asked, keyring.majority());
+        let charter = keyring.keys();
+        for (index, peer) in self.all.iter_mut().filter(|(_, it)| it.has_vanished) {
+            peer.is_revoked = charter.has_retired(&format!("gateway-{index}"), 0);
+        }
+        for (index, silent_ms) in answer
+            .entries
             .iter()
             .filter_map(|it| Some((it.gateway, it.silent_ms?)))
         {
-            self.roster_at = Some(now);
             let called_at = now.checked_sub(Duration::from_millis(silent_ms.into()));
             (self.all.entry(index)).and_modify(|it| it.called_at = it.called_at.max(called_at));
         }
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.own.leaving.is_some()
     }
 
     /// Peers hear of a change at once.
@@ -301,8 +338,35 @@ impl Peers {
         }
     }
 
+    /// Once in each `TICK`. Returns whether the others may have made promises without this gateway.
+    pub fn take_attendance(&mut self, now: Instant, ledger: Option<Sounding>) -> bool {
+        for peer in self.all.values_mut() {
+            let has_vanished = peer.is_out_of_touch(now, &self.calls);
+            if has_vanished && !peer.has_vanished {
+                self.strays.may_have_left(now);
+            }
+            peer.has_vanished = has_vanished;
+        }
+        ledger.inspect(|it| self.strays.sound(*it));
+        self.touch.renew(now, self.counted_until(now), ledger)
+    }
+
+    /// Until when no peer can take this gateway for gone: each that runs hears it, or the rosters tell them.
+    fn counted_until(&self, now: Instant) -> Option<Instant> {
+        let known = self.calls.known_until();
+        let by_peer = self.all.values().map(|it| match it.has_vanished {
+            true => known,
+            false => (it.answer(self.run).and(it.heard_at)).map(|at| at + PEER_SILENCE / 2),
+        });
+        let by_all = by_peer.min().unwrap_or(match self.may_be_more {
+            true => known,
+            false => Some(now + LONGEST_JOB),
+        });
+        by_all.max(known.filter(|_| self.calls.have_spread(now)))
+    }
+
     /// Once in each `TICK`.
-    pub fn tick(&mut self, now: Instant, accounts: Option<&Accounts>) {
+    pub fn tick(&mut self, now: Instant, network: &NetworkId, accounts: Option<&Accounts>) {
         let best = self.best_rank();
         for peer in self.all.values_mut() {
             if best.is_some_and(|(least, _)| least < peer.shortfall()) {
@@ -328,6 +392,7 @@ impl Peers {
             for dormant in self.all.values_mut().map(|it| &mut it.incoming.dormant) {
                 dormant.sweep(
                     now,
+                    network,
                     accounts,
                     (DORMANT_SWEPT * dormant.len()).div_ceil(total),
                 );
@@ -338,6 +403,7 @@ impl Peers {
     pub fn block_came(&mut self, height: u64, rows: &[AccountRow]) {
         (self.height, self.next_sweep) = (height, None);
         self.holds.settle(rows);
+        (self.all.values_mut()).for_each(|it| it.announcements.reach(height));
     }
 
     /// The newest block of any gateway that this one hears.
@@ -353,9 +419,8 @@ impl Peers {
             && self.all.values().all(|it| is_heard(it) || self.is_gone(it))
     }
 
-    /// Neither this gateway nor the replicas have heard of it for a while.
     fn is_gone(&self, peer: &Peer) -> bool {
-        (peer.heard_at.max(peer.called_at)).map(|at| at + ORPHANED_HOLD) < self.roster_at
+        peer.has_been_silent(ORPHANED_HOLD, &self.calls)
     }
 
     fn best_rank(&self) -> Option<((bool, bool), bool)> {
@@ -387,7 +452,8 @@ impl Peers {
     /// Whether a copy at this peer is enough to say "accepted". One in this zone would be lost with
     /// it, so it is only a stopgap unless the network has no other zone. So is one that is stuck.
     fn is_enough(&self, peer: &Peer) -> bool {
-        !peer.is_stuck() && (!peer.shares_zone || self.all.values().all(|it| it.shares_zone))
+        let is_elsewhere = |it: &Peer| !it.shares_zone && !it.is_revoked;
+        !peer.is_stuck() && (!peer.shares_zone || !self.all.values().any(is_elsewhere))
     }
 
     /// Not counting stopgaps.
@@ -434,6 +500,11 @@ impl Peers {
         CopyId { peer, number }
     }
 
+    /// The copy's job can no longer commit.
+    pub fn end(&mut self, copy: CopyId) {
+        (self.all.entry(copy.peer)).and_modify(|it| it.outgoing.ended.push(copy.number));
+    }
+
     /// The last copy that went to this peer is of a job whose phone may have left already.
     pub fn owe(&mut self, peer: u32) {
         (self.all.entry(peer)).and_modify(|it| it.outgoing.owed = it.outgoing.sent);
@@ -465,27 +536,19 @@ impl Peers {
         self.all.values().filter_map(|it| it.answer(self.run))
     }
 
-    pub fn any_is_silent(&self) -> bool {
-        self.all.values().any(|it| it.word.is_none())
-    }
-
-    pub fn note_block_at(&mut self, now: Instant) {
-        self.blocks_came = [self.blocks_came[1], Some(now)];
-    }
-
-    /// This gateway's own lease has lapsed, and some peer may not be hearing it.
-    pub fn may_take_this_one_for_gone(&self, now: Instant) -> bool {
-        let hears = |it: &Peer| {
-            it.answer(self.run).is_some()
-                && it.heard_at.is_some_and(|at| now < at + PEER_SILENCE / 2)
-        };
-        self.roster_at.is_some_and(|at| now > at + GATEWAY_LEASE) && !self.all.values().all(hears)
-    }
-
+    /// Some gateway may be sending rivals to the log, and heeds no hold of this one's.
     pub fn any_is_cut_off(&self, now: Instant) -> bool {
-        self.all
-            .values()
-            .any(|it| it.is_cut_off(now, self.run, self.blocks_came[0]))
+        let is_gone = |it: &Peer| it.has_vanished && it.is_out_of_touch(now, &self.calls);
+        (self.all.values()).any(|it| it.answer(self.run).is_none() && !is_gone(it))
+    }
+
+    /// Only the rosters tell of a gateway that has just been added.
+    pub fn are_all_known(&self, now: Instant) -> bool {
+        self.is_alone() || self.calls.are_fresh(now)
+    }
+
+    pub fn may_have_strays(&self) -> bool {
+        !self.strays.are_decided_at(self.height)
     }
 
     /// Every peer that is running has heeded the holds up to this number.
@@ -493,11 +556,15 @@ impl Peers {
         if self.any_is_cut_off(now) {
             return 0;
         }
-        let heeded = |it: &Bulletin| match it.promises_lost > self.renewed.0 {
+        let heeded = |it: &Peer| match it.answer(self.run)?.promises_lost > self.renewed.0 {
             true => Some(0),
-            false => it.promises_heeded,
+            false => Some(it.announcements.answered),
         };
-        self.answers().filter_map(heeded).min().unwrap_or(u64::MAX)
+        self.all
+            .values()
+            .filter_map(heeded)
+            .min()
+            .unwrap_or(u64::MAX)
     }
 
     /// Whether to announce every hold again now, since a peer has missed some.
@@ -539,6 +606,7 @@ impl Peers {
             is_leaving: self.own.leaving.is_some(),
             reaches_prover: self.own.reaches_prover,
             copies,
+            ended_copies: std::mem::take(&mut peer.outgoing.ended),
             sent: peer.outgoing.sent - peer.outgoing.unsent.len() as u64,
             your_run: peer.word.as_ref().map_or(0, |it| it.run),
             received: peer.incoming.received,

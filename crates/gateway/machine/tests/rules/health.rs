@@ -251,7 +251,7 @@ fn nobody_moves_for_one_pause_or_when_all_are_slow_or_there_is_no_other() {
 }
 
 #[test]
-fn in_an_outage_nothing_is_refused_and_the_pool_goes_on_proving() {
+fn in_an_outage_every_job_is_queued_and_the_pool_goes_on_proving() {
     let mut world = World::new();
     world.makes_blocks = false;
     (world.replicas.iter_mut()).for_each(|it| it.is_cut = true);
@@ -261,7 +261,13 @@ fn in_an_outage_nothing_is_refused_and_the_pool_goes_on_proving() {
         taps.push((world.prove(&intent), intent));
         world.run(100);
     }
-    assert!(taps[..138].iter().all(|(phone, _)| phone.is_accepted()));
+    // The first few may be answered before a block is overdue.
+    assert!(
+        taps[..138]
+            .iter()
+            .all(|(phone, _)| phone.is_only_queued() || phone.is_accepted())
+    );
+    assert!(taps[3..138].iter().all(|(phone, _)| phone.is_only_queued()));
     assert_eq!(world.pool.proofs, 150);
     let figures = world.figures();
     assert_eq!(

@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use tally_api::pb::RosterEntry;
-use tally_gateway_machine::limits::ROSTER_PERIOD;
+use tally_gateway_machine::{RosterAnswer, limits::ROSTER_PERIOD};
 use tally_protocol::Intent;
 
-use crate::world::World;
+use crate::world::{STRAYS_MS, World};
 
 pub const QUEUE: Duration = Duration::from_secs(10);
 
@@ -34,7 +34,7 @@ impl Network {
             network.worlds[index].pool.wait = QUEUE;
             network.meet(index);
         }
-        network.run(300);
+        network.run(STRAYS_MS + 300);
         network
     }
 
@@ -57,8 +57,15 @@ impl Network {
                 silent_ms: Some(now.saturating_sub(*at) as u32),
                 ..RosterEntry::default()
             });
-            let world = &mut self.worlds[from];
-            (world.gateway).handle_roster(world.now, &Vec::from_iter(entries));
+            let (world, entries) = (&mut self.worlds[from], Vec::from_iter(entries));
+            for replica in (0..3).filter(|it| !world.replicas[*it].is_cut) {
+                let answer = RosterAnswer {
+                    replica,
+                    asked: world.now,
+                    entries: entries.clone(),
+                };
+                world.gateway.handle_roster(world.now, &answer);
+            }
         }
     }
 
@@ -90,11 +97,18 @@ impl Network {
         self.restart(gateway);
     }
 
-    /// Through gateway 0, by phones that leave at "accepted".
+    /// Through gateway 0, by phones that leave at "accepted". A claim is promised only with its payment.
     pub fn accept(&mut self, intents: &[Intent]) {
         let phones: Vec<_> = intents.iter().map(|it| self.worlds[0].prove(it)).collect();
         self.run(100);
-        assert!(phones.iter().all(|phone| phone.is_accepted()));
+        for (phone, intent) in phones.iter().zip(intents) {
+            assert!((intent.is_claim() && phone.is_only_queued()) || phone.is_accepted());
+        }
+    }
+
+    /// Until a gateway that has just vanished is found gone, and all that it sent is too old.
+    pub fn outwait_strays(&mut self) {
+        self.run(2000 + STRAYS_MS);
     }
 
     pub fn payments(&self, count: u32) -> Vec<Intent> {

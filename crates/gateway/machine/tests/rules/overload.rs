@@ -18,7 +18,7 @@ pub fn offer(world: &mut World, per_ms: u32, ms: u64) -> (Vec<Phone>, usize) {
 pub fn refused(phones: &[Phone]) -> usize {
     let refusals = phones
         .iter()
-        .filter(|it| !it.waits())
+        .filter(|it| !it.waits() && !it.is_only_queued())
         .filter_map(|it| it.reply().err());
     refusals
         .inspect(|it| assert_eq!(it.message, "the network is full"))

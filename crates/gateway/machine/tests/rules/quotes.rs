@@ -79,8 +79,8 @@ fn a_job_that_later_ones_may_pass_is_accepted_only_if_its_longest_wait_fits() {
         let intents = intents.map(|it| due_in(&world, &it, left_ms));
         let phones = intents.each_ref().map(|it| world.prove(it));
         world.run(100);
-        for phone in &phones {
-            match is_promised {
+        for (phone, intent) in phones.iter().zip(&intents) {
+            match is_promised && !intent.is_claim() {
                 true => assert!(phone.is_accepted()),
                 false => assert!(still_queued(phone).expected_wait_ms < 11_000),
             }
@@ -220,13 +220,27 @@ fn nobody_hears_accepted_after_20_s_with_no_block_even_from_a_gateway_that_has_r
         world.run(2000);
         let onlooker = world.await_outcome(&intent, 0);
         world.run(2000);
-        assert!(phone.waits(), "{restarts}");
+        assert!(if restarts {
+            phone.is_only_queued()
+        } else {
+            phone.waits()
+        });
         assert!(
             onlooker.reply().is_err() || onlooker.is_pending(),
             "{restarts}"
         );
         world.makes_blocks = true;
-        world.run(3000);
+        world.run(if restarts {
+            crate::world::STRAYS_MS
+        } else {
+            3000
+        });
+        let phone = if restarts {
+            world.prove(&intent)
+        } else {
+            phone
+        };
+        world.run(100);
         assert!(phone.is_accepted());
     }
 }

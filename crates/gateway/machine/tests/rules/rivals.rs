@@ -7,7 +7,7 @@ use tally_protocol::Intent;
 use crate::{
     network::Network,
     standby::claiming,
-    world::{GOOD_WITNESS, World},
+    world::{GOOD_WITNESS, STRAYS_MS, World},
 };
 
 #[test]
@@ -159,7 +159,7 @@ fn a_claim_yields_at_a_gateway_that_was_paused_when_the_payment_was_accepted() {
         }
         network.run(150);
         network.stopped = vec![2];
-        network.run(1500);
+        network.outwait_strays();
         network.accept(&payment);
         network.run(1500);
         network.stopped.clear();
@@ -374,8 +374,10 @@ fn no_payment_is_accepted_while_a_gateway_that_reaches_the_ledger_cannot_be_told
     network.run(3000);
     assert!(phone.waits() && onlooker.is_pending() && network.worlds[0].figures().lacks_standby);
     network.stopped = vec![2];
-    network.run(2000);
-    assert!(phone.is_accepted());
+    network.run(2200);
+    assert!(phone.is_only_queued());
+    network.run(STRAYS_MS);
+    network.accept(&[network.worlds[0].first(1)]);
 }
 
 #[test]
@@ -389,7 +391,7 @@ fn a_gateway_that_was_cut_off_from_everything_sends_no_claim_before_it_has_heard
     network.run(100);
     network.cuts = vec![(0, 2), (2, 0), (1, 2), (2, 1)];
     (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = true);
-    network.run(2000);
+    network.outwait_strays();
     network.accept(&payment);
     network.run(2000);
     (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = false);
@@ -477,10 +479,9 @@ fn set_cut(network: &mut Network, is_cut: bool) {
 fn a_claim_that_was_leaving_for_the_log_as_a_cut_began_yields_to_a_payment() {
     let mut accepted = 0;
     // The cut falls at each point between two calls to the roster, and lasts about as long as peers wait.
-    for (begins_ms, lasts_ms) in (1000..1500)
-        .step_by(90)
-        .flat_map(|it| [1000, 1200, 1400, 1600, 2000].map(|lasts| (it, lasts)))
-    {
+    for (begins_ms, lasts_ms) in (1000..1500).step_by(90).flat_map(|it| {
+        [1000, 1200, 1400, 1600, 2000, 8000, 9000, 10_000, 11_000].map(|lasts| (it, lasts))
+    }) {
         let mut network = Network::new(&[0, 1, 2]);
         network.run(begins_ms);
         let (payment, world) = (network.payments(1), &mut network.worlds[2]);
@@ -492,7 +493,7 @@ fn a_claim_that_was_leaving_for_the_log_as_a_cut_began_yields_to_a_payment() {
         network.run(lasts_ms);
         let phone = network.worlds[0].prove(&payment[0]);
         network.run(100);
-        let was_accepted = !phone.waits() && phone.is_accepted();
+        let was_accepted = !phone.waits() && !phone.is_only_queued() && phone.is_accepted();
         accepted += usize::from(was_accepted);
         set_cut(&mut network, false);
         network.worlds[2].stores_nothing = false;
@@ -531,10 +532,13 @@ fn nobody_is_promised_a_nonce_until_the_blocks_show_what_a_lost_gateway_had_sent
         network.stopped = vec![2];
         network.run(900);
         network.worlds[0].feed_is_frozen = feed_is_frozen;
-        network.run(800);
+        network.outwait_strays();
         let payment = network.payments(1);
         let phone = network.worlds[0].prove(&payment[0]);
         network.run(100);
-        assert_eq!(!phone.waits() && phone.is_accepted(), !feed_is_frozen);
+        assert_eq!(
+            !phone.waits() && phone.reply().is_ok() && phone.is_accepted(),
+            !feed_is_frozen
+        );
     }
 }

@@ -301,16 +301,18 @@ fn a_claim_yields_at_a_gateway_that_neither_holds_the_payment_nor_stands_by_for_
         let (payments, world) = (network.payments(30), &mut network.worlds[1]);
         let claim = |note: u8| claiming(world, &payments[usize::from(note / 2)], note);
         let claims: Vec<_> = (0..60).map(claim).collect();
+        world.pool.wait = 2 * QUEUE;
         claims.iter().for_each(|it| _ = world.prove(it));
         network.run(2000);
         network.stopped = vec![1; stopped[0]];
-        network.run(1500);
+        network.outwait_strays();
         network.accept(&payments[1..]);
         network.stopped = vec![1; stopped[1]];
         network.run(13_000);
         assert_eq!(network.committed(0, &payments), 29);
         let commits = (0..4).map(|gateway| network.committed(gateway, &claims));
-        assert_eq!(commits.sum::<usize>(), 1);
+        // A claim has no standby.
+        assert_eq!(commits.sum::<usize>(), 1 - stopped[1]);
     }
 }
 
@@ -399,15 +401,14 @@ fn a_job_that_is_taken_up_where_it_is_known_gives_its_patience_to_the_next_stand
 
 #[test]
 fn a_standby_keeps_a_job_that_it_has_called_accepted_itself() {
-    let mut network = Network::new(&[0, 1, 2]);
-    network.cuts = vec![(0, 2), (2, 0)];
-    network.run(1500);
+    let mut network = Network::new(&[0, 1, 0]);
     let payment = network.payments(1);
     network.worlds[0].pool.quote = Some(Duration::from_secs(2));
-    network.worlds[0].prove_with(&payment[0], GOOD_WITNESS, 5000);
+    network.worlds[0].prove_with(&payment[0], GOOD_WITNESS, 15_000);
+    network.worlds[1].pool.wait = 2 * QUEUE;
     network.run(100);
     network.stopped = vec![0];
-    network.run(1500);
+    network.outwait_strays();
     assert_eq!(network.worlds[1].figures().jobs, 1, "it was not taken up");
     let phone = network.worlds[1].prove(&payment[0]);
     network.run(100);
@@ -419,9 +420,7 @@ fn a_standby_keeps_a_job_that_it_has_called_accepted_itself() {
 
 #[test]
 fn a_standby_keeps_a_job_for_a_dead_gateway_when_another_that_had_it_is_back() {
-    let mut network = Network::new(&[0, 1, 2]);
-    network.cuts = vec![(0, 1), (1, 0)];
-    network.run(1500);
+    let mut network = Network::new(&[0, 0, 1]);
     let payment = network.payments(1);
     for (gateway, patience_ms) in [(0, 5000), (1, 0)] {
         network.worlds[gateway].pool.quote = Some(Duration::from_secs(2));

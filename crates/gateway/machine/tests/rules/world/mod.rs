@@ -29,6 +29,8 @@ use self::{
 
 pub const MS: Duration = Duration::from_millis(1);
 pub const BLOCK: Duration = Duration::from_millis(125);
+/// What a gateway sent before it started or was found gone is too old by then.
+pub const STRAYS_MS: u64 = 9000;
 pub const GOOD_WITNESS: &[u8] = b"the owner's";
 /// The seed of the key that makes every proof.
 pub const PROVER: u8 = 40;
@@ -83,6 +85,11 @@ impl Phone {
 
     pub fn is_accepted(&self) -> bool {
         matches!(self.outcome(), Outcome::Accepted { .. })
+    }
+
+    /// Its job waits in the pool, with no promise.
+    pub fn is_only_queued(&self) -> bool {
+        self.reply().is_err_and(|it| it.is_queued)
     }
 
     pub fn answer(&self) -> Answer {
@@ -145,6 +152,8 @@ pub struct World {
     pub bulletins: Vec<(u32, pb::Bulletin)>,
     pub journal: BTreeMap<u64, pb::JournalSegment>,
     pub disk_hangs: bool,
+    /// How many the disk has room for.
+    pub disk_jobs: usize,
     pub follows: usize,
     pub offer_streams: usize,
     pub verified: usize,
@@ -166,7 +175,7 @@ impl World {
     /// A gateway that has been serving for a while.
     pub fn new() -> Self {
         let mut world = Self::starting(TestNetwork::default());
-        world.run(3000);
+        world.run(STRAYS_MS + 5000);
         world
     }
 
@@ -197,6 +206,7 @@ impl World {
             bulletins: Vec::new(),
             journal: BTreeMap::new(),
             disk_hangs: false,
+            disk_jobs: usize::MAX,
             follows: 0,
             offer_streams: 0,
             verified: 0,
@@ -268,9 +278,18 @@ impl World {
             if let Some(write) = self.gateway.poll_journal(self.now)
                 && !self.disk_hangs
             {
-                self.journal.extend(write.segment);
                 (write.obsolete.iter()).for_each(|it| _ = self.journal.remove(it).unwrap());
-                self.gateway.handle_journal_written(self.now);
+                let segments = self
+                    .journal
+                    .values()
+                    .chain(write.segment.iter().map(|it| &it.1));
+                if segments.map(|it| it.jobs.len()).sum::<usize>() > self.disk_jobs {
+                    (self.journal).extend(write.segment.map(|it| (it.0, Default::default())));
+                    self.gateway.handle_journal_failed(self.now);
+                } else {
+                    self.journal.extend(write.segment);
+                    self.gateway.handle_journal_written(self.now);
+                }
                 continue;
             }
             let timeout = self.gateway.poll_timeout();
