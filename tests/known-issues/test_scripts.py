@@ -15,7 +15,9 @@ from harness.verdict import BugShownError, known
 HERE = Path(__file__).parent
 SCRIPTS = {"-".join(it.stem.split("-")[:2]): it for it in sorted(HERE.glob("scripts/*.py"))}
 SETTINGS = tomllib.loads((HERE / "scripts.toml").read_text())
-LIMIT_S = 800
+LIMIT_S = 1200
+INSIDE = 'ip link set lo up; mount -t tmpfs none "$TMPDIR"; env --default-signal "$@"; exit'
+"""The shell stays as the namespace's first process, which inherits the orphans."""
 
 
 def case(bug: str) -> object:
@@ -35,11 +37,10 @@ def play(bug: str, libraries: list[Path], log: Path) -> int:
     }
     env |= {"PYTHONPATH": os.pathsep.join(map(str, libraries)), "PYTHONUNBUFFERED": "1"}
     env |= {"GRPC_VERBOSITY": "NONE", "GRPC_ENABLE_FORK_SUPPORT": "0"}
-    # The shell stays as the namespace's first process, which inherits the orphans.
-    shell = "sh", "-c", 'ip link set lo up && env --default-signal "$@"; exit $?', "sh"
+    shell = "sh", "-ec", INSIDE, "sh"
     script = sys.executable, SCRIPTS[bug], *SETTINGS.get(bug, {}).get("options", [])
-    with tempfile.TemporaryDirectory() as scratch, log.open("w") as out:
-        os.chmod(scratch, 0o755)  # Some scripts run a node as another user.
+    # Some scripts run a node as another user, who must be able to reach its folder.
+    with tempfile.TemporaryDirectory(dir="/tmp") as scratch, log.open("w") as out:
         return subprocess.run(
             [*APART, *shell, *script],
             env=env | {"TMPDIR": scratch},

@@ -140,7 +140,7 @@ class Net:
     def at(self, second):
         time.sleep(max(0, second - self.now()))
 
-    def bench(self, cores, *more, lead=5, name="bench", sets_clock=True, **keys):
+    def bench(self, cores, *more, lead=10, name="bench", sets_clock=True, **keys):
         """Starts a load `lead` seconds from now, which becomes second 0. The keys are a
         workload's, in TOML."""
         keys = {"seed": 23, "wallets": 100_000, **keys}

@@ -111,14 +111,6 @@ class Net:
         path.chmod(mode)
         return path
 
-    def wallet(self, name, money=0):
-        device = Device(self, name)
-        device.phrase = device("new", f"--network={self.client}")["phrase"]
-        if money:
-            self.bank("pay", device.address, money)
-            device("claim")
-        return device
-
     def close(self):
         for child in self.children:
             with contextlib.suppress(ProcessLookupError):
@@ -146,10 +138,6 @@ class Device:
 
     def spawn(self, *words, **how):
         return self.net.spawn(self.net.program, *self.words, *words, log=self.name, **how)
-
-    @property
-    def address(self):
-        return self("address")["address"]
 
     def serve(self, *options, **how):
         return Server(self, options, how)

@@ -102,23 +102,9 @@ class Bucket:
         )
 
 
-def error(status, code):
-    return (
-        status,
-        {"Content-Type": "application/xml"},
-        f"<Error><Code>{code}</Code></Error>".encode(),
-    )
-
-
 def back_up_often(net, blocks=40):
     for node in net.replicas:
         path = net.folder / node / "node.toml"
         text = path.read_text().replace("[settings]\n", "")
         head, mark, store = text.partition("[settings.store]")
         path.write_text(f"{head}\n[settings]\ncheckpoint_blocks = {blocks}\n{mark}{store}")
-
-
-def metric(net, node, name):
-    port = next(it for it in net.listed if it["node"] == node)["metrics_port"]
-    lines = get(port, "/metrics")[1].replace("{}", "").splitlines()
-    return next((float(it.split()[1]) for it in lines if it.startswith(f"tally_{name} ")), None)

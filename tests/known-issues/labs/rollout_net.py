@@ -145,20 +145,6 @@ class Net:
             program or self.program, *command.split(), "--dir", dir or self.dir, *words, **how
         )
 
-    def issue(self, role, dir=None, host=HOST, start=True):
-        node = (
-            self.op(
-                f"credential issue {role}", "--host", host, "--first-port", self.ports(), dir=dir
-            )
-            .stdout.split()[1]
-            .rstrip(".")
-        )
-        shutil.rmtree(self.hosts / node, ignore_errors=True)
-        self.deploy(node, dir=dir)
-        if start:
-            self.start(node)
-        return node
-
     def spawn(self, *line, log):
         with (self.root / f"{log}.log").open("ab") as out:
             child = subprocess.Popen(

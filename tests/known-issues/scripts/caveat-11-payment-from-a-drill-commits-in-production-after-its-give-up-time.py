@@ -46,6 +46,7 @@ async def case(net):
             if it.parent.name.split("-")[0] in ("replica", "gateway", "dispatcher", "prover")
         )
     ).ready()
+    time.sleep(12)  # Gateways that have just started promise nothing.
     tester = Device(drill, "tester")
     if CONTROL:
         issuer(drill)("pay", tester.new().address, 1000)

@@ -56,7 +56,13 @@ async def case(net):
         )
     )
     said = tally(
-        "receipt", "verify", forged, f"--network={net.client}", f"--to={shop}", check=False
+        "receipt",
+        "verify",
+        "--offline",
+        forged,
+        f"--network={net.client}",
+        f"--to={shop}",
+        check=False,
     )
     return (
         said.returncode == 0,

@@ -2,12 +2,15 @@
 sets a base tier that allows the amount, with `--plain-transactions 0`, as docs/tiers.md advises.
 `--control` has 200 there."""
 
+import time
+
 from labs.caveat_net import main, within
 from labs.common import CONTROL, came_about
 
 
 def case(net):
     net.up("--timer-proofs", "--slots=1")
+    time.sleep(12)  # Gateways that have just started promise nothing.
     ann, shop = net.wallet("ann", 1000), net.wallet("shop")
     crowd = [net.wallet(f"crowd-{it}") for it in range(30)]
     net.bank("payout", net.file("address,amount\n" + "".join(f"{it.address},10\n" for it in crowd)))

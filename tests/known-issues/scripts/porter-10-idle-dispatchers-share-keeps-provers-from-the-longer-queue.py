@@ -12,6 +12,7 @@ from labs.porter_load import Phones, build, pool
 async def case(net):
     build(net, 12_200, gateways="ab", dispatchers="abc", provers="abc" * 12)
     net.ready()
+    await asyncio.sleep(12)  # Gateways that have just started promise nothing.
     await asyncio.sleep(2)
     phones = Phones(net, life_s=40)
     load = asyncio.create_task(

@@ -12,6 +12,7 @@ from labs.porter_load import Phones, build, pool
 async def case(net):
     build(net, 5200, gateways="ab", dispatchers="ab" if CONTROL else "aabb", provers="ab" * 8)
     net.ready()
+    await asyncio.sleep(12)  # Gateways that have just started promise nothing.
     await asyncio.sleep(2)
     phones = Phones(net, life_s=40)
     load = asyncio.create_task(

@@ -15,6 +15,7 @@ from labs.porter_load import Phones, build, pool
 async def case(net):
     build(net, 5600, gateways="ab", dispatchers="ab" if CONTROL else "aabb", provers="ab" * 8)
     net.ready()
+    await asyncio.sleep(12)  # Gateways that have just started promise nothing.
     await asyncio.sleep(2)
     phones, struck = Phones(net, life_s=40), net.all("dispatcher")[: 1 if CONTROL else 2]
     load = asyncio.create_task(

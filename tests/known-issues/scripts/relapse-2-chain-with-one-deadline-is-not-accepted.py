@@ -16,6 +16,7 @@ LENGTH = 400
 
 async def main(net, control):
     net.make(wallets=4, slots=4).start().ready()
+    await asyncio.sleep(12)  # Gateways that have just started promise nothing.
     session = await net.session()
     for payer in net.wallets[1:]:
         tip = await net.tip(session)

@@ -13,6 +13,7 @@ COUNT, LIFE_S = 170, 45
 
 async def case(net):
     net.init(funded=2 * COUNT, gateways=3, slots=1).start().ready()
+    await asyncio.sleep(12)  # Gateways that have just started promise nothing.
     wallets = accounts(net)
 
     async def accepted(caller, payers):
