@@ -13,4 +13,5 @@ A kernel that refuses such a transaction needs that extra veto too, and does the
 
 **Test.** `a_governing_key_vetoes_in_whichever_role_it_pays_and_the_heir_is_told_so` in [succession.rs](../../crates/wallet/machine/tests/machine/succession.rs).
 
-**Cost.** While a recovery is pending, a wallet and a prover of different releases build different bytes for such a key's lesser role. The prover refuses the transaction, where it once committed and vetoed nothing. `recover veto` has the same bytes in both, and ends that state.
+**Cost.** While a recovery is pending, a wallet and a prover of different releases build different bytes for such a key's lesser role. The prover refuses the transaction, where it once committed and vetoed nothing. `recover veto` has the same bytes in both, and we took it for a prompt way out.
+That was wrong: it waits behind the refused payment until that gives up, which is assay-1. We kept the fix, since that wait is loud and ends, while the old bug lost the account in silence.

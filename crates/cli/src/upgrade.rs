@@ -31,6 +31,7 @@ pub async fn run(args: Args) -> Result<()> {
             folder.display()
         );
     }
+    operator.mend_rulebook().await?;
     if args.finish {
         operator.finish_upgrade().await?;
     }

@@ -7,13 +7,20 @@ use tally_api::{
 use tally_cluster::LocalCluster;
 use tally_node::{Peer, amendments};
 use tally_proof::Effort;
-use tally_protocol::{Amendment, Change, Grant, Namespace, RELEASE, Rulebook, encode};
+use tally_protocol::{
+    AccountId, Amendment, Change, Fee, Grant, Namespace, RELEASE, Rulebook, SealingKey, Tag, Tiers,
+    encode,
+};
 
 use super::{pose_as, register::tally, upgrades::join};
 use crate::harness::{Network, eventually, settle};
 
 impl Network {
     pub async fn start_at_release_5() -> Self {
+        Self::start_at_release_5_with(Vec::new()).await
+    }
+
+    async fn start_at_release_5_with(changes: Vec<Change>) -> Self {
         let start = async |cluster: &LocalCluster| {
             let authority = cluster.operator().authority().unwrap();
             for folder in std::fs::read_dir(cluster.dir()).unwrap() {
@@ -22,6 +29,7 @@ impl Network {
                     let mut opening = Amendment::clone(&amendments::read(&path).unwrap()[0]);
                     assert_eq!(opening.changes[0], Change::LeastRelease(RELEASE));
                     opening.changes[0] = Change::LeastRelease(5);
+                    opening.changes.extend(changes.clone());
                     let opening = opening.sign(&cluster.genesis().network(), &authority);
                     amendments::write(&path, &[opening]).unwrap();
                 }
@@ -145,4 +153,33 @@ async fn a_proof_by_the_older_kernel_counts_until_the_upgrade_is_finished() {
     assert_eq!(refusal.cause(), Cause::BadProof);
     assert!(refusal.message.contains("outdated release"), "{refusal}");
     network.commit(&payment).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_upgrades_first_step_vouches_for_the_fees_of_an_earlier_base_tier() {
+    let next = |last: &Rulebook, sweep_at| {
+        let mut tiers = Tiers::default();
+        tiers.base.fee = Some(Fee {
+            basis_points: 150,
+            sweep_at,
+            collector: (
+                AccountId([1; 32]),
+                SealingKey::from_secret(&[2; 32]),
+                Tag([3; 8]),
+            ),
+        });
+        last.followed_by(tiers, std::iter::empty())
+    };
+    let high = next(&Rulebook::FIRST, 5000);
+    let lowered = next(&high, 1000);
+    let network =
+        Network::start_at_release_5_with([high, lowered].map(Change::Rulebook).into()).await;
+    let bound = async || {
+        let snapshot = network.operator().snapshot().await.unwrap();
+        snapshot.register.rulebook().map(Rulebook::owed_bound)
+    };
+    assert_eq!(eventually("the register opens", bound).await, 1000);
+    tally(network.dir(), "upgrade").await.success();
+    let is_raised = async || bound().await.filter(|it| *it == 5000);
+    eventually("the earlier bound is back", is_raised).await;
 }
