@@ -24,7 +24,7 @@ Every entry is listed below, by topic. [The bugs](bugs/README.md) have a page of
 
 ## Releases
 
-Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.0 is 71001ba and 0.4.0 is 675d7b9a.
+Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.0 is 71001ba, 0.4.0 is 675d7b9a and 0.5.0 is 8614a585.
 
 ## The protocol
 
@@ -45,6 +45,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [A kit that lasts](lasting-kit.md)
 - [A refusal needs a current read](current-refusals.md)
 - [A bond on reclaims in bulk](reclaim-bond.md)
+- [A second version of ruled accounts](ruled-accounts-version-2.md)
 
 ## Wallets
 
@@ -76,6 +77,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [What timing the wallet found](wallet-timings.md)
 - [Making "will never commit" hold on every device](wallet-void-keys.md)
 - [Other examples of the same mistakes](second-examples.md)
+- [What a wallet remembers of its account's keys](succession.md)
+- [Merging a pair's requests](shop-merging.md)
+- [Where a period ends](shop-period-ends.md)
 
 ## Links
 
@@ -128,6 +132,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [A gateway's limit, and its cost in calm](a-gateways-limit.md)
 - [Key agreements and signatures, eight at a time](curve-in-lanes.md)
 - [A gateway that is short of cores](short-of-cores.md)
+- ["Accepted" rests on evidence, and never on time](accepted-on-evidence.md)
 
 ## The pool
 
@@ -174,6 +179,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Three regions, and the loss of one](regions.md)
 - [The country's evening on separate machines](three-regions.md)
 - [The country's evening, on a fleet that is sized by packets](country-again.md)
+- [A notary that is founded once, and compared for good](founded-notary.md)
 
 ## State and storage
 
