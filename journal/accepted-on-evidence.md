@@ -43,3 +43,5 @@ The replicas keep their lease, for gateways of 0.5.0. The rule holds once every 
 - A job that was written to the journal, and whose gateway died before any peer heard of it, comes back as a rival that nobody named. The window is the few milliseconds between the two, or a second if the gateway was cut off first.
 - Holds cover nonces and not notes. A payment that takes a revocable note along fails if the note's payer takes it back first.
 - A leap of the chain clock, or a new rulebook, still ends earlier promises.
+- The independent check got its accepted jobs from outages, so its faults now meet few or none. It needs a short pool.
+- The tests' longer start showed an older fault. `only_an_outage_that_held_a_crowd_has_wallets_defer_and_only_for_a_while` passes if its outage begins at 3 s or 14 s, and fails at 3.5 s or 9 s, before this change as after it. Probably the waiting reads are answered before the first block comes, and so are not counted as a backlog.

@@ -25,7 +25,7 @@ fn a_claim_that_has_left_bars_its_nonce_whatever_becomes_of_its_gateway() {
         (2, |it| it.restart(2)),
     ];
     for (case, (claims_gateway, fault)) in faults.into_iter().enumerate() {
-        for stall_ms in [0, 5000] {
+        for stall_ms in [0, 5000, 15_000, 30_000] {
             let mut network = Network::new(&[0, 1, 2]);
             let (payment, world) = (network.payments(1), &mut network.worlds[claims_gateway]);
             world.stores_nothing = true;
