@@ -175,7 +175,11 @@ impl<'a> Writer<'a> {
             health.retired_since =
                 is_retired.then(|| health.retired_since.unwrap_or_else(Instant::now));
         }
-        let retired = self.retire_the_former().await;
+        // To a replica with outdated settings, the former place is the one in use.
+        let retired = match is_retired {
+            true => Ok(()),
+            false => self.retire_the_former().await,
+        };
         restore.health.lock().unretired = retired.err().map(|it| format!("{it:#}"));
         let pruned = restore.ask_notary(move |it| it.prune(&own)).await;
         pruned.map(|()| true).map_err(Error::msg)
@@ -254,17 +258,22 @@ impl Restore {
             "it does not serve: `tally status` says why"
         );
         let adopted = self.ask_notary(move |notary| {
+            let was_readable = notary.head().is_ok();
             if may_found || notary.0.is_own {
                 notary.adopt(shown.report.chain)?;
             }
-            notary.head()
+            notary.head().map(|head| (head, was_readable))
         });
+        let (head, was_readable) = adopted.await.map_err(Error::msg)?;
         ensure!(
-            adopted.await.map_err(Error::msg)?.is_some(),
+            head.is_some(),
             "it finds {} empty, and another replica does not: mount it, or correct its node.toml",
             self.notary.0.name()
         );
-        self.tell(|it| it.handle_retired()).await?;
+        // After a move back to a retired place, the next visit has yet to retire the other.
+        if was_readable {
+            self.tell(|it| it.handle_retired()).await?;
+        }
         let store = self.driver.get().and_then(|it| it.store.get()).cloned();
         let data = self.folder.data_dir();
         tokio::task::spawn_blocking(move || store.map_or(Ok(()), |it| it.adopt(&data))).await?

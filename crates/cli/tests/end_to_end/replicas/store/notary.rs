@@ -445,6 +445,46 @@ async fn a_rollback_that_a_stale_notary_hid_stops_being_served_once_the_real_one
 }
 
 #[tokio::test]
+async fn old_settings_retire_the_notary_in_use_only_once_their_place_is_adopted() {
+    let replicas = Replicas::start().await;
+    replicas.notarize_the_tip().await;
+    let (dir, place) = (replicas.dir().to_owned(), replicas.dir().join("new"));
+    let folder = replicas.folder(ALL[0]).unwrap();
+    let configs = ALL.map(|it| dir.join(it.to_string()).join("node.toml"));
+    let configs = configs.map(|path| (fs::read(&path).unwrap(), path));
+    copy_folder(&dir.join("notary"), &place);
+    let store = Settings::of(&folder).unwrap().location;
+    let store = store.as_deref().unwrap_or(NodeFolder::DEFAULT_STORE);
+    let set_store = ["backup", "set-store", "--dir", text(&dir), store];
+    run(set_store.into_iter().chain(["--notary", text(&place)]))
+        .await
+        .success();
+    replicas.restart_all().await;
+    replicas.pay(1).await;
+    let folder = replicas.folder(ALL[0]).unwrap();
+    let old = NotaryStore::former(&folder, "../notary".into()).unwrap();
+    let new = NotaryStore::open(&folder, &Settings::of(&folder).unwrap(), None).unwrap();
+    eventually("the old place is retired", async || old.head().err()).await;
+    // With this, every replica has recorded the new place.
+    replicas.adopt_store().await.success();
+
+    for (replica, (config, path)) in ALL.into_iter().zip(configs) {
+        fs::write(path, config).unwrap();
+        replicas.restart(replica).await.unwrap();
+        replicas.pay(1).await;
+    }
+    // A replica visits within a second of serving.
+    sleep(Duration::from_secs(2)).await;
+    new.head().expect("the notary in use is not retired");
+
+    replicas.adopt_store().await.success();
+    eventually("the new place is retired", async || new.head().err()).await;
+    replicas.kill_all();
+    replicas.restart_all().await;
+    replicas.pay(1).await;
+}
+
+#[tokio::test]
 async fn the_place_that_a_notary_has_moved_from_hides_no_rollback() {
     let mut replicas = Replicas::start().await;
     replicas.notarize_the_tip().await;
