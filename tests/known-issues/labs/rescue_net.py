@@ -225,6 +225,15 @@ class Wallet:
         return json.loads(lines[0]) if lines else {}
 
 
+def spend_again(net, payer, payee, amount):
+    """After a rollback that is served: the block in which another phone of `payer` pays, and the
+    audit's losses."""
+    payer.words[-1] = net.root / "other-phone.wallet"
+    tally(*payer.words, "restore", "--network", net.dir / "client.json", stdin=payer.phrase)
+    again = payer("pay", payee.address, amount, "--key", "second")
+    return again["height"], json.loads(net.op("audit", "--json").stdout)["restores"]
+
+
 def serves(net, seconds):
     return within(seconds, lambda: all(net.status(it).get("ready") for it in net.nodes))
 

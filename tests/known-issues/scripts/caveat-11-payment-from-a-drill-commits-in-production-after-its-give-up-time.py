@@ -5,7 +5,6 @@ as the manual says."""
 
 import asyncio
 import contextlib
-import json
 import signal
 import time
 
@@ -58,15 +57,15 @@ async def case(net):
     drill.signal(
         signal.SIGSTOP, *drill.all("replica")
     )  # A stall of seconds, so that the gateway journals the job.
-    time.sleep(2)
     said, began = (
-        tester.attempt("--give-up=20", "pay", shop.address, 700, "--key=test", "--no-wait"),
+        tester.attempt(
+            "--give-up=20", "--timeout=5", "pay", shop.address, 700, "--key=test", "--no-wait"
+        ),
         time.monotonic(),
     )
     print("in the drill:", said.stdout, said.stderr)
     if said.returncode == 1:
         return False, "the drill's wallet refuses to sign"
-    came_about(json.loads(said.stdout)["status"] == "accepted", "the payment was not accepted")
     drill.kill(*drill.running)
     await asyncio.sleep(35)
 
@@ -76,6 +75,7 @@ async def case(net):
         for it in drill.folder.glob("gateway-*/data/**/*")
         if it.is_file() and "accepted" in str(it)
     )
+    came_about(account in journal, "the gateway did not journal the job")
     intent = field(journal, at := journal.index(b"\2" + caller.genesis.network[:4] + account))
     sealed, id, witness = (
         field(journal, at + len(intent) + 3),

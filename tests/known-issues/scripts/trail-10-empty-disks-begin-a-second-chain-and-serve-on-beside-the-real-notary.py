@@ -1,6 +1,6 @@
-"""Every machine comes up without its volumes: `data/` is empty, and the store is a bare mount
-point. The operator runs `tally status --wait` from a copy of its folder that was saved just
-after `tally init`.
+"""Every machine comes up without its volumes: each node's folder is as it was deployed, and the
+store is a bare mount point. The operator runs `tally status --wait` from a copy of its folder
+that was saved just after `tally init`.
 
 Renames stand for mounting. With --control the store is mounted all the time."""
 
@@ -24,6 +24,7 @@ def case(net):
     for node in net.nodes:
         if (data := net.hosts / node / "data").exists():
             data.rename(net.root / f"{node}-data")
+        copy(spare / node, net.hosts / node)
 
     def tips(folder):
         return sorted(

@@ -27,9 +27,10 @@ async def case(net):
     came_about(len(early) > 100, "too few payments were accepted")
     net.kill(*net.all("gateway"))
     net.start("gateway-1", "gateway-2", *["gateway-0"] * CONTROL)
-    await asyncio.sleep(5)
+    await asyncio.sleep(12)
     caller = Caller(net, "gateway-1")
     late = await accepted(caller, wallets[COUNT:])
+    came_about(late, "no payment was accepted while a gateway was away")
     net.start()
     lost = [[await caller.ending(it) for it in group].count("never") for group in (early, late)]
     return (
