@@ -19,6 +19,7 @@ use rustix::fs::statvfs;
 use tally_archive::{Archive, Limits, NewBlock};
 use tally_cluster::LocalCluster;
 use tally_consensus::{Bodies, Position};
+use tally_history::{NotaryStore, Settings};
 use tally_ledger::{Checkpoint, Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, View};
 use tally_node::{NodeFolder, Role};
 use tally_protocol::{
@@ -193,6 +194,8 @@ fn hand_over(
     fs::create_dir_all(data.join(LEDGER))?;
     // Blocks with no log would be a restored disk, which waits for a resume.
     fs::create_dir_all(data.join(LOG))?;
+    // Only a first start with no blocks would found it.
+    NotaryStore::open(replica, &Settings::of(replica)?, None)?.begin()?;
     for file in checkpoint.files() {
         let link = data.join(LEDGER).join(file.file_name().unwrap_or_default());
         fs::hard_link(&file, &link).with_context(|| format!("cannot make {}", link.display()))?;

@@ -102,7 +102,9 @@ impl<'a> Writer<'a> {
         let mut last = None::<(Instant, Tip)>;
         loop {
             _ = timeout(LEADER_WRITES_EVERY, tips.changed()).await;
-            let Some(tip) = self.newest().filter(|_| self.log.status().borrow().leading) else {
+            // Nobody else writes to a notary that is this replica's own.
+            let writes = self.log.status().borrow().leading || self.restore.notary.0.is_own;
+            let Some(tip) = self.newest().filter(|_| writes) else {
                 health.lock().tips.end(Ok(()));
                 last = None;
                 continue;

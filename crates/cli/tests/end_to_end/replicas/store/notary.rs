@@ -412,7 +412,18 @@ async fn an_older_network_with_no_shared_store_says_so_and_notices_a_rollback_of
     let kept = [replicas.pay(1).await];
     replicas.notarize_the_tip().await;
     replicas.alarm_with(ALL[0], "share no notary").await;
-    replicas.lose_a_payment("data").await;
+    let earlier = Snapshot::of(&replicas);
+    replicas.restart_all().await;
+    replicas.pay(1).await;
+    let lost = replicas.tip().await.height;
+    for replica in ALL {
+        let folder = replicas.folder(replica).unwrap();
+        let own = NotaryStore::open(&folder, &Settings::of(&folder).unwrap(), None).unwrap();
+        let has_it = async || own.head().ok()??.tip.filter(|it| it.height >= lost);
+        eventually("its own notary has the block", has_it).await;
+    }
+    replicas.kill_all();
+    earlier.roll_back("data");
     (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
     replicas.try_resume().await.success();
     replicas.assert_all_keep(&kept).await;
