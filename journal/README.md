@@ -250,6 +250,8 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Tests that changed after 72cfdfea](changed-tests-4.md)
 - [Tests that changed between 675d7b9a and 616ae2d6](changed-tests-5.md)
 - [Tests that changed after 844fb97e](changed-tests-6.md)
+- [Tests that changed after 8614a585](changed-tests-7.md)
+- [What the fixes of 0.6.0 cost](cost-of-0.6.md)
 - [Fresh tests of the fixes](fresh-tests/README.md)
   - [A fresh test of the fixes under "Accepted"](fresh-tests/accepted.md)
   - [A fresh test of the wallet's command line, payouts, HTTP API and Python binding](fresh-tests/clients.md)

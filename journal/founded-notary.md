@@ -33,3 +33,10 @@ One rule now judges the notary's tips and the gateways' headers. The witness is 
 ## What no design removes
 
 A rollback that takes along the notary and every gateway and dispatcher, or blocks that none of them saw.
+
+## What the first whole run of CI showed
+
+- `tally bench` starts replicas from a made-up checkpoint, so none of them founded the notary. The benchmark now does.
+- `an_older_network_with_no_shared_store…` saw a rollback served. There each replica has a notary of its own, and a follower wrote to it only at its visits. By reading, two had written nothing since the snapshot. Such a replica now writes every second.
+  The test waited for one replica's notary, and now waits for all three. Nobody but its author has read that change.
+- `killing_every_process_at_once_loses_no_receipted_payment` failed its audit once, in an invalid run at a load of over 200. Its report was not kept, so we only suppose that it was blackout-1. Six more runs of that workload had clean audits.

@@ -28,6 +28,11 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - apps-10: [A reclaim never answered on a busy till](apps-10-reclaim-hangs-on-a-busy-till.md)
 - apps-11: [A restored app refunded a payment twice](apps-11-restored-app-refunds-twice.md)
 - apps-12: [A payout with `--again` overrode a later cancel](apps-12-again-payout-overrides-a-later-cancel.md)
+- archive-1: [A replica waits for ever for proofs that no peer has kept](archive-1-replay-waits-for-lost-proofs.md)
+- assay-1: [An old wallet's veto waits behind a payment that new provers refuse (open)](assay-1-old-wallets-veto-waits-behind-a-payment-that-new-provers-refuse.md)
+- assay-2: [An heir who has rotated as a member cannot recover the account (open)](assay-2-heir-who-has-rotated-as-a-member-cannot-recover.md)
+- assay-3: [The upgrade's first step stops old wallets' claims](assay-3-first-step-of-the-upgrade-stops-old-wallets-claims.md)
+- assay-4: [Updated files of 0.5.0 still have policy-3 and policy-16 (open)](assay-4-updated-files-still-have-policy-3-and-policy-16.md)
 - backup-1: [A disk from before a loss joined the new chain](backup-1-disk-from-before-a-loss.md)
 - backup-2: [`backup save` said "Saved" without the old blocks, and deleted the good backup](backup-2-save-without-old-blocks.md)
 - backup-3: [A confirmed freeze is missing from the operator's record](backup-3-freeze-forgotten-by-resume.md)
@@ -59,9 +64,40 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - batch-1: [A long batch was paid out of its order](batch-1-long-batch-is-paid-out-of-order.md)
 - bench-1: [The benchmark's generator was late after an outage, beside idle cores](bench-1-generator-is-late-after-an-outage.md)
 - bolt-1: [On a slow link, each sync waits for a marked note's block](bolt-1-sync-waits-for-a-marked-notes-block.md)
+- books-1: [After a closing, the repeat of a committed refund says "nothing was refunded", and the manual's next step pays it twice](books-1-repeated-refund-is-refused-after-a-closing.md)
+- books-2: [Requests and withdrawals that a server makes on a backup never reach its partner](books-2-pair-never-shares-requests-made-on-a-backup.md)
+- books-3: [A paid request turns `withdrawn`, and its payment `late`, when a killed leader returns](books-3-paid-request-turns-withdrawn-when-the-old-leader-returns.md)
+- books-4: [A crowd of callers uses up the follower's open files, and it exits](books-4-crowd-of-callers-stops-the-follower.md)
+- books-5: [A leader whose disk hangs keeps the lead, and stops the shop while the follower reports health](books-5-leader-with-a-hung-disk-keeps-the-lead.md)
+- books-6: [On a slow link a follower never catches up on requests, and both servers say that they are paired](books-6-follower-on-a-slow-link-never-gets-a-request.md)
+- books-7: [The statement of a closed period comes back empty, with no error](books-7-statement-of-a-closed-period-is-empty-not-refused.md)
+- books-8: [`period_closed` gives readers of arrivals and of the statement a cursor that is refused](books-8-period-closed-names-a-cursor-that-is-refused.md)
+- books-9: [A closing fails on a webhook that lacks nothing, and two periods' statements then hold the same rows](books-9-closing-that-stops-writes-rows-that-the-next-writes-again.md)
+- books-10: [`tally wallet request` bypasses a pair, so one id gets two amounts and a take-over loses requests](books-10-request-command-bypasses-the-pair.md)
+- books-11: [A late payment becomes one in time if its request is repeated before the claim](books-11-late-arrival-turns-in-time-when-the-request-is-repeated.md)
+- books-12: [A payroll silently leaves out a payee with no address, if a name or memo looks like a total](books-12-payee-without-an-address-is-taken-for-a-total.md)
+- books-13: [At a take-over the pair posts `payments.lost`, and refuses a good cursor, though no block was lost](books-13-false-payments-lost-at-a-take-over.md)
+- books-14: [After a loss of blocks, the wallet says that 0 payments were lost if their period was closed](books-14-lost-payments-of-a-closed-period-are-not-named.md)
+- books-15: [A pair never posts `payments.lost` if the server that posted the payment returns as the follower](books-15-pair-never-posts-payments-lost.md)
+- books-16: [A follower adopts a webhook cursor from inside its closed period, exits at the take-over, and cannot start again](books-16-follower-takes-a-closed-cursor-and-exits-at-the-take-over.md)
+- books-17: [The manual's replay of webhooks silently does nothing in a pair](books-17-replay-of-webhooks-does-nothing-in-a-pair.md)
+- books-18: [A pair denies, and cannot cancel, a payment that its former leader then makes](books-18-pair-cannot-cancel-a-payment-of-its-former-leader.md)
+- books-19: [A restored partner is not sent closed requests, so a paid one reads unsettled and a new order reads `paid` for nothing](books-19-restored-partner-is-not-sent-closed-requests.md)
+- books-20: [A program that closes a period as the manual says can drop payments that are in no statement](books-20-program-that-closes-a-period-misses-its-last-payments.md)
 - cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
 - cancel-2: [A cancel was answered before its mark was in the ledger](cancel-2-cancel-answers-before-its-mark.md)
 - cancel-3: [A payout called a row cancelled that another device could pay](cancel-3-payout-calls-an-unvoided-row-cancelled.md)
+- caveat-3: [A rollback that 0.4.0 noticed is now served, and the same money is spent twice](caveat-3-rollback-is-served-though-running-nodes-saw-later-blocks.md)
+- caveat-4: [Snapshots from before the upgrade serve their old history, and go on when the notary is back](caveat-4-snapshots-from-before-the-upgrade-serve-their-old-history.md)
+- caveat-5: [Two tills give opposite answers about one payment, and `expired` turns into `paid`](caveat-5-two-tills-give-opposite-answers-about-one-request.md)
+- caveat-9: [A revoked officer's certificate still lifted an account's caps](caveat-9-revoked-officer-lifts-caps-and-fees.md)
+- caveat-14: [An accepted payment lost to the claim of a gateway that died in a stall](caveat-14-accepted-payment-loses-to-the-claim-of-a-lost-gateway.md)
+- caveat-17: [Junk notes hid a payment to a lost rotation's address for good](caveat-17-junk-notes-hide-a-payment-to-a-lost-rotation-for-good.md)
+- caveat-19: [`receipt verify` called a lost payment valid](caveat-19-receipt-verify-passes-a-payment-that-the-ledger-has-lost.md)
+- caveat-20: [A short restart of every replica's machine dropped an accepted payment](caveat-20-accepted-payment-is-dropped-by-a-reboot-of-seconds.md)
+- caveat-32: [A parted pair gives opposite verdicts on one payment, and `paid` later turns into `withdrawn`](caveat-32-parted-pair-gives-opposite-verdicts-and-one-changes.md)
+- cellar-2: [After every archive was lost, no new block had a path, so nothing was proved](cellar-2-archive-2-lost-archives-stop-every-payment.md)
+- cellar-6: [At about 131,000 registered keys every dispatcher went deaf](cellar-6-many-device-keys-stop-every-dispatcher.md)
 - chain-1: [A control that meets a rollback erases the folder's freezes](chain-1-order-after-a-rollback-erases-the-freezes.md)
 - chain-2: [A resume from a second folder lifts a freeze that the backup holds](chain-2-resume-from-a-second-folder-undoes-a-kept-freeze.md)
 - chain-3: [A cut-off `credential replace pool` can never be finished](chain-3-cut-off-pool-key-change-cannot-be-repeated.md)
@@ -74,6 +110,12 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - chains-2: [A payment that was sent again was promised on an old quote](chains-2-promised-on-an-old-quote.md)
 - changes-1: [What a refused add, a cut-off add and a cut-off move left behind](changes-1-cut-off-and-refused-changes-of-replicas.md)
 - changes-2: [`wallet balance` never ends if every answer fails its check](changes-2-balance-hangs-on-answers-that-fail.md)
+- charge-1: [Mandates that were made together stopped every payment](charge-1-mandates-made-together-stop-every-payment.md)
+- charge-2: [One mandate that was about to expire made a whole run expire](charge-2-one-expiring-hold-makes-a-whole-run-expire.md)
+- charge-4: [Captures that alternated with payments stalled the wallet](charge-4-captures-mixed-with-payments-stall-the-wallet.md)
+- charge-7: [Just after its update from 0.4.0, a wallet denied mandates and money that it had](charge-7-updated-wallet-denies-mandates-and-change-that-it-has.md)
+- charge-14: [A released hold keeps a period from closing, and the webhook is blamed](charge-14-released-hold-keeps-a-period-from-closing.md)
+- charge-15: [Charges over a cap were refused one at a time, and stopped payments](charge-15-charges-over-a-cap-are-refused-one-at-a-time-and-stop-payments.md)
 - check-1: [An accepted job loses its nonce to an earlier rival that a peer holds unchecked](check-1-accepted-loses-to-an-unchecked-rival.md)
 - clerk-1: [A cancelled row that had moved was paid once its old key had paid another](clerk-1-old-key-uncancels-a-moved-row.md)
 - clerk-2: [A payout's row that had given up could not be cancelled](clerk-2-row-that-gave-up-cannot-be-cancelled.md)
@@ -110,6 +152,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - crane-1: [After a cut-off resume, a survivor that has lost its announcement is refused](crane-1-resume-refuses-the-survivor-after-a-cut.md)
 - crane-2: [`backup save --store s3://...` writes a local folder](crane-2-save-to-a-bucket-writes-a-local-folder.md)
 - crane-3: [A resume sets aside the only disks that have an old block](crane-3-resume-sets-aside-the-only-old-blocks.md)
+- crush-5: [A journal that had filled its disk never freed it](crush-5-journal-that-fills-its-disk-is-never-emptied.md)
+- crush-6: [Gateways fetched a large block again and again](crush-6-gateways-fetch-a-large-block-again-and-again.md)
 - drill-1: [A rollback to before a resume is served while the leader waits for the date](drill-1-rollback-before-a-resume-is-served.md)
 - drill-2: [A silent disk from before a loss chooses the chain of a restore](drill-2-stale-disk-chooses-the-chain-of-a-restore.md)
 - drill-3: [After whole folders go back to before a removal, nothing names the resume](drill-3-rollback-before-a-removal-names-no-way-out.md)
@@ -121,6 +165,11 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - ferry-2: [One wrong date of the operator's, long put right, ends reclaim windows early at a later reboot](ferry-2-one-wrong-date-of-the-operator-is-kept.md)
 - ferry-3: [A payment whose patience was raised was promised on an old quote](ferry-3-raised-patience-is-promised-on-an-old-quote.md)
 - ferry-4: [A dispatcher that returned in an overload cost accepted payments](ferry-4-a-returning-dispatcher-halves-a-backlogs-pool.md)
+- field-1: [One signature that hangs stops a shop's claims and payments until it restarts, and `/health` stays 200](field-1-one-hung-signature-stops-a-shop-for-good.md)
+- field-2: [A server whose HSM is down claims nothing, but answers `/health` with 200 and keeps the lead](field-2-health-is-200-while-the-hsm-is-down-and-nothing-is-claimed.md)
+- field-3: [`tally status` never passes under the Helm chart](field-3-status-never-passes-under-the-helm-chart.md)
+- field-5: [The notary takes S3's 409 for a finished write, so no alarm comes and a rollback is served](field-5-notary-takes-a-409-for-a-write-and-a-rollback-is-served.md)
+- field-7: [Webhooks carry no `User-Agent`, so a common firewall rule refuses them all](field-7-webhooks-have-no-user-agent.md)
 - file-1: [Version 6 of the wallet file was changed in place](file-1-version-6-changed-in-place.md)
 - finale-1: [Naming most replicas splits the chain if they have gone back to 447d41e](finale-1-named-replicas-that-went-back.md)
 - finale-2: [Removing two named replicas of 447d41e out of five stopped sound ones](finale-2-removing-named-replicas-stops-sound-ones.md)
@@ -141,13 +190,23 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - grocer-2: [On a slow link, the statement failed while it waited for a note's block](grocer-2-statement-waits-for-a-block.md)
 - grocer-3: [`pay_request` made a new try under the link's key, not the caller's](grocer-3-pay-request-still-drops-the-key.md)
 - grocer-4: [After the update, reads wait for an old cancel's mark while the provers are down](grocer-4-reads-wait-for-old-marks.md)
+- H13: [Gateways said `accepted` for 20 s with no block](H13-accepted-with-no-block.md)
 - history-1: [Catching up from a peer's checkpoint spoilt the trees of spent notes](history-1-twin-checkpoint-file.md)
 - history-2: [A rolling restart during a backlog dropped accepted payments](history-2-rolling-restart-drops-accepted.md)
 - inputs-1: [A search for inputs that make a server panic](inputs-1-search-for-panics.md)
+- jolt-1: [An accepted payment lost to a claim that its gateway had taken back](jolt-1-accepted-payment-loses-to-a-claim-that-its-gateway-took-back.md)
+- jolt-2: [A payment was accepted though its nonce was already taken](jolt-2-payment-is-accepted-though-its-nonce-is-already-taken.md)
+- jolt-4: [A gateway that only its mirror fed kept its wallets, and answered none of their reads](jolt-4-gateway-that-only-a-mirror-feeds-keeps-its-wallets-and-serves-none.md)
+- jolt-6: [A prover stayed in a cell that no gateway used](jolt-6-prover-stays-in-a-cell-that-no-gateway-uses.md)
 - keys-1: [Two copies of the operator's folder disagree on certificates](keys-1-certificates-across-two-folders.md)
 - keys-3: [A repeated `credential issue` hands out a revoked key](keys-3-issue-hands-out-a-revoked-folder.md)
 - keys-4: [A restart late in a change of a replica's keys names a dead end](keys-4-late-restart-names-a-dead-end.md)
 - keys-5: [An old unfreeze overtakes a later freeze](keys-5-old-unfreeze-overtakes-a-freeze.md)
+- lantern-1: [After a rollback, a plain resume gives up payments that whole backups in the replicas' own store hold (open)](lantern-1-resume-gives-up-payments-that-the-stores-backups-hold.md)
+- lantern-2: [Two moves at once shut out most replicas](lantern-2-two-moves-at-once-shut-out-most-replicas.md)
+- lantern-3: [`backup resume --also-revoke` of a stolen gateway tells no wallet, and `tally status` keeps failing (open)](lantern-3-also-revoke-leaves-wallets-with-the-stolen-gateway.md)
+- lantern-4: [A gateway that started while it was cut off kept its callers](lantern-4-gateway-that-starts-cut-off-fails-audit-and-find.md)
+- lantern-5: [A removal takes the only replicas that have the old blocks](lantern-5-remove-takes-the-only-replicas-that-have-the-old-blocks.md)
 - last-1: [A control from a second folder makes the resume drop a freeze](last-1-second-folder-makes-a-resume-drop-a-freeze.md)
 - last-2: [A resume lifts a freeze that another folder ordered later](last-2-resume-lifts-a-later-freeze.md)
 - last-3: [A killed replica's backup is pruned or passed over for one that holds less](last-3-killed-replicas-backup-is-passed-over.md)
@@ -172,12 +231,15 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - ledger-11: [Two replicas of five served their old tip as fresh](ledger-11-stale-tip-during-an-add.md)
 - ledger-12: [Losing two replicas within one step of an addition stopped the chain](ledger-12-add-stalls-with-a-majority-up.md)
 - ledger-13: [A second `replace replica-N` passes the majority guard](ledger-13-majority-guard-passes-a-second-change.md)
+- limping-1: [A follower that was cut from the leader answered](limping-1-cut-follower-answered.md)
 - load-1: [A standby gave back a job that its gateway had dropped](load-1-standby-gives-back-a-job-that-its-gateway-dropped.md)
 - load-2: [After one pause, a dispatcher dropped every payment with a short deadline](load-2-paused-dispatcher-refuses-short-deadlines-for-good.md)
 - load-3: [`GetOutcome` called a phone's own proof accepted](load-3-own-proof-is-called-accepted.md)
 - load-4: [A phone that can prove is never sent away from a dead pool](load-4-phone-is-never-told-to-prove.md)
 - locks-1: [`--finish`, `renew` and `replace ticket` refuse wrongly, or miss a node](locks-1-finish-and-renew-refuse-or-miss.md)
-- limping-1: [A follower that was cut from the leader answered](limping-1-cut-follower-answered.md)
+- market-1: [A pool that is down for 10 s fails a shop's `/health`, which blames a sound signer (open)](market-1-slow-pool-fails-health-and-blames-a-sound-signer.md)
+- market-2: [A payroll still silently leaves out a payee whose name looks like a total (open)](market-2-payroll-still-drops-a-payee-called-total-fitness.md)
+- market-3: [Rows of totals that 0.5.0 accepted are now refused, even with a matching `--total` (open)](market-3-rows-of-totals-that-0.5.0-took-are-refused.md)
 - merchant-1: [A refund outlived the loss of its payment](merchant-1-refund-after-loss.md)
 - merchant-2: [A paid row that moved up was paid again](merchant-2-payout-moved-row-paid-twice.md)
 - merchant-3: [`notices` missed an address that was listed while it was cut off](merchant-3-notices-miss-new-address.md)
@@ -235,6 +297,40 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - phone-4: [Another device paid a cancelled row that had moved](phone-4-other-device-pays-a-cancelled-row.md)
 - phone-5: [The cancel of another key dropped an accepted payment](phone-5-cancel-drops-an-accepted-payment.md)
 - phone-6: [A void got no time for the pool's quote](phone-6-cancel-ignores-the-quote.md)
+- pocket-1: [A cancel that answered `unknown` never ended, and each command voided the key again](pocket-1-cancel-never-ends-and-each-command-voids-the-key-again.md)
+- pocket-3: [A list, a dated request or a new try committed long after its give-up time](pocket-3-payment-commits-long-after-its-give-up-time.md)
+- pocket-4: [A payment whose key reads as a record's extension could never fail](pocket-4-key-that-reads-as-an-extension-never-fails.md)
+- pocket-5: [After a small step of the date, `balance` voided an accepted payment](pocket-5-balance-after-a-small-clock-step-voids-an-accepted-payment.md)
+- pocket-6: [A phone that claims late could never take a payment back](pocket-6-phone-that-claims-late-can-never-reclaim.md)
+- pocket-7: [`sync` never returned on a watching device that stood by](pocket-7-sync-never-returns-on-a-watching-device-that-stands-by.md)
+- pocket-8: [`pay-list` paid a list twice under keys that differ only in capitals](pocket-8-pay-list-pays-again-under-a-key-that-differs-in-capitals.md)
+- pocket-9: [A cancel on a full disk exited with 3, and the wallet then paid](pocket-9-cancel-on-a-full-disk-exits-3-and-the-wallet-then-pays.md)
+- pocket-10: [A Python app with a listener aborted as it exited](pocket-10-python-app-with-a-listener-aborts-as-it-exits.md)
+- pocket-11: [Commands never timed out where UDP passes and TCP does not](pocket-11-command-never-times-out-when-only-datagrams-pass.md)
+- pocket-12: [A payment to one of two lost addresses was never seen](pocket-12-payment-to-one-of-two-lost-addresses-is-never-seen.md)
+- pocket-13: [A listening phone missed a resume, and the next payment](pocket-13-listener-misses-a-resume-and-the-next-payment.md)
+- policy-1: [A till that joins with the owner's phrase gets the governing key](policy-1-till-joins-with-the-owners-key.md)
+- policy-2: [The governing key's payment is no veto](policy-2-governing-keys-payment-is-no-veto.md)
+- policy-3: [A proposal that was ended pays when the earlier policy returns (open in part)](policy-3-ended-proposal-pays-when-the-policy-returns.md)
+- policy-4: [A payment within `spendable` was refused while a larger note waited](policy-4-spendable-money-is-refused-under-a-balance-cap.md)
+- policy-5: [One note over the cap stopped a server's claims and reclaims](policy-5-one-large-note-stops-a-servers-claims-and-reclaims.md)
+- policy-6: [Under a balance cap, a cancel left a new account unable to claim](policy-6-a-cancel-locks-a-new-account-under-a-balance-cap.md)
+- policy-7: [`spendable` ignored the tier, and kept to a cap that had been lifted](policy-7-spendable-ignores-the-tier.md)
+- policy-9: [`rotate --signer` moves the HSM's power into the wallet's file](policy-9-rotate-moves-the-hsms-power-into-the-file.md)
+- policy-10: [A restored wallet writes a key box that nobody can use](policy-10-restored-wallet-writes-a-key-box-that-nobody-can-use.md)
+- policy-11: [A ruled account paid one key at every repeat, and then called it failed](policy-11-ruled-account-pays-one-key-again-and-calls-it-failed.md)
+- policy-12: [A busy till keeps the owner from paying, vetoing or removing it](policy-12-busy-till-keeps-the-owner-from-paying-vetoing-or-removing-it.md)
+- policy-13: [`claim` left a revocable payment that fitted under the cap](policy-13-claim-leaves-payments-that-fit-under-the-cap.md)
+- policy-16: [After a veto, `recover finish` says "The account is yours"](policy-16-finish-says-the-account-is-yours-after-a-veto.md)
+- policy-18: [After 97 rotations by two governors no policy can be set](policy-18-after-97-rotations-no-policy-can-be-set.md)
+- policy-19: [`propose` paid again under a key that differs only in capitals](policy-19-propose-pays-a-key-that-differs-only-in-capitals.md)
+- porter-1: [Any account could make money from nothing](porter-1-any-account-makes-money-from-nothing.md)
+- porter-3: [The scaler never moved a lost zone's part, if the provider dropped its nodes from the list](porter-3-scaler-never-moves-a-lost-zones-part.md)
+- porter-5: [A journal that had filled its disk never freed it](porter-5-full-journal-never-frees-its-own-room.md)
+- porter-6: [The journal revived a dropped claim, which beat an accepted payment](porter-6-journal-revives-a-dropped-claim-which-beats-an-accepted-payment.md)
+- porter-7: [Jobs that had ended filled a standby](porter-7-ended-jobs-fill-the-standby-and-nobody-hears-accepted.md)
+- porter-8: [Provers keep a lost rulebook after a resume, and every payment stops while `status` passes](porter-8-provers-keep-a-lost-rulebook-and-every-payment-stops.md)
+- porter-9: [A revoked gateway of another zone stopped every `accepted`](porter-9-revoked-gateway-of-another-zone-stops-every-accepted.md)
 - promise-2: [The Helm chart kept accepted payments in memory](promise-2-chart-keeps-accepted-payments-in-memory.md)
 - promise-3: [An uneven loss of provers expired accepted payments](promise-3-an-uneven-loss-of-provers.md)
 - purse-1: [`cancel` missed a new try that waited before it was dated](purse-1-cancel-misses-a-try-that-waits-first.md)
@@ -245,6 +341,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - purse-5: [A `cancel` exited with 3 and was not saved](purse-5-offline-cancel-exits-3-and-is-not-saved.md)
 - purse-6: [A later call took a list's money between its two rounds](purse-6-list-loses-its-money-between-rounds.md)
 - python-1: [Comparing a record with None raised AttributeError](python-1-record-compared-with-none.md)
+- quarry-1: [A payment was accepted after its deadline, as a stall ended](quarry-1-payment-is-accepted-after-its-deadline-as-a-stall-ends.md)
+- quarry-2: [A damaged era is not mended from sound peers that keep more eras in memory (open)](quarry-2-damaged-era-is-never-mended-from-peers-with-more-resident-eras.md)
 - queue-1: [Accepted claims that fall due starve accepted payments](queue-1-due-claims-starve-accepted-payments.md)
 - queue-2: [A job that was held in the pool hears "accepted" before its quote](queue-2-held-child-is-accepted-before-its-quote.md)
 - record-1: [After all replicas stopped at the peak, outcomes came late and gateways were overloaded twice](record-1-outcomes-come-late-after-an-outage.md)
@@ -277,16 +375,45 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - reports-9: [A webhook post grew past 100 kB](reports-9-webhook-post-too-large.md)
 - reports-10: [A replica whose date was 1970 never rejoined](reports-10-replica-dated-1970-never-rejoins.md)
 - reports-11: [A gRPC connection was held to 1,024 calls, and closed when 30 timed out](reports-11-grpc-limits-are-not-the-documented-ones.md)
+- rescue-1: [After a forced resume, `credential publish` drops the notary's charter, and a replaced issuer key mints again](rescue-1-publish-drops-a-lost-charter-and-the-stolen-issuer-mints.md)
+- rescue-2: [One damaged order at the notary hides all the others with no alarm, and a resume undoes a freeze](rescue-2-one-damaged-order-silences-the-notary-and-a-freeze-is-undone.md)
+- rescue-3: [Orders that come back to a refilled notary are never read, so a freeze stays undone with no alarm](rescue-3-orders-that-return-to-a-refilled-notary-are-never-read.md)
+- rescue-4: [Dispatchers keep the lost chain's register after a resume, refuse new provers, and payments stop](rescue-4-dispatchers-keep-the-lost-register-and-payments-stop.md)
+- rescue-6: [With a slow store the leader writes no tip for many seconds, with no alarm, and money is spent twice](rescue-6-a-slow-notary-misses-many-seconds-and-money-is-spent-twice.md)
+- rescue-7: [A bare mount point passes for the notary, so a rollback is served and money is spent twice](rescue-7-a-bare-mount-point-passes-for-the-notary-and-money-is-spent-twice.md)
+- rescue-8: [After a move of the store, the old one still passes for the notary and hides a rollback](rescue-8-after-a-move-of-the-store-its-old-notary-hides-a-rollback.md)
+- rescue-9: [`backup resume --force` cannot go on while the notary's store is full](rescue-9-a-forced-resume-cannot-pass-a-full-notary.md)
+- rescue-10: [Restored replicas adopt a bare mount point, then refuse the real store, and a freeze stays undone](rescue-10-restored-replicas-adopt-a-bare-mount-point-and-a-freeze-stays-undone.md)
+- rescue-11: [If the store is lost, replicas never fill the notary again and take no new store](rescue-11-a-lost-store-is-never-replaced-and-the-notary-never-refilled.md)
+- rescue-12: [A lost base tier comes back over a newer one, at an unrelated command](rescue-12-an-older-lost-tier-overrules-a-newer-one.md)
+- rescue-14: [A freeze or ceiling that the leader puts back is shown as in force, but stops nothing](rescue-14-a-reinstated-freeze-is-listed-but-not-enforced.md)
 - return-1: [A returning dispatcher promises new payments before its backlog has come](return-1-a-returning-dispatcher-promises-before-its-backlog-comes.md)
 - revive-1: [Rolled-back replicas serve while the leader waits for the operator's date](revive-1-rollback-served-during-the-wait-for-the-date.md)
 - revive-2: [After a rollback to busy snapshots, the resume refuses a newer backup](revive-2-resume-refuses-a-backup-after-busy-snapshots.md)
 - revive-3: [A replica that was rolled back across an add and a removal waited for good](revive-3-rollback-across-an-add-and-a-removal.md)
 - revoked-1: [A revoked gateway ignores SIGTERM for two minutes](revoked-1-revoked-gateway-ignores-sigterm.md)
+- rollout-1: [A reinstated freeze and ceiling are shown as in force, but the account pays and the issuer mints](rollout-1-reinstated-freeze-is-shown-but-the-account-pays.md)
+- rollout-2: [`tally upgrade` revokes a live prover](rollout-2-upgrade-revokes-the-live-prover-and-payments-stop.md)
+- rollout-3: [An officer who keeps freezing holds off its own revocation, and every other](rollout-3-busy-officer-cannot-be-revoked.md)
+- rollout-4: [An offline folder gives a name twice](rollout-4-offline-folder-gives-a-name-twice.md)
+- rollout-5: [Removed replicas fail the status in every other folder](rollout-5-removed-replicas-fail-status-in-every-other-folder.md)
+- rollout-6: [The upgrade brings revoked nodes back](rollout-6-upgrade-brings-revoked-nodes-back.md)
+- rollout-7: [`tally balancers` fails after a renewal](rollout-7-balancers-fails-after-a-renewal.md)
+- rollout-8: [An old copy puts a stolen zone key back](rollout-8-old-copy-puts-a-stolen-zone-key-back.md)
+- rollout-9: [A renewal from a second copy stops payments](rollout-9-renewal-from-a-second-copy-stops-payments-and-status-passes.md)
+- rollout-10: [The upgrade finished beside an older gateway, which later stopped serving](rollout-10-upgrade-finishes-beside-a-gateway-of-0.4.0.md)
+- rollout-12: [A failed issue leaves a dispatcher that nothing removes](rollout-12-failed-issue-leaves-a-dispatcher-that-nothing-removes.md)
+- rollout-15: [While the notary is down, a folder that remembers a lost issue can freeze and revoke nothing](rollout-15-freeze-waits-for-the-notary-behind-a-lost-issue.md)
+- rollout-16: [`backup resume --force` never finishes if the lost blocks issued a key](rollout-16-forced-resume-hangs-on-a-lost-issue.md)
 - seal-1: [A copy of the operator's folder that missed a change of keys](seal-1-a-copy-that-missed-a-change.md)
 - seal-4: [`--never-ran` on a running network leaves a leave to begin it](seal-4-never-ran-leaves-a-leave.md)
 - seal-6: [The operator's wrong date locks wallets out, or expires certificates](seal-6-operators-wrong-date.md)
 - seal-7: [`--finish` passes over nodes whose status port is silent](seal-7-finish-passes-over-a-silent-node.md)
 - seal-8: [What a move left behind, and another network's status page](seal-8-what-a-move-left-behind.md)
+- sentry-1: [An old notary that is unmounted counts as retired, with no alarm, and a rollback is served (open)](sentry-1-old-notary-that-is-unmounted-is-never-retired-and-a-rollback-is-served.md)
+- sentry-2: [One start with an old node.toml retires the live notary](sentry-2-one-start-with-an-old-node-toml-retires-the-live-notary.md)
+- sentry-3: [After a gateway shows a rollback, the later disks do not go on (open)](sentry-3-later-disks-that-are-put-back-do-not-serve.md)
+- sentry-4: [A lost store cannot be replaced while replica-0 is down (open)](sentry-4-lost-store-cannot-be-replaced-while-replica-0-is-down.md)
 - serial-1: [The new checks on changes of keys refuse too much, or too little](serial-1-checks-on-keys-refuse-too-much-or-too-little.md)
 - serial-6: [Two copies of the operator's folder outbid each other until both time out](serial-6-two-copies-starve-each-other.md)
 - served-1: [A drill's gateway that is long gone makes production declare a loss](served-1-stray-gateway-holds-production-later.md)
@@ -325,6 +452,14 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - surge-6: [Promised payments ran up their account's clock](surge-6-promised-payments-run-up-their-accounts-clock.md)
 - surge-7: [Later jobs passed accepted chains that had moved](surge-7-later-jobs-pass-chains-that-have-moved.md)
 - surge-8: [Long chains were promised more than their share could prove](surge-8-long-chains-are-promised-too-much.md)
+- teller-1: [A keyless `pay --again` that was cut off and run again paid twice](teller-1-repeat-of-a-cut-off-again-pays-twice.md)
+- teller-2: [After a change of rulebook, a device that proves for itself waits for the pool, even if the pool is down (open)](teller-2-new-rulebook-stops-a-device-from-proving.md)
+- teller-3: [One pause during a proof makes a running wallet stop proving on the device (open)](teller-3-one-pause-in-a-proof-ends-proving-on-the-device.md)
+- teller-4: [`withdraw-request` says that a request has been paid, and the payer then takes the money back](teller-4-withdrawal-says-paid-for-a-payment-that-its-payer-takes-back.md)
+- teller-5: [A payout whose name differs only in capitals pays a cancelled row](teller-5-payout-under-other-capitals-pays-a-cancelled-row.md)
+- teller-6: [Repeating `tier add` restarts every role's daily count (open)](teller-6-repeated-tier-add-restarts-every-roles-daily-count.md)
+- teller-7: [The wallet's next run silently drops an unfinished approved payment, or a till's refund (open)](teller-7-restart-drops-an-approved-payment-or-a-tills-refund.md)
+- teller-8: [A row that is cancelled under a key that was cancelled before is paid once it moves](teller-8-second-cancel-under-a-rows-key-is-bound-to-nothing.md)
 - tests-1: [A moment's lag had a change of replicas refused](tests-1-a-moments-lag-refuses-a-change.md)
 - tests-2: [The links' tests failed when the machine paused](tests-2-links-tests-depend-on-the-machine.md)
 - tests-3: [Two tests that count a payment's packets depended on the machine](tests-3-packet-counts-depend-on-the-machine.md)
@@ -344,6 +479,34 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - tools-2: [`replace pool --finish` passes over unlisted provers of 447d41e](tools-2-old-unlisted-provers-fail-accepted-payments.md)
 - tools-3: [A resume voided the proofs of blocks that rolled-back replicas had made](tools-3-resume-voids-the-proofs-of-held-blocks.md)
 - tools-4: [`tally status` calls a working chain stalled](tools-4-status-calls-a-working-chain-stalled.md)
+- trail-1: [A policy that is set behind a rotation gives the stolen key the account back](trail-1-policy-set-behind-a-rotation-gives-the-stolen-key-the-account-back.md)
+- trail-2: [A restarted gateway's claims beat payments that another had accepted](trail-2-restarted-gateway-accepts-a-payment-that-its-own-claim-beats.md)
+- trail-3: [A restarted gateway stopped with the last copy of accepted payments](trail-3-restarted-gateway-stops-with-the-last-copy-of-accepted-payments.md)
+- trail-5: [A killed leader returns and pays what the survivor denied and could not cancel](trail-5-returning-leader-pays-what-the-survivor-denied-and-could-not-cancel.md)
+- trail-6: [An expired request turns `open` or `paid` when a killed leader returns](trail-6-late-payment-settles-an-expired-request-when-the-old-leader-returns.md)
+- trail-7: [One block with a wrong date makes every later closing repeat its rows](trail-7-wrong-date-of-one-block-repeats-rows-in-every-later-closing.md)
+- trail-8: [A restored owner does not see a payment to her partner's lost rotation](trail-8-restored-owner-misses-a-payment-to-a-partners-lost-rotation.md)
+- trail-9: [A hold whose record was not believed never returned to its payer](trail-9-expired-hold-never-returns-to-a-ruled-payer.md)
+- trail-10: [Empty disks begin a second chain from genesis, and serve on beside the real notary](trail-10-empty-disks-begin-a-second-chain-and-serve-on-beside-the-real-notary.md)
+- trail-11: [A plain resume after a move of the store undoes a freeze that the notary holds](trail-11-resume-after-a-move-of-the-store-undoes-a-freeze-without-force.md)
+- trail-12: [Naming a new store silently drops the separate notary, so a later rollback is served](trail-12-naming-a-new-store-drops-the-separate-notary.md)
+- trail-13: [A notary that is mounted again on a follower first leaves a freeze undone](trail-13-notary-that-returns-to-a-follower-first-leaves-a-freeze-undone.md)
+- trail-14: [A stolen till could make another's capture seem paid](trail-14-till-makes-a-capture-seem-paid.md)
+- trail-15: [Approvals held for a payment that was made reclaimable on its way](trail-15-approvals-hold-for-a-proposal-that-was-made-reclaimable-on-its-way.md)
+- trail-16: [A guardian with a P-256 key can never recover the account](trail-16-guardian-with-a-p256-key-is-accepted-and-can-never-recover.md)
+- trail-17: [`set_listening(False)` stopped a phone that claims late](trail-17-set-listening-false-silently-stops-a-phone-that-claims-late.md)
+- trail-18: [A `webhook-id` comes back with payments that it did not hold, so the receiver drops them](trail-18-webhook-id-comes-back-with-payments-that-it-did-not-hold.md)
+- trail-19: [A cursor of `/v1/holds` from lost blocks skipped new holds](trail-19-holds-cursor-from-lost-blocks-skips-new-holds.md)
+- trail-20: [The survivor of a pair exits at the take-over, so the shop has no server](trail-20-survivor-of-a-pair-exits-at-the-take-over.md)
+- trail-21: [`/health` is 200 on a till that can no longer claim, and paid requests stay `open`](trail-21-health-is-200-on-a-till-that-cannot-claim.md)
+- trail-22: [A lost freeze is not put back if its officer has since been revoked](trail-22-lost-freeze-is-dropped-if-its-officer-has-left.md)
+- trail-23: [Replicas that each have a notary of their own pass `status`, and then serve a rollback](trail-23-replicas-that-each-have-their-own-notary-pass-status-and-serve-a-rollback.md)
+- trail-24: [A stolen till could turn a refund into a hold that opens in 30 years](trail-24-till-turns-a-refund-into-a-hold-that-nobody-can-ever-take.md)
+- trail-25: [A repeated veto read as a veto](trail-25-repeated-veto-says-no-recovery-is-pending-and-the-heir-takes-the-account.md)
+- trail-26: [After a closing, `arrivals` refuses the cursors that it gives out](trail-26-closing-makes-arrivals-refuse-the-cursors-that-it-gives-out.md)
+- trail-27: [A webhook that was turned off blocks every later closing](trail-27-webhook-that-was-turned-off-blocks-every-closing.md)
+- trail-29: [A replica that dies just after `replicas add` can be neither removed nor moved](trail-29-replica-that-dies-just-after-replicas-add-can-be-neither-removed-nor-moved.md)
+- trail-30: [A slow notary refuses every unfreeze, and raises no alarm](trail-30-slow-notary-refuses-every-unfreeze-and-raises-no-alarm.md)
 - twins-1: [A job hears `accepted` while its own gateway holds the rival that beats it](twins-1-accepted-beside-a-later-unchecked-rival.md)
 - twins-2: [A payment on many claims hears `accepted` before the pool has spaced them out](twins-2-payment-on-claims-is-accepted-before-their-quotes.md)
 - twins-3: [Accepted twins are charged apart again after their dispatcher is killed](twins-3-twins-part-again-when-their-dispatcher-dies.md)
@@ -366,7 +529,6 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - wallet-10: [Money sent to a lost rotation's address was invisible](wallet-10-lost-rotation-hides-notes.md)
 - wallet-11: [An upgraded file paid a key twice](wallet-11-upgraded-file-pays-a-key-twice.md)
 - wallet-12: [`claim` never stopped waiting while the provers were down](wallet-12-claim-ignores-timeout.md)
-- archive-1: [A replica waits for ever for proofs that no peer has kept](archive-1-replay-waits-for-lost-proofs.md)
 - wallet-13: [Overlapping lists counted the same money](wallet-13-overlapping-pay-many-partial.md)
 - wallet-14: [A listener was not told that a payer had taken a note back](wallet-14-listener-misses-changes.md)
 - wallet-15: [A lost reclaim was not named](wallet-15-lost-reclaim-is-not-named.md)

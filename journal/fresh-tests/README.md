@@ -12,6 +12,8 @@ What was tried against each fix on real processes, and what held. Each find has 
 - The fixes after it: [promises and the chain clock](promises-and-clock.md), [statements and payrolls](statements-and-payrolls.md), [resumes and segments](resumes-and-segments.md) and [stolen nodes](stolen-nodes.md)
 - The fixes of their finds: [named replicas and statements](named-replicas-and-statements.md), [returning dispatchers](returning-dispatchers.md), [replicas that answer with 447d41e](replicas-that-answer.md) and [promises while a backlog moves](moving-backlogs.md)
 - [The notary, drills, the register and the clock](notary-and-register.md)
+- On 8614a585: [the core](quarry.md), [the clients](teller.md) and [the operator's tools](lantern.md)
+- The fixes after it: [money, keys and the upgrade](assay.md), [shops](market.md), and [the notary and "accepted"](sentry.md)
 
 Earlier tests of fixes recorded only their finds. These tables were begun when an audit could not tell, for 120 of 146 bugs, whether anybody had tried to break the fix.
 
