@@ -173,7 +173,7 @@ class LocalNetwork:
         time.sleep(1)
 
     def lose_a_gateway_with_accepted_jobs(self, gateway: str) -> None:
-        """While the ledger stands still, the pool goes on proving and jobs pile up at the gateways."""
+        """While the ledger stands still, the pool proves on, and jobs pile up at gateways."""
         with self.down(*REPLICAS):
             time.sleep(2.5)
             self.restart(gateway)
