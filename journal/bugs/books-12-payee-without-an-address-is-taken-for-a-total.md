@@ -8,7 +8,7 @@
 
 **Fix.** The label must stand in the address's place, or be the row's first text that no payment has in that column. One that could be a name must be the only text, must not repeat the payment above, and must not be followed by payments alone.
 
-**Wrong guesses, and what is left.** Refusing only below a single payment would have missed a third payee who gets twice the bonus. A last row that holds only "Total Fitness" and the exact sum of several rows still cannot be told from a total.
+**Wrong guesses, and what is left.** Refusing only below a single payment would have missed a third payee who gets twice the bonus. A last row that held only "Total Fitness" and the exact sum of several rows still passed, so [market-2](market-2-payroll-still-drops-a-payee-called-total-fitness.md) replaced these rules.
 
 **Test.** `a_payee_with_no_address_is_refused_though_a_name_or_memo_holds_a_word_for_a_total`.
 

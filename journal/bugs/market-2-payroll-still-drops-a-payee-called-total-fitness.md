@@ -1,22 +1,15 @@
-# market-2: A payroll still silently leaves out a payee whose name looks like a total (open)
+# market-2: A payroll still silently leaves out a payee whose name looks like a total
 
-**Found by** a model that tested the fixes to wallets and shops. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the fixes to wallets and shops. It is what the fix of books-12 left.
 
-**Rank** 1, as books-12, of which this is what 463e5cc3 left. It needs the same coincidence of amounts. **0.5.0** has the first form too; the second was not run on it. Seen on 6ed0996b.
+**How it showed.** A last row `Total Fitness,,1000,May` below two payments of 500 was taken for a total, and the payout exited with 0. So was `Soma` in the address's place.
 
-**Promise.** docs/merchants.md: "Any other row without an address is refused, since it may be a payee", and a file that can be read in two ways is refused.
+**Cause.** A label that could be a name was judged by where it stood and by whether it repeated the amount above. No such guess can be right: a payee can stand anywhere, and be owed any sum.
 
-**Steps.** Run `payout --key may` on either file:
+**Fix.** Such a row counts only on evidence. `--total`, or a later plain row of totals, must equal the sum of all payments without it. The guesses are deleted.
 
-```
-name,address,amount,memo        address,amount,memo
-Ann Lee,tally1...,500,May       tally1...,500,Bonus
-Bo Day,tally1...,500,May        Soma,500,Bonus
-Total Fitness,,1000,May         tally1...,500,Bonus
-```
+**Failed attempt.** books-12 tried three of those guesses together.
 
-**Got.** Exit 0 with 2 payments, and no word of the third payee. 2 of 2 for each (`--in-address` is the second). The controls, "City Fitness" and "Sara", are refused.
+**Test.** `a_payee_with_no_address_is_refused_though_a_name_or_memo_holds_a_word_for_a_total` and `a_label_that_could_be_a_name_counts_if_another_total_agrees`.
 
-**Cause** (read). `Columns::read` in payout/sheet.rs ignores cells that payments share, such as the memo "May", though they suggest a payee. A `Doubtful` label in the last row then passes. `Label::of_row` makes any label in the address's cell `Plain`, even one of `NAMES`.
-
-**Fix.** Keep `Doubtful` in the address's cell. Refuse a doubtful row that shares a payment's text, or accept it only when `--total` confirms it.
+**Cost.** A file whose only total is labelled `Total May`, `Sum` or `Soma` needs `--total`, or the label `Total`. The refusal says so.

@@ -1,19 +1,13 @@
-# market-3: Rows of totals that 0.5.0 accepted are now refused, even with a matching `--total` (open)
+# market-3: Rows of totals that 0.5.0 accepted are now refused, even with a matching `--total`
 
-**Found by** a model that tested the fixes to wallets and shops. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the fixes to wallets and shops. The fix of books-12 caused it, and no release had it.
 
-**Rank** 3. Nothing is paid, and the error gives a way out. **0.5.0** does not have it: it came with 463e5cc3. Seen on 6ed0996b.
+**How it showed.** `All,Total,,1200`, `Total payroll,,1200,two employees` and `Sum of amount,,1200` were refused, even with a matching `--total`.
 
-**Promise.** docs/merchants.md: a row of totals "has no address and a label such as `Total`". The manual's new exception does not cover these rows.
+**Cause.** Only a row's first text could be its label, and one that could be a name had to be its only text.
 
-**Steps.** End a payroll of 500 and 700 with one of these rows, and run `payout --key may --total 1200 --check`:
+**Fix.** That of [market-2](market-2-payroll-still-drops-a-payee-called-total-fitness.md). Since a doubtful label now needs evidence, any cell may hold one. Words such as `payroll` and `amount` make no name of a label.
 
-- `All,Total,,1200` under `dept,name,address,amount`
-- `Total payroll,,1200,two employees` under `name,address,amount,memo`
-- `Sum of amount,,1200` under `name,address,amount`
+**Test.** `a_label_that_could_be_a_name_counts_if_another_total_agrees`.
 
-**Got.** Each is refused with "the address is missing", in 2 of 2 runs. 0.5.0 accepts all three, and the control passes.
-
-**Cause** (read). `Label::of_row` in payout/totals.rs looks only at the row's first text, and drops a doubtful label if other text follows. `of_cell` takes "sum" with other words for no label.
-
-**Fix.** Take a plain label from any cell, and a doubtful one when `--total` matches. Document the forms that stay refused.
+**Cost.** None.

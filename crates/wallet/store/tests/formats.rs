@@ -456,6 +456,9 @@ fn a_payee_with_no_address_is_refused_though_a_name_or_memo_holds_a_word_for_a_t
         ("Ann,@1,50,\nCho,@2,50,\nTotal Fitness,,100,Gym", 4),
         ("Ann,@1,50,\nCho,@2,50,\nTotal Fitness,,100,\nDi,@1,7,", 4),
         ("Ann,@1,9,\nSubtotal,,9,\nCho,@2,50,\nSoma,,50,", 5),
+        ("Ann,@1,50,May\nCho,@2,50,May\nTotal Fitness,,100,May", 4),
+        ("Ann,@1,50,\nCho,@2,50,\nTotal Fitness,,100,", 4),
+        (",@1,50,Bonus\n,Soma,50,Bonus\n,@2,50,Bonus", 3),
     ] {
         let read = sheet(&format!("name,address,amount,memo\n{rows}"));
         let why = read.expect_err(rows).to_string();
@@ -463,6 +466,30 @@ fn a_payee_with_no_address_is_refused_though_a_name_or_memo_holds_a_word_for_a_t
             why.starts_with(&format!("row {refused}: the address is missing")),
             "{why}"
         );
+    }
+}
+
+#[test]
+fn a_label_that_could_be_a_name_counts_if_another_total_agrees() {
+    let file = |total: &str| {
+        format!("dept,name,address,amount,memo\nSales,Ann,@1,500,\nOps,Bo,@2,700,\n{total}")
+    };
+    for plain in [
+        ",Total payroll,,1200,two employees",
+        ",Sum of amount,,1200,",
+    ] {
+        assert_eq!(sheet(&file(plain)).map(|it| it.len()), Ok(2), "{plain}");
+    }
+    for doubtful in ["All,Total,,1200,", ",Total May,,1200,", ",,Soma,1200,"] {
+        let read = |total| {
+            let text = fill(&file(doubtful));
+            read_sheet(text.as_bytes(), "utf-8", total, &NETWORK).map(|it| it.len())
+        };
+        assert!(read(None).unwrap_err().to_string().ends_with("--total"));
+        assert_eq!(read(Some(1200)), Ok(2), "{doubtful}");
+        assert!(read(Some(2400)).is_err(), "it was a payee");
+        let confirmed = sheet(&file(&format!("{doubtful}\n,Total,,1200,")));
+        assert_eq!(confirmed.map(|it| it.len()), Ok(2), "{doubtful}");
     }
 }
 

@@ -151,7 +151,7 @@ pub(super) fn read_rows<F: Format>(
     drop(payments_cells);
     records.retain(|it| F::names_a_party(it.get(columns.party)));
     let second_currency = find_second_currency(&columns.header, &records);
-    let (rows, found, mut problems) = add_up::<F>(lines);
+    let (rows, found, mut problems) = add_up::<F>(lines, total.is_some());
     if problems.0.is_empty() {
         problems.0.extend(second_currency);
     }
@@ -169,14 +169,13 @@ pub(super) fn read_rows<F: Format>(
 /// The payments and their sum, and the rows that could not be read or whose total is wrong.
 fn add_up<F: Format>(
     lines: Numbered<Result<Line<F::Item>, String>>,
+    is_total_given: bool,
 ) -> (Numbered<F::Item>, u128, Problems) {
     let (mut rows, mut sums, mut problems) = (Vec::new(), Sums::default(), Vec::new());
     let last = lines.last().map(|(number, _)| *number);
-    let is_sum = |line: &Result<_, _>| matches!(line, Ok(Line::Total(..) | Line::Amount(_)));
-    let last_sum = lines.iter().rfind(|it| is_sum(&it.1)).map(|it| it.0);
+    // The rows that may be payees, and that no sum of the payments has left out so far.
+    let mut doubtful = Vec::new();
     for (number, line) in lines {
-        // A file with subtotals has one for its last group too.
-        let is_stray = last_sum == Some(number) && last_sum != last;
         let checked = match line {
             Ok(Line::Payment(payment)) => {
                 sums.add(F::amount(&payment));
@@ -185,17 +184,28 @@ fn add_up<F: Format>(
             }
             // The sum lacks the rows that could not be read.
             Ok(Line::Total(..)) if !problems.is_empty() => Ok(()),
-            Ok(Line::Total(Label::Doubtful, amount)) if is_stray || sums.repeats(amount) => {
-                Err(no_party::<F>())
+            Ok(Line::Total(Label::Doubtful, amount)) => {
+                let checked = sums.check_labelled(amount).map_err(|_| no_party::<F>());
+                checked.map(|()| doubtful.push(number))
             }
-            Ok(Line::Total(_, amount)) => sums.check_labelled(amount),
+            Ok(Line::Total(Label::Plain, amount)) => {
+                if sums.all == amount.into() {
+                    doubtful.clear();
+                }
+                sums.check_labelled(amount)
+            }
             Ok(Line::Amount(amount)) if last == Some(number) && sums.is_grand_total(amount) => {
+                doubtful.clear();
                 Ok(())
             }
             Ok(Line::Amount(_)) => Err(no_party::<F>()),
             Err(why) => Err(why),
         };
         problems.extend(checked.err().map(|why| (number, why)));
+    }
+    if problems.is_empty() && !is_total_given {
+        let why = no_party::<F>() + ", or give the sum of all payments as --total";
+        problems.extend(doubtful.into_iter().map(|number| (number, why.clone())));
     }
     (rows, sums.all, Problems(problems))
 }

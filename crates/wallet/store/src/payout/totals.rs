@@ -2,7 +2,7 @@
 //!
 //! A payee whose address is missing can look like one. So a row counts as a total only if it says so,
 //! or says nothing else, and any other row without an address is refused. Names and memos hold the
-//! same words as labels, so a label must say little else.
+//! same words as labels, so a label that says more counts only if another total agrees.
 
 /// A label in another language is refused with its way out, and so is never misread.
 const LABELS: [&str; 30] = [
@@ -40,13 +40,17 @@ const LABELS: [&str; 30] = [
 
 /// These are people's names too.
 const NAMES: [&str; 4] = ["sum", "suma", "summa", "soma"];
-const QUALIFIERS: [&str; 2] = ["grand", "sub"];
+/// These stand beside a label, and make no name of it.
+const QUALIFIERS: [&str; 12] = [
+    "grand", "sub", "of", "amount", "amounts", "payments", "payroll", "salaries", "wages", "net",
+    "gross", "due",
+];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Label {
     /// It says "total" and nothing else.
     Plain,
-    /// As "Sales total" or "Soma". A payee might be called so.
+    /// As "Sales total" or "Soma". A payee might be called so, and be owed just that sum.
     Doubtful,
 }
 
@@ -54,22 +58,20 @@ impl Label {
     fn of_cell(cell: &str) -> Option<Self> {
         let cell = cell.to_lowercase();
         let words = cell.split(|it: char| !it.is_alphabetic());
-        let words = Vec::from_iter(words.filter(|it| !it.is_empty() && !QUALIFIERS.contains(it)));
-        let ends = [words.first()?, words.last()?];
-        let is_no_name = (ends.iter()).any(|it| LABELS.contains(it) && !NAMES.contains(it));
-        match (is_no_name, words.iter().all(|it| LABELS.contains(it))) {
-            (true, true) => Some(Self::Plain),
-            (false, false) => None,
-            _ => Some(Self::Doubtful),
-        }
+        let words = Vec::from_iter(words.filter(|it| !it.is_empty()));
+        let is_known = |it| LABELS.contains(it) || QUALIFIERS.contains(it);
+        let is_name = matches!(words[..], [only] if NAMES.contains(&only));
+        let label = match words.iter().all(is_known) && !is_name {
+            true => Self::Plain,
+            false => Self::Doubtful,
+        };
+        words.iter().any(|it| LABELS.contains(it)).then_some(label)
     }
 
     /// `party` stands where an address would. `texts` are the row's that no payment has in their column.
     pub fn of_row<'a>(party: &str, mut texts: impl Iterator<Item = &'a str>) -> Option<Self> {
-        if Self::of_cell(party).is_some() {
-            return Some(Self::Plain);
-        }
-        Self::of_cell(texts.next()?).filter(|it| *it == Self::Plain || texts.next().is_none())
+        let first = Self::of_cell(party).or(texts.next().and_then(Self::of_cell));
+        first.or(texts.find_map(Self::of_cell).and(Some(Self::Doubtful)))
     }
 }
 
@@ -88,11 +90,6 @@ impl Sums {
         self.last_payment = amount;
     }
 
-    /// Whether the amount may as well be a second payment like the last.
-    pub fn repeats(&self, amount: u64) -> bool {
-        self.last_payment == amount
-    }
-
     /// A labelled row sums all the payments above it, or those since the last such row.
     pub fn check_labelled(&mut self, amount: u64) -> Result<(), String> {
         let (all, part) = (self.all, std::mem::take(&mut self.since_last_total));
@@ -107,8 +104,8 @@ impl Sums {
         Err(why + ": mend the amounts or the total")
     }
 
-    /// Whether an amount that stands alone in the last row is the total.
+    /// Whether an amount that stands alone in the last row is the total, and no second payment like the last.
     pub fn is_grand_total(&self, amount: u64) -> bool {
-        !self.repeats(amount) && self.all == amount.into()
+        self.last_payment != amount && self.all == amount.into()
     }
 }
