@@ -6,10 +6,12 @@
 
 **Cause.** The closing had deleted the notes, and reading the chain again dropped all record of the closing.
 
-**Fix.** The closed periods stay closed as far as the chain still has them. If their last transaction is gone, the wallet gives `statements_void_after`: the height after which the saved rows are void.
+**Fix.** The closed periods stay closed as far as the chain still has them, and `statements_void_after` gives the height after which the saved rows are void. The file also counts the payments that it moves out. Those that do not come back when it reads the chain again are added to `lost_payments`.
 
-**Wrong guesses, and what is left.** Naming each payment would mean keeping it, which is what a closing is there to avoid. So `lost_payments` counts only open periods, and a closed request whose payment was lost reads `not_found`.
+**Wrong guesses.** The first fix gave only the height, and `lost_payments` stayed 0, so no alert on it would have fired. Counting claimed payments, and not notes, would have called a payment lost when only its claim was.
 
-**Test.** `no_final_answer_of_a_pair_changes_and_each_row_is_in_one_statement`, the random test of two files.
+**What no design can do.** Neither the chain nor the file has those payments, so only the saved statement can name them. Keeping 50 bytes for each would make the file grow for ever, which a closing is there to prevent. A file of 0.5.0 did not count what it moved out.
 
-**Cost.** None.
+**Test.** `no_final_answer_of_a_pair_changes_and_each_row_is_in_one_statement`, the random test of two files, now holds their counts to that of a file that never closes.
+
+**Cost.** One more setting in each write of a closing.

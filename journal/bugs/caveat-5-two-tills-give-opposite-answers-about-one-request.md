@@ -2,14 +2,18 @@
 
 **Found by** a model that tested the manual's limits and warnings.
 
-**How it showed.** One till called a payment late or underpaid, and another did not. An `expired` request turned `paid`.
+**How it showed.** One till called the payment of a withdrawn request late, and another did not. Two tills that gave one id different terms disagreed on whether it was underpaid, and an `expired` request turned `paid`.
 
-**Cause.** Requests and withdrawals live in one file, and every file judges.
+**Cause.** Requests and withdrawals lived in one file, and every file judges.
 
-**Fix.** None was built. Two tills share only the ledger, so withdrawals and the claiming device's verdict must go into the account's records, in a new field.
+**Fix.** It is mended for withdrawals, which are now [on the ledger](../withdrawals-on-the-ledger.md). Different terms for one id are still open.
 
-**Wrong guesses, and what is left.** Voiding the request's own key would need no new field, but hides a fact in a key, and a second void moves its date. Giving null for `late` on every till but the maker's would undo what stamps are for.
+**Wrong guesses.** The first attempt built nothing, because voiding a key "hides a fact in a key, and a second void moves its date". The date is simply kept from the first void. And a void is the one thing in a record that wallets of 0.4.0 and 0.5.0 pass over and yet store.
 
-**Test.** None yet.
+**What is left.** A request can be made with no network, so no device can know that another has given its id other terms.
+To make `expired` final anyway, the look-up would have to void the request before it answers. That turns a read, also one with the read-only token, into a transaction, and ends the documented way to reopen an expired request by repeating it.
+Calling the outcome `conflict` would still change the answer, and would turn some `paid` requests of stored files into `conflict`. For a payment with no stamp, the claiming device could record its terms, but `arrivals` answers before any claim. None of these was built.
 
-**Cost.** It would take a transaction for each withdrawal, which an account with no money cannot make.
+**Test.** `a_withdrawal_holds_on_every_device`, `a_device_that_only_listens_reads_the_withdrawals_before_it_lists_an_arrival` and `a_payment_that_commits_before_the_withdrawal_settles_the_request`. The rest has a case among the known issues.
+
+**Cost.** See the design.

@@ -1,17 +1,13 @@
-# market-1: A pool that is down for 10 s fails a shop's `/health`, which blames a sound signer (open)
+# market-1: A pool that is down for 10 s fails a shop's `/health`, which blames a sound signer
 
-**Found by** a model that tested the fixes to wallets and shops. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the fixes to wallets and shops. The fix of [field-2](field-2-health-is-200-while-the-hsm-is-down-and-nothing-is-claimed.md) caused it, and no release had it.
 
-**Rank** 3. **0.5.0** does not have it: it came with afc43550. Seen on 6ed0996b.
+**How it showed.** With a sound HSM and no prover, `/health` gave 503 after 10 s, and said that the signer does not answer.
 
-**Promise.** docs/merchants.md: `tally_wallet_signs` is 0 "while notes wait that the server's signer or role has failed to claim". B9 lets proving be delayed.
+**Cause.** The server timed the signer by the wallet's events, and none of them marks the signer's answer. So the wait for the pool counted as the signer's.
 
-**Steps.** Run `serve --signer` with a sound HSM. Kill the prover, with or without the dispatchers. POST one payment.
+**Fix.** The wallet notes when it asks the signer and when that answers, and the server reads that. The watcher of events is deleted.
 
-**Got.** After 10 s `/health` gives 503, "the signer does not answer", and `tally_wallet_signs` is 0. It showed in 3 of 3 runs that reached a verdict. The control and 0.5.0 stay at 200. An unused mode was cut from the script after those runs.
+**Test.** `a_server_whose_signer_has_answered_is_healthy_while_the_pool_is_down`.
 
-**Cause** (read). `Signing::watch` in serve/monitoring.rs starts its timer at `NeedsSignature`, and no event marks the signer's answer. Only a later event such as `Accepted` or `Settled` stops it, so time spent waiting for the pool counts as the signer's.
-
-**Not run.** The same check decides a pair's lead. So an overloaded pool should move the lead, and then fail both servers at a balancer, although they can still make requests and answer reads.
-
-**Fix.** Stop the timer when the signer answers.
+**Cost.** None.

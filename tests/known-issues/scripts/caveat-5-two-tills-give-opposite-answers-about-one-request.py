@@ -1,4 +1,4 @@
-"""Two tills of one shop, with no fault. Each of three orders is handled at both.
+"""Two tills of one shop, with no fault. Each of two orders is handled at both.
 `--control` gives every command to the first till, and the second only reads the payments."""
 
 import re
@@ -22,15 +22,6 @@ def case(net):
 
     def seen(till, id):
         return next(it for it in till("watch", "--once").lines if it.get("request") == id)
-
-    # A withdrawn link is paid.
-    uri = link(front("request", 250, "--id", "order-1"))
-    front("withdraw-request", "order-1")
-    time.sleep(2)
-    customer("pay", uri)
-    late = [seen(it, "order-1")["late"] for it in (front, second)]
-    if set(late) == {True, False}:
-        wrong.append(f"`late` is {late}")
 
     # An id is given a second amount. Its memo leaves no room for the stamp.
     front("request", 900, "--id", "order-2")

@@ -249,9 +249,10 @@ pub async fn report_loss(open: &OpenWallet) -> Option<Loss> {
     let lost = &loss.payments;
     eprintln!("The network was restored from a backup, and has lost blocks.");
     let void_after = open.read(Book::statements_void_after).await.ok().flatten();
+    let unnamed = open.read(Book::count_lost_in_closed_periods).await.ok()?;
     let closed = void_after.map(|it| {
         format!(
-            ", apart from closed periods.\n{}",
+            ", and {unnamed} of closed periods.\n{}",
             super::history::void_statements(it)
         )
     });

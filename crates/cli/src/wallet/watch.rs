@@ -71,8 +71,12 @@ pub async fn arrivals(
     wallet: &WalletArgs,
     ArrivalsArgs { cursor, limit }: ArrivalsArgs,
 ) -> Result<()> {
-    wallet.sync().await?;
-    let page = wallet.book()?.arrivals(cursor.as_deref(), limit.get())?;
+    let read = async |limit| {
+        wallet.sync().await?;
+        anyhow::Ok(wallet.book()?.arrivals(cursor.as_deref(), limit)?)
+    };
+    // The second sync reads every withdrawal that came before the payments of the first.
+    let page = read(read(limit.get()).await?.len()).await?;
     page.iter().try_for_each(super::print_json)
 }
 

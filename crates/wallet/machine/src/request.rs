@@ -4,6 +4,7 @@
 //! paid a second time, so a link is read as it was made or refused.
 
 mod stamp;
+mod withdrawal;
 
 use std::{fmt, str::FromStr};
 

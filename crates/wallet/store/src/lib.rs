@@ -21,9 +21,9 @@ pub use shell::{
 };
 pub use store::{
     Arrival, Balance, Book, Closing, Commit, Copied, Entry, Fate, HistoryPage, HoldEntry,
-    HoldStatus, Incoming, Kind, Movement, MovementKind, OpenPeriod, Passphrase, Reclaimable,
-    RequestChanges, RequestSender, RequestStatus, Requested, ShownOrder, Status, Stop, Store,
-    StoredOrder, Unpublished, forks,
+    HoldStatus, Incoming, Kind, LostCursor, LostPayments, Movement, MovementKind, OpenPeriod,
+    Passphrase, Reclaimable, RequestChanges, RequestSender, RequestStatus, Requested, ShownOrder,
+    Status, Stop, Store, StoredOrder, Unpublished, forks,
 };
 pub use tally_client::Connection;
 pub use tally_wallet_machine::*;

@@ -93,7 +93,6 @@ struct Api {
     /// Its file, if the server has a webhook.
     webhook_cursor: Option<PathBuf>,
     rewinds: mpsc::Sender<webhooks::AskedRewind>,
-    signing: monitoring::Signing,
 }
 
 type Shared = State<Arc<Api>>;
@@ -128,7 +127,6 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     // A follower opens a second connection for each call that it passes on.
     let listener = Bounded::new(listener, 1 + usize::from(pair.is_some()));
     tokio::spawn(monitoring::count_transactions(open.events()));
-    let signing = monitoring::Signing::watch(open.events());
     open.set_following(pair.is_some()).await?;
     match open.set_watching(true).await {
         Err(Error::Refused(OrderError::ViewOnly)) => open.set_listening(true).await?,
@@ -140,7 +138,6 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         webhook_cursor: webhook.is_some().then(|| file(None, WEBHOOK_CURSOR)),
         wallet_file: wallet.path.clone(),
         rewinds,
-        signing,
         places: Semaphore::new(orders::MAX_UNDER_WAY),
         pair,
         member,
@@ -216,6 +213,7 @@ fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
         .route("/v1/closings", post(orders::close_period))
         .route("/pair/heartbeats", post(pair::hear_heartbeat))
         .route("/pair/requests", post(pair::hear_requests))
+        .route("/pair/losses", post(pair::hear_losses))
         .route("/pair/rewinds", post(webhooks::hear_rewind))
         .route("/metrics", get(monitoring::metrics))
         .route_layer(middleware::from_fn_with_state(

@@ -13,10 +13,7 @@ use serde_json::json;
 use tally_node::metrics::{counter, counter_with, histogram, render, show};
 use tally_wallet::{Commit, Error, Event};
 use tokio::{
-    sync::{
-        broadcast::{Receiver, error::RecvError},
-        watch,
-    },
+    sync::broadcast::{Receiver, error::RecvError},
     time::{Instant, sleep, timeout},
 };
 
@@ -27,38 +24,18 @@ const READ_ACCOUNT_EVERY: Duration = Duration::from_millis(750);
 /// Longer than any ordinary write or signature. What takes longer counts as hung.
 const WORK_WITHIN: Duration = Duration::from_secs(10);
 
-/// Since when the signer has been asked, if it has not answered.
-pub struct Signing(watch::Receiver<Option<Instant>>);
-
-impl Signing {
-    pub fn watch(mut events: Receiver<Event>) -> Self {
-        let (since, watched) = watch::channel(None);
-        tokio::spawn(async move {
-            loop {
-                since.send_replace(match events.recv().await {
-                    Ok(Event::NeedsSignature(_)) => Some(Instant::now()),
-                    Ok(
-                        Event::Submitted { .. }
-                        | Event::Accepted { .. }
-                        | Event::Settled(_)
-                        | Event::Failed { .. }
-                        | Event::ClaimForbidden(_),
-                    )
-                    | Err(RecvError::Lagged(_)) => None,
-                    Ok(_) => continue,
-                    Err(RecvError::Closed) => return,
-                });
-            }
-        });
-        Self(watched)
-    }
-
-    fn hangs(&self) -> bool {
-        self.0.borrow().is_some_and(|it| it.elapsed() > WORK_WITHIN)
-    }
-}
-
 impl Api {
+    async fn check_signs(&self) -> Result<(), ErrorReport> {
+        self.wallet.check_signs_claims().await?;
+        match self.wallet.signer_wait().await? > WORK_WITHIN {
+            true => Err(ErrorReport::new(
+                "unavailable",
+                "the signer does not answer",
+            )),
+            false => Ok(()),
+        }
+    }
+
     /// The file has just been used, the ledger has just answered, and this device can sign its
     /// claims. Gives the ledger's height.
     async fn check_works(&self) -> Result<u64, ErrorReport> {
@@ -68,11 +45,7 @@ impl Api {
             address.map_err(|why| ErrorReport::new(why.code(), "the wallet has stopped"))?;
             let height = self.wallet.read_control().await;
             let height = height.map_err(|_| unavailable("the network does not answer"))?;
-            self.wallet.check_signs_claims().await?;
-            match self.signing.hangs() {
-                true => Err(unavailable("the signer does not answer")),
-                false => Ok(height),
-            }
+            self.check_signs().await.map(|()| height)
         };
         let checked = timeout(WORK_WITHIN, check).await;
         checked.map_err(|_| unavailable("the wallet's file does not answer"))?
@@ -133,7 +106,7 @@ pub async fn metrics(State(api): Shared) -> Response {
         "Whether a control of the operator's refuses the account",
         is_refused,
     );
-    let signs = api.wallet.check_signs_claims().await.is_ok() && !api.signing.hangs();
+    let signs = api.check_signs().await.is_ok();
     show(
         "wallet_signs",
         "Whether its signer and its role let it claim",

@@ -266,6 +266,7 @@ pub async fn withdraw_request(
     Body(WhichRequest { id }): Body<WhichRequest>,
 ) -> JsonResult {
     if let Some(pair) = &api.pair
+        && !api.wallet.withdraws_on_the_ledger().await?
         && let Err(parted) = pair.check_is_not_parted().await
         && let Some((_, RequestStatus::Open)) = api.wallet.look_up_request(&id).await?
     {

@@ -4,19 +4,19 @@
 mod copies;
 mod election;
 mod forward;
+mod losses;
 
 use std::{
-    io,
     sync::{
         Mutex,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicU64, Ordering::SeqCst},
     },
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use axum::{Json, extract::State};
-use reqwest::{Client, StatusCode, Url};
+use reqwest::{Client, Url};
 use serde::{Deserialize, Serialize};
 use tally_protocol::AccountId;
 use tally_timing::unix_time;
@@ -29,6 +29,7 @@ pub use self::{
     copies::hear_requests,
     election::Role,
     forward::{ANSWER_HERE, to_leader},
+    losses::hear_losses,
 };
 use super::{
     Shared,
@@ -58,8 +59,6 @@ pub struct Pair {
     /// See [`Book::led_at`].
     led_at: AtomicU64,
     partner_led_at: AtomicU64,
-    /// Its machine has just said that no server runs there. Silence may be a cut link.
-    partner_has_ended: AtomicBool,
     /// This server's own, while it leads.
     pub delivered: Mutex<Option<Delivered>>,
     /// The leader's newest, with its [`Candidate::tenure`], until the webhook takes it.
@@ -91,7 +90,6 @@ impl Pair {
             refusals: AtomicU64::default(),
             led_at: wallet.read(Book::led_at).await?.into(),
             partner_led_at: AtomicU64::default(),
-            partner_has_ended: AtomicBool::default(),
             delivered: Mutex::default(),
             leaders_delivered: Mutex::default(),
         })
@@ -142,6 +140,7 @@ impl Pair {
             stopped = self.elect() => stopped,
             stopped = self.watch_for_returns(wallet) => stopped,
             stopped = self.send_requests(wallet) => stopped,
+            stopped = self.send_losses(wallet) => stopped,
             stopped = self.date_leads(wallet) => stopped,
             stopped = follow => stopped,
         }
@@ -186,8 +185,6 @@ impl Pair {
             let answer = self
                 .call::<Heartbeat>("heartbeats", &self.heartbeat(), SILENCE)
                 .await;
-            self.partner_has_ended
-                .store(answer.as_ref().is_err_and(shows_no_server), SeqCst);
             match answer {
                 Ok(answer) => {
                     self.election.send_modify(|it| {
@@ -249,16 +246,6 @@ impl Pair {
         }
         Ok(serde_json::from_slice(&body)?)
     }
-}
-
-/// The partner's port is closed, by its machine's word or its proxy's.
-fn shows_no_server(failure: &anyhow::Error) -> bool {
-    let status = failure.downcast_ref().and_then(reqwest::Error::status);
-    let mut causes = failure
-        .chain()
-        .filter_map(|it| it.downcast_ref::<io::Error>());
-    status == Some(StatusCode::BAD_GATEWAY)
-        || causes.any(|it| it.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 fn pair_of(api: &super::Api, account: AccountId) -> Result<&Pair, ErrorReport> {

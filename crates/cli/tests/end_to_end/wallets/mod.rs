@@ -43,6 +43,7 @@ mod views;
 mod waits;
 mod ways_in;
 mod webhooks;
+mod withdrawals;
 
 use std::{fs, path::PathBuf, process::Stdio};
 

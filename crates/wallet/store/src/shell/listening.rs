@@ -88,12 +88,27 @@ impl OpenWallet {
     }
 
     /// [`Book::arrivals`](crate::Book::arrivals), after catching up the first time, and if the file cannot answer.
+    /// Another device may have withdrawn a request, so its payment waits until the account is read that far.
     pub async fn arrivals(&self, after: Option<&str>, limit: usize) -> Result<Vec<Arrival>, Error> {
-        let read = || {
+        let read = |limit| {
             let after = after.map(str::to_owned);
-            self.read(move |book| book.arrivals(after.as_deref(), limit))
+            self.read(move |book| {
+                let page = book.arrivals(after.as_deref(), limit)?;
+                Ok((page, book.progress()?.last_height))
+            })
         };
-        self.read_from_cursor(read).await
+        super::call::as_one(async {
+            let (mut page, read_to) = self.read_from_cursor(|| read(limit)).await?;
+            let is_unsure = |it: &Arrival| it.request.is_some() && it.height > read_to;
+            if let Some(first) = page.iter().position(is_unsure) {
+                match self.catch_up().await? {
+                    None => page = read(page.len()).await?.0,
+                    Some(_) => page.truncate(first),
+                }
+            }
+            Ok(page)
+        })
+        .await
     }
 
     /// Turn this on while the app is in front.

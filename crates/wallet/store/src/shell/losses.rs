@@ -7,7 +7,7 @@ use tally_protocol::Hash;
 use super::{
     OpenWallet, answers::wait_for_all, claims::Wanted, driver::Driver, note_marks::is_note_mark,
 };
-use crate::{Entry, Error, Key, payout::is_mark};
+use crate::{Entry, Error, Key, PaymentRequest, payout::is_mark};
 
 /// What went with the blocks that the network has lost.
 #[derive(Debug, Clone)]
@@ -47,6 +47,7 @@ impl OpenWallet {
                 payments: book.lost()?,
                 unvoided: owed
                     .filter(|it| !is_mark(it) && !is_note_mark(it))
+                    .filter(|it| !PaymentRequest::is_withdrawal_key(it))
                     .collect(),
                 can_void,
                 withdrawn: mem::take(withdrawn_by_loss),

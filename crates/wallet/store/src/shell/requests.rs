@@ -4,6 +4,7 @@
 //! with [payouts](super::payouts), a device that loses a race reads the winner before it builds again.
 
 mod pairing;
+mod withdrawing;
 
 use std::collections::HashMap;
 
@@ -84,29 +85,6 @@ impl OpenWallet {
         .await
     }
 
-    /// Ends an open request. Its link cannot be called back, so any later payment of it is `late`.
-    /// It first claims a payment that its payer could still take back.
-    pub async fn withdraw_request(&self, id: &str) -> Result<(), Error> {
-        if self.try_to_withdraw(id).await? {
-            return Ok(());
-        }
-        self.claim().await?;
-        let why = "a payment of the request is unclaimed, and its payer can still take it back";
-        (self.try_to_withdraw(id).await?.then_some(()))
-            .ok_or_else(|| Error::CannotClaim(why.to_owned()))
-    }
-
-    async fn try_to_withdraw(&self, id: &str) -> Result<bool, Error> {
-        // The mailbox is read at least up to the block that was newest before the second sync.
-        self.sync().await?;
-        let (_, read_to_ms) = self.newest_block().await?;
-        self.sync().await?;
-        self.finish_cross_check().await?;
-        let id = id.to_owned();
-        self.with(move |driver| driver.store.withdraw_request(&id, read_to_ms))
-            .await
-    }
-
     /// Catches up, and gives what has been paid under `id`. Its expiry goes by the date of a block,
     /// since a payment in any later one is late.
     pub async fn look_up_request(
@@ -115,7 +93,8 @@ impl OpenWallet {
     ) -> Result<Option<(Requested, RequestStatus)>, Error> {
         loop {
             // A sync reads the mailbox at least up to the block that was newest before it.
-            let (_, read_to_ms) = self.newest_block().await?;
+            let read_to = self.seen_to().await?;
+            let read_to_ms = read_to.time_ms;
             self.sync().await?;
             let look_up = async || {
                 let id = id.to_owned();
@@ -123,10 +102,8 @@ impl OpenWallet {
             };
             let mut found = look_up().await?;
             // One gateway may have hidden its payment.
-            if found
-                .as_ref()
-                .is_some_and(|it| it.status_at(read_to_ms) == RequestStatus::Expired)
-            {
+            let status = found.as_ref().map(|it| it.status_at(read_to_ms));
+            if let Some(RequestStatus::Expired | RequestStatus::Withdrawn) = status {
                 self.finish_cross_check().await?;
                 found = look_up().await?;
             }
@@ -134,7 +111,9 @@ impl OpenWallet {
                 return Ok(None);
             };
             let status = found.status_at(read_to_ms);
-            if status == found.status_at(self.newest_block().await?.1) {
+            if status == found.status_at(self.newest_block().await?.1)
+                && found.withdrawal_clock_ms <= Some(read_to.clock_ms)
+            {
                 return Ok(Some((found, status)));
             }
         }

@@ -52,12 +52,17 @@ impl Driver {
     pub(super) fn ask_signer(&mut self, request: Arc<SigningRequest>) {
         // The time that a person takes is no sign of a pool that proves nothing.
         self.waiters.stall.end();
+        let since = self.waiters.signer.map_or(self.now(), |(since, _)| since);
+        self.waiters.signer = Some((since, request.message));
         let (signer, inputs) = (self.signer.clone(), self.handles.inputs.clone());
         self.handles.runtime.spawn_blocking(move || {
             let signature = signer.and_then(|it| signature(&*it, &request));
             let handle = move |driver: &mut Driver| {
                 let now = driver.now();
                 driver.waiters.stall.queued(now, Duration::ZERO);
+                let newest = driver.waiters.signer.map(|(_, message)| message);
+                let is_owed = |it: &Hash| *it != request.message;
+                driver.waiters.signer = newest.filter(is_owed).map(|it| (now, it));
                 driver.wallet.handle_signature(request.message, signature);
             };
             _ = inputs.send(Input::Run(Box::new(handle)));
@@ -66,6 +71,15 @@ impl Driver {
 }
 
 impl OpenWallet {
+    /// How long the signer has been asked for a signature without answering.
+    pub async fn signer_wait(&self) -> Result<Duration, Error> {
+        self.with(|it| {
+            let since = it.waiters.signer.map(|(since, _)| since);
+            Ok(since.map_or(Duration::ZERO, |at| it.now().saturating_sub(at)))
+        })
+        .await
+    }
+
     /// Adds the signer's approval, if there is a signer and the policy names it. `message` is the proposal's stamp.
     pub(super) async fn approve_by_signer(
         &self,

@@ -57,6 +57,8 @@ pub(super) struct Waiters {
     /// From when to when every call has gone wrong, and how the last one did.
     trouble: Option<(Range<Time>, Refusal)>,
     pub stall: Stall,
+    /// Since when the signer has owed an answer, and the newest message that it was given.
+    pub signer: Option<(Time, tally_protocol::Hash)>,
     /// The operator's control that has refused the account since its last transaction.
     pub control: Option<Refusal>,
     /// Why the wallet has stopped for good.

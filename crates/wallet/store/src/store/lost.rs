@@ -4,9 +4,14 @@
 //! it has read the chain again was lost, and stays in the history as that. So does the claim or the
 //! reclaim of a revocable note that is still there, until it is made again: the other party can take it.
 
+mod closed;
+mod sharing;
+
 use rusqlite::params;
 use tally_protocol::Hash;
 
+pub(super) use self::closed::MovedOut;
+pub use self::sharing::{LostCursor, LostPayments};
 use super::{
     Book, Entry, Status,
     history::{ordered, received},
@@ -22,6 +27,7 @@ pub(super) const TABLES: &str = "
 
 pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
     let (db, account) = (&book.connection, book.address()?.account);
+    closed::await_return(book)?;
     for held in book.bodies::<HeldNote>("SELECT body FROM notes", [])? {
         if held.note.amount > 0
             && (held.note.recipient == account || book.has_consumed(held.position)?)
@@ -54,6 +60,7 @@ pub(super) fn take_back_survivors(book: &Book) -> Result<(), Error> {
     for held in book.bodies::<HeldNote>(claimed, [])? {
         put_note(db, &account, &held)?;
     }
+    closed::count_missing(book)?;
     for held in book.bodies::<HeldNote>("SELECT body FROM notes", [])? {
         let is_safe = held.note.reclaim().is_none() || book.has_consumed(held.position)?;
         let sql = "DELETE FROM lost_notes WHERE commitment = ? AND (? OR cursor IS NULL)";
@@ -130,12 +137,13 @@ impl Book {
         self.value(sql, [id.0])
     }
 
-    pub(crate) fn count_lost(&self) -> Result<u64, Error> {
+    /// Those of [`lost`](Self::lost), and those of closed periods.
+    pub fn count_lost(&self) -> Result<u64, Error> {
         let sql = format!(
             "SELECT (SELECT count(*) FROM lost_orders WHERE NOT {PAID_SINCE})
                 + (SELECT count(*) FROM lost_notes)"
         );
-        self.value(&sql, [])
+        Ok(self.value::<u64>(&sql, [])? + self.count_lost_in_closed_periods()?)
     }
 
     /// Until the wallet has read the chain again, the file holds only a part of the account.

@@ -44,6 +44,7 @@ pub use self::{
     history::{Entry, HistoryPage, Kind, Reclaimable, ShownOrder, Status},
     holds::{HoldEntry, HoldStatus},
     incoming::Incoming,
+    lost::{LostCursor, LostPayments},
     requests::{Copied, RequestChanges, RequestSender, RequestStatus, Requested},
     rows::{Commit, Fate, StoredOrder},
     statement::{
@@ -51,7 +52,11 @@ pub use self::{
         closing::{Closing, OpenPeriod},
     },
 };
-pub(crate) use self::{holds::HoldReader, statement::UnreadableNote};
+pub(crate) use self::{
+    holds::HoldReader,
+    requests::{ReadTo, WithdrawalStep},
+    statement::UnreadableNote,
+};
 use self::{
     lock::{LONGEST_WAIT, Lock},
     rows::{Mark, Memory, unpack},

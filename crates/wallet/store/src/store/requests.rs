@@ -2,6 +2,7 @@
 
 mod merging;
 mod sharing;
+mod withdrawing;
 
 use std::{collections::HashMap, rc::Rc};
 
@@ -10,6 +11,7 @@ use serde::Serialize;
 use tally_protocol::Hash;
 
 pub use self::sharing::{Copied, RequestChanges, RequestSender};
+pub(crate) use self::withdrawing::{ReadTo, WithdrawalStep};
 use super::{
     Book, Incoming, Store,
     cursors::Cursors,
@@ -38,7 +40,10 @@ pub struct Requested {
     pub payments: Vec<Incoming>,
     /// An unclaimed note meets its terms.
     awaits_claim: bool,
-    is_withdrawn: bool,
+    /// By this file or its partner, and not on the ledger.
+    is_withdrawn_here: bool,
+    /// The chain clock at its withdrawal on the ledger.
+    pub(crate) withdrawal_clock_ms: Option<u64>,
     is_closed: bool,
     /// `settled_by` paid a link whose amount is not that of `terms`.
     is_for_another_amount: bool,
@@ -62,12 +67,13 @@ pub enum RequestStatus {
 impl Requested {
     /// `time_ms` is the date of a block up to which the mailbox has been read.
     pub fn status_at(&self, time_ms: u64) -> RequestStatus {
+        let is_withdrawn = self.is_withdrawn_here || self.withdrawal_clock_ms.is_some();
         match (self.terms, self.settled_by) {
             _ if self.is_closed => RequestStatus::Closed,
+            (_, None) if is_withdrawn && !self.awaits_claim => RequestStatus::Withdrawn,
             (None, _) => RequestStatus::MadeElsewhere,
             (_, Some(_)) if self.is_for_another_amount => RequestStatus::Conflict,
             (_, Some(_)) => RequestStatus::Paid,
-            (_, None) if self.is_withdrawn => RequestStatus::Withdrawn,
             (Some(terms), None) if terms.has_expired_by(time_ms) && !self.awaits_claim => {
                 RequestStatus::Expired
             }
@@ -79,8 +85,9 @@ impl Requested {
 /// The claimed payments under one id, and what it takes to judge them.
 struct RequestPayments {
     request: Option<PaymentRequest>,
-    /// The date of the last block in which a payment could settle it, if it was withdrawn.
+    /// The date of the last block in which a payment could settle it, if this file has withdrawn it.
     withdrawn_ms: Option<u64>,
+    withdrawal_clock_ms: Option<u64>,
     /// The payment that settled it in a closed period.
     closed_by: Option<Hash>,
     keys: Option<Rc<(Keys, Generation)>>,
@@ -125,7 +132,12 @@ impl RequestPayments {
     }
 
     fn is_late(&self, terms: RequestTerms, held: &HeldNote) -> bool {
-        terms.has_expired_by(held.time_ms) || self.withdrawn_ms.is_some_and(|at| at < held.time_ms)
+        terms.has_expired_by(held.time_ms) || self.follows_withdrawal(held)
+    }
+
+    fn follows_withdrawal(&self, held: &HeldNote) -> bool {
+        self.withdrawn_ms.is_some_and(|at| at < held.time_ms)
+            || (self.withdrawal_clock_ms).is_some_and(|at| at < held.clock_ms)
     }
 
     fn first_of_at_least(&self, amount: u64) -> Option<usize> {
@@ -153,7 +165,8 @@ impl RequestPayments {
         Incoming {
             requested_amount,
             underpaid: terms.map(|it| it.is_short(amount)),
-            late: terms.map(|it| self.is_late(it, held)),
+            late: (terms.map(|it| self.is_late(it, held)))
+                .or(self.follows_withdrawal(held).then_some(true)),
             duplicate_of: self.closed_by.or(earlier.map(|(_, held)| held.commitment)),
             ..Incoming::new(cursor, held)
         }
@@ -192,6 +205,7 @@ impl<'a> Judge<'a> {
         let mut found = RequestPayments {
             request: self.book.made_request(id)?,
             withdrawn_ms: self.book.withdrawn_at(id)?,
+            withdrawal_clock_ms: self.book.withdrawal_clock(id)?,
             closed_by: self.book.closed_by(id)?,
             keys: self.keys.clone(),
             payments: Vec::new(),
@@ -225,7 +239,8 @@ impl<'a> Judge<'a> {
 }
 
 impl Book {
-    /// `None` if the wallet has neither made a request with that id nor claimed a payment under it.
+    /// `None` unless the wallet has made a request with that id, or the account has withdrawn one or
+    /// claimed a payment under it.
     pub fn requested(&self, id: &str) -> Result<Option<Requested>, Error> {
         let _snapshot = self.whole_snapshot()?;
         let found = Judge::new(self)?.payments_of(id)?;
@@ -249,12 +264,17 @@ impl Book {
                 .map(|(cursor, held)| found.judge(*cursor, held))
                 .collect(),
             awaits_claim: unclaimed.iter().any(|it| found.meets_terms(it)),
-            is_withdrawn: found.withdrawn_ms.is_some(),
+            is_withdrawn_here: found.withdrawn_ms.is_some(),
+            withdrawal_clock_ms: found.withdrawal_clock_ms,
             is_for_another_amount: paid_terms.map(|it| it.amount) != terms.map(|it| it.amount),
             request: found.request,
         };
-        Ok(Some(requested)
-            .filter(|it| it.is_closed || it.request.is_some() || !it.payments.is_empty()))
+        Ok(Some(requested).filter(|it| {
+            it.is_closed
+                || it.request.is_some()
+                || it.withdrawal_clock_ms.is_some()
+                || !it.payments.is_empty()
+        }))
     }
 
     /// Keeps a one-time request, to hold its payments against, and gives it its stamp. It works while
@@ -287,7 +307,7 @@ impl Book {
         let Some(id) = &request.id else {
             return Ok(());
         };
-        if !self.knows_id(id)? {
+        if !self.knows_id(id)? && self.withdrawal_clock(id)?.is_none() {
             return Ok(());
         }
         let (found, new) = (Judge::new(self)?.payments_of(id)?, request.terms());
@@ -295,7 +315,9 @@ impl Book {
         if found.closed_by.is_some() {
             return Err(Error::RequestClosed(id.clone()));
         }
-        if found.withdrawn_ms.is_some() {
+        // A withdrawal that came too late has ended nothing.
+        let is_ended = found.withdrawal_clock_ms.is_some() && found.settling.is_none();
+        if is_ended || found.withdrawn_ms.is_some() {
             return Err(Error::RequestWithdrawn(id.clone()));
         }
         let unclaimed = self.unclaimed_payments(id)?;
@@ -397,34 +419,6 @@ impl Book {
         )
     }
 
-    /// The first withdrawal of a request stands. It is dated `time_ms` at the earliest.
-    fn withdraw(&self, id: &str, time_ms: u64) -> Result<(), Error> {
-        let unknown = || Error::NoSuchRequest(id.to_owned());
-        let found = self.requested(id)?.ok_or_else(unknown)?;
-        if found.settled_by.is_some() || found.awaits_claim {
-            return Err(Error::RequestPaid(id.to_owned()));
-        }
-        let request = found.request.ok_or_else(unknown)?;
-        if found.is_withdrawn {
-            return Ok(());
-        }
-        // A payment that has been listed does not turn late.
-        let sql = "SELECT body FROM requests JOIN notes USING (position) WHERE id = ?";
-        let listed = self.bodies::<HeldNote>(sql, [id])?;
-        let time_ms = listed.iter().map(|it| it.time_ms).fold(time_ms, u64::max);
-        let sql = "INSERT INTO withdrawn_requests VALUES (?, ?)";
-        run(&self.connection, sql, (id, time_ms))?;
-        self.replace_request(&request)
-    }
-
-    fn is_paid_for_good(&self, id: &str) -> Result<bool, Error> {
-        let found = Judge::new(self)?.payments_of(id)?;
-        let settles = |it: &HeldNote| it.note.reclaim().is_none() && found.meets_terms(it);
-        Ok(found.closed_by.is_some()
-            || found.settling.is_some()
-            || self.unclaimed_payments(id)?.iter().any(settles))
-    }
-
     fn unclaimed_payments(&self, id: &str) -> Result<Vec<HeldNote>, Error> {
         let sql = "SELECT body FROM requests JOIN open_notes USING (position) JOIN notes USING (position) WHERE id = ?";
         self.bodies(sql, [id])
@@ -432,19 +426,6 @@ impl Book {
 }
 
 impl Store {
-    /// The mailbox has been read up to a block of the date `read_to_ms`, and perhaps further. False if
-    /// the answer hangs on a payment that its payer can take back until it is claimed.
-    pub(crate) fn withdraw_request(&mut self, id: &str, read_to_ms: u64) -> Result<bool, Error> {
-        let book = &self.book;
-        let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
-        match book.withdraw(id, read_to_ms) {
-            Err(Error::RequestPaid(_)) if !book.is_paid_for_good(id)? => return Ok(false),
-            withdrawn => withdrawn?,
-        }
-        write.commit()?;
-        Ok(true)
-    }
-
     /// Gives the request its stamp. It is saved with the next changes, unless another process takes its id first.
     pub(crate) fn add_request(
         &mut self,

@@ -5,7 +5,9 @@ use std::collections::HashSet;
 use rusqlite::{Connection, params};
 
 use super::{Book, Fate, Store, StoredOrder, write::run};
-use crate::{Action, Error, Failure, Key, Limit, SentCancel, Settled, payout::payout_of};
+use crate::{
+    Action, Error, Failure, Key, Limit, PaymentRequest, SentCancel, Settled, payout::payout_of,
+};
 
 // A row's `owed`, which is 0 while the ledger has the void that the file needs.
 /// Its void was in a block that may be lost.
@@ -23,8 +25,13 @@ pub(crate) struct OwedVoid {
 }
 
 /// A void that only replaces a lost one keeps that one's time, so that it ends no new try. An older
-/// one that has survived does not replace it.
+/// one that has survived does not replace it. A request is withdrawn from its first void on.
 pub(super) fn put_void(db: &Connection, key: &Key, clock_ms: u64, own: bool) -> Result<(), Error> {
+    if PaymentRequest::is_withdrawal_key(key) {
+        let sql = "INSERT INTO voided (key, clock_ms) VALUES (?1, ?2) ON CONFLICT DO UPDATE
+            SET clock_ms = iif(clock_ms = 0, ?2, clock_ms), owed = 0";
+        return run(db, sql, params![key.as_str(), clock_ms]);
+    }
     let sql = "INSERT INTO voided (key, clock_ms) VALUES (?1, ?2) ON CONFLICT DO UPDATE
         SET clock_ms = iif(owed = ?4 AND (?3 OR ?2 < clock_ms), clock_ms, ?2),
             owed = iif(?3 OR (owed = ?4 AND ?2 >= clock_ms), 0, owed)";
@@ -55,6 +62,8 @@ pub(super) fn answer_cancels(book: &Book, settled: &Settled) -> Result<(), Error
 pub(super) fn doubt_voids(db: &Connection) -> Result<(), Error> {
     let paid = "DELETE FROM voided WHERE key IN (SELECT key FROM orders WHERE committed)";
     run(db, paid, [])?;
+    let undated = "UPDATE voided SET clock_ms = 0 WHERE unicode(key) = unicode(?)";
+    run(db, undated, [PaymentRequest::withdrawal_key("").as_str()])?;
     run(db, "UPDATE voided SET owed = max(owed, ?)", [LOST])
 }
 
@@ -81,6 +90,12 @@ impl Book {
     pub(crate) fn voided_at(&self, key: &Key) -> Result<Option<u64>, Error> {
         let sql = "SELECT (SELECT clock_ms FROM voided WHERE key = ?)";
         self.value(sql, [key.as_str()])
+    }
+
+    /// The chain clock at the block in which the account withdrew that request.
+    pub(super) fn withdrawal_clock(&self, id: &str) -> Result<Option<u64>, Error> {
+        let voided_at = self.voided_at(&PaymentRequest::withdrawal_key(id))?;
+        Ok(voided_at.filter(|it| *it > 0))
     }
 
     /// The voided keys that start with `prefix`.

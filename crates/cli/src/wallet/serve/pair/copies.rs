@@ -1,9 +1,6 @@
 //! Each server sends the other its requests, and a change is confirmed only once that has answered.
 
-use std::{
-    sync::atomic::Ordering::SeqCst,
-    time::{Duration, Instant},
-};
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use anyhow::Result;
 use axum::{Json, extract::State};
@@ -21,7 +18,7 @@ use crate::wallet::serve::{
 /// About 150 kB, and under 1 MB with the longest memos. It is halved after each call that fails.
 const REQUESTS_A_CALL: usize = 512;
 /// The partner writes them to its file, which may be busy with a long write of its own.
-const COPY_WITHIN: Duration = SILENCE.saturating_mul(4);
+pub(super) const COPY_WITHIN: Duration = SILENCE.saturating_mul(4);
 
 #[derive(Serialize, Deserialize)]
 pub struct Copies {
@@ -59,20 +56,13 @@ impl Pair {
         }
     }
 
-    /// Refuses while the partner may be judging payments by itself, and would not hear of a change.
+    /// Refuses unless the partner would hear of a change. One that is away may be judging payments by itself.
     pub async fn check_is_not_parted(&self) -> Result<(), Error> {
         self.share(async || Ok(())).await?;
-        if self.election.borrow().is_ahead() {
-            // A copy fails sooner than the next heartbeat.
-            let (mut election, now) = (self.election.subscribe(), Instant::now());
-            _ = election
-                .wait_for(|it| it.has_asked_since(now) || it.role(now) == Role::Alone)
-                .await;
-        }
-        if self.role() == Role::Leader || self.partner_has_ended.load(SeqCst) {
+        if self.role() == Role::Leader && !self.election.borrow().is_ahead() {
             return Ok(());
         }
-        let why = "the other server of the pair may be taking payments, so no request can be changed. If it is gone for good, start this one without --partner";
+        let why = "the other server of the pair may be taking payments, and would not hear of this change to a request. If it is gone for good, start this one without --partner";
         Err(Error::Unreachable(why.to_owned()))
     }
 

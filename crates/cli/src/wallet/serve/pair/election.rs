@@ -102,8 +102,11 @@ impl Election {
         }
     }
 
-    pub fn has_asked_since(&self, time: Instant) -> bool {
-        self.asked_at >= time
+    pub fn partner(&self) -> Option<Candidate> {
+        match self.partner {
+            Partner::Present(it) => Some(it),
+            Partner::Unasked | Partner::Absent => None,
+        }
     }
 
     fn has_caught_up(&self) -> bool {

@@ -1,11 +1,14 @@
 //! A server that runs, and cannot do all of its work.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{collections::BTreeSet, fs, os::unix::fs::PermissionsExt, path::Path, time::Instant};
 
+use base64::{Engine, prelude::BASE64_STANDARD as BASE64};
 use rustix::process::Signal;
 use serde_json::json;
+use tally_node::Role;
+use tally_protocol::{Hash, SigningKey};
 
-use super::{Pair, Server, Town};
+use super::{Pair, Person, Server, Town};
 use crate::harness::{TALLY, eventually};
 
 #[tokio::test]
@@ -25,11 +28,39 @@ async fn no_open_request_is_changed_while_the_partner_may_be_leading_too() {
     };
     assert_eq!(withdraw().await, 503);
     assert_eq!(leader.link(tea(1800)).await, link);
+    // A firewall can refuse connections for a partner that runs.
+    let index = pair.index_of(&follower);
     follower.kill().await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(withdraw().await, 503);
+    assert_eq!(leader.link(tea(1800)).await, link);
+    let _returned = Server::of(pair.spawn(index)).await;
     eventually("it is withdrawn", async || {
         (withdraw().await == 200).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_parted_pair_gives_one_verdict_on_the_payment_of_a_withdrawn_request() {
+    let (town, issuer) = Town::start().await;
+    let pair = Pair::new(&town, town.funded(&issuer, "shop", 10).await).await;
+    let [leader, follower] = pair.start().await;
+    let link = leader.link(json!({"amount": 250, "id": "tea"})).await;
+    follower.signal(Signal::STOP);
+    leader.until_role_is("alone").await;
+    let tea = json!({"id": "tea"});
+    leader.ok("POST /v1/requests/withdrawals", tea).await;
+    leader.signal(Signal::STOP);
+    follower.signal(Signal::CONT);
+    follower.until_role_is("alone").await;
+    issuer.pay_link(&link).await;
+    let told = follower.request_with("tea", 1).await;
+    assert_eq!(told["status"], "withdrawn");
+    assert_eq!(told["payments"][0]["late"], true);
+    follower.kill().await;
+    leader.signal(Signal::CONT);
+    assert_eq!(leader.request_with("tea", 1).await, told);
 }
 
 #[tokio::test]
@@ -90,24 +121,35 @@ async fn a_crowd_of_callers_leaves_the_follower_its_files() {
     }
 }
 
+const SEED: [u8; 32] = [7; 32];
+
+/// A shop, its device with a view key, and the program for that, which signs with the commands `sign`.
+async fn till_with_signer(
+    town: &Town,
+    issuer: &Person,
+    name: &str,
+    sign: &str,
+) -> (Person, Person, String) {
+    let shop = town.funded(issuer, name, 10).await;
+    let key = tally_kernel::SignerKey::Ed25519(SigningKey::from_seed(&SEED).public());
+    let roles = json!([
+        {"name": "hsm", "power": "pay", "keys": [key.to_string()]},
+        {"name": "owner", "power": "govern", "keys": ["self"]},
+    ]);
+    let policy = town.write("policy.json", json!({"roles": roles}).to_string());
+    shop.json(&["policy", "set", &policy, "--key=policy"]).await;
+    let script = format!("#!/bin/sh\n[ $1 = key ] || {{ {sign}; }}\necho {key}");
+    let signer = town.write(&format!("{name}-signer"), script);
+    fs::set_permissions(&signer, fs::Permissions::from_mode(0o700)).unwrap();
+    let till = town.viewer(&format!("{name}-till"), &shop).await;
+    (shop, till, signer)
+}
+
 #[tokio::test]
 async fn a_server_whose_signer_fails_is_unhealthy() {
     let (town, issuer) = Town::start().await;
     for (name, fault) in [("down", "exit 1"), ("hung", "exec sleep 100")] {
-        let shop = town.funded(&issuer, name, 10).await;
-        let key = tally_kernel::SignerKey::Ed25519(
-            tally_protocol::SigningKey::from_seed(&[7; 32]).public(),
-        );
-        let roles = json!([
-            {"name": "hsm", "power": "pay", "keys": [key.to_string()]},
-            {"name": "owner", "power": "govern", "keys": ["self"]},
-        ]);
-        let policy = town.write("policy.json", json!({"roles": roles}).to_string());
-        shop.json(&["policy", "set", &policy, "--key=policy"]).await;
-        let script = format!("#!/bin/sh\n[ $1 = key ] || {fault}\necho {key}");
-        let signer = town.write(&format!("{name}-signer"), script);
-        fs::set_permissions(&signer, fs::Permissions::from_mode(0o700)).unwrap();
-        let till = town.viewer(&format!("{name}-till"), &shop).await;
+        let (shop, till, signer) = till_with_signer(&town, &issuer, name, fault).await;
         let server = Server::start_with(&till, &["--signer", &signer, "--give-up=5"]).await;
         issuer.pay(&shop, 5, &[]).await;
         // It says `stopped` only once the signer's run has ended.
@@ -116,4 +158,36 @@ async fn a_server_whose_signer_fails_is_unhealthy() {
         };
         eventually("its health fails", fails).await;
     }
+}
+
+#[tokio::test]
+async fn a_server_whose_signer_has_answered_is_healthy_while_the_pool_is_down() {
+    let (town, issuer) = Town::start().await;
+    // The signer leaves each message in a file, and gives what the test writes beside it.
+    let sign = r#"touch "$0.$2"; until [ -e "$0.$2-signed" ]; do sleep 0.05; done; exec cat "$0.$2-signed""#;
+    let (shop, till, signer) = till_with_signer(&town, &issuer, "slow", sign).await;
+    issuer.pay(&shop, 5, &[]).await;
+    for role in [Role::Scaler, Role::Prover] {
+        let nodes = town.network.nodes_of(role);
+        nodes.iter().for_each(|it| town.network.pause(*it).unwrap());
+    }
+    let server = Server::start_with(&till, &["--signer", &signer]).await;
+    let (folder, mut signed) = (Path::new(&signer).parent().unwrap(), BTreeSet::new());
+    let mut first = None;
+    while first.is_none_or(|it: Instant| it.elapsed().as_secs() < 12) {
+        for file in fs::read_dir(folder).unwrap() {
+            let name = file.unwrap().file_name().into_string().unwrap();
+            let digits = name.strip_prefix("slow-signer.");
+            if let Some(message) = digits.and_then(|it| it.parse::<Hash>().ok())
+                && signed.insert(message)
+            {
+                let signature = BASE64.encode(SigningKey::from_seed(&SEED).sign(&message).0);
+                let written = town.write("signature", signature);
+                fs::rename(written, format!("{signer}.{message}-signed")).unwrap();
+                first.get_or_insert(Instant::now());
+            }
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    server.ok("GET /health", json!({})).await;
 }

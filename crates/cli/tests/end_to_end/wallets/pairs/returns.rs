@@ -141,4 +141,11 @@ async fn a_lost_payment_that_only_the_follower_had_posted_is_taken_back() {
     second.until_role_is("alone").await;
     let _first = pair.rejoin(0).await;
     while pair.receiver.next().await.1["type"] != "payments.lost" {}
+    let is_counted = async || {
+        let funds = second.ok("GET /v1/balance", json!({})).await;
+        (funds["lost_payments"] == 1).then_some(())
+    };
+    eventually("the leader counts it", is_counted).await;
+    let history = second.ok("GET /v1/history", json!({})).await;
+    assert!(history.to_string().contains(r#""lost""#), "{history}");
 }

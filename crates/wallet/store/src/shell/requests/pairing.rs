@@ -6,7 +6,7 @@ use tally_kernel::Forbidden;
 use tally_timing::{SLOWEST_ANSWER, unix_time};
 use tokio::time::timeout;
 
-use crate::{Copied, Error, Key, OpenWallet, RequestChanges};
+use crate::{Copied, Error, Key, LostPayments, OpenWallet, RequestChanges};
 
 impl OpenWallet {
     /// Fails while notes wait that this device's signer or role has failed to claim. The operator's
@@ -40,6 +40,13 @@ impl OpenWallet {
             driver.store.copy_requests(&changes, prevails, now_ms)
         })
         .await
+    }
+
+    /// Takes a page of another file's [`Book::lost_payments`](crate::Book::lost_payments).
+    pub async fn copy_lost_payments(&self, page: LostPayments) -> Result<(), Error> {
+        self.sync().await?;
+        self.with(move |driver| driver.store.copy_lost_payments(&page))
+            .await
     }
 
     /// Undoes the changes to requests that the other file has refused.

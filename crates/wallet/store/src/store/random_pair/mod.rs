@@ -122,6 +122,22 @@ impl Server {
         is_done
     }
 
+    fn count_lost(&self) -> u64 {
+        self.store.book.count_lost().unwrap()
+    }
+
+    fn learn_losses_of(&mut self, other: &Self) {
+        let mut cursor = crate::LostCursor::default();
+        loop {
+            let (page, next) = other.store.book.lost_payments(cursor.clone(), 3).unwrap();
+            if std::mem::replace(&mut cursor, next) == cursor {
+                break;
+            }
+            self.store.copy_lost_payments(&page).unwrap();
+        }
+        assert_eq!(self.count_lost(), other.count_lost());
+    }
+
     fn open_rows(&self) -> Vec<Movement> {
         self.store
             .book
@@ -235,11 +251,16 @@ impl Shop {
         self.ids = self.ids.max(id + 1);
         let withdraws = self.rng.random_ratio(1, 3);
         let has_changed = match withdraws {
-            true => self
-                .leader
-                .store
-                .withdraw_request(&id.to_string(), self.ledger.now_ms)
-                .is_ok(),
+            true => {
+                let (time_ms, clock_ms) = (self.ledger.now_ms, self.ledger.now_ms);
+                let (store, read_to) = (
+                    &mut self.leader.store,
+                    crate::store::ReadTo { time_ms, clock_ms },
+                );
+                store
+                    .withdraw_request(&id.to_string(), read_to, false)
+                    .is_ok()
+            }
             false => {
                 let link = self.request(id);
                 self.links.extend(link.clone().filter(|_| is_answered));
@@ -327,12 +348,20 @@ impl Shop {
 
     fn lose_blocks(&mut self) {
         self.meet();
+        for server in [&mut self.leader, &mut self.follower] {
+            // A new file has read no block if the chain has none.
+            let news = self.ledger.changes_after(self.ledger.blocks.len());
+            server.store.apply(&news).unwrap();
+            server.learn_losses_of(&self.never_closed);
+        }
         let lost = self.rng.random_range(0..12);
         self.ledger
             .lose_all_after(self.ledger.blocks.len().saturating_sub(lost));
         for server in [&mut self.leader, &mut self.follower, &mut self.never_closed] {
             server.read_again(&self.ledger);
         }
+        assert_eq!(self.leader.count_lost(), self.never_closed.count_lost());
+        assert_eq!(self.follower.count_lost(), self.never_closed.count_lost());
         self.answers.clear();
         self.backups.clear();
         self.links.clear();

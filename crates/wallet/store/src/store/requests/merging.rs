@@ -121,7 +121,7 @@ impl Book {
     ) -> Result<(), Error> {
         let stays = |it: Requested| {
             (it.request.is_some() && it.settled_by == Some(settled_by))
-                || (it.is_withdrawn && !prevails)
+                || (it.is_withdrawn_here && !prevails)
         };
         match self.requested(id)?.is_some_and(stays) {
             true => Ok(()),

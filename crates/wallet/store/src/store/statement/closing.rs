@@ -18,6 +18,7 @@ use crate::{
     Book, Error, HeldNote, PaymentRequest, Store,
     store::{
         arrivals::cursor_of,
+        lost::MovedOut,
         unpack,
         write::{put, run},
     },
@@ -147,7 +148,12 @@ impl Book {
         Ok(None)
     }
 
-    fn move_out(&self, nonce: u64, closed: &mut Closed) -> Result<u64, Error> {
+    fn move_out(
+        &self,
+        nonce: u64,
+        closed: &mut Closed,
+        moved: &mut MovedOut,
+    ) -> Result<u64, Error> {
         let (db, account, mut count) = (&self.connection, self.address()?.account, 0);
         let summary = self.summary(nonce)?.ok_or(Error::NotRead)?;
         let sql = "SELECT body FROM consumed JOIN notes USING (position) WHERE cursor >= ? AND cursor < ?";
@@ -173,6 +179,7 @@ impl Book {
             if held.note.condition == Condition::Final && held.position >= closed.after_arrivals() {
                 closed.arrival_cursor = cursor_of(&held);
             }
+            moved.add(&held);
             count += 1;
         }
         // The newest stays for the balance that the next begins with, and one with orders for its receipt.
@@ -245,14 +252,16 @@ impl Store {
         let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
         book.whole_snapshot()?;
         let (mut closed, mut end, mut rows) = (book.closed()?, book.period_end()?, 0);
+        let mut moved = MovedOut::of(book)?;
         while rows < ROWS_A_WRITE && end.moved_out < closed.nonce {
             end.moved_out += 1;
-            let payments = book.move_out(end.moved_out, &mut closed)?;
+            let payments = book.move_out(end.moved_out, &mut closed, &mut moved)?;
             closing.payments += payments;
             rows += 1 + payments as usize;
         }
         put(&write, CLOSED, &closed)?;
         put(&write, PERIOD_END, &end)?;
+        moved.save(book)?;
         closing.cursor = book.cursors()?.of(closed.place);
         write.commit()?;
         self.listed.floor = closed.position;
