@@ -1,44 +1,45 @@
 # A second version of ruled accounts
 
-This is a design. None of it is built, and it has no measurements.
-
 ## The problem
 
-A prover rebuilds a ruled transaction and compares it byte for byte. So a change to Rules, to the record, or to what the kernel makes of an honest witness locks out wallets of 0.5.0. Several bugs need such a change.
-Each version that is released must be read for ever, so they should share one.
+A prover rebuilds a ruled transaction and compares it byte for byte. So a change to Rules, to the record, or to what the kernel makes of an honest witness locks out wallets of 0.5.0. Several bugs needed such a change.
+Each version that is released must be read for ever, so they share one. [The manual](../docs/ruled-accounts.md#version-2) has its bytes.
 
-| Bug | What is missing | In version 2 |
+| Bug | What was missing | In version 2 |
 |---|---|---|
-| policy-3 | An approval names the policy's contents, so setting an earlier policy again revives it | Counters gain `policies u32`, which each new policy raises. Both kinds of Subject name it |
-| trail-15 | A Subject names no condition, so approved payments must be final | A Spending has the condition's kind, a hold's length or a window's bounds, and whether there is a return address |
-| policy-15 | `owed` names no collector | Counters keep the collector beside it. The first transaction under another collector, or none, sweeps to the old one |
-| caveat-12 | Only a till's refund has a stamp | Any role may show a refund. A till's Role has `first_position`, below which it refunds nothing |
-| A certificate or rotation restarts each role's day | Any new policy clears Usage | A role whose name and limits stay keeps its Usage |
-| porter-1's remainder | A made-up `owed` below the bound looks true | A state has a commitment domain of its own, which only the kernel enters. It needs no bound, and checks a certificate once |
+| policy-3 | An approval named the policy's contents | It names a count of policies too |
+| policy-15 | `owed` named no collector | A debt does, and is swept when the collector changes |
+| caveat-12 | Only a till's refund had a stamp | Any role's has |
+| caveat-13 | A deadline could lie two hours past its day | It cannot |
+| teller-6 | Any new policy cleared Usage | A role that stays keeps its own |
 
-## The move
+Everything that is new stands after the bytes of version 1: in the hash, the witness, the record and the wallet's file. So one code path serves both, and the vectors of version 1 did not change.
 
-A witness's tail gets the byte 3. Its `rules` may be of either version, and the transaction leaves version 2. Only a transaction that sets a policy may move an account, so a stolen till cannot lock the owner's older wallet out.
-The move checks the certificate, and sweeps a believed `owed`. It keeps a doubted one in a field of its own. The account's id, address, balance and notes stay, and the ledger sees no difference.
+## Who moves, and when
 
-The record gets a new sealing label. A device of 0.5.0 then stops with `locked_out`, so the wallet must ask before it moves an account that has other devices. Pending proposals end, as at any new policy.
+A device of 0.5.0 cannot read version 2, and no wallet can tell whether its account has such a device.
 
-Provers must refuse the tail until the least release has it. Otherwise an account could move, and then find no prover after the operator has gone back. A kernel does not see the least release today, so dispatchers must pass it on beside the rulebook.
-
-## What needs no new version
-
-- **caveat-13**, the two hours of grace after midnight. The kernel need only refuse more: a transaction whose reference is already past the day that it names. But a payment that was accepted just before midnight would then fail, so wallets must first cut their deadlines at the day's end, and those of 0.5.0 never will. It should be a rule of version 2 for that reason alone.
-- **Most of caveat-12.** Honest wallets of 0.5.0 show a refund only as a till, so the kernel could stamp one for any role. But an older prover would then refuse a newer owner's refund, and earlier refunds stay unstamped.
-
-## What this cannot mend
-
-**caveat-1**, a recovery that ripens while its account is frozen. The kernel cannot see a freeze, and the ledger cannot see a veto. No field of the account helps, since a frozen account writes none.
-Publishing each thaw in the rulebook needs a new Rule, which no wallet of 0.5.0 can read. The better way is to pass thaws to provers beside the rulebook, and to have gateways refuse a device's own proof for an account that was thawed lately.
-
-## Options that we put aside
-
-| Option | Why not |
+| Option | What it does |
 |---|---|
-| One small version for each bug | Each adds a format that is read for ever, and another step for owners |
-| Move every account at its next transaction | One updated till would lock out all of a shop's other devices |
-| Build it in a hurry, with the first fixes | It touches the wallet's file, its record, proposals and kits. A mistake there locks money away, which is worse than any of these bugs |
+| Move at the next transaction | One updated till would stop all of a shop's other devices |
+| Move at the next policy | The owner who removes a thief would stop the tills, at the worst time |
+| Only ever by command | Every new account would begin with five known bugs |
+| **Chosen:** a first policy is of version 2, and an earlier account moves by `policy upgrade` | No ruled account that works today stops. A plain account's second device of 0.5.0 stops when the first gives it a policy, as one of 0.4.0 did |
+
+The move sets a policy, so it takes the governing threshold, and approvers sign for the move itself. A stopped device loses nothing: we updated a clerk's file that had stopped in mid-payment, and the same key then paid once.
+
+The wallet moves an account only once the least release is 6, which `GetGenesis` now names. Otherwise the operator could go back to provers that cannot serve it.
+
+## Where the first design was wrong
+
+- **"It ends porter-1's remainder."** It cannot. The move must believe a true `owed` below the bound, and a prepared one can have the same bytes. Writing all of it off would take honest fees.
+- **The commitment's own domain** is needed for another reason. A debt names its collector, so rules of version 2 that were made up under an older prover would pay any sum to the forger.
+  We first meant to grind the rules' hash until it is no sound key, which leaves AccountState alone. But release 0.1.0 took any bytes as a key, and its networks can still upgrade.
+- **"Both kinds of Subject name the count."** An heir cannot read the account before the guardians approve, so a request for a recovery cannot name it. It is used once, and starts a delay that can be vetoed.
+- **"Provers must refuse the tail until the least release has it."** That needs a new message from dispatchers, and guards only against a governing key that harms its own account.
+- **A new sealing label.** A longer record stops 0.5.0 as well, and needs no second try at opening.
+- **Conditions in a Subject** (trail-15) would be a feature, so approved payments are still final.
+
+## Cost
+
+The record has 17 more bytes, and 97 while there is a debt. Nothing more is hashed or signed on a payment's path than those bytes. A wallet reads the rulebook once before an ordered first policy.

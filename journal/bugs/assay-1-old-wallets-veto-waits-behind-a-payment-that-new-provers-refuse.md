@@ -1,22 +1,13 @@
-# assay-1: An old wallet's veto waits behind a payment that new provers refuse (open)
+# assay-1: An old wallet's veto waited behind a payment that new provers refused
 
-**Found by** a model that tested the fixes to the kernel and to keys, and the upgrade. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the fixes to the kernel and to keys, and the upgrade. Our fix of policy-2 had brought it.
 
-**Rank** 2. It costs the account only if the owner does not come back before the delay ends. **0.5.0 has it:** no, the fix of policy-2 brought it. Seen on fa8aa0c0.
+**How it showed.** An owner's key was in a `pay` role and in the governing one. During a recovery her wallet of 0.5.0 paid, which never committed. Her vetoes waited behind that payment, and the heir took the account.
 
-**Promise.** PO17; issue 52, "No honest account is locked out"; and docs/maintenance.md, "A wallet of 0.5.0 goes on working", whose two exceptions do not include this.
+**Cause.** The new kernel ended the recovery for a governing key in any role, and the old wallet built bytes that kept it.
 
-**Steps.**
-1. On 0.5.0 the owner's key is in a `pay` role and, after it, in the `govern` role. She has a guardian.
-2. The operator upgrades as the manual says. Her wallet stays at 0.5.0.
-3. An heir starts a recovery. The script's delay is 70 s.
-4. She pays 5. That exits with 3, and prints the warning that tells her to run `recover veto`.
-5. She runs `recover veto` twice, within the delay.
+**Fix.** In version 1 the kernel accepts both from a governing key in a lesser role. Only that key's holder can choose, so nobody else gains. A wallet of 0.5.0 keeps policy-2, as it always had, and warns of the recovery.
 
-**Expected** a veto. **Got** exit 3 both times, and the heir's `finish` commits. 2 of 2 runs. Without the payment, or without the upgrade, the veto commits.
+**Test.** `a_governing_key_pays_in_a_lesser_role_during_a_recovery_as_release_5_builds_it` in [upgraded.rs](../../crates/core/kernel/tests/ruled/upgraded.rs).
 
-**Extent.** Standard error does say "if this lasts, update the wallet". The block lasts until the payment gives up, 120 s by default. A veto given after that commits. A stuck claim, also under `serve`, does not block the veto. Until a veto commits, she can neither pay nor claim.
-
-**Cause** (read). The new kernel clears the recovery for a governing key in any role (kernel/src/ruled/authority.rs), and the old wallet builds bytes that keep it. The prover answers `BAD_WITNESS`, the wallet keeps trying, and later orders wait in line. The journal knows the refusal, but says that `recover veto` "ends that state", which fails just when the owner has been told to veto.
-
-**Suggested fix.** Let the kernel accept the old bytes too for a governing key's lesser role. Only that key's holder can choose them, so nobody else gains. Old wallets then keep policy-2, but can pay and veto. Otherwise name this case in the manual and in the refusal.
+**Cost.** A prover builds a ruled transaction of version 1 twice if the first result does not match.

@@ -1,17 +1,15 @@
-# assay-4: Updated files of 0.5.0 still have policy-3 and policy-16 (open)
+# assay-4: Updated files of 0.5.0 still had policy-3 and policy-16 (open in part)
 
-**Found by** a model that tested the fixes to the kernel and to keys, and the upgrade. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the fixes to the kernel and to keys, and the upgrade.
 
-**Rank** 1, as those two. **0.5.0 has it:** yes. Seen on fa8aa0c0. The journal admits both remainders, so they are not new. Neither is in docs/known-issues.md or in the steps of the upgrade.
+**How it showed.** An approver whose file 0.5.0 had written paid a proposal that was ended, although he had updated. A vetoed member of a board was told by `recover finish` that she had the account.
 
-**Promise.** PO11, PO17, and issue 52.
+**Cause.** Such a file has no Succession, and the one inferred from its keys knew no time for the policy, and took any governing key of a rotated account for an heir.
 
-**Steps, policy-3.** Ann proposes 2,500. The owner removes the buyers' role and sets it again. Bo's wallet of 0.5.0 reads the account. Bo updates, and approves.
-**Expected** "the policy has changed". **Got** `committed`, and the dealer has 2,500. It also pays if Bo does not update. Each showed in 2 of 2 runs, and the control is refused.
+**Fix.** The first run after the update reads the file's orders, and saves a Succession. The newest order that set a policy gives its time. Nobody is an heir unless a rotation has followed the last start of a recovery.
 
-**Steps, policy-16** (`--heir`). The account has rotated once. A member of the board starts a recovery with 0.5.0, and is vetoed. She updates, and runs `recover finish`.
-**Expected** `vetoed`. **Got** exit 0 and the kit, while the board is unchanged. 2 of 2 runs, and the control says `vetoed`.
+**Weighed.** Taking the time of the update for the policy's would end every proposal that is under way.
 
-**Cause** (read). `Succession::inferred` gives `policy_set_ms` 0, and takes any governing key of a rotated account for an heir who has finished. It does so even when the file shows that key's recovery as still pending.
+**Still open.** A wallet that is not updated pays such a proposal, and so does a changed one. Only [version 2](../ruled-accounts-version-2.md) stops them, and it cannot come by itself, since it stops every device of 0.5.0. The owner must run `policy upgrade`.
 
-**Suggested fix.** Infer no heir while `counters.recovery` names that key. For the rest, when a ruled file has no Succession, read the account's transactions once before its first `approve` or `recover finish`, as `join` does.
+**Tests.** [succession.rs](../../crates/wallet/store/tests/succession.rs), on two files that 0.5.0 wrote.

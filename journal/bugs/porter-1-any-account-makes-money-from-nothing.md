@@ -21,6 +21,7 @@ A state that is already prepared gains its maker nothing. We went through each f
 - `owed` is believed only below [a bound](../../docs/ruled-accounts.md#the-bound-on-fees-owed) that the authority has signed. A larger one stays in the account and is not paid out.
 
 **What remains.** A prepared state that owes less than the bound can equal an honest one byte for byte, so no kernel can tell them apart. Each such state can add less than the bound to the money, once: at most 999 with the default `sweep_at`.
+[Version 2](../ruled-accounts-version-2.md) does not end that, since the move must believe a true sum of the same size.
 It goes to a collector whom the operator or one of its officers named. Money that was forged before the upgrade is in ordinary notes and balances, and cannot be found.
 
 ## What we did not do

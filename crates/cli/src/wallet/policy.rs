@@ -83,7 +83,7 @@ pub enum TierCommand {
 pub enum PolicyCommand {
     /// Print the policy, what each role has used today, and any pending recovery.
     Show,
-    /// Set the policy. Wallets of 0.4.0 can still pay the account, but can no longer use it.
+    /// Set the policy. After an account's first, older wallets can still pay it, but can no longer use it.
     Set {
         #[command(flatten)]
         policy: PolicyFile,
@@ -93,6 +93,14 @@ pub enum PolicyCommand {
     },
     /// Print the kit that members join with, and that a recovery needs.
     Kit,
+    /// Move an account of version 1 to version 2, or print a proposal if other keys must approve that.
+    ///
+    /// Update all of the account's devices first: one of 0.5.0 stops until it is updated.
+    Upgrade {
+        /// The idempotency key. [default: a random one]
+        #[arg(long)]
+        key: Option<Key>,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -167,6 +175,9 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
             let kit = wallet.with(async |open| Ok(open.kit().await?)).await?;
             wallet.print(&json!({"kit": kit.to_string()}), kit)
         }
+        Command::Policy(PolicyCommand::Upgrade { key }) => {
+            govern_or_propose(wallet, key, Governance::Upgrade).await
+        }
         Command::Member(MemberCommand::New) => {
             let phrase = new_phrase(&mut rand::rng());
             let key = SignerKey::from(Seed::from_phrase(&phrase)?.member_key()).to_string();
@@ -214,17 +225,8 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
             wallet.with(async |open| Ok(open.limits().await?)).await?,
         ),
         Command::Tier(TierCommand::Add { certificate, key }) => {
-            let action = Action::Govern(Governance::AddTier(read_document(&certificate)?));
-            let add = async |open: &OpenWallet| {
-                propose(
-                    open,
-                    Terms::default(),
-                    key.unwrap_or_else(Key::random),
-                    action,
-                )
-                .await
-            };
-            print_approved(wallet, wallet.with(add).await?)
+            let add = Governance::AddTier(read_document(&certificate)?);
+            govern_or_propose(wallet, key, add).await
         }
         Command::Proposal { file } => {
             let shown = WrittenProposal::of(&read_document(&file)?)?;
@@ -242,6 +244,12 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
     }
 }
 
+async fn govern_or_propose(wallet: &WalletArgs, key: Option<Key>, order: Governance) -> Result<()> {
+    let (key, action) = (key.unwrap_or_else(Key::random), Action::Govern(order));
+    let propose = async |open: &OpenWallet| propose(open, Terms::default(), key, action).await;
+    print_approved(wallet, wallet.with(propose).await?)
+}
+
 fn show(wallet: &WalletArgs, status: PolicyStatus) -> Result<()> {
     // Standard output is a file for `policy set`.
     wallet.print(&status, serde_json::to_string_pretty(&status.policy)?)?;
@@ -255,6 +263,9 @@ fn show(wallet: &WalletArgs, status: PolicyStatus) -> Result<()> {
     if !status.ruled {
         eprintln!("The account has no policy yet, which comes to this one.");
         return Ok(());
+    }
+    if status.version == Some(1) {
+        eprintln!("The account has version 1. Once its devices are updated, run `policy upgrade`.");
     }
     eprintln!(
         "In the day that ends at {}:",

@@ -14,6 +14,10 @@ pub struct AccountState {
     pub nonce: u64,
     pub balance: u64,
     pub salt: Salt,
+    /// Whether `owner` stands for rules of version 2. Such a state has a kind of commitment that no
+    /// earlier kernel made, so nobody can have made its rules up. Whatever holds the rules says which it is.
+    #[borsh(skip)]
+    pub has_written_rules: bool,
 }
 
 impl AccountState {
@@ -29,6 +33,7 @@ impl AccountState {
             nonce: 0,
             balance: opening_balance,
             salt: Salt::default(),
+            has_written_rules: false,
         }
     }
 
@@ -51,6 +56,8 @@ impl AccountState {
     pub fn commitment(&self, account: &AccountId) -> Hash {
         if self.is_unopened() {
             EMPTY_COMMITMENT
+        } else if self.has_written_rules {
+            Namespace::RuledState.hash(&(account, self))
         } else {
             Namespace::AccountState.hash(&(account, self))
         }

@@ -105,6 +105,7 @@ impl Draft {
             nonce: old.nonce + 1,
             balance: new_balance(old.balance, *supply, inputs, made)?,
             salt: self.new_salt,
+            has_written_rules: false,
         })
     }
 
@@ -158,6 +159,7 @@ impl Draft {
                 spent,
                 outputs: &self.outputs,
                 ruled,
+                spares_recovery: false,
             };
             // As for a reclaim, a draft may be made before the time that it waits for.
             let effects = transition.apply(Span::new(deadline.into(), deadline.into()), &record)?;

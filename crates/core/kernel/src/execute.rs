@@ -273,7 +273,7 @@ fn check_ruled(
         };
         (note.clone(), to)
     };
-    let transition = Transition {
+    let mut transition = Transition {
         genesis,
         tiers,
         owed_bound,
@@ -287,9 +287,14 @@ fn check_ruled(
         spent,
         outputs: &Vec::from_iter(outputs.iter().zip(keys).map(addressed)),
         ruled,
+        spares_recovery: false,
     };
-    let record = crate::RuledRecord::split(intent.record());
-    let effects = transition.apply(span, record.map_or(&[], |it| it.annex))?;
+    let annex = crate::RuledRecord::split(intent.record()).map_or(&[][..], |it| it.annex);
+    let mut effects = transition.apply(span, annex)?;
+    if effects.new != witness.new && !ruled.leaves_version_2() {
+        transition.spares_recovery = true;
+        effects = transition.apply(span, annex)?;
+    }
     if effects.fields != intent.to_fields() {
         return Err(KernelError::OtherContents);
     }

@@ -21,9 +21,9 @@ pub use execute::{Executed, Execution, KernelError, check_issuer, execute, execu
 pub use hold::{Hold, HoldError};
 pub use note::{Condition, MAX_MEMO_BYTES, Moment, Note, Reclaim};
 pub use ruled::{
-    Actor, Approval, CheckedRecord, Counters, DAY_GRACE_MS, DAY_MS, Forbidden, MAX_KEYS, MAX_ROLES,
-    Policy, PolicyError, Power, Proposal, Recovery, Refund, Role, Ruled, RuledRecord, Rules,
-    Spending, Subject, Usage, day_of,
+    Actor, Additions, Approval, CheckedRecord, Counters, DAY_GRACE_MS, DAY_MS, Debt, Forbidden,
+    MAX_KEYS, MAX_ROLES, Policy, PolicyError, Power, Proposal, Recovery, Refund, Role, Ruled,
+    RuledRecord, Rules, Sale, Spending, Subject, Upgrade, Usage, day_of,
 };
 pub use signer_key::{BadSignerKey, SignerKey};
 pub use tally_protocol::hpke::{SealError, SealingSecret};

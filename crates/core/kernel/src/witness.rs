@@ -1,4 +1,4 @@
-use std::io;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -32,12 +32,19 @@ pub struct Witness {
 // Each of the last two fields is a tail that begins with its byte. A witness has at most one.
 const RULED_TAIL: u8 = 1;
 const ROTATION_TAIL: u8 = 2;
+/// A ruled tail, and then what version 2 adds to it.
+const LONGER_RULED_TAIL: u8 = 3;
 
 impl BorshSerialize for Witness {
     fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
         (self.old, self.new, &self.anchor, &self.blocks).serialize(out)?;
         (&self.inputs, &self.outputs, self.signature).serialize(out)?;
         match (&self.ruled, self.countersignature) {
+            (Some(ruled), _) if ruled.leaves_version_2() => {
+                let additions = ruled.rules.as_ref().and_then(|it| it.additions);
+                let added = (additions, ruled.upgrade, &ruled.refunded);
+                (LONGER_RULED_TAIL, ruled, added).serialize(out)
+            }
             (Some(ruled), _) => (RULED_TAIL, ruled).serialize(out),
             (None, Some(signature)) => (ROTATION_TAIL, signature).serialize(out),
             (None, None) => Ok(()),
@@ -47,13 +54,26 @@ impl BorshSerialize for Witness {
 
 impl BorshDeserialize for Witness {
     fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
-        let (old, new, anchor, blocks) = BorshDeserialize::deserialize_reader(input)?;
+        let (mut old, mut new) = <(AccountState, AccountState)>::deserialize_reader(input)?;
+        let (anchor, blocks) = BorshDeserialize::deserialize_reader(input)?;
         let (inputs, outputs, signature) = BorshDeserialize::deserialize_reader(input)?;
         let mut tag = [0];
         let (ruled, countersignature) = match (input.read(&mut tag)?, tag) {
             (0, _) => (None, None),
             (_, [RULED_TAIL]) => (Some(Ruled::deserialize_reader(input)?.into()), None),
             (_, [ROTATION_TAIL]) => (None, Some(Signature::deserialize_reader(input)?)),
+            (_, [LONGER_RULED_TAIL]) => {
+                let mut ruled = Ruled::deserialize_reader(input)?;
+                let additions;
+                (additions, ruled.upgrade, ruled.refunded) =
+                    BorshDeserialize::deserialize_reader(input)?;
+                if let Some(rules) = &mut ruled.rules {
+                    Arc::make_mut(rules).additions = additions;
+                }
+                old.has_written_rules = additions.is_some();
+                new.has_written_rules = true;
+                (Some(ruled.into()), None)
+            }
             _ => return Err(io::Error::other("unknown kind of tail")),
         };
         Ok(Self {

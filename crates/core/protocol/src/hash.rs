@@ -51,6 +51,7 @@ pub enum Namespace {
     RecordSeed,
     Derived,
     Tier,
+    RuledState,
 }
 
 impl Namespace {
@@ -90,6 +91,7 @@ impl Namespace {
             Self::Refund => b"tally1 refund\n",
             Self::RecordSeed => b"tally1 record seed\n",
             Self::Tier => b"tally1 tier\n",
+            Self::RuledState => b"tally1 ruled state\n",
             Self::Derived => b"tally1 derived\n",
         }
     }

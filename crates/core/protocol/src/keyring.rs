@@ -30,6 +30,7 @@ struct Shared {
     /// Every reply and every read of a socket looks at this.
     serial: AtomicU32,
     rulebook: RwLock<Arc<Rulebook>>,
+    least_release: u16,
 }
 
 impl Deref for Keyring {
@@ -56,6 +57,7 @@ impl Keyring {
             signed: RwLock::new((genesis.first_charter().into(), None)),
             serial: 0.into(),
             rulebook: RwLock::new(Rulebook::FIRST.into()),
+            least_release: 0,
             genesis,
         }))
     }
@@ -69,14 +71,15 @@ impl Keyring {
         Self::new(self.genesis().clone())
     }
 
-    /// A keyring with the same charter and this rulebook, which learns apart from this one.
-    pub fn with_rulebook(&self, rulebook: Rulebook) -> Self {
+    /// A keyring with the same charter and these rules, which learns apart from this one.
+    pub fn with_rules(&self, rulebook: Rulebook, least_release: u16) -> Self {
         let signed = self.0.signed.read().clone();
         Self(Arc::new(Shared {
             genesis: self.genesis().clone(),
             serial: signed.0.serial.into(),
             signed: RwLock::new(signed),
             rulebook: RwLock::new(rulebook.into()),
+            least_release,
         }))
     }
 
@@ -113,6 +116,11 @@ impl Keyring {
     /// The newest that it has been told of.
     pub fn rulebook(&self) -> Arc<Rulebook> {
         self.0.rulebook.read().clone()
+    }
+
+    /// The register's, on the word of the server that made this keyring. 0 if none has said.
+    pub fn least_release(&self) -> u16 {
+        self.0.least_release
     }
 
     /// Nothing vouches for `told`. A proof that names a wrong rulebook is only refused.

@@ -232,6 +232,7 @@ impl From<Response> for ReplyBody {
                     json,
                     charter: crate::charter_bytes(&keyring),
                     rulebook: to_bytes(&keyring.rulebook()),
+                    least_release: keyring.least_release().into(),
                 })
             }
             Answer::Header(header) => Self::Header(pb::GetHeaderResponse {
@@ -281,9 +282,12 @@ impl ReplyBody {
                     .map_err(|e| DecodeError::malformed("genesis", e))?;
                 let keyring = Keyring::new(genesis);
                 crate::adopt_charter(&keyring, &r.charter)?;
-                if !r.rulebook.is_empty() {
-                    keyring.follow_rulebook(decode("rulebook", &r.rulebook)?);
-                }
+                let rulebook = match r.rulebook.is_empty() {
+                    true => tally_protocol::Rulebook::FIRST,
+                    false => decode("rulebook", &r.rulebook)?,
+                };
+                let least_release = r.least_release.try_into().unwrap_or(u16::MAX);
+                let keyring = keyring.with_rules(rulebook, least_release);
                 (r.height, Answer::Genesis(keyring))
             }
             Self::Header(r) => (r.height, Answer::Header(decode("header", &r.header)?)),

@@ -70,6 +70,9 @@ pub struct PendingRecovery {
 pub struct PolicyStatus {
     /// If not, `policy` is what a plain account amounts to.
     pub ruled: bool,
+    /// Of ruled accounts: 1 or 2. `None` for a plain one.
+    #[uniffi(default = None)]
+    pub version: Option<u8>,
     pub policy: Policy,
     pub own_key: Option<String>,
     pub today: Vec<RoleUsage>,
@@ -101,6 +104,9 @@ pub struct Proposal {
     memo: String,
     policy: Option<Policy>,
     tier: Option<String>,
+    /// Whether it would move the account to version 2.
+    #[uniffi(default = false)]
+    upgrade: bool,
 }
 
 /// Exactly one of these is set.
@@ -144,6 +150,7 @@ fn parse_proposal(proposal: &str) -> Result<Proposal> {
         memo: shown.memo,
         policy: shown.policy,
         tier: shown.tier,
+        upgrade: shown.upgrade,
     })
 }
 
@@ -292,6 +299,12 @@ impl Wallet {
     /// Puts the account in the tier of the operator's certificate, or gives a proposal to do so.
     fn add_tier(&self, key: &str, certificate: &str) -> Result<Approved> {
         let action = Action::Govern(Governance::AddTier(parse(certificate)?));
+        Ok(wait(self.open()?.propose(parse(key)?, action))?.into())
+    }
+
+    /// Moves the account to version 2, or gives a proposal to do so. Its devices of 0.5.0 then stop.
+    fn upgrade_policy(&self, key: &str) -> Result<Approved> {
+        let action = Action::Govern(Governance::Upgrade);
         Ok(wait(self.open()?.propose(parse(key)?, action))?.into())
     }
 

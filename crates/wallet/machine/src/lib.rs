@@ -30,5 +30,6 @@ pub use payment_proof::{Delivery, PaymentProof, ProofError, ProvedPayment};
 pub use record::{Recorded, TYPICAL_RECORD_BYTES, Writer};
 pub use request::{PaymentRequest, RequestError, RequestTerms, Stamp, StampedTerms};
 pub use subject::{
-    Subject, folded, may_be_cut, payout_of, refund_prefix, request_of, split_row_key,
+    Subject, folded, may_be_cut, payout_of, refund_prefix, refunded_under, request_of,
+    split_row_key,
 };

@@ -37,6 +37,7 @@ const NEW_POLICY: u8 = 32;
 const VETO: u8 = 33;
 const RECOVERY: u8 = 34;
 const NEW_TIER: u8 = 35;
+const UPGRADE: u8 = 36;
 
 pub(crate) type RecordNonce = [u8; 12];
 
@@ -315,6 +316,7 @@ impl Record {
                 Action::Govern(Governance::Veto) => (VETO, key).serialize(out)?,
                 Action::Govern(Governance::StartRecovery) => (RECOVERY, key).serialize(out)?,
                 Action::Govern(Governance::AddTier(_)) => (NEW_TIER, key).serialize(out)?,
+                Action::Govern(Governance::Upgrade) => (UPGRADE, key).serialize(out)?,
                 Action::Unexplained(_) | Action::Fee(_) => {
                     return Err(io::ErrorKind::InvalidInput.into());
                 }
@@ -384,6 +386,11 @@ impl Record {
                     Action::Govern(Governance::AddTier(Certificate(
                         certificate.ok_or_else(malformed)?,
                     )))
+                }
+                (UPGRADE, _)
+                    if checked.is_some_and(|it| it.policy.is_some() && it.additions.is_some()) =>
+                {
+                    Action::Govern(Governance::Upgrade)
                 }
                 (VETO, _) if checked.is_some() => Action::Govern(Governance::Veto),
                 (RECOVERY, _) if checked.is_some() => Action::Govern(Governance::StartRecovery),

@@ -55,6 +55,15 @@ pub fn refund_prefix(note: &Hash) -> String {
     format!("{REFUND_PREFIX}{note:.REFUND_DIGITS$}-")
 }
 
+/// The start of the id of the payment that an order under `key` gives back.
+pub fn refunded_under(key: &Key) -> Option<[u8; REFUND_DIGITS / 2]> {
+    let Subject::Refund(prefix) = Subject::refund(key)? else {
+        return None;
+    };
+    let digits = &prefix[REFUND_PREFIX.len()..][..REFUND_DIGITS];
+    u128::from_str_radix(digits, 16).ok().map(u128::to_be_bytes)
+}
+
 /// The payout that a key of the form `NAME:n` belongs to.
 pub fn payout_of(key: &Key) -> Option<&str> {
     split_row_key(key.as_str()).map(|(name, _)| name)

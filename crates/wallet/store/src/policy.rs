@@ -51,6 +51,8 @@ enum WrittenPower {
 pub struct PolicyStatus {
     /// If not, `policy` is what a plain account amounts to.
     pub ruled: bool,
+    /// Of ruled accounts: 1 or 2. `None` for a plain one.
+    pub version: Option<u8>,
     pub policy: WrittenPolicy,
     /// The key with which this device acts.
     pub own_key: Option<String>,
@@ -163,6 +165,9 @@ pub struct WrittenProposal {
     pub policy: Option<WrittenPolicy>,
     /// The name of a tier that it would put the account in.
     pub tier: Option<String>,
+    /// Whether it would move the account to version 2.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub upgrade: bool,
 }
 
 impl WrittenProposal {
@@ -179,6 +184,7 @@ impl WrittenProposal {
                 tier = Some(certificate.0.grant.tier.name.clone());
                 (Kind::Governed, 0, None)
             }
+            Action::Govern(Governance::Upgrade) => (Kind::Governed, 0, None),
             _ => return Err(DocumentError::NotProposable.into()),
         };
         let payment = proposed.action.payment();
@@ -191,6 +197,7 @@ impl WrittenProposal {
             memo: payment.map(|it| it.memo.clone()).unwrap_or_default(),
             policy,
             tier,
+            upgrade: proposed.action == Action::Govern(Governance::Upgrade),
         })
     }
 }

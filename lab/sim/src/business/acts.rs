@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::prelude::*;
-use tally_kernel::{Address, Refund};
+use tally_kernel::{Address, Refund, Sale};
 use tally_protocol::ChainTime;
 use tally_wallet_machine::{
-    Action, Authorisation, Capture, Evidence, Governance, HeldNote, Payment, Schedule, Wallet,
-    hold_id,
+    Action, Authorisation, Capture, Evidence, Governance, HeldNote, Payment, PolicyTerms, Schedule,
+    Wallet, hold_id,
 };
 
 use super::{CLERK, GUARDIAN, HEIR, LONGEST_HOLD, SHOP, TILL, WARD};
@@ -30,7 +30,9 @@ impl World {
         if is_lost || !self.net.is_running(Node::Device(index)) {
             return Ok(());
         }
+        let upgrades = self.business().upgrades;
         match index {
+            SHOP | WARD if upgrades && self.net.chance(0.4) => self.use_version_2(index)?,
             HEIR if self.net.chance(0.5) => self.devices[index].wallet.sync(),
             HEIR if !self.is_inherited() => self.ask_for_the_account()?,
             HEIR => self.hold(index)?,
@@ -134,6 +136,27 @@ impl World {
         let payment = Action::Pay(Payment::new(to, sale.note.amount));
         let evidence = Evidence::Refund((refund, (*tip.header).clone()).into());
         self.order_with(TILL, evidence, payment, PATIENCE)
+    }
+
+    /// An owner moves the account, and from then on sets its policy again and refunds sales.
+    fn use_version_2(&mut self, index: usize) -> Result<()> {
+        let Some(rules) = self.devices[index].wallet.rules().cloned() else {
+            return Ok(());
+        };
+        let sales = self.business.iter().flat_map(|it| &it.sales);
+        let sales = sales.filter(|it| index == SHOP && it.note.hold().is_none());
+        let sale = sales.filter_map(|it| Some((it.clone(), it.note.return_address?)));
+        let order = match sale.choose(&mut self.net.rng) {
+            _ if rules.additions.is_none() => Governance::Upgrade,
+            Some((sale, to)) if self.net.chance(0.7) => {
+                let (note, position) = (sale.note.clone(), sale.position);
+                let payment = Action::Pay(Payment::new(to, note.amount));
+                let evidence = Evidence::Sale(Sale { note, position }.into());
+                return self.order_with(index, evidence, payment, PATIENCE);
+            }
+            _ => Governance::SetPolicy(PolicyTerms::of(&rules.policy).into()),
+        };
+        self.order(&[index], Action::Govern(order), PATIENCE, false)
     }
 
     fn pay_with_approval(&mut self) -> Result<()> {

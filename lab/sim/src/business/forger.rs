@@ -104,6 +104,7 @@ impl Forger {
                 ..Counters::default()
             },
             usage: Vec::new(),
+            additions: None,
         };
         let mut rules = (pick(rng, &[Fee::USUAL_SWEEP_AT, 1 << 50])..).map(owing);
         let rules = (rules.find(|it| it.owner().is_sound())).expect("half of all hashes are keys");

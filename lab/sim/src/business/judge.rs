@@ -176,11 +176,24 @@ impl Committed<'_> {
             role == 0 || ruled.policy.is_none(),
             "a lesser role set the policy"
         );
+        ensure!(
+            role == 0 || ruled.upgrade.is_none(),
+            "a lesser role moved the account"
+        );
+        self.kinds
+            .extend(ruled.upgrade.map(|_| "accounts moved to version 2"));
         match role {
             0 => {
                 ensure!(!is_theft, "a thief governed");
-                // A rotation sets a policy too, and each one starts the roles' counts again.
-                if ruled.policy.is_some() {
+                for sale in &ruled.refunded {
+                    ensure!(
+                        books.refunded.insert(sale.position),
+                        "a sale was refunded twice"
+                    );
+                    self.kinds.push("refunds by the owner");
+                }
+                // A rotation sets a policy too, and in version 1 each one starts the roles' counts again.
+                if ruled.policy.is_some() && !ruled.leaves_version_2() {
                     books.sent_by_the_clerk = 0;
                 }
                 self.kinds
@@ -255,7 +268,7 @@ impl World {
             );
         }
         let wallets = self.devices[..ACCOUNTS].iter().map(|it| &it.wallet);
-        let worth = wallets.map(|it| it.balance() + it.rules().map_or(0, |it| it.counters.owed));
+        let worth = wallets.map(|it| it.balance() + it.rules().map_or(0, |it| it.owed()));
         let worth = worth.chain(business.forgers.iter().map(|it| self.worth_of(it)));
         let (held, supply) = (worth.sum::<u64>(), self.oracle.report().supply);
         ensure!(

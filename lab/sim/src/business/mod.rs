@@ -58,6 +58,8 @@ pub struct Business {
     places: HashMap<IntentId, usize>,
     thefts: Vec<IntentId>,
     forgers: Vec<Forger>,
+    /// The first rulebook comes with the least release that lets accounts move to version 2.
+    upgrades: bool,
     /// Payments to the shop that its till has seen.
     sales: Vec<Arc<HeldNote>>,
     /// Nobody uses the ward's phone during the storm.
@@ -79,16 +81,28 @@ fn seed_of(device: usize) -> Seed {
 }
 
 pub fn business_in_a_storm(seed: u64, print_trace: bool) -> Result<Summary> {
-    run(seed, print_trace, false)
+    run(seed, print_trace, Variant::Usual)
 }
 
 /// The same, while other accounts act under rules that they have made up.
 pub fn business_among_forgers(seed: u64, print_trace: bool) -> Result<Summary> {
-    run(seed, print_trace, true)
+    run(seed, print_trace, Variant::Forgers)
 }
 
-fn run(seed: u64, print_trace: bool, has_forgers: bool) -> Result<Summary> {
-    let forgers = if has_forgers {
+/// The same, while ruled accounts move to version 2.
+pub fn business_through_an_upgrade(seed: u64, print_trace: bool) -> Result<Summary> {
+    run(seed, print_trace, Variant::Upgrade)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Variant {
+    Usual,
+    Forgers,
+    Upgrade,
+}
+
+fn run(seed: u64, print_trace: bool, variant: Variant) -> Result<Summary> {
+    let forgers = if variant == Variant::Forgers {
         forger::keys()
     } else {
         Vec::new()
@@ -97,7 +111,7 @@ fn run(seed: u64, print_trace: bool, has_forgers: bool) -> Result<Summary> {
     let setting = Setting::draw(&mut net.rng, 0, &forgers)?;
     let forgers = Forger::draw_all(&setting, &mut net.rng, forgers);
     let mut world = World::new(net, setting)?;
-    let outcome = (world.open_for_business(forgers))
+    let outcome = (world.open_for_business(forgers, variant == Variant::Upgrade))
         .and_then(|()| world.storm(World::do_business))
         .and_then(|()| world.wind_up());
     let settled_after = outcome.with_context(|| format!("at {:.3?}", world.net.now))?;
@@ -109,11 +123,12 @@ impl World {
         self.business.as_mut().expect("it was opened")
     }
 
-    fn open_for_business(&mut self, forgers: Vec<Forger>) -> Result<()> {
+    fn open_for_business(&mut self, forgers: Vec<Forger>, upgrades: bool) -> Result<()> {
         self.business = Some(Business {
             is_phone_lost: self.net.chance(0.5),
             basis_points: pick(&mut self.net.rng, &[1, 150, 2000]),
             forgers,
+            upgrades,
             ..Business::default()
         });
         let seeds = self.setting.seeds.clone();
@@ -200,6 +215,10 @@ impl World {
                 .concat()
                 .into(),
         };
+        let mut changes = vec![Change::Rulebook(rulebook.clone())];
+        changes.extend(
+            (self.business().upgrades).then_some(Change::LeastRelease(tally_protocol::RELEASE)),
+        );
         let limit = self.net.now + SETTLE_WITHIN;
         let has_it =
             |it: &crate::replica::Replica| it.tip.view.register().rulebook() == Some(&rulebook);
@@ -211,7 +230,7 @@ impl World {
                     drafted: Drafted::default(),
                     is_replay: false,
                     officer: None,
-                    changes: vec![Change::Rulebook(rulebook.clone())],
+                    changes: changes.clone(),
                 };
                 self.direct(Directive::Amend(amendment.into()));
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use rand::prelude::*;
 use tally_api::Call;
-use tally_kernel::{Actor, Draft, InputNote, Ruled, SignedIntent, Witness};
+use tally_kernel::{Actor, Draft, InputNote, Ruled, SignedIntent, Upgrade, Witness};
 use tally_protocol::{Namespace, SigningKey};
 
 use super::{COLLECTOR, SHOP, forger::note};
@@ -25,7 +25,8 @@ fn stolen_key(device: usize) -> SigningKey {
 
 impl World {
     /// Under any role, it pays itself, or ends a hold that one of the shop's devices has tried to. It
-    /// names any amount and deadline, garbles the annex, and may send the job much later.
+    /// names any amount and deadline, garbles the annex, tries to move the account to version 2, and may
+    /// send the job much later.
     pub(super) fn steal(&mut self, index: usize) -> Result<()> {
         let (wallet, rng) = (&self.devices[index].wallet, &mut self.net.rng);
         let (Some(old), Some(rules)) = (wallet.progress().state, wallet.rules()) else {
@@ -48,6 +49,11 @@ impl World {
             tiers: rulebook.tiers().filter(|_| rng.random_bool(0.8)).cloned(),
             ..Draft::new(wallet.account(), old, rng.random(), deadline)
         };
+        if self.business.iter().any(|it| it.upgrades) && rng.random_bool(0.3) {
+            let ruled = draft.ruled.as_mut().expect("it was just set");
+            ruled.upgrade = Some(Upgrade { unstamped_until: 0 });
+            ruled.policy = rng.random_bool(0.5).then(|| rules.policy.clone());
+        }
         let built = self.business.iter().flat_map(|it| &it.built).rev();
         let shops = built.filter(|it| it.intent.account() == self.setting.keys[SHOP].account());
         let mut holds = shops.filter_map(|it| Some((&it.witness, first_hold(&it.witness)?)));

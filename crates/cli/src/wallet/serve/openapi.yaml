@@ -755,6 +755,7 @@ components:
       required: [ruled, policy, own_key, today, day_ends_ms, recovery]
       properties:
         ruled: {type: boolean, description: "If not, the policy is what a plain account amounts to"}
+        version: {type: [integer, "null"], description: "Of ruled accounts: 1 or 2"}
         policy: {$ref: "#/components/schemas/Policy"}
         own_key: {type: [string, "null"]}
         today: {type: array, items: {$ref: "#/components/schemas/RoleUsage"}}
@@ -834,6 +835,7 @@ components:
         memo: {type: string}
         policy: {oneOf: [{$ref: "#/components/schemas/Policy"}, {type: "null"}]}
         tier: {type: [string, "null"]}
+        upgrade: {type: boolean, description: It would move the account to version 2}
     Governed:
       type: object
       required: [status, repeat, key, amount, transaction, height]

@@ -32,6 +32,7 @@ mod rulebooks;
 mod served_jobs;
 mod serving;
 mod slow_links;
+mod stamps;
 mod succession;
 mod thefts;
 mod tiers;

@@ -29,11 +29,12 @@ pub struct Approval {
 #[derive(Clone, PartialEq, Eq, BorshSerialize)]
 pub enum Subject<'a> {
     Transaction {
-        /// The hash of the policy in force, so that a change of policy ends the approval.
+        /// The [term](crate::Rules::term) of the policy in force, so that a change of policy ends the approval.
         under: Hash,
         payments: Vec<Spending<'a>>,
         minted: u64,
         redeemed: u64,
+        /// Its term.
         new_policy: Option<Hash>,
     },
     Recovery {

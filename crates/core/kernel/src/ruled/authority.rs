@@ -3,7 +3,8 @@
 use tally_protocol::{Namespace, Nullifier, Supply};
 
 use super::{
-    Actor, Forbidden, Power, Recovery, Role, Rules, Span, Spending, Subject, Transition, require,
+    Actor, Forbidden, Power, Recovery, Role, Rules, Sale, Span, Spending, Subject, Transition,
+    require,
 };
 use crate::{Condition, KernelError, SignerKey, execute::matches};
 
@@ -37,7 +38,9 @@ impl Transition<'_> {
             return Ok(Authority::unlimited(self.old.owner.into()));
         };
         // An account's first state is its maker's choice, so no kernel has written rules into it.
-        let are_written = self.old.nonce > 0 && rules.owner() == self.old.owner;
+        let are_written = self.old.nonce > 0
+            && rules.owner() == self.old.owner
+            && rules.additions.is_some() == self.old.has_written_rules;
         matches(are_written, "old commitment")?;
         let role_at = |place: u8| {
             let role = rules.policy.roles.get(usize::from(place));
@@ -85,8 +88,8 @@ impl Transition<'_> {
         };
         require(has_power, Forbidden::NoPower)?;
         let mut stamps = match role.power {
-            Power::Till => self.refund_stamps()?,
-            _ => Vec::new(),
+            Power::Till => self.refund_stamps(rules)?,
+            _ => self.stamps_of_refunded(rules)?,
         };
         if role.threshold > 1 && (governs || self.payments().next().is_some()) {
             let payments = self.payments().map(|(note, to)| Spending {
@@ -94,8 +97,9 @@ impl Transition<'_> {
                 amount: note.amount,
                 memo: &note.memo,
             });
-            let new_policy = self.ruled.policy.as_ref().map(|it| it.hash());
-            let under = rules.policy.hash();
+            let upgrades = self.ruled.upgrade.is_some();
+            let new_policy = (self.ruled.policy.as_ref()).map(|it| rules.next_term(it, upgrades));
+            let under = rules.term();
             let subject = Subject::transaction(under, payments.collect(), self.supply, new_policy);
             // A subject names no condition, so the approvers have agreed to none.
             let are_final = (self.payments()).all(|(note, _)| note.condition == Condition::Final);
@@ -105,11 +109,13 @@ impl Transition<'_> {
             )?;
             stamps.push(self.approved(role, Some(key), &subject)?);
         }
+        // Whatever a governing key does, in any role, shows that it is not lost, and so is a veto.
+        let vetoes = role.power == Power::Govern
+            || (rules.policy.is_governed_by(&signer) && !self.spares_recovery);
         Ok(Authority {
             signer,
             stamps,
-            // Whatever a governing key does, in any role, shows that it is not lost, and so is a veto.
-            recovery: (rules.counters.recovery).filter(|_| !rules.policy.is_governed_by(&signer)),
+            recovery: rules.counters.recovery.filter(|_| !vetoes),
         })
     }
 
@@ -167,8 +173,20 @@ impl Transition<'_> {
         Ok(stamp)
     }
 
+    /// The key may pay anyone, so it need not show that the sales were claimed.
+    fn stamps_of_refunded(&self, rules: &Rules) -> Result<Vec<Nullifier>, Forbidden> {
+        let sales = &self.ruled.refunded;
+        let most = rules.additions.map_or(0, |_| self.payments().count());
+        require(sales.len() <= most, Forbidden::NoRefund)?;
+        let stamp = |Sale { note, position }: &Sale| {
+            require(note.recipient == self.account, Forbidden::NoRefund)?;
+            Ok(note.refund_stamp(self.genesis, *position))
+        };
+        sales.iter().map(stamp).collect()
+    }
+
     /// Only its recipient can have spent a final note, so one that is spent was this account's income.
-    fn refund_stamps(&self) -> Result<Vec<Nullifier>, KernelError> {
+    fn refund_stamps(&self, rules: &Rules) -> Result<Vec<Nullifier>, KernelError> {
         require(
             self.ruled.refunds.len() == self.payments().count(),
             Forbidden::NoRefund,
@@ -184,7 +202,10 @@ impl Transition<'_> {
             let nullifier = sale.nullifier(self.genesis, refund.position);
             let anchor = self.anchor.ok_or(Forbidden::NoRefund)?;
             let spent_at = refund.spent.check(self.genesis, anchor, &nullifier)?;
-            require(spent_at.is_some(), Forbidden::NoRefund)?;
+            let claimed_at = spent_at.ok_or(Forbidden::NoRefund)?;
+            let would_have_stamp =
+                (rules.additions).is_none_or(|it| claimed_at > it.unstamped_until);
+            require(would_have_stamp, Forbidden::EarlierSale)?;
             stamps.push(sale.refund_stamp(self.genesis, refund.position));
         }
         Ok(stamps)
@@ -192,7 +213,7 @@ impl Transition<'_> {
 }
 
 impl crate::Note {
-    /// The stamp of a till's refund of this note. The serial keeps an onlooker from linking the two.
+    /// The stamp of a refund of this note. The serial keeps an onlooker from linking the two.
     pub fn refund_stamp(&self, genesis: &tally_protocol::Genesis, position: u64) -> Nullifier {
         Nullifier {
             era: genesis.era_of(position),

@@ -3,9 +3,13 @@
 //! A ruled account's state has the bytes of a plain one's, with the hash of its [`Rules`] in the place
 //! of the owner's key. Nobody can sign under a hash, so it never acts as a plain account again.
 //!
-//! Provers of 0.5.0 let a plain account take any hash as its key, so stored rules may be made up. Whatever
-//! in them gives more than a first policy could, the certificate and the fees owed, is checked at each use.
+//! Rules have two versions. Wallets of 0.5.0 read only the first, and the second has [`Additions`].
+//!
+//! Provers of 0.5.0 let a plain account take any hash as its key, so what rules of version 1 hold may be
+//! made up. Whatever in them gives more than a first policy could, the certificate and the fees owed, is
+//! checked at each use.
 
+mod additions;
 mod approval;
 mod authority;
 mod fees;
@@ -21,6 +25,7 @@ use tally_protocol::{ChainTime, Namespace, NullifierProof, PublicKey, SealingKey
 
 pub(crate) use self::transition::Transition;
 pub use self::{
+    additions::{Additions, Debt, Sale, Upgrade},
     approval::{Approval, Proposal, Spending, Subject},
     policy::{MAX_KEYS, MAX_ROLES, Policy, PolicyError, Power, Role},
     record::CheckedRecord,
@@ -30,7 +35,7 @@ pub use tally_protocol::RuledRecord;
 
 /// Days are counted in the chain clock's measured time, from the network's start.
 pub const DAY_MS: u64 = 24 * 3_600_000;
-/// A transaction's deadline may lie this far past the end of the day that it counts towards.
+/// In version 1, a transaction's deadline may lie this far past the end of the day that it counts towards.
 pub const DAY_GRACE_MS: u64 = 2 * 3_600_000;
 
 /// What a ruled account holds beside its balance.
@@ -41,6 +46,9 @@ pub struct Rules {
     pub counters: Counters,
     /// What each of the policy's roles has used on the day of `counters`.
     pub usage: Vec<Usage>,
+    /// `None` in version 1. Whatever holds rules writes these apart, after all that 0.5.0 would write.
+    #[borsh(skip)]
+    pub additions: Option<Additions>,
 }
 
 /// The part of [`Rules`] that survives a change of policy.
@@ -49,7 +57,7 @@ pub struct Counters {
     pub day: u32,
     /// By all roles together, on that day.
     pub sent: u64,
-    /// Fees that have left the balance, and have not been paid to the collector yet.
+    /// Fees that have left the balance under version 1, which names no collector for them.
     pub owed: u64,
     pub recovery: Option<Recovery>,
 }
@@ -71,7 +79,17 @@ pub struct Recovery {
 impl Rules {
     /// What the account's state holds as its owner.
     pub fn owner(&self) -> PublicKey {
-        PublicKey(Namespace::Rules.hash(self).0)
+        let hash = match &self.additions {
+            None => Namespace::Rules.hash(self),
+            Some(additions) => Namespace::Rules.hash(&(self, additions)),
+        };
+        PublicKey(hash.0)
+    }
+
+    /// All the fees that have left the balance, and have not reached a collector yet.
+    pub fn owed(&self) -> u64 {
+        let debt = self.additions.and_then(|it| it.debt);
+        (self.counters.owed).saturating_add(debt.map_or(0, |it| it.amount))
     }
 
     /// What `role` has used on `day`, which is the day of the counters or a later one.
@@ -121,6 +139,12 @@ pub struct Ruled {
     pub refunds: Vec<Refund>,
     /// The key in each output's address. A draft fills these in.
     pub sealing_keys: Vec<SealingKey>,
+    /// Moves the account to version 2. This and the next are sent only if the transaction leaves it there.
+    #[borsh(skip)]
+    pub upgrade: Option<Upgrade>,
+    /// The sales that a key which may pay gives back, so that no till can do so again.
+    #[borsh(skip)]
+    pub refunded: Vec<Sale>,
     /// The rules that the transaction leaves. A draft fills them in for its maker, and they are not sent.
     #[borsh(skip)]
     pub after: Option<Arc<Rules>>,
@@ -145,8 +169,22 @@ impl Ruled {
             day: day_of(begun_ms).max(last),
             refunds: Vec::new(),
             sealing_keys: Vec::new(),
+            upgrade: None,
+            refunded: Vec::new(),
             after: None,
         }
+    }
+
+    pub fn leaves_version_2(&self) -> bool {
+        self.upgrade.is_some() || self.rules.as_ref().is_some_and(|it| it.additions.is_some())
+    }
+
+    /// Counts towards the day of `now`, and gives the last deadline that version 2 then allows.
+    pub fn keep_to_the_day(&mut self, now: ChainTime) -> u64 {
+        let last = self.rules.as_ref().map_or(0, |it| it.counters.day);
+        self.day = day_of(now.measured_ms()).max(last);
+        let leapt = u64::from(now) - now.measured_ms();
+        leapt + (u64::from(self.day) + 1) * DAY_MS - 1
     }
 }
 
@@ -226,6 +264,16 @@ pub enum Forbidden {
         "the policy names a key that a rotation has replaced, which a stolen device may hold: take the present keys from `policy show`"
     )]
     RetiredKey,
+    #[error("the account has version 2 already")]
+    Upgraded,
+    #[error("the account has no policy, and so needs no upgrade")]
+    NothingToUpgrade,
+    #[error("the operator has not finished upgrading the network from 0.5.0: try again after that")]
+    NetworkNotUpgraded,
+    #[error(
+        "the payment was claimed before the account had version 2, so its refund needs a key that may pay"
+    )]
+    EarlierSale,
 }
 
 pub(crate) fn require(holds: bool, or_else: Forbidden) -> Result<(), Forbidden> {

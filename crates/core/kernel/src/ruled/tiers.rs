@@ -1,6 +1,6 @@
 //! Which tier a ruled account is in, and what that costs it.
 
-use tally_protocol::{AccountId, Genesis, Tier, TierCertificate, Tiers};
+use tally_protocol::{AccountId, Fee, Genesis, Tier, TierCertificate, Tiers};
 
 use super::{Forbidden, Policy, Transition, require};
 
@@ -35,6 +35,14 @@ impl Transition<'_> {
             require(is_newer, Forbidden::BadCertificate)?;
         }
         Ok((new.map(|it| &it.grant.tier)).or(self.tiers.map(|it| &it.base)))
+    }
+
+    /// What the account would be charged if this transaction set no policy.
+    pub(super) fn former_fee(&self) -> Option<Fee> {
+        let (tiers, day) = (self.tiers?, self.ruled.day);
+        let certificate =
+            (self.old_policy()?).certificate_on(self.genesis, tiers, &self.account, day);
+        certificate.map_or(&tiers.base, |it| &it.grant.tier).fee
     }
 
     pub(super) fn old_policy(&self) -> Option<&Policy> {

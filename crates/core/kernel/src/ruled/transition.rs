@@ -9,8 +9,8 @@ use tally_protocol::{
 };
 
 use super::{
-    Actor, CheckedRecord, Counters, DAY_GRACE_MS, DAY_MS, Forbidden, Policy, Ruled, RuledRecord,
-    Rules, Span, require,
+    Actor, Additions, CheckedRecord, Counters, DAY_GRACE_MS, DAY_MS, Forbidden, Policy, Ruled,
+    RuledRecord, Rules, Span, require,
 };
 use crate::{
     AccountState, Address, Condition, InputNote, KernelError, Note, Salt, SignerKey,
@@ -36,6 +36,8 @@ pub(crate) struct Transition<'a> {
     /// The payments and the change, without the outputs that the kernel adds.
     pub outputs: &'a [(Note, Address)],
     pub ruled: &'a Ruled,
+    /// A governing key in a lesser role leaves a pending recovery, as a wallet of 0.5.0 has it do.
+    pub spares_recovery: bool,
 }
 
 pub(crate) struct Effects {
@@ -47,11 +49,12 @@ pub(crate) struct Effects {
 
 /// What the kernel makes up for an output of its own, each from the new salt.
 #[derive(Clone, Copy, borsh::BorshSerialize)]
-enum Derived {
+pub(super) enum Derived {
     PaddingCommitment(u16),
     PaddingMailbox(u16),
     NoticeSerial,
     SweepSerial,
+    FormerSweepSerial,
 }
 
 impl Transition<'_> {
@@ -62,6 +65,7 @@ impl Transition<'_> {
         let policy = self.new_policy()?;
         let own = policy.address(&self.genesis.network(), account);
         let sent = self.sent(&own)?;
+        let additions = self.additions()?;
         let authority = self.authority(span, sent)?;
         let before = self.counters_of_the_day(span)?;
 
@@ -70,13 +74,8 @@ impl Transition<'_> {
             self.tier(policy)?,
             limits::income(&account, self.inputs, self.spent, made()),
         );
-        let charge = self.charge(
-            policy,
-            tier,
-            &income,
-            before.owed,
-            self.derive(Derived::SweepSerial),
-        );
+        let terms = tier.and_then(|it| it.fee);
+        let charge = self.charge(policy, terms, &income, before.owed, additions)?;
         let balance = new_balance(self.old.balance, self.supply, self.inputs, made())?;
         let balance = balance
             .checked_sub(charge.fee)
@@ -88,7 +87,7 @@ impl Transition<'_> {
             limits::check_balance_cap(tier, &income, balance)?;
         }
 
-        let mut implied = Vec::from_iter(charge.sweep);
+        let mut implied = charge.sweeps;
         if let Actor::Claimant { .. } = ruled.actor {
             implied.push((self.notice(), own));
         }
@@ -110,6 +109,10 @@ impl Transition<'_> {
             policy: ruled.policy.clone(),
             consumed: self.spent.iter().map(|(position, _)| *position).collect(),
             taken: self.taken(),
+            additions: additions.map(|it| Additions {
+                debt: charge.debt,
+                ..it
+            }),
         };
         let nonce = (self.old.nonce.checked_add(1)).ok_or(KernelError::Mismatch("nonce"))?;
         let (new, rules) = (record.apply(ruled.rules.as_deref(), nonce)).expect("it has a policy");
@@ -187,8 +190,9 @@ impl Transition<'_> {
         let start_ms = u64::from(day) * DAY_MS;
         require(day >= old.day, Forbidden::WrongDay)?;
         require(start_ms <= span.earliest_ms, Forbidden::WrongDay)?;
+        let grace_ms = DAY_GRACE_MS * u64::from(!self.ruled.leaves_version_2());
         require(
-            span.latest_ms < start_ms + DAY_MS + DAY_GRACE_MS,
+            span.latest_ms < start_ms + DAY_MS + grace_ms,
             Forbidden::WrongDay,
         )?;
         let sent = if day == old.day { old.sent } else { 0 };
@@ -221,7 +225,7 @@ impl Transition<'_> {
         }
     }
 
-    fn derive<const N: usize>(&self, what: Derived) -> [u8; N] {
+    pub(super) fn derive<const N: usize>(&self, what: Derived) -> [u8; N] {
         let hash = Namespace::Derived.hash(&(self.new_salt, self.account, self.old.nonce, what));
         *hash.0.first_chunk().expect("no caller asks for over 32")
     }

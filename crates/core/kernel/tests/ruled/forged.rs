@@ -16,7 +16,7 @@ const HUGE: u64 = 1_000_000_000_000_000;
 
 impl Shop {
     /// Their hash passes for a key.
-    fn made_up(&self, owed: u64, certificate: Option<TierCertificate>) -> Rules {
+    pub fn made_up(&self, owed: u64, certificate: Option<TierCertificate>) -> Rules {
         let rules = |recovery_delay_ms| Rules {
             policy: Policy {
                 recovery_delay_ms,
@@ -29,36 +29,37 @@ impl Shop {
                 ..Counters::default()
             },
             usage: Vec::new(),
+            additions: None,
         };
         (1..).map(rules).find(|it| it.owner().is_sound()).unwrap()
     }
 
     /// As a rotation under a prover of 0.5.0 left it.
-    fn prepare(&mut self, owed: u64, certificate: Option<TierCertificate>) {
+    pub fn prepare(&mut self, owed: u64, certificate: Option<TierCertificate>) {
         let rules = self.made_up(owed, certificate);
         (self.state.owner, self.state.nonce) = (rules.owner(), 1);
         self.rules = Some(rules.into());
     }
 
     /// Of 1.5%.
-    fn fee(&self, sweep_at: u64) -> Option<Fee> {
+    pub fn fee(&self, sweep_at: u64) -> Option<Fee> {
         let fee = self.certificate(OFFICER, |_| {}).grant.tier.fee?;
         Some(Fee { sweep_at, ..fee })
     }
 
-    fn set_base_fee(&mut self, fee: Option<Fee>) {
+    pub fn set_base_fee(&mut self, fee: Option<Fee>) {
         let mut tiers: Tiers = self.rulebook.tiers().unwrap().clone();
         (tiers.base.fee, tiers.base.balance_cap) = (fee, None);
         self.rulebook = (self.rulebook).followed_by(tiers, [&self.rulebook].into_iter());
     }
 
-    fn with_base_fee() -> Self {
+    pub fn with_base_fee() -> Self {
         let mut shop = Self::under_tiers(None);
         shop.set_base_fee(shop.fee(10));
         shop
     }
 
-    fn authoritys(&self, change: impl FnOnce(&mut TierGrant)) -> TierCertificate {
+    pub fn authoritys(&self, change: impl FnOnce(&mut TierGrant)) -> TierCertificate {
         let grant = self.certificate(OFFICER, change).grant;
         grant.sign(&self.genesis.network(), &TestNetwork::default().authority)
     }

@@ -8,4 +8,5 @@ mod recovery;
 mod roles;
 mod shop;
 mod tiers;
+mod upgraded;
 mod vectors;

@@ -313,7 +313,7 @@ fn an_approval_holds_for_one_subject_from_distinct_keys_until_its_expiry_and_is_
 }
 
 /// Under an anchor at which the note at `spent_position` is the only one that is spent.
-fn refunding(shop: &Shop, sale: Note, spent_position: u64, amount: u64) -> Draft {
+pub fn refunding(shop: &Shop, sale: Note, spent_position: u64, amount: u64) -> Draft {
     let (mut draft, digest) = (
         shop.paying(TILL, amount),
         sale.nullifier(&shop.genesis, spent_position).digest,

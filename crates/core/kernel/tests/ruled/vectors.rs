@@ -13,18 +13,14 @@ fn bytes(value: &impl borsh::BorshSerialize) -> String {
 }
 
 /// Two directors pay 500 from an account that claims 700 in the same transaction, and sweeps the fee on it.
-#[test]
-fn the_formats_match_the_published_vectors() {
-    let mut shop = Shop::ruled_under_tiers();
-    shop.install(Some(shop.certificate(OFFICER, |_| {})))
-        .unwrap();
+fn example(shop: Shop) -> Value {
     let rules = shop.rules.clone().unwrap();
     let payments = vec![Spending {
         to: shop.customer.address,
         amount: 500,
         memo: "tea",
     }];
-    let subject = Subject::transaction(rules.policy.hash(), payments, Supply::Unchanged, None);
+    let subject = Subject::transaction(rules.term(), payments, Supply::Unchanged, None);
     let mut draft = Draft {
         outputs: shop.paying(DIRECTOR, 500).outputs,
         ..shop.taking(DIRECTOR, &[shop.own.note(700)])
@@ -36,7 +32,7 @@ fn the_formats_match_the_published_vectors() {
     let record = CheckedRecord::open(&SealingSecret::new(&shop.own.sealing_secret), &intent);
     let tail = witness.ruled.as_ref().unwrap();
 
-    let computed = json!({
+    json!({
         "secrets": {
             "signer": hex::encode([DIRECTOR.1; 32]), "approver": hex::encode([14; 32]),
             "officer": hex::encode([OFFICER; 32]), "own_sealing": hex::encode(shop.own.sealing_secret),
@@ -53,7 +49,21 @@ fn the_formats_match_the_published_vectors() {
         "checked_record": bytes(&record.unwrap()),
         "intent": { "bytes": hex::encode(intent.bytes()), "id": intent.id() },
         "witness": bytes(&witness),
-    });
+    })
+}
+
+#[test]
+fn the_formats_match_the_published_vectors() {
+    let certified = |sweep_at| {
+        let mut shop = Shop::ruled_under_tiers();
+        let fee = shop.fee(sweep_at);
+        let certificate = shop.certificate(OFFICER, |it| it.tier.fee = fee);
+        shop.install(Some(certificate)).unwrap();
+        shop
+    };
+    let mut computed = example(certified(10));
+    // Here the fee stays owed.
+    computed["version_2"] = example(certified(1000).upgraded());
     let pinned: Value = serde_json::from_str(PINNED).unwrap();
     assert!(computed == pinned, "the formats now give:\n{computed:#}\n");
 }

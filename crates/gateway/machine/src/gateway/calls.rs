@@ -87,6 +87,7 @@ impl<C: Caller> Gateway<C> {
                 if let ReplyBody::Genesis(response) = &mut reply {
                     response.height = chain.height();
                     response.charter = tally_api::charter_bytes(&self.keyring);
+                    response.least_release = chain.requirements.least_release.into();
                     if let Some(rulebook) = &chain.requirements.rulebook {
                         response.rulebook = tally_protocol::encode(rulebook).into();
                     }

@@ -94,7 +94,8 @@ impl Answers<'_> {
                     .rulebook()
                     .cloned()
                     .unwrap_or(Rulebook::FIRST);
-                Answer::Genesis(self.tip.keyring.with_rulebook(rulebook))
+                let least_release = view.register().least_release();
+                Answer::Genesis(self.tip.keyring.with_rules(rulebook, least_release))
             }
             Call::Header { block } => Answer::Header(self.header(block.unwrap_or(header.height))?),
             Call::BlockPath { block } => Answer::BlockPath(BlockPathAnswer {

@@ -31,6 +31,8 @@ pub enum Governance {
     StartRecovery,
     /// Puts the account in a tier of its own. A plain account becomes ruled by it.
     AddTier(Certificate),
+    /// Moves a ruled account to version 2, which devices of 0.5.0 cannot read.
+    Upgrade,
 }
 
 impl Governance {
@@ -42,6 +44,7 @@ impl Governance {
                 certificate: Some(certificate.clone()),
                 ..present.clone()
             }),
+            Self::Upgrade => Some(present.clone()),
             Self::Veto | Self::StartRecovery => None,
         }
     }
@@ -139,7 +142,7 @@ pub enum DocumentError {
     #[error("the policy has changed since this was proposed: propose it again")]
     Outdated,
     #[error(
-        "only a payment, a mint, a redemption, a policy or a tier of a ruled account can be proposed"
+        "only a payment, a mint, a redemption, a policy, a tier or an upgrade of a ruled account can be proposed"
     )]
     NotProposable,
 }

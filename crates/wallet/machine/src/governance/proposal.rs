@@ -1,7 +1,7 @@
 //! An order on its way round the keys that must approve it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_kernel::{Approval, DAY_MS, Policy, Proposal, Role, SignerKey, Spending, Subject};
+use tally_kernel::{Approval, DAY_MS, Proposal, Role, Rules, SignerKey, Spending, Subject};
 use tally_protocol::{AccountId, Hash, NetworkId, Nullifier, Signature, Supply};
 
 use super::{
@@ -9,7 +9,7 @@ use super::{
     text::{Form, as_text},
 };
 use crate::{
-    Action, Key, Keys,
+    Action, Governance, Key, Keys,
     keys::{derive, leading},
 };
 
@@ -73,7 +73,7 @@ pub struct Proposed {
     pub account: AccountId,
     pub key: Key,
     pub action: Action,
-    /// The hash of the policy that it was proposed under.
+    /// The term of the policy that it was proposed under.
     under: Hash,
     pub approvals: Approvals,
 }
@@ -90,7 +90,7 @@ fn id_of(keys: &Keys, key: &Key) -> [u8; 16] {
 impl Proposed {
     pub(crate) fn new(
         keys: &Keys,
-        policy: &Policy,
+        rules: &Rules,
         (key, action): (Key, Action),
         expiry: u64,
         era: u32,
@@ -100,23 +100,23 @@ impl Proposed {
             account: keys.account(),
             key,
             action,
-            under: policy.hash(),
+            under: rules.term(),
             approvals: Approvals::of(Proposal { id, expiry, era }),
         }
     }
 
-    /// It is made from what the approver is shown, and `policy` is the one in force.
+    /// It is made from what the approver is shown, and `rules` are those in force.
     pub(crate) fn stamp(
         &self,
         network: &NetworkId,
         keys: &Keys,
-        policy: &Policy,
+        rules: &Rules,
     ) -> Result<Nullifier, DocumentError> {
         let proposal = self.approvals.proposal;
         if self.account != keys.account() || proposal.id != id_of(keys, &self.key) {
             return Err(DocumentError::Foreign(FORM.name));
         }
-        if self.under != policy.hash() {
+        if self.under != rules.term() {
             return Err(DocumentError::Outdated);
         }
         let (mut payments, mut supply, mut new_policy) = (Vec::new(), Supply::Unchanged, None);
@@ -129,12 +129,9 @@ impl Proposed {
             Action::Mint(amount) => supply = Supply::Mint(*amount),
             Action::Redeem(amount) => supply = Supply::Redeem(*amount),
             Action::Govern(governance) => {
-                new_policy = Some(
-                    governance
-                        .policy_after(policy)
-                        .ok_or(DocumentError::NotProposable)?
-                        .hash(),
-                );
+                let policy = governance.policy_after(&rules.policy);
+                let policy = policy.ok_or(DocumentError::NotProposable)?;
+                new_policy = Some(rules.next_term(&policy, *governance == Governance::Upgrade));
             }
             _ => return Err(DocumentError::NotProposable),
         }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{CheckedRecord, SignerKey};
 use tally_protocol::PublicKey;
 
-use crate::{Keys, Progress};
+use crate::{Action, Governance, Keys, Progress};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Succession {
@@ -58,6 +58,29 @@ impl Succession {
                     (progress.rules.as_ref()).is_some_and(|it| it.policy.is_governed_by(heir))
                 }),
             },
+        }
+    }
+
+    /// Adds what an [`inferred`](Self::inferred) one lacks, from the account's committed `orders` and the
+    /// chain clocks of their blocks, in any order.
+    #[must_use]
+    pub fn with_orders<'a>(self, orders: impl Iterator<Item = (&'a Action, u64)>) -> Self {
+        let (mut policy_set_ms, mut rotated_ms, mut claimed_ms) = (0, 0, 0);
+        for (action, clock_ms) in orders {
+            let latest = match action {
+                Action::Rotate => &mut rotated_ms,
+                Action::Govern(Governance::StartRecovery) => &mut claimed_ms,
+                Action::Govern(Governance::Veto) => continue,
+                Action::Govern(_) => &mut policy_set_ms,
+                _ => continue,
+            };
+            *latest = clock_ms.max(*latest);
+        }
+        Self {
+            policy_set_ms: policy_set_ms.max(rotated_ms),
+            // An heir takes the account by a rotation, after it has started the recovery.
+            heir: self.heir.filter(|_| claimed_ms < rotated_ms),
+            ..self
         }
     }
 

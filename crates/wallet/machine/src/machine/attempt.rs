@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Action, Failure,
-    Governance::{AddTier, SetPolicy},
+    Governance::{AddTier, SetPolicy, Upgrade},
     Key,
 };
 
@@ -299,7 +299,7 @@ impl Step<'_> {
         let is_of_a_new_kind = |key: &&Key| {
             matches!(
                 orders.get(key).map(|it| &it.order.action),
-                Some(Action::Hold(_) | Action::Govern(SetPolicy(_) | AddTier(_)))
+                Some(Action::Hold(_) | Action::Govern(SetPolicy(_) | AddTier(_) | Upgrade))
             )
         };
         let keys = hopeless.iter().flat_map(|it| &it.keys);

@@ -72,6 +72,9 @@ impl Plan {
 
 impl Step<'_> {
     pub fn build(&mut self, old: AccountState, mut plan: Plan, rng: &mut impl CryptoRng) {
+        if self.waits_to_choose_a_version(&plan) {
+            return;
+        }
         if let Some(order) = plan.orders.first().filter(|it| it.action == Action::Rotate) {
             let epoch = Epoch::at(self.core.progress.restored_ms, plan.deadline_ms);
             self.core.keys.prepare(&order.key, epoch, rng);

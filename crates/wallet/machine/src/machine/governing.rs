@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tally_kernel::{
-    AccountState, CheckedRecord, Forbidden, Power, Recovery, Refund, Rules, SignerKey,
+    AccountState, CheckedRecord, Forbidden, Power, Recovery, Refund, Rules, Sale, SignerKey,
 };
 use tally_protocol::{Header, NetworkId, Nullifier};
 
-use super::{CallId, Change, Core, Event, Wallet, chain::Goal, work::Step};
+use super::{CallId, Change, Core, Event, Settled, Wallet, chain::Goal, work::Step};
 use crate::{
     Action, Approvals, DocumentError, Key, Kit, PROPOSAL_LIFE_MS, Progress, Proposed, Succession,
     Time, governance::UNCHANGED,
@@ -19,6 +19,21 @@ pub enum Evidence {
     Approvals(Approvals),
     /// With the header that its proof is under.
     Refund(Box<(Refund, Header)>),
+    /// What the order gives back, for a key that may pay. No refund of it has published its stamp yet.
+    Sale(Box<Sale>),
+}
+
+impl Evidence {
+    pub(super) fn sale(&self) -> Option<Sale> {
+        match self {
+            Self::Approvals(_) => None,
+            Self::Refund(it) => Some(Sale {
+                note: it.0.note.clone(),
+                position: it.0.position,
+            }),
+            Self::Sale(it) => Some(Sale::clone(it)),
+        }
+    }
 }
 
 /// How it stands with transactions that carry no order: claims, and voids.
@@ -175,13 +190,7 @@ impl Wallet {
         era: u32,
     ) -> Result<Proposed, DocumentError> {
         let rules = self.rules().ok_or(DocumentError::NotProposable)?;
-        Ok(Proposed::new(
-            &self.core.keys,
-            &rules.policy,
-            order,
-            expiry,
-            era,
-        ))
+        Ok(Proposed::new(&self.core.keys, rules, order, expiry, era))
     }
 
     /// Signs with each key that the device holds and the policy names, and gives the proposal's stamp.
@@ -191,11 +200,11 @@ impl Wallet {
         proposed: &mut Proposed,
     ) -> Result<Nullifier, DocumentError> {
         let Core { keys, progress, .. } = &self.core;
-        let policy = &self.rules().ok_or(DocumentError::NotProposable)?.policy;
-        let stamp = proposed.stamp(network, keys, policy)?;
-        // An equal policy has an equal hash, so only its age shows that a proposal was ended.
+        let rules = self.rules().ok_or(DocumentError::NotProposable)?;
+        let (policy, stamp) = (&rules.policy, proposed.stamp(network, keys, rules)?);
+        // In version 1 an equal policy has an equal term, so only its age shows that a proposal was ended.
         let made_ms = (proposed.approvals.proposal.expiry).saturating_sub(PROPOSAL_LIFE_MS);
-        if made_ms < self.core.succession().policy_set_ms() {
+        if rules.additions.is_none() && made_ms < self.core.succession().policy_set_ms() {
             return Err(DocumentError::Outdated);
         }
         let held = keys.own_keys(progress.generation).into_iter();
@@ -234,6 +243,23 @@ impl Step<'_> {
         if succession != *self.core.succession() {
             self.core.set_succession(succession.clone());
             self.save(Change::Succession(succession));
+        }
+    }
+
+    /// The ledger takes a sale's stamp once, so its other refunds go without. If another device has
+    /// published it, they are withdrawn, since nothing may be left to refund.
+    pub fn forget_stamped_sales(&mut self, settled: &Settled) {
+        let (genesis, mut stamped) = (self.genesis(), Vec::new());
+        self.work.account.governing.evidence.retain(|key, shown| {
+            let stamp = (shown.sale()).map(|it| it.note.refund_stamp(genesis, it.position));
+            let is_stamped = stamp.is_some_and(|it| settled.intent.nullifiers().any(|n| n == it));
+            stamped.extend(is_stamped.then(|| key.clone()));
+            !is_stamped
+        });
+        for key in stamped {
+            if !settled.own && self.work.orders.get(&key).is_some() {
+                self.work.withdraw(self.core, &key);
+            }
         }
     }
 

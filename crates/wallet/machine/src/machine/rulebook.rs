@@ -74,6 +74,11 @@ impl Step<'_> {
             return Err(unsound("it answers another call"));
         };
         self.work.account.rulebook.checked = call;
+        let is_past_release_5 = told.least_release() > 5;
+        if is_past_release_5 != self.core.progress.is_past_release_5 {
+            self.core.progress.is_past_release_5 = is_past_release_5;
+            self.save_progress();
+        }
         let told = told.rulebook();
         if *told != *self.core.progress.rulebook() {
             self.core.progress.rulebook = Some(told);

@@ -50,11 +50,15 @@ pub struct Progress {
     pub rules: Option<Arc<Rules>>,
     /// `None` stands for the first.
     pub rulebook: Option<Arc<Rulebook>>,
+    /// Whether the network has shut out provers of 0.5.0, as told with the rulebook.
+    pub is_past_release_5: bool,
 }
 
 /// Stands before `rules` and `rulebook`, which are stored first and only if there is either. The form
 /// of 0.4.0 follows, and begins with 0 or 1.
 const HAS_RULES: u8 = 2;
+/// The same, with the rules' additions and `is_past_release_5` after those two.
+const HAS_MORE_RULES: u8 = 3;
 
 impl BorshSerialize for Progress {
     fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
@@ -76,8 +80,19 @@ impl BorshSerialize for Progress {
             rereading,
             rules,
             rulebook,
+            is_past_release_5,
         } = self;
-        if rules.is_some() || rulebook.is_some() {
+        let additions = rules.as_ref().and_then(|it| it.additions);
+        if additions.is_some() || *is_past_release_5 {
+            (
+                HAS_MORE_RULES,
+                rules,
+                rulebook,
+                additions,
+                is_past_release_5,
+            )
+                .serialize(out)?;
+        } else if rules.is_some() || rulebook.is_some() {
             (HAS_RULES, rules, rulebook).serialize(out)?;
         }
         (
@@ -99,13 +114,23 @@ impl BorshDeserialize for Progress {
         fn next<T: BorshDeserialize>(input: &mut impl io::Read) -> io::Result<T> {
             T::deserialize_reader(input)
         }
-        let (rules, rulebook, first) = match next::<[u8; 1]>(input)? {
-            [HAS_RULES] => next(input)?,
-            first => (None, None, first),
-        };
+        let (mut rules, mut rulebook) = (None::<Rules>, None);
+        let (mut additions, mut is_past_release_5) = (None, false);
+        let mut first: [u8; 1] = next(input)?;
+        match first {
+            [HAS_RULES] => (rules, rulebook, first) = next(input)?,
+            [HAS_MORE_RULES] => {
+                (rules, rulebook, additions, is_past_release_5, first) = next(input)?
+            }
+            _ => {}
+        }
         let input = &mut io::Read::chain(&first[..], input);
+        let state: Option<AccountState> = next(input)?;
         Ok(Self {
-            state: next(input)?,
+            state: state.map(|it| AccountState {
+                has_written_rules: additions.is_some(),
+                ..it
+            }),
             generation: next(input)?,
             reserved: next(input)?,
             last_height: next(input)?,
@@ -120,8 +145,9 @@ impl BorshDeserialize for Progress {
             notes_lag_s: next(input)?,
             unlocated: next(input)?,
             rereading: next(input)?,
-            rules,
+            rules: rules.map(|it| Rules { additions, ..it }.into()),
             rulebook,
+            is_past_release_5,
         })
     }
 }

@@ -108,6 +108,7 @@ impl Step<'_> {
             nonce: opened.intent.nonce(),
             balance: opened.record.balance,
             salt: opened.envelope.salt(),
+            has_written_rules: false,
         };
         let of_generation = iter::once_with(|| keys.owner_of(generation));
         let checked = opened.record.checked.as_ref();
@@ -161,6 +162,7 @@ impl Step<'_> {
         }
         self.core.show_voids_to_tries(&settled, &cancels, clock_ms);
         self.consume_notes(&settled);
+        self.forget_stamped_sales(&settled);
         if let Some(Extension::ClaimedNote(claimed)) = opened.record.extension
             && let [position] = settled.consumed[..]
             && let Some(held) = claimed.held(self.genesis(), &settled.intent, position)

@@ -47,6 +47,8 @@ pub struct Chain {
     /// The most notes or transactions in one answer.
     pub page_size: usize,
     pub rulebook: tally_protocol::Rulebook,
+    /// What wallets are told.
+    pub least_release: u16,
     /// Built by a wallet that had not heard of a later rulebook, and refused under it.
     pub refused: Vec<Intent>,
 }
@@ -95,6 +97,7 @@ impl Chain {
             defer: Duration::ZERO,
             page_size: usize::MAX,
             rulebook: tally_protocol::Rulebook::FIRST,
+            least_release: tally_protocol::RELEASE,
             refused: Vec::new(),
         }
     }

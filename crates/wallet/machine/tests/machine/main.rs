@@ -26,5 +26,6 @@ mod tiers;
 mod turns;
 mod upgrade;
 mod verdicts;
+mod versions;
 mod voids;
 mod world;

@@ -220,7 +220,7 @@ fn run(seed: u64, tally: &mut Tally) {
             .map(worth)
             .iter()
             .sum::<u64>(),
-        4 * OPENING_BALANCE - restored.rules().unwrap().counters.owed
+        4 * OPENING_BALANCE - restored.rules().unwrap().owed()
     );
 
     // What each role has done, by the witnesses of what committed.

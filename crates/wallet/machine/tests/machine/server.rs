@@ -114,11 +114,10 @@ impl Chain {
         let (view, tip) = (self.ledger.view(), self.signed_tip());
         let is_over = |wait_ms: &u32| waited.as_millis() >= (*wait_ms).into();
         let answer = match call {
-            Call::Genesis => {
-                let keyring = self.keyring();
-                keyring.follow_rulebook(self.rulebook.clone());
-                Answer::Genesis(keyring)
-            }
+            Call::Genesis => Answer::Genesis(
+                self.keyring()
+                    .with_rules(self.rulebook.clone(), self.least_release),
+            ),
             Call::Header { block } => {
                 Answer::Header(block.map_or(tip, |it| self.blocks[it as usize].signed.clone()))
             }

@@ -207,22 +207,24 @@ fn end_a_proposal(world: &mut World) -> (Device, Proposed) {
 
 #[test]
 fn a_proposal_stays_ended_when_its_policy_is_set_again() {
-    let mut world = World::new();
-    let (partner, mut old) = end_a_proposal(&mut world);
-    let approve = |it| partner.approve(&world.chain.genesis().network(), it);
-    let mut new = propose(&world, &partner);
-    assert_eq!(approve(&mut old), Err(DocumentError::Outdated));
-    assert!(approve(&mut new).is_ok());
+    for least_release in [5, 6] {
+        let mut world = World::new();
+        world.chain.least_release = least_release;
+        let (partner, mut old) = end_a_proposal(&mut world);
+        let approve = |it| partner.approve(&world.chain.genesis().network(), it);
+        let mut new = propose(&world, &partner);
+        assert_eq!(approve(&mut old), Err(DocumentError::Outdated));
+        assert!(approve(&mut new).is_ok());
+    }
 }
 
 #[test]
-#[should_panic(expected = "policy-3")]
 fn provers_refuse_an_ended_proposal_when_its_policy_is_set_again() {
     let mut world = World::new();
     let (mut partner, old) = end_a_proposal(&mut world);
     partner.show(old.key, Evidence::Approvals(old.approvals));
     let paid = world.try_order(&mut partner, "van", old.action);
-    assert!(paid.is_err(), "policy-3");
+    assert_eq!(paid, forbidden(Forbidden::NeedsApproval));
 }
 
 #[test]

@@ -131,6 +131,7 @@ impl Driver {
             inputs,
             queue: VecDeque::new(),
         };
+        driver.show_sales_again()?;
         driver.make_good()?;
         Ok(driver)
     }

@@ -198,7 +198,7 @@ impl OpenWallet {
     }
 
     /// Whether the ledger has `stamp`, from any order but the one under `key`.
-    async fn is_used_up(&self, stamp: Nullifier, key: &Key) -> Result<bool, Error> {
+    pub(super) async fn is_used_up(&self, stamp: Nullifier, key: &Key) -> Result<bool, Error> {
         let read = async { self.ledger().nullifier(stamp).await.map_err(unreachable) };
         if self.patiently(read).await?.1.is_none() {
             return Ok(false);
@@ -300,6 +300,7 @@ impl Driver {
         });
         Ok(PolicyStatus {
             ruled: rules.is_some(),
+            version: rules.map(|it| 1 + u8::from(it.additions.is_some())),
             policy: WrittenPolicy::of(&terms),
             own_key: self.acting_keys()?.first().map(|it| it.to_string()),
             today: today.collect(),

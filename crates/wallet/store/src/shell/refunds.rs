@@ -5,13 +5,13 @@
 
 use std::collections::HashMap;
 
-use tally_kernel::Forbidden;
+use tally_kernel::{Condition, Forbidden, Sale};
 use tally_protocol::Hash;
 
 use super::{OpenWallet, Terms, call, driver::Driver, orders::only_outcome};
 use crate::{
-    Action, Commit, Error, Failure, Fate, Key, OrderError, Payment, PaymentRequest, Subject,
-    refund_prefix,
+    Action, Commit, Error, Evidence, Failure, Fate, Key, OrderError, Payment, PaymentRequest,
+    Subject, refund_prefix, refunded_under,
 };
 
 #[derive(Debug, Clone, Copy)]
@@ -43,12 +43,15 @@ impl OpenWallet {
         loop {
             let shown = evidence.take();
             let was_shown = shown.is_some();
+            self.check_no_hidden_refund(&key).await?;
             let placed = self.with(move |driver| {
-                let action = driver.plan_refund(refund)?;
-                if let Some(shown) = shown {
-                    driver.wallet.show(refund.key(refund.part), shown);
+                let (key, action) = (refund.key(refund.part), driver.plan_refund(refund)?);
+                match shown {
+                    Some(shown) => driver.wallet.show(key.clone(), shown),
+                    None if driver.wallet.pending(&key).is_none() => driver.show_sale(&key)?,
+                    None => {}
                 }
-                let order = (refund.key(refund.part), action.clone());
+                let order = (key, action.clone());
                 Ok((action, driver.place(vec![order], prepared)?))
             });
             let outcome = match placed.await {
@@ -85,6 +88,30 @@ impl OpenWallet {
             }
         }
     }
+
+    /// A stolen till can publish a sale's stamp, and hide from the history that it has refunded.
+    async fn check_no_hidden_refund(&self, key: &Key) -> Result<(), Error> {
+        let stamp_to_publish = |key: Key| {
+            self.with(move |driver| {
+                let has_stamps = driver
+                    .wallet
+                    .rules()
+                    .is_some_and(|it| it.additions.is_some());
+                let is_new = has_stamps && driver.wallet.pending(&key).is_none();
+                let sale = driver.unstamped_sale(&key)?.filter(|_| is_new);
+                let genesis = driver.handles.headers.genesis();
+                Ok(sale.map(|it| it.note.refund_stamp(genesis, it.position)))
+            })
+        };
+        if let Some(stamp) = stamp_to_publish(key.clone()).await?
+            && self.is_used_up(stamp, key).await?
+            && stamp_to_publish(key.clone()).await?.is_some()
+        {
+            let why = "one of the account's keys has refunded it and hidden how much, so use `pay` for anything that is still owed";
+            return Err(Error::NoRefund(why.to_owned()));
+        }
+        Ok(())
+    }
 }
 
 impl Refund {
@@ -105,6 +132,36 @@ impl Refund {
 }
 
 impl Driver {
+    /// What an order under `key` gives back, if a till could too and no part has been made.
+    fn unstamped_sale(&self, key: &Key) -> Result<Option<Sale>, Error> {
+        let book = self.store.book();
+        let sale = refunded_under(key).map(|it| book.refundable_from(it));
+        let Some(sale) = sale.transpose()?.flatten() else {
+            return Ok(None);
+        };
+        let parts = book.orders_under(&refund_prefix(&sale.commitment))?;
+        let is_unstamped = sale.note.condition == Condition::Final
+            && !parts.iter().any(|it| matches!(it.fate, Fate::Committed(_)));
+        Ok(is_unstamped.then_some(Sale {
+            note: sale.note,
+            position: sale.position,
+        }))
+    }
+
+    fn show_sale(&mut self, key: &Key) -> Result<(), Error> {
+        if let Some(sale) = self.unstamped_sale(key)? {
+            self.wallet.show(key.clone(), Evidence::Sale(sale.into()));
+        }
+        Ok(())
+    }
+
+    /// For the refunds that an earlier run has left unfinished.
+    pub(super) fn show_sales_again(&mut self) -> Result<(), Error> {
+        let refunds = self.wallet.unfinished().map(|it| &it.key);
+        let refunds = Vec::from_iter(refunds.filter(|it| refunded_under(it).is_some()).cloned());
+        refunds.iter().try_for_each(|key| self.show_sale(key))
+    }
+
     /// The amounts of the parts that are made or may yet be. A loss of blocks can leave a gap.
     fn parts_of(&self, refund: Refund) -> Result<HashMap<Key, u64>, Error> {
         let prefix = refund.prefix();

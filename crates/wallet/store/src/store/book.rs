@@ -7,7 +7,9 @@ use std::{cell::Cell, fs::File, ops::Range, path::Path, sync::Arc, time::Duratio
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Transaction, types::FromSql};
+use rusqlite::{
+    Connection, ErrorCode, OpenFlags, OptionalExtension, Params, Transaction, types::FromSql,
+};
 use tally_client::Learned;
 use tally_config::{
     ClientFile,
@@ -459,6 +461,15 @@ impl Book {
         Ok(self
             .consumed_note(id)?
             .filter(|it| it.note.recipient == account))
+    }
+
+    /// The same, by the start of its id.
+    pub(crate) fn refundable_from(&self, start: [u8; 16]) -> Result<Option<HeldNote>, Error> {
+        let sql = "SELECT commitment FROM note_ids WHERE commitment BETWEEN ? AND ?";
+        let bounds = [0, u8::MAX].map(|it| [start, [it; 16]].concat());
+        let id = self.connection.query_row(sql, bounds, |row| row.get(0));
+        id.optional()?
+            .map_or(Ok(None), |id| self.refundable(&Hash(id)))
     }
 
     fn consumed_note(&self, id: &Hash) -> Result<Option<HeldNote>, Error> {

@@ -23,6 +23,7 @@ mod requests;
 mod rewrite;
 mod rows;
 mod statement;
+mod succession;
 mod told;
 mod unverified;
 mod vault;
@@ -183,6 +184,7 @@ impl Store {
         if has_plain_history {
             store.set_passphrase(passphrase)?;
         }
+        store.record_succession()?;
         Ok(store)
     }
 

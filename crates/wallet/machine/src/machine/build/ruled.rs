@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use tally_kernel::{
-    Actor, Draft, Forbidden, KernelError, Policy, Power, Recovery, Ruled, Rules, SignerKey,
-    UnsignedIntent,
+    Actor, Draft, Forbidden, KernelError, Policy, Power, Recovery, Ruled, Rules, Sale, SignerKey,
+    UnsignedIntent, Upgrade,
 };
 use tally_protocol::ChainTime;
 
@@ -34,7 +34,7 @@ impl Plan {
 fn helpfulness(error: &KernelError) -> u8 {
     match error {
         KernelError::Forbidden(Forbidden::NoPower) => 0,
-        KernelError::Forbidden(Forbidden::NoRefund) => 1,
+        KernelError::Forbidden(Forbidden::NoRefund | Forbidden::EarlierSale) => 1,
         KernelError::Forbidden(Forbidden::RoleAmount | Forbidden::RoleTransactions) => 2,
         KernelError::Forbidden(Forbidden::NeedsApproval) => 3,
         _ => 4,
@@ -52,6 +52,36 @@ impl Step<'_> {
 
     pub(super) fn is_ruled(&self, plan: &Plan) -> bool {
         self.rules_to_build_on().is_some() || plan.governance().is_some() || plan.takes_policy
+    }
+
+    /// An account takes its first policy in version 2, once every prover is sure to know that.
+    fn upgrades(&self, plan: &Plan) -> bool {
+        plan.governance() == Some(&Governance::Upgrade)
+            || (self.rules_to_build_on().is_none() && self.core.progress.is_past_release_5)
+    }
+
+    /// Before an order gives the account a first policy of version 1, the wallet looks whether it must.
+    pub(super) fn waits_to_choose_a_version(&mut self, plan: &Plan) -> bool {
+        let is_first = plan.governance().is_some() && self.rules_to_build_on().is_none();
+        let pending = plan
+            .only_order()
+            .and_then(|it| self.work.orders.get(&it.key));
+        let since = pending.map(|it| it.since);
+        (is_first && !self.core.progress.is_past_release_5)
+            && since.is_some_and(|it| !self.knows_rules_as_of(it))
+    }
+
+    /// Those that the plan's orders give back, each once.
+    fn sales_of(&self, plan: &Plan) -> Vec<Sale> {
+        let shown = &self.work.account.governing.evidence;
+        let mut sales = Vec::from_iter(
+            plan.orders
+                .iter()
+                .filter_map(|it| shown.get(&it.key)?.sale()),
+        );
+        sales.sort_by_key(|it| it.position);
+        sales.dedup_by_key(|it| it.position);
+        sales
     }
 
     fn evidence_for(&self, plan: &Plan) -> Option<&Evidence> {
@@ -83,7 +113,13 @@ impl Step<'_> {
                 return Err(Forbidden::NoRefund.into());
             }
             Some(Evidence::Refund(it)) => draft.anchor = Some(it.1.clone()),
-            None => {}
+            Some(Evidence::Sale(_)) | None => {}
+        }
+        if plan.governance() == Some(&Governance::Upgrade) && self.rules_to_build_on().is_none() {
+            return Err(Forbidden::NothingToUpgrade.into());
+        }
+        if self.upgrades(plan) && !self.core.progress.is_past_release_5 {
+            return Err(Forbidden::NetworkNotUpgraded.into());
         }
         if let Some(Governance::SetPolicy(terms)) = plan.governance()
             && (terms.roles.iter().flat_map(|it| &it.keys)).any(|it| self.core.is_retired(it))
@@ -101,7 +137,12 @@ impl Step<'_> {
         draft.owed_bound = self.core.progress.rulebook().owed_bound();
         let (sealed, mut refusal) = (envelope.seal(record), Forbidden::NoPower.into());
         for (actor, key) in self.actors(plan, &draft)? {
-            let ruled = self.acting(actor, key, plan, draft.deadline);
+            let mut ruled = self.acting(actor, key, plan, draft.deadline);
+            if ruled.leaves_version_2() {
+                // One that misses the day's end is built again for the next day.
+                draft.deadline =
+                    (draft.deadline).min(ruled.keep_to_the_day(self.chain_now().into()));
+            }
             let key_box = (ruled.policy.as_ref()).map(|it| self.key_box(plan, it, envelope));
             draft.ruled = Some(ruled);
             let annex = [&sealed[..], &key_box.unwrap_or_default()].concat();
@@ -181,8 +222,14 @@ impl Step<'_> {
                 ruled.approval = role.map(|role| it.within(role, signer))
             }
             Some(Evidence::Refund(it)) => ruled.refunds.push(it.0.clone()),
-            None => {}
+            Some(Evidence::Sale(_)) | None => {}
         }
+        if rules.is_some_and(|it| it.additions.is_some()) {
+            ruled.refunded = self.sales_of(plan);
+        }
+        ruled.upgrade = self.upgrades(plan).then_some(Upgrade {
+            unstamped_until: self.core.progress.seen.height,
+        });
 
         let keys = &self.core.keys;
         let present = rules.map_or_else(
