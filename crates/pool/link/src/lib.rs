@@ -3,6 +3,7 @@
 
 mod claims;
 mod health;
+pub mod needs;
 mod recalls;
 mod route;
 mod router;

@@ -12,6 +12,7 @@ use tally_timing::{PROOF, RETRY_PAUSE};
 
 use crate::claims::ClaimPace;
 use crate::health::{CLOGGED_AFTER, Dispatchers, Fault};
+use crate::needs::{self, LineNeed, Needs};
 use crate::recalls::Recalls;
 use crate::voids::Voids;
 use crate::wire::{self, WHOLE_SHARE, from_gateway::Message as Sent, to_gateway::Message as Heard};
@@ -61,6 +62,8 @@ struct Tracked {
     /// When it was lifted, and how long its payment had waited by then.
     lifted: Option<(Time, Duration)>,
     is_promised: bool,
+    /// Its deadline in a dispatcher's line, which a job that is built on it may have brought forward.
+    needed_by: Option<Time>,
     was_sent: bool,
     was_queued: bool,
 }
@@ -99,6 +102,7 @@ impl Router {
                     at: None,
                     lifted: None,
                     is_promised: false,
+                    needed_by: None,
                     was_sent: false,
                     was_queued: false,
                 };
@@ -139,6 +143,8 @@ impl Router {
             Some(Heard::Queued(queued)) => {
                 if let Some(tracked) = self.jobs.get_mut(&queued.job) {
                     tracked.was_queued = true;
+                    let needed_in = queued.needed_in_us.map(Duration::from_micros);
+                    tracked.needed_by = needed_in.map(|it| now + it).or(tracked.needed_by);
                     self.tell(Event::Queued {
                         job: queued.job,
                         wait: Duration::from_micros(queued.wait_us),
@@ -187,7 +193,9 @@ impl Router {
                 let (job, refusal) = (refused.job, refused.into());
                 self.tell(Event::Refused { job, refusal });
             }
-            Some(Heard::Returned(job)) if self.is_at(job, dispatcher) => self.place(now, job),
+            Some(Heard::Returned(job)) if self.is_at(job, dispatcher) => {
+                self.place_at(now, job, self.taker_for(job, dispatcher))
+            }
             Some(Heard::Status(status)) => {
                 self.dispatchers.handle_status(now, dispatcher, status);
                 (self.recalls).handle_status(dispatcher);
@@ -288,11 +296,34 @@ impl Router {
         best.map_or(home, |(at, _)| at)
     }
 
+    /// A short line's promised jobs go to those with the most to spare.
+    fn taker_for(&self, id: JobId, from: u32) -> Option<u32> {
+        let tracked = self.jobs.get(&id).filter(|it| it.is_promised)?;
+        let lines = self.dispatchers.in_use().filter_map(|(dispatcher, it)| {
+            Some(LineNeed {
+                dispatcher,
+                slots: it.slots,
+                need: it.need?,
+            })
+        });
+        (lines.clone()).find(|it| it.dispatcher == from && it.need > needs::SHORT)?;
+        let account = route::account_digest(&tracked.job.intent.account());
+        route::choose(
+            account,
+            Needs::of(lines).weights().filter(|it| it.0 != from),
+        )
+    }
+
     fn place(&mut self, now: Time, id: JobId) {
+        self.place_at(now, id, None);
+    }
+
+    fn place_at(&mut self, now: Time, id: JobId, chosen: Option<u32>) {
         let Some(account) = self.jobs.get(&id).map(|it| it.job.intent.account()) else {
             return;
         };
-        let Some(dispatcher) = self.choose(route::account_digest(&account)) else {
+        let Some(dispatcher) = chosen.or_else(|| self.choose(route::account_digest(&account)))
+        else {
             self.jobs.entry(id).and_modify(|it| it.at = None);
             self.unplaced.insert(id);
             return;
@@ -335,8 +366,12 @@ impl Router {
     }
 
     fn promise(&mut self, now: Time, job: JobId, time_left: Duration) {
-        let time_left_ms = time_left.as_millis() as u64;
-        let message = Sent::Promise(wire::Promise { job, time_left_ms });
+        let needed_by = self.jobs.get(&job).and_then(|it| it.needed_by);
+        let message = Sent::Promise(wire::Promise {
+            job,
+            time_left_ms: time_left.as_millis() as u64,
+            needed_in_us: needed_by.map(|it| it.saturating_sub(now).as_micros() as u64),
+        });
         self.amend(job, message, |it| {
             it.is_promised = true;
             it.job.time_left = it.job.time_left.max(now - it.since + time_left);
@@ -411,6 +446,8 @@ impl Router {
                 dispatcher,
                 demand: it.demand,
                 wait_us: it.wait_us,
+                slots: it.slots,
+                need: it.need,
             });
             let ping = wire::Ping {
                 round,

@@ -124,13 +124,20 @@ impl Dispatcher {
         }
     }
 
-    /// The expected and the longest, if it is queued.
-    fn waits_of(&self, now: Time, key: JobKey) -> Option<[Duration; 2]> {
+    /// What any of its callers is told, if it is queued.
+    fn waits_of(&self, now: Time, key: JobKey) -> Option<wire::Queued> {
         let entry = self.jobs.get(&key)?;
         let (class, rank) = entry.queued_as()?;
-        let longest = entry.due.map_or(NEVER_FITS, |it| it.saturating_sub(now));
+        let longest = entry
+            .due
+            .map_or(NEVER_FITS, |it| it.start.saturating_sub(now));
         let expected = self.expected_wait(now, class, rank.place);
-        Some([expected.min(longest), longest])
+        Some(wire::Queued {
+            job: 0,
+            wait_us: expected.min(longest).as_micros() as u64,
+            longest_wait_us: longest.as_micros() as u64,
+            needed_in_us: (entry.due).map(|it| it.deadline.saturating_sub(now).as_micros() as u64),
+        })
     }
 
     pub(super) fn tell_callers(&mut self, key: JobKey, message: impl Fn(u64) -> Message) {
@@ -170,13 +177,8 @@ impl Dispatcher {
     }
 }
 
-fn queued(job: u64, waits: [Duration; 2]) -> Message {
-    let [wait_us, longest_wait_us] = waits.map(|it| it.as_micros() as u64);
-    Message::Queued(wire::Queued {
-        job,
-        wait_us,
-        longest_wait_us,
-    })
+fn queued(job: u64, waits: wire::Queued) -> Message {
+    Message::Queued(wire::Queued { job, ..waits })
 }
 
 pub(super) fn bad_witness(fault: &str) -> wire::Refused {

@@ -1,10 +1,12 @@
 //! The dispatcher's side of its links to gateways.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use tally_api::MAX_SEALED_WITNESS_BYTES;
 use tally_pool_link::account_digest;
+use tally_pool_link::needs::LineNeed;
 use tally_pool_link::wire::{self, from_gateway::Message, to_gateway};
 use tally_protocol::{DecodeError, Intent};
 use tally_timing::{PROOF, READING_LIFE};
@@ -59,7 +61,8 @@ impl Dispatcher {
             Some(Message::Promise(promise)) if let Some(&key) = gateway.jobs.get(&promise.job) => {
                 let time_left = Duration::from_millis(promise.time_left_ms);
                 self.extend_deadline(key, now.saturating_add(time_left));
-                self.handle_promise(now, key)
+                let needed_in = promise.needed_in_us.map_or(Time::MAX, Time::from_micros);
+                self.handle_promise_by(now, key, now.saturating_add(needed_in))
             }
             Some(Message::BadProof(prover)) => self.examine_proofs_of(now, prover),
             Some(Message::Ping(ping)) => {
@@ -100,8 +103,32 @@ impl Dispatcher {
     pub(super) fn gateway_lost(&mut self, now: Time, link: LinkId) {
         let gateway = self.gateways.remove(&link).unwrap_or_default();
         for (job, key) in gateway.jobs_in_order() {
+            let due = self.jobs.get(&key).and_then(|it| it.due);
             self.handle_withdrawal(now, key, Call { link, job });
+            if let Some(due) = due.filter(|_| !self.jobs.contains_key(&key)) {
+                self.line.keep_room(key, due);
+            }
         }
+    }
+
+    /// The other dispatchers' lines, each by the gateway that has last told of it.
+    pub(super) fn other_lines(&self, now: Time) -> Vec<LineNeed> {
+        let pings = self.gateways.values().filter_map(|it| it.ping.as_ref());
+        let mut pings = Vec::from_iter(pings.filter(|(sent, _)| now <= *sent + PING_LIFE));
+        pings.sort_by_key(|(sent, _)| *sent);
+        let others = pings.into_iter().flat_map(|(_, ping)| &ping.others);
+        let line = |it: &wire::Demand| {
+            let (dispatcher, slots, need) = (it.dispatcher, it.slots, it.need?);
+            let line = LineNeed {
+                dispatcher,
+                slots,
+                need,
+            };
+            (dispatcher != self.index).then_some((dispatcher, line))
+        };
+        let mut lines = BTreeMap::new();
+        lines.extend(others.filter_map(line));
+        lines.into_values().collect()
     }
 
     /// The pings that still say what their gateways want.
@@ -179,6 +206,7 @@ impl Dispatcher {
             wait_us: self.queueing_time(now, Class::Payment, now).as_micros() as u64,
             demand: self.own_demand(now),
             prover_delay_us: self.echoes.usual().as_micros() as u64,
+            need: Some(self.line.need()),
         }
     }
 

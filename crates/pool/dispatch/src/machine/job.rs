@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use tally_pool_link::wire::Sealed;
 use tally_protocol::Intent;
 
+use super::line::Due;
 use super::queue::Rank;
 use super::{Applicant, Class, LinkId, Time};
 
@@ -90,8 +91,8 @@ pub(super) struct Entry {
     pub found_ahead: u64,
     /// A commit after this is too late.
     pub deadline: Time,
-    /// It is in the line while it is queued, and is to start by then.
-    pub due: Option<Time>,
+    /// With this, it is in the line while it is queued.
+    pub due: Option<Due>,
     /// Never empty.
     pub callers: SmallVec<[Call; 1]>,
     pub stage: Stage,

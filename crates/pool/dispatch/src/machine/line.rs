@@ -4,78 +4,161 @@
 //! is due, and the line takes every turn from the moment that this would no longer be true. Until
 //! then its jobs wait in the fair queue like any other. So no later job can break a promise, and a
 //! smaller pool keeps them all while it has three fifths of the slots. See `journal/the-line.md`.
+//!
+//! A fault can leave one dispatcher with fewer than that, or with another's jobs. Its line is then
+//! [short](needs::SHORT): it goes by deadline, no line takes a new job, and the others take over its
+//! first jobs. See `journal/lines-share-the-pool.md`.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use foldhash::HashMap;
+use tally_pool_link::needs::{self, LineNeed, Needs};
 use tally_pool_link::{TAKEN_ALONG, longest_promise};
 use tally_timing::HICCUP;
 
-use super::{Class, Dispatcher, JobKey, Time};
+use super::schedule::{Counts, Schedule};
+use super::{Class, Dispatcher, JobKey, TICK, Time};
 
 /// The part of the pool's proofs that the line counts on.
 const SHARE: f64 = 0.75;
 /// A gateway judges a quote by its own clock, after the job and the quote have crossed a link.
 const SLACK: Duration = HICCUP.saturating_mul(3);
+/// Jobs with one deadline reach a dispatcher with slightly different ones. This is paid out of [`SLACK`].
+const SAME_TIME: Duration = HICCUP;
+
+/// What the line owes a job.
+#[derive(Clone, Copy)]
+pub(super) struct Due {
+    /// It starts by then, while the line is not short.
+    pub start: Time,
+    /// Its own, or that of a job which is built on it.
+    pub deadline: Time,
+}
+
+impl Due {
+    fn of(now: Time, deadline: Time) -> Self {
+        let start = now + longest_promise(deadline.saturating_sub(now)).saturating_sub(SLACK);
+        Self { start, deadline }
+    }
+
+    fn min(self, other: Self) -> Self {
+        Self {
+            start: self.start.min(other.start),
+            deadline: self.deadline.min(other.deadline),
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Line {
-    /// By when each is due, and by arrival.
-    jobs: BTreeMap<(Time, u64), JobKey>,
-    /// How many are due in each second. None is zero.
-    counts: BTreeMap<u64, usize>,
+    by_start: Schedule,
+    by_deadline: Schedule,
+    /// The jobs that left with their gateway's link. Its journal or its standby may bring them back.
+    away: HashMap<JobKey, Due>,
+    /// The starts of those that are here and of those that are away.
+    booked: Counts,
+    /// As of the last tick.
+    need: u32,
+    another_is_short: bool,
+    /// The fraction of a job that the last tick did not hand over.
+    to_hand_over: f64,
 }
 
 impl Line {
-    pub fn insert(&mut self, due: Time, arrival: u64, key: JobKey) {
-        self.jobs.insert((due, arrival), key);
-        *self.counts.entry(due.as_secs()).or_default() += 1;
+    pub fn insert(&mut self, due: Due, arrival: u64, key: JobKey) {
+        self.by_start.insert(due.start, arrival, key);
+        self.by_deadline.insert(due.deadline, arrival, key);
+        self.booked.add(due.start);
     }
 
-    pub fn remove(&mut self, due: Time, arrival: u64) {
-        self.jobs.remove(&(due, arrival));
-        match self.counts.get_mut(&due.as_secs()) {
-            Some(count @ 2..) => *count -= 1,
-            _ => _ = self.counts.remove(&due.as_secs()),
+    pub fn remove(&mut self, due: Due, arrival: u64) {
+        self.by_start.remove(due.start, arrival);
+        self.by_deadline.remove(due.deadline, arrival);
+        self.booked.remove(due.start);
+    }
+
+    pub fn keep_room(&mut self, key: JobKey, due: Due) {
+        self.free_room(key);
+        self.away.insert(key, due);
+        self.booked.add(due.start);
+    }
+
+    pub fn free_room(&mut self, key: JobKey) {
+        if let Some(due) = self.away.remove(&key) {
+            self.booked.remove(due.start);
         }
     }
 
-    /// Whether at this `rate` no job that is due at `due` or later would start late, with `more` due then.
-    fn has_room(&self, now: Time, rate: f64, due: Time, more: usize) -> bool {
-        let turns_until = |second| Time::from_secs(second).saturating_sub(now).as_secs_f64() * rate;
-        let (all, due) = (self.jobs.len() + more, due.as_secs());
-        let mut count = more + self.counts.range(..=due).map(|it| it.1).sum::<usize>();
-        let later = self.counts.range(due + 1..).map(|it| (*it.0, *it.1));
-        let seconds = [(due, 0)].into_iter().chain(later);
-        (seconds.take_while(|(second, _)| turns_until(*second) < all as f64)).all(
-            |(second, jobs)| {
-                count += jobs;
-                count as f64 <= turns_until(second)
-            },
-        )
+    pub fn free_expired_room(&mut self, now: Time) {
+        for (_, due) in self.away.extract_if(|_, due| due.deadline <= now) {
+            self.booked.remove(due.start);
+        }
+    }
+
+    pub fn need(&self) -> u32 {
+        self.need
+    }
+
+    fn is_short(&self) -> bool {
+        self.need > needs::SHORT
     }
 }
 
 impl Dispatcher {
     /// The line's first job, if the line needs this turn.
     pub(super) fn next_in_line(&self, now: Time) -> Option<JobKey> {
-        let (_, &key) = self.line.jobs.first_key_value()?;
-        let rate = self.capacity() * SHARE;
-        (!self.line.has_room(now, rate, Time::ZERO, 0)).then_some(key)
+        let (line, rate) = (&self.line, self.capacity() * SHARE);
+        if line.is_short() {
+            return line.by_deadline.first();
+        }
+        let first = line.by_start.first()?;
+        (!line.by_start.counts.has_room(now, rate, Time::ZERO, 0)).then_some(first)
+    }
+
+    /// Measures the line's need, and hands its first jobs back if others can better afford them.
+    pub(super) fn share_the_line(&mut self, now: Time) {
+        let last_start = self.proof_time + self.config.commit_margin + self.block_interval;
+        let rate = self.line.by_deadline.counts.least_rate(now + last_start);
+        let need = rate / self.capacity() * f64::from(needs::ALL_SLOTS);
+        self.line.need = (need as u32).min(needs::GREATEST);
+        let mut lines = self.other_lines(now);
+        self.line.another_is_short = lines.iter().any(|it| it.need > needs::SHORT);
+        lines.push(LineNeed {
+            dispatcher: self.index,
+            slots: self.slots(),
+            need: self.line.need,
+        });
+        let slots = Needs::of(lines.into_iter()).slots_for(self.index);
+        let count = self.line.to_hand_over + slots * TICK.div_duration_f64(self.proof_time);
+        self.line.to_hand_over = count.fract();
+        for _ in 0..count as usize {
+            let Some(key) = self.line.by_deadline.first() else {
+                break;
+            };
+            self.give_back(now, key);
+        }
     }
 
     /// A checked job joins with the few ancestors that are not due as soon, or not at all.
     pub(super) fn try_to_join_line(&mut self, now: Time, key: JobKey) {
         let entry = &self.jobs[&key];
-        let due = entry.due.unwrap_or(self.due_of(now, key));
-        let is_later = |key: &JobKey| self.jobs[key].due.is_none_or(|it| it > due);
+        let mut due = entry.due.unwrap_or(Due::of(now, entry.deadline));
+        let start_of = |key: JobKey| self.jobs[&key].due.map(|it| it.start);
+        let parent = self.shares.below(entry.applicant).next().and_then(start_of);
+        if entry.due.is_none()
+            && let Some(start) = parent.filter(|it| *it <= due.start + SAME_TIME)
+        {
+            due.start = due.start.max(start);
+        }
+        let is_later = |key: &JobKey| start_of(*key).is_none_or(|it| it > due.start);
         let ancestors = self.shares.below(entry.applicant).take_while(is_later);
         let ancestors = Vec::from_iter(ancestors.take(TAKEN_ALONG + 1));
-        let rate = self.capacity() * SHARE;
+        let (line, rate) = (&self.line, self.capacity() * SHARE);
         let fits = || {
-            (self.fair_wait(now, key)).is_some_and(|wait| now + wait <= due)
+            !(line.is_short() || line.another_is_short)
+                && (self.fair_wait(now, key)).is_some_and(|wait| now + wait <= due.start)
                 && ancestors.len() <= TAKEN_ALONG
-                && self.line.has_room(now, rate, due, ancestors.len() + 1)
+                && (line.booked).has_room(now, rate, due.start, ancestors.len() + 1)
         };
         if entry.due.is_some() || fits() {
             for ancestor in ancestors {
@@ -103,17 +186,18 @@ impl Dispatcher {
 
     /// A job that was promised elsewhere, or with no quote, joins whether it fits or not.
     pub fn handle_promise(&mut self, now: Time, key: JobKey) {
-        if self.jobs.get(&key).is_some_and(|it| it.due.is_none()) {
-            self.make_due_by(key, self.due_of(now, key));
+        self.handle_promise_by(now, key, Time::MAX);
+    }
+
+    /// Another line may have known an earlier `deadline` for it than its own.
+    pub(super) fn handle_promise_by(&mut self, now: Time, key: JobKey, deadline: Time) {
+        if let Some(entry) = self.jobs.get(&key).filter(|it| it.due.is_none()) {
+            self.make_due_by(key, Due::of(now, deadline.min(entry.deadline)));
             self.quote(now, key);
         }
     }
 
-    fn due_of(&self, now: Time, key: JobKey) -> Time {
-        now + longest_promise(self.jobs[&key].deadline.saturating_sub(now)).saturating_sub(SLACK)
-    }
-
-    pub(super) fn make_due_by(&mut self, key: JobKey, due: Time) {
+    pub(super) fn make_due_by(&mut self, key: JobKey, due: Due) {
         let entry = self.jobs.get_mut(&key).expect("the caller found the job");
         let due = entry.due.map_or(due, |it| it.min(due));
         let before = entry.due.replace(due);

@@ -20,6 +20,7 @@ mod patience;
 mod provers;
 mod queue;
 mod roster;
+mod schedule;
 mod shares;
 pub mod testing;
 mod ticket;
@@ -299,6 +300,7 @@ impl Dispatcher {
         self.check_the_waiting(now);
         self.release_suspects(now);
         self.fill_slots(now);
+        self.share_the_line(now);
         self.send_echo(now);
         self.call_provers(now);
         self.note_use(now);
@@ -319,6 +321,7 @@ impl Dispatcher {
             self.longest_sample = self.lease_time() * 2;
             self.turned_away.forget_absent(now);
             self.departed.forget_old(now);
+            self.line.free_expired_room(now);
             self.strikes.retain(|_, strikes| strikes.until > now);
         }
     }

@@ -57,6 +57,7 @@ fn a_job_that_is_promised_on_more_time_than_it_came_with_keeps_its_place() {
         ..payment(100)
     });
     let promise = Message::Promise(wire::Promise {
+        needed_in_us: None,
         job: 100,
         time_left_ms: 60_000,
     });
@@ -491,4 +492,51 @@ fn a_quote_that_later_jobs_may_pass_fits_no_longer_patience() {
     assert!(!promised.contains(&last));
     let (wait, patience) = (pool.longest_waits[&last], secs(3600));
     assert!(wait > patience + longest_promise(patience), "{wait:?}");
+}
+
+#[test]
+fn a_chain_joins_whole_though_its_one_deadline_arrives_a_little_unevenly() {
+    let mut pool = Pool::new(1, 4);
+    (1000..1020).for_each(|number| pool.ask(payment(number)));
+    let chain = Vec::from_iter(0..200);
+    for &number in &chain {
+        let error = Duration::from_micros(40 * (50 - number % 50));
+        pool.ask(checked(secs(600) + error, of_one_chain(number)));
+    }
+    pool.run(STEP);
+    assert_eq!(promise_what_fits(&mut pool, secs(600), &chain), chain);
+}
+
+#[test]
+fn a_parent_that_moves_is_still_due_by_its_childs_deadline() {
+    let mut pool = Pool::new(1, 1);
+    pool.ask(payment(0));
+    pool.ask(payment(1));
+    let promise = Message::Promise(wire::Promise {
+        job: 1,
+        time_left_ms: 60_000,
+        needed_in_us: Some(10_000_000),
+    });
+    pool.input(|machine, now| machine.handle_gateway_message(now, GATEWAY, promise.into()));
+    overtake(&mut pool);
+    pool.run(secs(9));
+    assert_proved(&pool, &[1]);
+}
+
+#[test]
+fn a_lost_gateways_promises_keep_their_room_until_their_deadlines() {
+    let mut pool = Pool::new(1, 1);
+    let burst = |pool: &mut Pool, numbers: Range<u64>| {
+        let offered = numbers.flat_map(|number| offer(pool, secs(30), payment(number)));
+        offered.collect::<Vec<_>>().len()
+    };
+    let first = burst(&mut pool, 0..150);
+    pool.input(|machine, now| machine.handle_closed(now, GATEWAY));
+    let meanwhile = burst(&mut pool, 200..350);
+    pool.run(secs(31));
+    let later = burst(&mut pool, 400..550);
+    assert!(
+        first > 70 && meanwhile < 15 && later > 70,
+        "{first}, {meanwhile}, {later}"
+    );
 }

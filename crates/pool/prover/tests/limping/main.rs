@@ -1,6 +1,7 @@
 //! Dispatchers that are slow but never dead, in a pool that is 85% busy.
 
 mod payrolls;
+mod promises;
 mod returns;
 mod voids;
 mod world;

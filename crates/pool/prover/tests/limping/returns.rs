@@ -203,7 +203,7 @@ fn burst_after(after: Option<Duration>, gateways_with_a_backlog: usize, they_cal
         "{promised} were promised"
     );
     let is_proved = |job: &u64| world.waits[*job as usize].1.is_some();
-    assert!(world.promised.iter().all(is_proved));
+    assert!(world.promised.keys().all(is_proved));
     // Only a job that queues for a while is checked, and so promised.
     if !has_a_backlog {
         (world.rate, world.patience) = (3000, None);

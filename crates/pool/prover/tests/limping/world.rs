@@ -65,6 +65,7 @@ enum Happening {
     AtGateway(usize, u64, wire::ToGateway),
     AtProver(Connection, wire::ToProver),
     Connected(usize, usize),
+    DispatcherStarts(usize),
     Done(Connection, wire::Answer),
     /// A claim is sent, or sent again.
     Claim(u64, Bytes),
@@ -73,10 +74,17 @@ enum Happening {
 struct Host {
     machine: Dispatcher,
     fault: Fault,
+    is_down: bool,
     /// What came while it stood still.
     unread: VecDeque<(u64, ToDispatcher)>,
     /// In, then out: when the link is free, and when the last message arrives.
     link: [(Time, Time); 2],
+}
+
+#[derive(Clone, Copy)]
+pub struct Promise {
+    gateway: usize,
+    deadline: Time,
 }
 
 pub struct World {
@@ -97,8 +105,10 @@ pub struct World {
     /// New jobs have this long to live. Each is promised at its check if its quote fits, or else withdrawn.
     pub patience: Option<Duration>,
     /// The jobs that were promised, and how many of them ran out of time.
-    pub promised: Vec<u64>,
+    pub promised: BTreeMap<u64, Promise>,
     pub expired: usize,
+    /// The jobs that are not promised stay in the pool instead, until they are proved or out of time.
+    pub keeps_the_rest: bool,
     /// The deadlines of the jobs that wait for that, and when each is to have its proof at the latest.
     unchecked: BTreeMap<u64, (Time, Option<Time>)>,
     /// Gateways from this one on are silent, and the others get their jobs.
@@ -138,15 +148,36 @@ impl World {
         Self::in_zones(0, dispatchers, provers)
     }
 
+    /// Every prover links to every dispatcher.
     pub fn in_zones(zones: usize, dispatchers: u32, provers: u64) -> Self {
+        let mut world = Self::unlinked(zones, dispatchers, provers);
+        (0..dispatchers as usize).for_each(|at| world.link_to(at));
+        world
+    }
+
+    /// Each prover links to the dispatchers that it would choose.
+    pub fn in_cells(zones: usize, dispatchers: u32, provers: u64) -> Self {
+        let mut world = Self::unlinked(zones, dispatchers, provers);
+        for at in 0..dispatchers as usize {
+            for number in 0..provers as usize {
+                let is_near = world.is_near(at, number);
+                world.provers[number].ranking.add(at as u32, is_near);
+            }
+        }
+        (0..dispatchers as usize).for_each(|at| world.link_to(at));
+        world
+    }
+
+    fn unlinked(zones: usize, dispatchers: u32, provers: u64) -> Self {
         let network = TestNetwork::default();
         let dispatcher = |index| Host {
             machine: testing::dispatcher(index, Config::default()),
             fault: Fault::None,
+            is_down: false,
             unread: VecDeque::new(),
             link: Default::default(),
         };
-        let mut world = Self {
+        Self {
             now: Time::ZERO,
             rate: 0,
             waits: Vec::new(),
@@ -156,7 +187,8 @@ impl World {
             resets: Vec::new(),
             may_shed: false,
             patience: None,
-            promised: Vec::new(),
+            promised: BTreeMap::new(),
+            keeps_the_rest: false,
             expired: 0,
             unchecked: BTreeMap::new(),
             live_gateways: GATEWAYS,
@@ -178,15 +210,85 @@ impl World {
             agenda: BTreeMap::new(),
             planned: 0,
             owed: 0,
-        };
-        for at in 0..dispatchers as usize {
-            (0..GATEWAYS).for_each(|gateway| world.plan(STEP, Happening::Connected(gateway, at)));
-            for number in 0..provers {
+        }
+    }
+
+    fn link_to(&mut self, at: usize) {
+        for gateway in 0..GATEWAYS {
+            self.plan(self.now + STEP, Happening::Connected(gateway, at));
+        }
+        for number in 0..self.provers.len() as u64 {
+            let ranking = &self.provers[number as usize].ranking;
+            let dials = ranking.cell().count() == 0 || ranking.is_in_cell(at as u32);
+            if dials && !self.killed.contains(&number) {
                 let hello = ToDispatcher::Prover(testing::hello(number, SLOTS));
-                world.send_to_dispatcher(at, number, hello);
+                self.send_to_dispatcher(at, number, hello);
             }
         }
-        world
+    }
+
+    /// It is killed, and starts again after longer than a proof takes.
+    pub fn restart_dispatcher(&mut self, at: usize, after: Duration) {
+        self.dispatchers[at].is_down = true;
+        self.agenda.retain(|_, it| match it {
+            Happening::AtDispatcher(other, ..) | Happening::AtGateway(other, ..) => *other != at,
+            Happening::AtProver(link, _) => link.dispatcher != at as u32,
+            _ => true,
+        });
+        self.links.retain(|_, ends| ends.1 != at);
+        (self.routers.iter_mut()).for_each(|it| it.handle_lost(self.now, at as u32));
+        for number in 0..self.provers.len() as u64 {
+            if !self.killed.contains(&number) {
+                let link = self.connection(at, number);
+                self.provers[number as usize].handle_closed(link);
+                self.drain_prover(number);
+            }
+        }
+        self.plan(self.now + after, Happening::DispatcherStarts(at));
+    }
+
+    /// The last gateway is killed, and no other has copies. After this long it takes up what it had promised.
+    pub fn run_without_a_gateway(&mut self, time: Duration) {
+        let last = GATEWAYS - 1;
+        for at in 0..self.dispatchers.len() {
+            if self.main_lane(last, at).is_some() {
+                self.close(last, at);
+            }
+        }
+        (self.routers[last], self.live_gateways) = (Router::default(), last);
+        self.run(time);
+        self.live_gateways = GATEWAYS;
+        (0..self.dispatchers.len()).for_each(|at| self.handle(Happening::Connected(last, at)));
+        self.run(2 * link::TICK);
+        for (id, Promise { gateway, deadline }) in self.promised.clone() {
+            if let (sent, None) = self.waits[id as usize]
+                && gateway == last
+                && sent + time < self.now
+            {
+                let time_left = deadline.saturating_sub(self.now);
+                let job = Job {
+                    time_left,
+                    waited: self.now - sent,
+                    ..self.job(id, &opening_fields(account_of(id)))
+                };
+                let promise = Command::Promise { job: id, time_left };
+                for command in [Command::Prove(job), promise] {
+                    self.routers[last].handle_command(self.now, command);
+                }
+            }
+        }
+    }
+
+    /// The promised jobs that have had no proof in time to commit.
+    pub fn broken_promises(&self) -> usize {
+        let is_kept = |id: u64, deadline| {
+            let (sent, wait) = self.waits[id as usize];
+            wait.is_some_and(|wait| sent + wait + link::COMMIT_MARGIN / 2 <= deadline)
+        };
+        let promised = self.promised.iter();
+        promised
+            .filter(|(id, it)| !is_kept(**id, it.deadline))
+            .count()
     }
 
     pub fn set_fault(&mut self, dispatcher: usize, fault: Fault) {
@@ -221,11 +323,14 @@ impl World {
         let machine = &self.dispatchers[dispatcher].machine;
         for prover in &machine.report(self.now, Time::ZERO).provers[..count] {
             let number = prover.name.trim_matches(|it: char| !it.is_ascii_digit());
-            let number = number.parse().unwrap();
-            self.killed.push(number);
-            for at in 0..self.dispatchers.len() {
-                self.send_to_dispatcher(at, number, ToDispatcher::Closed);
-            }
+            self.kill_prover(number.parse().unwrap());
+        }
+    }
+
+    pub fn kill_prover(&mut self, number: u64) {
+        self.killed.push(number);
+        for at in 0..self.dispatchers.len() {
+            self.send_to_dispatcher(at, number, ToDispatcher::Closed);
         }
     }
 
@@ -252,7 +357,7 @@ impl World {
 
     /// A payment's account has the payment's number, and its nonce is 1.
     pub fn void(&mut self, account: u64, nonce: u64) {
-        let mut fields = opening_fields(AccountId(Namespace::Work.hash(&account).0));
+        let mut fields = opening_fields(account_of(account));
         (fields.nonce, fields.record) = (nonce, vec![0; 100]);
         let job = Job {
             time_left: Duration::from_hours(1),
@@ -303,6 +408,14 @@ impl World {
         self.zones > 0 && one % self.zones == other % self.zones
     }
 
+    fn connection(&self, at: usize, number: u64) -> Connection {
+        Connection {
+            dispatcher: at as u32,
+            is_near: self.is_near(at, number as usize),
+            number,
+        }
+    }
+
     fn has_vanished(&self, prover: u64) -> bool {
         let mut dispatchers = self.dispatchers.iter().enumerate();
         dispatchers
@@ -314,7 +427,7 @@ impl World {
     }
 
     fn send_job(&mut self, id: u64, ticket: Bytes) {
-        let mut fields = opening_fields(AccountId(Namespace::Work.hash(&id).0));
+        let mut fields = opening_fields(account_of(id));
         if id >= FIRST_CLAIM {
             let digest = fields.new_commitment;
             fields.nullifiers.push(Nullifier { era: 0, digest });
@@ -350,8 +463,10 @@ impl World {
         };
         let time_left = deadline.saturating_sub(self.now);
         let command = if ready_by <= self.now + link::longest_promise(time_left) {
-            self.promised.push(job);
+            self.promised.insert(job, Promise { gateway, deadline });
             Command::Promise { job, time_left }
+        } else if self.keeps_the_rest {
+            return;
         } else {
             Command::Withdraw(job)
         };
@@ -394,6 +509,15 @@ impl World {
                 self.drain_prover(link.number);
             }
             Happening::Claim(id, ticket) => self.send_job(id, ticket),
+            Happening::DispatcherStarts(at) => {
+                let host = &mut self.dispatchers[at];
+                host.machine = testing::dispatcher(at as u32, Config::default());
+                host.is_down = false;
+                host.unread.clear();
+                self.link_to(at);
+            }
+            Happening::Connected(gateway, at)
+                if self.dispatchers[at].is_down || self.main_lane(gateway, at).is_some() => {}
             Happening::Connected(gateway, at) => {
                 self.last_link += 2;
                 self.links.insert(self.last_link, (gateway, at));
@@ -413,10 +537,12 @@ impl World {
                 machine,
                 fault,
                 unread,
+                is_down,
                 ..
             },
         ) = (self.now, &mut self.dispatchers[at]);
-        if matches!(fault, Fault::Frozen | Fault::ZoneVanishes)
+        if *is_down
+            || matches!(fault, Fault::Frozen | Fault::ZoneVanishes)
             || (*fault == Fault::Stutters && now.as_millis() % 100 < 90)
             || matches!(fault, Fault::LongRounds(round) if now.as_millis() % round.as_millis() >= 50)
         {
@@ -444,11 +570,7 @@ impl World {
                 }
                 machine::Output::ToProver(number, message) => {
                     let arrival = self.cross(at, 1, number, message.encoded_len());
-                    let link = Connection {
-                        dispatcher: at as u32,
-                        is_near: self.is_near(at, number as usize),
-                        number,
-                    };
+                    let link = self.connection(at, number);
                     self.plan(arrival, Happening::AtProver(link, message));
                 }
                 machine::Output::Measured(_) => {}
@@ -514,10 +636,13 @@ impl World {
                 }
                 link::Output::Event(Event::Checked { job }) => self.handle_checked(gateway, job),
                 link::Output::Event(Event::Refused { job, refusal })
-                    if refusal.cause == link::Cause::OutOfTime && self.promised.contains(&job) =>
+                    if refusal.cause == link::Cause::OutOfTime
+                        && self.promised.contains_key(&job) =>
                 {
                     self.expired += 1
                 }
+                link::Output::Event(Event::Refused { refusal, .. })
+                    if refusal.cause == link::Cause::OutOfTime && self.keeps_the_rest => {}
                 link::Output::Event(Event::Refused { job, refusal })
                     if refusal.cause == link::Cause::Full && self.unchecked.contains_key(&job) => {}
                 link::Output::Event(Event::Refused { refusal, .. }) => panic!("{refusal:?}"),
@@ -619,4 +744,8 @@ impl World {
         self.planned += 1;
         self.agenda.insert((at, self.planned), happening);
     }
+}
+
+fn account_of(payment: u64) -> AccountId {
+    AccountId(Namespace::Work.hash(&payment).0)
 }
