@@ -14,7 +14,6 @@ use super::{
     Api, Shared,
     answers::{Body, JsonResult},
     monitoring::count_order,
-    pair::Role,
     read_cursor,
     reads::WhichRequest,
 };
@@ -228,21 +227,26 @@ pub async fn reclaim(
 
 pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> JsonResult {
     let mut request = terms.request(api.wallet.address().await?)?;
+    let mut extended_in = None;
     if let (Some(pair), Some(id)) = (&api.pair, request.id.clone())
-        && pair.role() == Role::Alone
-        && let Err(parted) = pair.check_is_not_parted().await
         && let Some(found) = api.wallet.read(move |book| book.requested(&id)).await?
         && let Some(first) = found.terms.filter(|it| request.terms().outlasts(it))
     {
-        // The partner would call it expired. A repeat after a take-over still needs its link.
-        if first.has_expired_by(unix_time().as_millis() as u64) {
-            return Err(parted.into());
+        // A partner that is away would call it expired. A repeat after a take-over still needs its link.
+        match pair.check_is_not_parted().await {
+            Ok(()) => extended_in = Some(pair),
+            Err(parted) if first.has_expired_by(unix_time().as_millis() as u64) => {
+                return Err(parted.into());
+            }
+            Err(_) => request.expires = first.expires,
         }
-        request.expires = first.expires;
     }
     let request = api
         .change_request(|| api.wallet.remember_request(request.clone()))
         .await?;
+    if let Some(pair) = extended_in {
+        pair.check_is_not_parted().await?;
+    }
     Ok(Json(request_json(&request)))
 }
 

@@ -139,3 +139,32 @@ async fn a_program_closes_no_row_that_it_has_not_saved() {
     );
     assert_eq!(server.ok(&next, json!({})).await["movements"], json!([]));
 }
+
+#[tokio::test]
+async fn a_closed_request_is_not_paid_once_its_claim_is_lost_and_its_payer_has_the_money_back() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let made = shop.json(&["request", "250", "--id=tea"]).await;
+    let link = made["uri"].as_str().unwrap();
+    let sale = issuer.json(&["pay", link, "--reclaim-after=0"]).await;
+    town.back_up().await;
+    shop.json(&["claim"]).await;
+    shop.close(shop.end_of_period().await, "may.csv")
+        .await
+        .success();
+    assert_eq!(
+        shop.json(&["request-status", "tea"]).await["status"],
+        "closed"
+    );
+    town.lose_every_disk().await;
+
+    let taken = issuer
+        .json(&["reclaim", sale["key"].as_str().unwrap()])
+        .await;
+    assert_eq!(taken["amount"], 250);
+    issuer.json(&["pay", link, "--again"]).await;
+    shop.json(&["claim"]).await;
+    let found = shop.json(&["request-status", "tea"]).await;
+    assert_eq!(found["status"], "paid");
+    assert_eq!(found["payments"][0]["duplicate_of"], json!(null));
+}

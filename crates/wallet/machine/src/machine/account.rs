@@ -18,6 +18,8 @@ use super::{
 };
 use crate::Time;
 
+const LOOK_FOR_CAPTURES: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Default)]
 pub(super) struct AccountReader {
     /// The last call whose proof showed that the wallet had read every transaction.
@@ -120,6 +122,14 @@ impl Step<'_> {
             block,
             from_nonce,
         };
+        // A capture by another device puts nothing in the payee's mailbox.
+        let mailbox = &self.work.mailbox;
+        let mut holds = self.core.notes.expired_holds(Party::Payee, u64::MAX);
+        let awaits_captures = (mailbox.watching || mailbox.listening) && holds.next().is_some();
+        drop(holds);
+        if awaits_captures {
+            self.work.account.read_by(self.now + LOOK_FOR_CAPTURES);
+        }
         let read_at = self.work.account.read_at;
         let doubt_at = self.work.account.currency.next_read();
         let is_due = doubt_at.is_some_and(|at| self.has_reached(at))
@@ -134,8 +144,9 @@ impl Step<'_> {
             self.work.account.read_at = None;
             Call::Account(account)
         } else {
-            // Only a doomed order has the account read later.
-            if let Some(at) = read_at.filter(|_| self.work.orders.doomed().next().is_some()) {
+            // Nothing else has the account read later.
+            let is_awaited = awaits_captures || self.work.orders.doomed().next().is_some();
+            if let Some(at) = read_at.filter(|_| is_awaited) {
                 self.has_reached(at);
             }
             return;

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use tally_api::{Call, Cause, Refusal};
 use tally_kernel::{Address, Forbidden};
 use tally_wallet_machine::{
-    Action, Authorisation, Capture, Event, Failure, HeldNote, Schedule, hold_id,
+    Action, Authorisation, Capture, Event, Failure, HeldNote, Schedule, Wallet, hold_id,
 };
 
 use crate::{
@@ -86,6 +86,19 @@ fn of_50_the_payee_captures_37_and_the_rest_returns_on_every_device() {
     for (number, balance) in [(0, OPENING_BALANCE - 37), (50, 37)] {
         let restored = world.restore(number);
         assert_eq!((restored.balance(), restored.notes().count()), (balance, 0));
+    }
+}
+
+#[test]
+fn a_device_that_watches_reads_another_devices_capture() {
+    for listen in [Wallet::set_watching, Wallet::set_listening] {
+        let (mut world, _, mut desk) = World::with_hold(Schedule::Firm(MINUTE.into()));
+        let (mut server, action) = (world.restore(50), capture(&holds_of(&desk)[0], 37));
+        listen(&mut server, true);
+        world.run(20, &mut [&mut server]);
+        world.try_order(&mut desk, "bill", action).unwrap();
+        world.run(20, &mut [&mut server]);
+        assert_eq!(server.balance(), 37);
     }
 }
 

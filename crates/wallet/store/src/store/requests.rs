@@ -391,6 +391,36 @@ impl Book {
         Ok(true)
     }
 
+    /// The chain has been read again. A closed request whose payment was lost must not read as paid,
+    /// and a partner may still have its terms.
+    pub(super) fn reopen_unpaid_requests(&self) -> Result<(), Error> {
+        let (db, mut unpaid) = (&self.connection, Vec::new());
+        let mut query = db.prepare("SELECT id, settled_by FROM closed_requests")?;
+        for row in query.query_map([], |row| <(String, [u8; 32])>::try_from(row))? {
+            let (id, settled_by) = row?;
+            if !self.has_payment(&id, Hash(settled_by))? {
+                unpaid.push(id);
+            }
+        }
+        let sql = "DELETE FROM closed_requests WHERE id = ?";
+        unpaid.iter().try_for_each(|id| run(db, sql, [id]))?;
+        self.ask_for_every_request()
+    }
+
+    /// Whether the file has that payment under `id`, and its payer cannot take it back.
+    fn has_payment(&self, id: &str, payment: Hash) -> Result<bool, Error> {
+        match self.payment_under(id, payment)? {
+            Some(it) if it.note.reclaim().is_some() => self.has_consumed(it.position),
+            found => Ok(found.is_some()),
+        }
+    }
+
+    fn payment_under(&self, id: &str, payment: Hash) -> Result<Option<HeldNote>, Error> {
+        let sql = "SELECT body FROM requests JOIN notes USING (position) WHERE id = ?";
+        let mut payments = self.bodies::<HeldNote>(sql, [id])?.into_iter();
+        Ok(payments.find(|it| it.commitment == payment))
+    }
+
     fn put_closed(&self, id: &str, settled_by: Hash) -> Result<(), Error> {
         let sql = "INSERT OR IGNORE INTO closed_requests VALUES (?, ?)";
         run(&self.connection, sql, (id, settled_by.0))

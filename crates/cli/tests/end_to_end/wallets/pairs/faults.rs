@@ -191,3 +191,14 @@ async fn a_server_whose_signer_has_answered_is_healthy_while_the_pool_is_down() 
     }
     server.ok("GET /health", json!({})).await;
 }
+
+#[tokio::test]
+async fn a_later_expiry_is_not_confirmed_just_after_the_partner_has_fallen_silent() {
+    let (town, _) = Town::start().await;
+    let pair = Pair::new(&town, town.person("shop").await).await;
+    let [leader, follower] = pair.start().await;
+    let tea = |seconds| json!({"amount": 250, "id": "tea", "expires_in": seconds});
+    let link = leader.link(tea(900)).await;
+    follower.signal(Signal::STOP);
+    assert_eq!(leader.link(tea(1800)).await, link);
+}

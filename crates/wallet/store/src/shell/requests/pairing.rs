@@ -6,7 +6,7 @@ use tally_kernel::Forbidden;
 use tally_timing::{SLOWEST_ANSWER, unix_time};
 use tokio::time::timeout;
 
-use crate::{Copied, Error, Key, LostPayments, OpenWallet, RequestChanges};
+use crate::{Book, Copied, Error, Key, LostPayments, OpenWallet, RequestChanges};
 
 impl OpenWallet {
     /// Fails while notes wait that this device's signer or role has failed to claim. The operator's
@@ -32,6 +32,10 @@ impl OpenWallet {
         // A change is judged by the payments that it bears on.
         if !prevails && !self.has_caught_up.load(Relaxed) {
             _ = timeout(SLOWEST_ANSWER, self.catch_up()).await;
+        }
+        // So is a closing. Only after a loss can its payment be one that the chain lacks.
+        if changes.has_closed() && self.read(Book::has_seen_a_loss).await? {
+            self.sync_up_to_now().await?;
         }
         self.with(move |driver| {
             // A wallet that has just been opened knows no block yet.

@@ -3,6 +3,8 @@
 //! The file counts the payments that it moves out. Those that do not come back when it reads the chain
 //! again were lost.
 
+use std::collections::HashMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Book, Error, HeldNote, store::write::put};
@@ -23,8 +25,8 @@ pub(in crate::store) struct MovedOut {
     /// Release 0.5.0 did not count those that it moved out, which lie before this position.
     first_position: u64,
     payments: Unnamed,
-    /// The chain is being read again, so they are coming back.
-    is_returning: bool,
+    /// While the chain is read again: how many other payments of that time the file had known.
+    others: Option<u64>,
 }
 
 impl MovedOut {
@@ -42,45 +44,53 @@ impl MovedOut {
         }
     }
 
+    /// The chain clock at the newest.
+    pub fn last_ms(&self) -> u64 {
+        self.payments.last_ms
+    }
+
     pub fn save(&self, book: &Book) -> Result<(), Error> {
         put(&book.connection, MOVED_OUT, self)
     }
 
-    /// Whatever stayed in the file has been set aside, so any other payment of that time has come back.
-    fn take_returned(&mut self, book: &Book) -> Result<(), Error> {
-        let (account, payments) = (book.address()?.account, &mut self.payments);
-        if !self.is_returning || payments.count == 0 {
-            return Ok(());
-        }
-        let sql = "SELECT body FROM notes WHERE position >= ?";
-        for held in book.bodies::<HeldNote>(sql, [self.first_position])? {
-            if held.clock_ms <= payments.last_ms
-                && held.note.hold().is_none()
-                && book.amount_received(&account, &held)?.is_some()
-                && !book.has_lost_note(&held.commitment)?
-            {
-                payments.count = payments.count.saturating_sub(1);
-                payments.after_ms = payments.after_ms.max(held.clock_ms);
+    /// The payments of that time which the file has or calls lost, and the clock of the last that it has.
+    fn count_known(&self, book: &Book) -> Result<(u64, u64), Error> {
+        let (account, mut known) = (book.address()?.account, HashMap::new());
+        for (table, is_there) in [("lost_notes", false), ("notes", true)] {
+            for held in book.bodies::<HeldNote>(&format!("SELECT body FROM {table}"), [])? {
+                if held.position >= self.first_position
+                    && held.clock_ms <= self.payments.last_ms
+                    && held.note.hold().is_none()
+                    && book.amount_received(&account, &held)?.is_some()
+                {
+                    known.insert(held.commitment, held.clock_ms * u64::from(is_there));
+                }
             }
         }
-        Ok(())
+        Ok((known.len() as u64, known.into_values().max().unwrap_or(0)))
     }
 }
 
-/// Call it before the file's notes are set aside.
+/// The chain is about to be read again, perhaps from the middle of another such reading.
 pub(super) fn await_return(book: &Book) -> Result<(), Error> {
     let mut moved = MovedOut::of(book)?;
-    moved.take_returned(book)?;
-    moved.is_returning = true;
+    if moved.others.is_none() && moved.payments.count > 0 {
+        moved.others = Some(moved.count_known(book)?.0);
+    }
     moved.save(book)
 }
 
-/// Call it once the chain has been read again, and while the notes are still set aside.
+/// It has been read again.
 pub(super) fn count_missing(book: &Book) -> Result<(), Error> {
-    let (mut moved, mut lost) = (MovedOut::of(book)?, unnamed(book)?);
-    moved.take_returned(book)?;
-    if moved.is_returning && moved.payments.count > 0 {
-        lost.push(moved.payments);
+    let (moved, mut lost) = (MovedOut::of(book)?, unnamed(book)?);
+    if let Some(others) = moved.others {
+        let (known, after_ms) = moved.count_known(book)?;
+        lost.push(Unnamed {
+            count: (moved.payments.count + others).saturating_sub(known),
+            after_ms,
+            ..moved.payments
+        });
+        lost.retain(|it| it.count > 0);
         put(&book.connection, LOST_UNNAMED, &lost)?;
     }
     MovedOut::default().save(book)

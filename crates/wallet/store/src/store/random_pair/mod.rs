@@ -357,8 +357,32 @@ impl Shop {
         let lost = self.rng.random_range(0..12);
         self.ledger
             .lose_all_after(self.ledger.blocks.len().saturating_sub(lost));
-        for server in [&mut self.leader, &mut self.follower, &mut self.never_closed] {
-            server.read_again(&self.ledger);
+        self.never_closed.read_again(&self.ledger);
+        self.leader.read_again(&self.ledger);
+        // The follower starts, and sends what it has before it finds the loss.
+        let Self {
+            leader,
+            follower,
+            ledger,
+            rng,
+            ..
+        } = self;
+        follower.sender = RequestSender::default();
+        while !follower.send(leader, false, ledger.now_ms, rng) {}
+        follower.read_again(ledger);
+        self.meet();
+        let paid = self
+            .never_closed
+            .store
+            .book
+            .arrivals(None, usize::MAX)
+            .unwrap();
+        for id in self.links.iter().filter_map(|it| it.id.as_ref()) {
+            let [found, partners] =
+                [&self.leader, &self.follower].map(|it| it.store.book.requested(id).unwrap());
+            assert_eq!(found.is_some(), partners.is_some(), "{id}");
+            let settled_by = found.and_then(|it| it.settled_by);
+            assert!(settled_by.is_none_or(|note| paid.iter().any(|it| it.note == note)));
         }
         assert_eq!(self.leader.count_lost(), self.never_closed.count_lost());
         assert_eq!(self.follower.count_lost(), self.never_closed.count_lost());
@@ -424,8 +448,8 @@ impl Shop {
 
 #[test]
 fn no_final_answer_of_a_pair_changes_and_each_row_is_in_one_statement() {
-    // Seed 311 has a closed request that is paid again, and a restored file.
-    for seed in (0..40).chain([311]) {
+    // Each of the others closes a period on a file that is stale, restored or about to lose blocks.
+    for seed in (0..40).chain([66, 280, 311, 567]) {
         println!("seed {seed}");
         let mut shop = Shop::new(seed);
         for _ in 0..100 {

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use tally_protocol::Hash;
 
-use super::{Judge, Requested, stamped};
+use super::{Judge, stamped};
 use crate::{Book, Error, HeldNote, PaymentRequest, store::write::run};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -31,6 +31,15 @@ impl SharedRequest {
         };
         let id = form.request.id.clone().ok_or(crate::RequestError::Id)?;
         Ok((id, form))
+    }
+}
+
+impl From<Form> for SharedRequest {
+    fn from(form: Form) -> Self {
+        Self {
+            uri: form.request.to_string(),
+            withdrawn_ms: form.withdrawn_ms,
+        }
     }
 }
 
@@ -58,13 +67,6 @@ impl Book {
     /// Takes the form of a file that prevails. What this one adds to it stays until that one refuses it.
     pub(super) fn yield_to(&self, shared: &SharedRequest) -> Result<(), Error> {
         let (id, theirs) = shared.read()?;
-        if theirs.withdrawn_ms.is_some() {
-            run(
-                &self.connection,
-                "DELETE FROM closed_requests WHERE id = ?",
-                [&id],
-            )?;
-        }
         let joined = self.form(&id)?.map(|own| theirs.joined(&own));
         self.put_form(&id, &joined.unwrap_or(theirs))
     }
@@ -105,28 +107,38 @@ impl Book {
             passes(self.withdraw(&id, time_ms))?;
         }
         let kept = self.form(&id)?.filter(|it| theirs.joined(it) != *it);
-        Ok(kept.map(|it| SharedRequest {
-            uri: it.request.to_string(),
-            withdrawn_ms: it.withdrawn_ms,
-        }))
+        Ok(kept.map(Into::into))
     }
 
-    /// A file that has the request as paid keeps it so, until its own closing. One that has withdrawn it
-    /// may know better than a sender that closed it on a restored file.
+    /// A file that has the request as paid keeps it so, until its own closing. A sender may have closed
+    /// it by a form that nobody was answered from, and is then given this file's.
     pub(super) fn take_closed(
         &self,
         id: &str,
         settled_by: Hash,
-        prevails: bool,
-    ) -> Result<(), Error> {
-        let stays = |it: Requested| {
-            (it.request.is_some() && it.settled_by == Some(settled_by))
-                || (it.is_withdrawn_here && !prevails)
+        judged_to_ms: u64,
+    ) -> Result<Option<SharedRequest>, Error> {
+        let (Some(own), Some(held)) = (self.form(id)?, self.payment_under(id, settled_by)?) else {
+            return self.put_closed(id, settled_by).map(|()| None);
         };
-        match self.requested(id)?.is_some_and(stays) {
-            true => Ok(()),
-            false => self.put_closed(id, settled_by),
+        match self.requested(id)?.and_then(|it| it.settled_by) == Some(settled_by) {
+            true => Ok(None),
+            false if held.clock_ms <= judged_to_ms => {
+                self.put_closed(id, settled_by).map(|()| None)
+            }
+            false => Ok(Some(own.into())),
         }
+    }
+
+    /// Takes back a closing that the other file has refused.
+    pub(super) fn reopen_as(&self, shared: &SharedRequest) -> Result<(), Error> {
+        let (id, theirs) = shared.read()?;
+        run(
+            &self.connection,
+            "DELETE FROM closed_requests WHERE id = ?",
+            [&id],
+        )?;
+        self.put_form(&id, &theirs)
     }
 
     /// Saves a request that is new to this file, under the terms by which its payments have been judged.

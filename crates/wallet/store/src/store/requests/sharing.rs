@@ -14,7 +14,7 @@ use tally_protocol::Hash;
 use super::merging::SharedRequest;
 use crate::{
     Book, Error, HeldNote, Store,
-    store::{rows::column, write::put},
+    store::{lost::MovedOut, rows::column, write::put},
 };
 
 const COPIED: &str = "requests_copied";
@@ -65,6 +65,9 @@ pub struct Copied {
     /// The receiver's own form of each request of which it has refused a change.
     #[serde(default)]
     kept: Vec<SharedRequest>,
+    /// The same for each of which it has refused the closing.
+    #[serde(default)]
+    reopened: Vec<SharedRequest>,
 }
 
 /// How far another file has this one's requests.
@@ -79,6 +82,10 @@ pub struct RequestSender {
 }
 
 impl RequestChanges {
+    pub(crate) fn has_closed(&self) -> bool {
+        !self.closed.is_empty()
+    }
+
     /// Whether the receiver took them, since they follow what it had.
     pub fn were_taken(&self, answer: &Copied) -> bool {
         self.to == answer.cursor
@@ -144,11 +151,16 @@ impl RequestSender {
 
 impl Copied {
     pub fn refuses_any(&self) -> bool {
-        !self.kept.is_empty()
+        !self.kept.is_empty() || !self.reopened.is_empty()
     }
 }
 
 impl Book {
+    /// Makes the sender begin a new pass.
+    pub(super) fn ask_for_every_request(&self) -> Result<(), Error> {
+        put(&self.connection, COPIED, &RequestCursor::default())
+    }
+
     /// When a server last took or kept the lead of a pair on this file, in ms since 1970, or 0.
     pub fn led_at(&self) -> Result<u64, Error> {
         Ok(self.optional_setting(LED_AT)?.unwrap_or_default())
@@ -171,10 +183,9 @@ impl Store {
             "SELECT body FROM notes ORDER BY position DESC LIMIT 1",
         );
         let known = book.optional_setting(JUDGED_TO)?.unwrap_or(0);
-        match book.body::<HeldNote>(sql, [])? {
-            Some(newest) if newest.clock_ms > known => {
-                put(&book.connection, JUDGED_TO, &newest.clock_ms)
-            }
+        let kept_ms = book.body::<HeldNote>(sql, [])?.map_or(0, |it| it.clock_ms);
+        match kept_ms.max(MovedOut::of(book)?.last_ms()) {
+            newest_ms if newest_ms > known => put(&book.connection, JUDGED_TO, &newest_ms),
             _ => Ok(()),
         }
     }
@@ -190,14 +201,24 @@ impl Store {
         prevails: bool,
         now_ms: u64,
     ) -> Result<Copied, Error> {
-        let (book, from, mut kept) = (&self.book, &changes.from, Vec::new());
+        let (book, from) = (&self.book, &changes.from);
+        let (mut kept, mut reopened) = (Vec::new(), Vec::new());
         let mut cursor: RequestCursor = book.optional_setting(COPIED)?.unwrap_or_default();
         // Changes whose answer was lost come again, and what it refused is refused again.
         if from.pass == cursor.pass && *from <= cursor && *from != changes.to {
             let write =
                 Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
+            // The sender may not know of the loss yet, or run on a file from before it.
+            let may_be_lost = changes.has_closed() && book.has_seen_a_loss()?;
             for (id, settled_by) in &changes.closed {
-                book.take_closed(id, *settled_by, prevails)?;
+                if !may_be_lost || book.has_payment(id, *settled_by)? {
+                    let judged_to_ms = if prevails {
+                        u64::MAX
+                    } else {
+                        changes.judged_to_ms
+                    };
+                    reopened.extend(book.take_closed(id, *settled_by, judged_to_ms)?);
+                }
             }
             for request in &changes.requests {
                 match prevails {
@@ -209,13 +230,21 @@ impl Store {
             put(&write, COPIED, &cursor)?;
             write.commit()?;
         }
-        Ok(Copied { cursor, kept })
+        Ok(Copied {
+            cursor,
+            kept,
+            reopened,
+        })
     }
 
     pub(crate) fn take_back_refused(&mut self, answer: &Copied) -> Result<(), Error> {
         let book = &self.book;
         let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
         answer.kept.iter().try_for_each(|it| book.revert_to(it))?;
+        answer
+            .reopened
+            .iter()
+            .try_for_each(|it| book.reopen_as(it))?;
         Ok(write.commit()?)
     }
 }

@@ -2,14 +2,13 @@
 //! them, so that no later statement repeats their rows.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::Hash;
 
 use super::{
     StatementRow,
     closing::{CLOSED, Closed, PERIOD_END, PeriodEnd},
 };
 use crate::{
-    Book, Error, HeldNote,
+    Book, Error,
     store::write::{put, run},
 };
 
@@ -49,7 +48,7 @@ pub(in crate::store) fn reopen(book: &Book) -> Result<(), Error> {
 
 /// It has been read again. The next closing moves the payments out once more.
 pub(in crate::store) fn close_again(book: &Book) -> Result<(), Error> {
-    forget_unpaid_requests(book)?;
+    book.reopen_unpaid_requests()?;
     let Some(was) = book.optional_setting::<Reopened>(REOPENED)? else {
         return Ok(());
     };
@@ -96,22 +95,6 @@ fn last_survivor(book: &Book, last: &StatementRow) -> Result<Option<StatementRow
         }
     }
     Ok(None)
-}
-
-/// A closed request whose payment was lost must not read as paid.
-fn forget_unpaid_requests(book: &Book) -> Result<(), Error> {
-    let (db, mut unpaid) = (&book.connection, Vec::new());
-    let mut query = db.prepare("SELECT id, settled_by FROM closed_requests")?;
-    for row in query.query_map([], |row| <(String, [u8; 32])>::try_from(row))? {
-        let (id, settled_by) = row?;
-        let sql = "SELECT body FROM requests JOIN notes USING (position) WHERE id = ?";
-        let payments = book.bodies::<HeldNote>(sql, [&id])?;
-        if payments.iter().all(|it| it.commitment != Hash(settled_by)) {
-            unpaid.push(id);
-        }
-    }
-    let sql = "DELETE FROM closed_requests WHERE id = ?";
-    unpaid.iter().try_for_each(|id| run(db, sql, [id]))
 }
 
 impl Book {
