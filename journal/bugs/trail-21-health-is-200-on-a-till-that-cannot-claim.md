@@ -4,12 +4,12 @@
 
 **How it showed.** A till that had used its daily count said 200, and paid requests stayed `open`.
 
-**Cause.** As for [field-2](field-2-health-is-200-while-the-hsm-is-down-and-nothing-is-claimed.md).
+**Cause.** Health asked only about freezes and permits. And a server reads its account only when a note comes, so it did not learn that its key had left the policy.
 
-**Fix.** The same.
+**Fix.** Health is judged from the policy: some role with this device's key must have a transaction left today. The read that health already makes has the account's nonce, and the wallet catches up if that is ahead.
 
-**Wrong guesses, and what is left.** It shows with the first note that cannot be claimed, and not before a customer pays.
+**Failed attempt.** The first fix waited for the kernel to refuse a claim, so one customer had paid by then.
 
-**Test.** `a_server_whose_signer_fails_is_unhealthy`, which takes the same path.
+**Test.** `a_till_is_unhealthy_once_its_count_is_used_up_or_its_key_is_removed`.
 
-**Cost.** None.
+**Cost.** One more read of the account when another device has used it.

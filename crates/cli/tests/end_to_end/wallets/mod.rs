@@ -36,6 +36,7 @@ mod stamps;
 mod succession;
 mod thefts;
 mod tiers;
+mod till_health;
 mod tills;
 mod twice;
 mod typed;

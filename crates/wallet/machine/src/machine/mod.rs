@@ -40,6 +40,7 @@ mod orders;
 mod paths;
 mod plan;
 mod precondition;
+mod roles;
 mod rulebook;
 mod saved;
 mod settle;

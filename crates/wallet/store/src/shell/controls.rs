@@ -77,6 +77,10 @@ impl OpenWallet {
             answer.ok_or_else(|| Error::Unreachable("no gateway shows the account".to_owned()))?;
         self.with(move |driver| {
             driver.outputs.control.hear(&answer);
+            let (now, account) = (driver.now(), driver.wallet.account());
+            if let Ok(Some(leaf)) = answer.proof.check(&answer.tip.header, &account) {
+                driver.wallet.hear_of_nonce(now, leaf.nonce);
+            }
             driver.save_control().map(|()| answer.tip.header.height)
         })
         .await

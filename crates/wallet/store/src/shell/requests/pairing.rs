@@ -9,15 +9,20 @@ use tokio::time::timeout;
 use crate::{Book, Copied, Error, Key, LostPayments, OpenWallet, RequestChanges};
 
 impl OpenWallet {
-    /// Fails while notes wait that this device's signer or role has failed to claim. The operator's
-    /// limits do not count, since any stranger can send a note that passes one.
+    /// Fails while this device has no role that may claim, and while notes wait that it has failed to
+    /// claim. The operator's limits do not count, since any stranger can send a note that passes one.
     pub async fn check_signs_claims(&self) -> Result<(), Error> {
-        self.with(|driver| match driver.wallet.claims_are_forbidden() {
-            None | Some(Forbidden::BalanceCap | Forbidden::DailyCap | Forbidden::BulkReclaim) => {
-                Ok(())
-            }
-            Some(_) if driver.wallet.due_notes().next().is_none() => Ok(()),
-            Some(why) => Err(Error::CannotClaim(why.to_string())),
+        self.with(|driver| {
+            let checked = match driver.wallet.claims_are_forbidden() {
+                None
+                | Some(Forbidden::BalanceCap | Forbidden::DailyCap | Forbidden::BulkReclaim) => {
+                    Ok(())
+                }
+                Some(_) if driver.wallet.due_notes().next().is_none() => Ok(()),
+                Some(why) => Err(why),
+            };
+            (checked.and(driver.wallet.check_has_a_turn()))
+                .map_err(|why| Error::CannotClaim(why.to_string()))
         })
         .await
     }
