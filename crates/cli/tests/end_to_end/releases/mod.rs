@@ -1,5 +1,6 @@
 //! What earlier releases stored, under this program. `tests/release-*/make` say what the data holds.
 
+mod fifth;
 mod first;
 mod second;
 mod third;
@@ -12,7 +13,7 @@ use tempfile::TempDir;
 
 use crate::{
     getting_started::shell,
-    harness::{TALLY, run, text},
+    harness::{Ran, TALLY, run, text},
 };
 
 struct Release {
@@ -61,11 +62,13 @@ impl Release {
         text(&self.dir.path().join(name)).to_owned()
     }
 
-    async fn wallet(&self, name: &str, args: &[&str]) -> Value {
+    async fn try_wallet(&self, name: &str, args: &[&str]) -> Ran {
         let file = self.path(&format!("{name}.wallet"));
-        run([&["wallet", "--json", "--wallet", &file], args].concat())
-            .await
-            .json()
+        run([&["wallet", "--json", "--wallet", &file], args].concat()).await
+    }
+
+    async fn wallet(&self, name: &str, args: &[&str]) -> Value {
+        self.try_wallet(name, args).await.json()
     }
 
     async fn money(&self, name: &str) -> [u64; 3] {

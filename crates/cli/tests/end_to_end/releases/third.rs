@@ -10,8 +10,13 @@ use crate::{
 
 impl Release {
     async fn assert_all_of_the_third_carries_over(&self) {
+        let up = Up::start(self.path("net").as_ref()).await;
+        self.assert_controls_and_all_else_carry_over().await;
+        up.ctrl_c().await;
+    }
+
+    pub async fn assert_controls_and_all_else_carry_over(&self) {
         let (network, ann) = (self.path("net"), self.path("ann.wallet"));
-        let up = Up::start(network.as_ref()).await;
         let shown = run(["control", "show", "--json", "--dir", &network])
             .await
             .json();
@@ -26,7 +31,30 @@ impl Release {
         ]);
         assert_eq!(failed.await.0.status.code(), Some(4));
         self.assert_all_carries_over().await;
-        up.ctrl_c().await;
+    }
+
+    pub async fn drill_both_kinds_of_backup(&self) {
+        for (name, store) in [
+            ("saved", "backups"),
+            ("stored", "net/replica-0/object-store"),
+        ] {
+            let [dir, network, store] = [name, "net", store].map(|it| self.path(it));
+            let drill = [
+                "drill",
+                "--dir",
+                &dir,
+                "--network",
+                &network,
+                "--store",
+                &store,
+            ];
+            run(drill).await.success();
+            let up = Up::start(dir.as_ref()).await;
+            let shown = run(["control", "show", "--json", "--dir", &dir]).await;
+            assert_eq!(shown.json()["ceiling"], 10_000);
+            run(["audit", "--dir", &dir]).await.success();
+            up.ctrl_c().await;
+        }
     }
 }
 
@@ -52,25 +80,5 @@ async fn up_names_the_step_that_begins_a_network_that_the_third_release_never_ra
 #[tokio::test]
 async fn a_drill_restores_both_kinds_of_backup_of_the_third_release() {
     let (_turn, release) = (turn().await, Release::unpack_folders(3, "network"));
-    for (name, store) in [
-        ("saved", "backups"),
-        ("stored", "net/replica-0/object-store"),
-    ] {
-        let [dir, network, store] = [name, "net", store].map(|it| release.path(it));
-        let drill = [
-            "drill",
-            "--dir",
-            &dir,
-            "--network",
-            &network,
-            "--store",
-            &store,
-        ];
-        run(drill).await.success();
-        let up = Up::start(dir.as_ref()).await;
-        let shown = run(["control", "show", "--json", "--dir", &dir]).await;
-        assert_eq!(shown.json()["ceiling"], 10_000);
-        run(["audit", "--dir", &dir]).await.success();
-        up.ctrl_c().await;
-    }
+    release.drill_both_kinds_of_backup().await;
 }
