@@ -68,6 +68,10 @@ impl Bench {
     /// On a busy machine the generator runs late. The command must then fail for that alone.
     pub async fn measure(&self, options: &[&str]) {
         let ran = self.run(options).await;
+        if String::from_utf8_lossy(&ran.0.stderr).contains("the audit found violations") {
+            let (audit, late) = (self.read("audit.json"), self.read("unresolved.csv"));
+            panic!("the audit found violations:\n{audit}{late}{}", ran.stdout());
+        }
         if self.path("out/summary.json").exists() && self.json("summary.json")["valid"] == false {
             ran.fails_with("this run measures nothing");
         } else {
