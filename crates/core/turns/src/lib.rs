@@ -63,6 +63,15 @@ impl<T> Turns<T> {
         });
     }
 
+    /// Undoes the last [`Self::pop`].
+    pub fn put_back(&mut self, item: T) {
+        self.heap.push(Queued {
+            finish: self.clock,
+            arrival: 0,
+            item,
+        });
+    }
+
     pub fn is_to_come(&self, turn: &LastTurn) -> bool {
         turn.0 > self.clock
     }

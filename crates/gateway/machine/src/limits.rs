@@ -160,7 +160,7 @@ pub const ROWS_ON_ONE_CORE: usize = 32 << 10;
 /// Receipts are handed out in groups of this many, which can go to different cores.
 pub const RECEIPT_GROUP: usize = 2048;
 /// With work waiting and no word for this long, another replica is tried. One that answers and
-/// stores nothing gets four times as long, since it is probably the log that is slow.
+/// takes nothing gets four times as long, since a large batch may be on its way.
 pub const ROUTE_STALL: Duration = part(STALL, 1, 4);
 
 /// Reads go to one replica for this long, so that they share a write, and then to the next.
@@ -173,6 +173,12 @@ pub const QUEUED_READ_BYTES: usize = 512 << 20;
 /// Work with the replicas at once, of each kind, and one client's part of it.
 pub const READ_WINDOW: usize = 16 << 20;
 pub const CLIENT_READ_WINDOW: usize = READ_WINDOW / 8;
+/// What is left of it while the replicas have no room: a dozen small reads, or one page.
+pub const LEAST_READ_WINDOW: usize = 32 << 10;
+/// A batch or a block that is this late has met a queue, and no mere hiccup.
+pub const LATE_LOG: Duration = part(HICCUP, 3, 1);
+/// So has a probe that takes this much longer than its replica's distance.
+pub const LATE_PROBE: Duration = part(ZONE_ROUND_TRIP, 3, 1);
 /// The window of new reads, and that of the reads which an outage has kept, until those are answered. A payment waits
 /// behind both each time that it passes through the gateway. Each lets 80,000 a second through, at 20 ms a read.
 pub const RECOVERY_READ_WINDOW: usize = READ_WINDOW / 4;

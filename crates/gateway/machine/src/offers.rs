@@ -1,7 +1,8 @@
 //! The stream that takes batches to the log: its credit, what it has not stored yet, and its route.
 //!
 //! A new stream begins with every unstored batch, in order. So a child never passes its parent,
-//! and a batch may be stored twice, which is harmless.
+//! and a batch may be stored twice. That commits nothing twice, but it takes the room of a log that is
+//! already slow. So a stream is kept while the leader is at work on its batches.
 
 use std::{
     collections::VecDeque,
@@ -10,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use tally_api::pb::{Grant, Offered};
-use tally_timing::{HICCUP, ZONE_ROUND_TRIP};
+use tally_timing::{HICCUP, STALL, ZONE_ROUND_TRIP};
 
 use crate::{
     Caller, Output, StreamId,
@@ -30,6 +31,8 @@ struct Stream {
     /// How many of the unstored batches it has carried.
     carried: usize,
     stored: u64,
+    /// The leader that has taken the oldest unstored batch.
+    taken_by: Option<usize>,
     sent_bytes: u64,
     credit_bytes: u64,
 }
@@ -117,6 +120,7 @@ impl Offers {
         self.unstored.drain(..stored);
         stream.carried -= stored;
         stream.stored += stored as u64;
+        stream.taken_by = (grant.taken > stream.stored).then_some(grant.leader as usize);
         stream.credit_bytes = stream.credit_bytes.max(grant.credit_bytes);
         if self.unstored.is_empty() && self.room() > 0 {
             (self.stuck_since, self.failures) = (None, 0);
@@ -145,6 +149,7 @@ impl Offers {
         match &self.stream {
             None if now < self.open_at => return,
             None => {}
+            Some(stream) if self.is_with_the_log(now, stream, replicas) => return,
             Some(stream) if self.has_stalled(now, stream, replicas) => {
                 self.failures += 1;
                 if self.leader == Some(stream.replica) {
@@ -201,6 +206,7 @@ impl Offers {
             heard: now,
             carried: 0,
             stored: 0,
+            taken_by: None,
             sent_bytes: 0,
             credit_bytes: 0,
         });
@@ -209,6 +215,16 @@ impl Offers {
             replica,
         });
         self.last_offer = now.checked_sub(TICK).unwrap_or(now);
+    }
+
+    /// Every route ends at the same leader, so none would have the oldest batch stored sooner. A full
+    /// link loses packets, so a short silence counts only if the replica is out of reach.
+    fn is_with_the_log(&self, now: Instant, stream: &Stream, replicas: &Replicas) -> bool {
+        let patience = match replicas.is_reachable(stream.replica) {
+            true => STALL,
+            false => ROUTE_STALL,
+        };
+        stream.taken_by.is_some_and(|it| Some(it) == self.leader) && now < stream.heard + patience
     }
 
     fn has_stalled(&self, now: Instant, stream: &Stream, replicas: &Replicas) -> bool {

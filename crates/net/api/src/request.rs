@@ -19,6 +19,8 @@ pub struct Request {
     pub pass: Option<Box<Pass>>,
     /// Only with `Notes`: that field of the newest header that the client has seen.
     pub restored_ms: Option<u64>,
+    /// A replica is to refuse it rather than wait for its object store. Only with reads of old blocks.
+    pub skips_store: bool,
 }
 
 /// `public.proto` says what each call means. Intents stay bytes, as decoding one needs its network.
@@ -82,6 +84,7 @@ impl Call {
             call: self,
             pass: None,
             restored_ms: None,
+            skips_store: false,
         }
     }
 }
@@ -92,10 +95,10 @@ macro_rules! calls {
     ($(
         $body:ident($message:ident) =
         $call:ident $(($only:ident))? $({ $($field:ident),* })? $(and $pass:ident)?
-        $(with $restored:ident)?;
+        $(with $restored:ident)? $(or $skips:ident)?;
     )*) => {
         impl From<Request> for CallBody {
-            fn from(Request { min_height, call, pass, restored_ms }: Request) -> Self {
+            fn from(Request { min_height, call, pass, restored_ms, skips_store }: Request) -> Self {
                 match call {$(
                     Call::$call $(($only))? $({ $($field),* })? => Self::$body(pb::$message {
                         min_height,
@@ -103,6 +106,7 @@ macro_rules! calls {
                         $($($field: $field.to_wire(),)*)?
                         $($pass: pass.map_or_else(Bytes::new, |it| to_bytes(&it)),)?
                         $($restored: restored_ms,)?
+                        $($skips: skips_store,)?
                     }),
                 )*}
             }
@@ -113,6 +117,7 @@ macro_rules! calls {
                 CallBody::$body(message) => Request {
                     $($pass: decode_pass(&message.$pass)?,)?
                     $($restored: message.$restored,)?
+                    $($skips: message.$skips,)?
                     ..Call::$call
                         $((Field::from_wire(message.$only)?))?
                         $({ $($field: Field::from_wire(message.$field)?),* })?
@@ -125,16 +130,18 @@ macro_rules! calls {
 
 calls! {
     GetGenesis(GetGenesisRequest) = Genesis;
-    GetHeader(GetHeaderRequest) = Header { block };
-    GetBlockPath(GetBlockPathRequest) = BlockPath { block };
-    GetBlock(GetBlockRequest) = Block { block, from_entry };
+    GetHeader(GetHeaderRequest) = Header { block } or skips_store;
+    GetBlockPath(GetBlockPathRequest) = BlockPath { block } or skips_store;
+    GetBlock(GetBlockRequest) = Block { block, from_entry } or skips_store;
     GetAccount(GetAccountRequest) = Account(account);
     GetNullifiers(GetNullifiersRequest) = Nullifiers(nullifiers);
-    GetNotes(GetNotesRequest) = Notes { tag, from_position, limit, wait_ms } with restored_ms;
+    GetNotes(GetNotesRequest) = Notes { tag, from_position, limit, wait_ms } with restored_ms
+        or skips_store;
     GetNotePositions(GetNotePositionsRequest) = NotePositions { tag, from_position };
-    GetNotePaths(GetNotePathsRequest) = NotePaths(positions);
-    GetTransactions(GetTransactionsRequest) = Transactions { account, block, from_nonce };
-    GetOutcome(GetOutcomeRequest) = Outcome { intent, wait_ms };
+    GetNotePaths(GetNotePathsRequest) = NotePaths(positions) or skips_store;
+    GetTransactions(GetTransactionsRequest) = Transactions { account, block, from_nonce }
+        or skips_store;
+    GetOutcome(GetOutcomeRequest) = Outcome { intent, wait_ms } or skips_store;
     Submit(SubmitRequest) = Submit { intent, reference, proof } and pass;
     Prove(ProveRequest) = Prove {
         intent, sealed_witness, ticket, own_proof_ms, anchor_height, patience_ms

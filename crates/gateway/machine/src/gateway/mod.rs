@@ -19,12 +19,15 @@ use crate::{
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Blocks, Jobs},
-    limits::{BACKLOG, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE, TICK},
+    limits::{
+        BACKLOG, LATE_LOG, LATE_PROBE, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE,
+        TICK,
+    },
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
     placed::Placed,
-    reads::too_many_reads,
+    reads::{Pressure, too_many_reads},
     replicas::Replicas,
 };
 
@@ -121,7 +124,7 @@ impl<C: Caller> Gateway<C> {
 
     pub fn handle_read(&mut self, now: Instant, id: ReadId, reply: ReplyBody) {
         self.out.now = now;
-        if let Some(purpose) = self.out.reads.answered(id, &reply, &self.replicas) {
+        if let Some(purpose) = self.out.reads.answered(now, id, &reply, &self.replicas) {
             self.deliver(purpose, reply);
         }
     }
@@ -290,6 +293,7 @@ impl<C: Caller> Gateway<C> {
             self.out.backlog.prolong(now);
         }
         self.out.tick();
+        self.out.reads.feel(self.pressure(now));
         let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
         self.jobs.peers.stand(now, self.fitness.standing(now));
@@ -330,11 +334,26 @@ impl<C: Caller> Gateway<C> {
             None if may_be_cut_off => (LONGEST_READ_WAIT, too_old(Cause::Unavailable)),
             None => (LONGEST_READ_WAIT, too_old(Cause::Overloaded)),
         };
-        let old = (self.out.reads.end_older(now, age), refusal);
-        for (ended, refusal) in [old, (self.out.reads.end_excess(now), too_many_reads())] {
-            for purpose in ended.into_iter().filter(Purpose::is_wanted) {
-                self.deliver(purpose, ReplyBody::Refusal(refusal.clone()));
+        let old = self.out.reads.end_older(now, age).into_iter();
+        let old = old.map(
+            |(purpose, needs_store)| match needs_store && unfit.is_none() {
+                true => (purpose, too_old(Cause::Unavailable)),
+                false => (purpose, refusal.clone()),
+            },
+        );
+        let excess = self.out.reads.end_excess(now).into_iter();
+        for (purpose, refusal) in old.chain(excess.map(|it| (it, too_many_reads()))) {
+            if purpose.is_wanted() {
+                self.deliver(purpose, ReplyBody::Refusal(refusal));
             }
+        }
+    }
+
+    fn pressure(&self, now: Instant) -> Pressure {
+        let blocks = (self.chain.as_ref()).map_or(Duration::ZERO, |it| it.overdue(now) + it.lag);
+        Pressure {
+            log_is_late: blocks.max(self.jobs.admission.unstored_for(now)) >= LATE_LOG,
+            probes_are_late: self.replicas.most_delay() >= LATE_PROBE,
         }
     }
 

@@ -4,6 +4,7 @@
 //! still be dropped when their caller has gone.
 
 mod pace;
+mod window;
 
 use std::{
     collections::VecDeque,
@@ -16,13 +17,16 @@ use smart_default::SmartDefault;
 use tally_api::{Call, Cause, Refusal, ReplyBody, Request};
 use tally_turns::{LastTurn, Turns};
 
-pub(crate) use self::pace::Audience;
-use self::pace::{Line, Pace};
+pub(crate) use self::{pace::Audience, window::Pressure};
+use self::{
+    pace::{Line, Pace},
+    window::Window,
+};
 use crate::{
     Client, FIRST_MIRROR,
     limits::{
-        CLIENT_READ_WINDOW, NOTES_GUESS, PAGE_GUESS, QUEUED_READ_BYTES, READ_WINDOW,
-        READS_TOGETHER, REVIEW_PERIOD, SMALL_READ,
+        CLIENT_READ_WINDOW, LONGEST_READ_WAIT, NOTES_GUESS, PAGE_GUESS, QUEUED_READ_BYTES,
+        READ_WINDOW, READS_TOGETHER, REVIEW_PERIOD, SMALL_READ,
     },
     replicas::Replicas,
     shares::Shares,
@@ -76,6 +80,8 @@ struct Queue {
     /// How many reads have left their clients' backlogs, and have not ended.
     live: usize,
     in_flight: usize,
+    /// The part of that which is not with mirrors.
+    with_replicas: usize,
     /// Which replica takes the reads, counted up, and until when.
     turn: usize,
     turn_ends: Option<Instant>,
@@ -92,6 +98,7 @@ pub(crate) struct Reads<P> {
     /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
     waiting: Vec<ReadId>,
     pace: Pace,
+    window: Window,
     /// The reads are not searched for those past their client's share again before then.
     next_sweep: Option<Instant>,
     #[default(Shares::new(QUEUED_READ_BYTES))]
@@ -117,7 +124,7 @@ impl<P> Reads<P> {
         &mut self,
         now: Instant,
         client: Client,
-        request: Request,
+        mut request: Request,
         audience: Audience,
         purpose: P,
     ) -> Option<P> {
@@ -125,6 +132,7 @@ impl<P> Reads<P> {
             return Some(purpose);
         }
         let line = self.pace.line_for(kind_of(&request.call), audience);
+        request.skips_store = true;
         let key = (client, line);
         let id = self.entries.insert(Entry {
             request,
@@ -194,8 +202,17 @@ impl<P> Reads<P> {
                     self.waiting.push(id);
                     continue;
                 };
+                let cost = entry.cost.unwrap_or(0);
+                if replica < FIRST_MIRROR {
+                    if queue.with_replicas >= self.window.bytes() {
+                        queue.turns.put_back(id);
+                        break;
+                    }
+                    queue.with_replicas += cost;
+                }
                 entry.with = Some(replica);
-                queue.in_flight += entry.cost.unwrap_or(0);
+                queue.in_flight += cost;
+                self.window.is_used(queue.with_replicas);
                 return Some(Read {
                     id,
                     replica,
@@ -213,16 +230,37 @@ impl<P> Reads<P> {
     }
 
     /// Returns the read's purpose, unless it is to be tried on another replica.
-    pub fn answered(&mut self, id: ReadId, reply: &ReplyBody, replicas: &Replicas) -> Option<P> {
+    pub fn answered(
+        &mut self,
+        now: Instant,
+        id: ReadId,
+        reply: &ReplyBody,
+        replicas: &Replicas,
+    ) -> Option<P> {
         let entry = self.entries.get_mut(id)?;
         let key = (entry.client, entry.line);
         let queue = &mut self.queues[key.1 as usize];
         let server = entry.with.take()?;
         entry.tried |= 1 << server.min(FIRST_MIRROR);
-        queue.in_flight -= entry.cost.unwrap_or(0);
+        let cost = entry.cost.unwrap_or(0);
+        queue.in_flight -= cost;
+        if server < FIRST_MIRROR {
+            self.window.is_used(queue.with_replicas);
+            queue.with_replicas -= cost;
+        }
+        if matches!(reply, ReplyBody::Refusal(it) if it.needs_store)
+            && entry.request.skips_store
+            && server < FIRST_MIRROR
+        {
+            self.wait_for_store(id);
+            return None;
+        }
+        let is_overdue = now >= entry.since + LONGEST_READ_WAIT;
         if let ReplyBody::Refusal(refusal) = reply
             // No proof backs a refusal, so a mirror's is never passed on.
             && (server >= FIRST_MIRROR || refusal.cause().is_local_to_server()
+            // Each try may take as long as the store's time-out.
+            && !(key.1 == Line::Store && is_overdue)
             && (may_pass(refusal) || choose(replicas, entry.tried, 0).is_some()))
         {
             queue.turns.push(&mut LastTurn::default(), 0, id);
@@ -235,11 +273,29 @@ impl<P> Reads<P> {
         self.remove(id)
     }
 
+    /// Moves the read to the line of those that a slow store may hold up.
+    fn wait_for_store(&mut self, id: ReadId) {
+        self.leave_line(id);
+        let entry = &mut self.entries[id];
+        (entry.line, entry.tried, entry.request.skips_store) = (Line::Store, 0, false);
+        let key = (entry.client, entry.line);
+        self.readers.entry(key).or_default().backlog.push_back(id);
+        self.admit(key);
+    }
+
+    /// Call it once a tick.
+    pub fn feel(&mut self, pressure: Pressure) {
+        self.window.tick(pressure);
+    }
+
     /// Gives every replica another chance at the reads that all of them refused.
     pub fn tick(&mut self) {
         if self.entries.is_empty() && self.entries.capacity() > READ_WINDOW / SMALL_READ {
             // Frees the room that a flood took.
-            *self = Self::default();
+            *self = Self {
+                window: std::mem::take(&mut self.window),
+                ..Self::default()
+            };
         }
         for id in std::mem::take(&mut self.waiting) {
             if let Some(entry) = self.entries.get_mut(id) {
@@ -251,13 +307,17 @@ impl<P> Reads<P> {
     }
 
     /// Ends the reads that have waited for `age` and are with no replica. It looks at no younger one.
-    pub fn end_older(&mut self, now: Instant, age: Duration) -> Vec<P> {
+    /// Each comes with whether it was waiting for the store.
+    pub fn end_older(&mut self, now: Instant, age: Duration) -> Vec<(P, bool)> {
         let (mut ended, mut in_flight) = (Vec::new(), Vec::new());
         while let Some(&id) = self.by_age.front() {
             match self.entries.get(id) {
                 Some(entry) if now < self.pace.wait_ends(entry.since, age) => break,
                 Some(entry) if entry.with.is_some() => in_flight.push(id),
-                _ => ended.extend(self.remove(id)),
+                entry => {
+                    let needs_store = entry.is_some_and(|it| it.line == Line::Store);
+                    ended.extend(self.remove(id).map(|it| (it, needs_store)));
+                }
             }
             self.by_age.pop_front();
         }
@@ -293,15 +353,22 @@ impl<P> Reads<P> {
     }
 
     fn remove(&mut self, id: ReadId) -> Option<P> {
+        self.leave_line(id);
         let entry = self.entries.remove(id)?;
-        let key = (entry.client, entry.line);
         (self.bytes).give_back(entry.client.holder(), size(&entry.request.call));
-        if let (Some(cost), Some(reader)) = (entry.cost, self.readers.get_mut(&key)) {
+        Some(entry.purpose)
+    }
+
+    fn leave_line(&mut self, id: ReadId) {
+        let Some(entry) = self.entries.get_mut(id) else {
+            return;
+        };
+        let key = (entry.client, entry.line);
+        if let (Some(cost), Some(reader)) = (entry.cost.take(), self.readers.get_mut(&key)) {
             reader.admitted -= cost;
-            self.queues[entry.line as usize].live -= 1;
+            self.queues[key.1 as usize].live -= 1;
             self.admit(key);
         }
-        Some(entry.purpose)
     }
 }
 
@@ -317,7 +384,8 @@ fn may_pass(refusal: &Refusal) -> bool {
 /// A read is given to one mirror at most, since the others would most likely lack the same block.
 fn choose_mirror<P>(replicas: &Replicas, entry: &Entry<P>, turn: usize) -> Option<usize> {
     let mirrors = replicas.mirrors().for_call(&entry.request.call);
-    (entry.tried == 0 && !mirrors.is_empty()).then(|| mirrors[turn % mirrors.len()])
+    (entry.tried == 0 && entry.line != Line::Store && !mirrors.is_empty())
+        .then(|| mirrors[turn % mirrors.len()])
 }
 
 /// A near replica in turn, or after those any that serves, since it may hold what they lack.

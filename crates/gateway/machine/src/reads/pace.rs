@@ -28,23 +28,29 @@ pub(super) enum Line {
     Outcomes,
     /// A payment that committed as its wallet gave up is found in these.
     PayersPages,
+    /// The other reads that a job or a payer waits for.
+    Payments,
     Small,
     Paged,
     KeptPayers,
     KeptSmall,
     KeptPaged,
+    /// A replica has said that these need its object store, which may be slow or silent.
+    Store,
 }
 
 impl Line {
     /// An earlier line is served first.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::Outcomes,
         Self::PayersPages,
+        Self::Payments,
         Self::Small,
         Self::Paged,
         Self::KeptPayers,
         Self::KeptSmall,
         Self::KeptPaged,
+        Self::Store,
     ];
     pub const KEPT: [Self; 3] = [Self::KeptPayers, Self::KeptSmall, Self::KeptPaged];
 
@@ -130,6 +136,7 @@ impl Pace {
         match (kind, is_kept, audience) {
             (ReadKind::Outcome, ..) => Line::Outcomes,
             (ReadKind::Paged, _, Audience::Payer) => Line::PayersPages,
+            (_, false, Audience::Gateway | Audience::Payer) => Line::Payments,
             (ReadKind::Small, false, _) => Line::Small,
             (ReadKind::Paged, false, _) => Line::Paged,
             (ReadKind::Small, true, Audience::Payer) => Line::KeptPayers,

@@ -3,6 +3,7 @@
 mod bounds;
 mod chains;
 mod chaos;
+mod crowding;
 mod evidence;
 mod expiries;
 mod health;

@@ -17,6 +17,7 @@ use tally_protocol::{
 use super::{
     budget::{self, Budget},
     history::History,
+    side_by_side::side_by_side,
 };
 use crate::machine::Tip;
 
@@ -257,11 +258,22 @@ impl Answers<'_> {
     }
 
     /// `positions` rise, and are all taken.
-    fn notes_in_order(
-        &self,
-        mut positions: &[u64],
-        budget: &mut Budget,
-    ) -> Result<NotesPage, Failure> {
+    fn notes_in_order(&self, positions: &[u64], budget: &mut Budget) -> Result<NotesPage, Failure> {
+        if !budget.is_remote() {
+            return self.read_notes(positions, budget);
+        }
+        let mut page = self.read_notes(&[], budget)?;
+        for part in side_by_side(positions, |part| self.read_notes(part, &mut Budget::full())) {
+            let part = part?;
+            page.notes.extend(part.notes);
+            page.blocks.extend(part.blocks);
+        }
+        page.blocks.dedup_by_key(|it| it.header.height);
+        Ok(page)
+    }
+
+    /// One block after another.
+    fn read_notes(&self, mut positions: &[u64], budget: &mut Budget) -> Result<NotesPage, Failure> {
         let (mut notes, mut blocks) = (Vec::with_capacity(positions.len()), Vec::new());
         while let Some(first) = positions.first() {
             budget.spend(budget::BLOCK)?;

@@ -1,5 +1,9 @@
 //! What a read may cost, counted in bytes that are read or hashed.
 
+use std::time::{Duration, Instant};
+
+use tally_timing::STALL;
+
 use super::Failure;
 
 /// Finding a block and searching its index touches about this many bytes of pages.
@@ -13,9 +17,14 @@ const QUICK: usize = 512 << 10;
 /// A few tens of milliseconds. A page of history ends here, and no other read needs more.
 const FULL: usize = 64 << 20;
 
+/// A page of history that comes from the store also ends after this long, well before its caller gives up.
+const STORE_TIME: Duration = STALL;
+
 pub struct Budget {
     left: usize,
     is_quick: bool,
+    /// Only for a read that may wait for the store.
+    ends: Option<Instant>,
 }
 
 impl Budget {
@@ -23,6 +32,7 @@ impl Budget {
         Self {
             left: QUICK,
             is_quick: true,
+            ends: None,
         }
     }
 
@@ -30,7 +40,19 @@ impl Budget {
         Self {
             left: FULL,
             is_quick: false,
+            ends: None,
         }
+    }
+
+    pub fn remote() -> Self {
+        Self {
+            ends: Some(Instant::now() + STORE_TIME),
+            ..Self::full()
+        }
+    }
+
+    pub fn is_remote(&self) -> bool {
+        self.ends.is_some()
     }
 
     /// Call it before the work. A quick read that runs out is given up, to be done again in full.
@@ -43,6 +65,6 @@ impl Budget {
     }
 
     pub fn is_spent(&self) -> bool {
-        self.left == 0
+        self.left == 0 || self.ends.is_some_and(|at| Instant::now() >= at)
     }
 }

@@ -9,6 +9,7 @@ mod answers;
 mod budget;
 mod fair_queue;
 mod history;
+mod side_by_side;
 
 use std::{
     sync::{Arc, Weak},
@@ -123,7 +124,7 @@ impl Reads {
         }
         for _ in 0..REMOTE_THREADS {
             let (reads, queue) = (Arc::downgrade(&reads), reads.remote.clone());
-            let work = move || with_remote_reads(|| Self::work(&reads, &queue, Budget::full));
+            let work = move || with_remote_reads(|| Self::work(&reads, &queue, Budget::remote));
             let thread = thread::Builder::new().name("read-remote".to_owned());
             thread.spawn(work)?;
         }
@@ -231,6 +232,12 @@ impl Reads {
         };
         match self.answers(&tip).answer(&call.request.call, &mut budget) {
             Err(Failure::Costly) => self.queue(&self.slow, vec![call]),
+            Err(Failure::Remote) if call.request.skips_store => {
+                call.responder.refuse(Refusal {
+                    needs_store: true,
+                    ..Refusal::new(Cause::Unavailable, "the answer is in the store")
+                });
+            }
             Err(Failure::Remote) => self.queue(&self.remote, vec![call]),
             result => self.respond(call.responder, &tip, result),
         }

@@ -62,6 +62,7 @@ pub struct Sequencer {
 struct Stream {
     taken: u64,
     stored: u64,
+    granted_at: Duration,
     hint: Option<Hint>,
 }
 
@@ -112,7 +113,8 @@ impl Sequencer {
     }
 
     /// Takes what a gateway's message says beside its entries. Entries are answered once they are
-    /// stored, and a message without any at once.
+    /// stored, or sooner if the gateway could take the silence for a broken route. A message without any
+    /// is answered at once.
     pub fn handle_hint(&mut self, now: Duration, id: StreamId, offered: &Offered) {
         let Some(stream) = self.streams.get_mut(&id) else {
             return;
@@ -125,7 +127,7 @@ impl Sequencer {
             },
             delay_ms: offered.delay_ms,
         });
-        if offered.entries.is_empty() {
+        if offered.entries.is_empty() || now >= stream.granted_at + HICCUP {
             self.owed.insert(id);
         }
     }
@@ -242,11 +244,15 @@ impl Sequencer {
     }
 
     pub fn poll_grant(&mut self, now: Duration) -> Option<(StreamId, Grant)> {
-        let (id, stream) = std::iter::from_fn(|| self.owed.pop_first())
-            .find_map(|id| Some((id, self.streams.get(&id)?)))?;
+        let id = std::iter::from_fn(|| self.owed.pop_first())
+            .find(|id| self.streams.contains_key(id))?;
+        let stream = self.streams.get_mut(&id)?;
+        stream.granted_at = now;
+        let (taken, stored) = (stream.taken, stream.stored);
         let others = self.hints(now).filter(|(other, _)| *other != id);
         let grant = Grant {
-            stored: stream.stored,
+            taken,
+            stored,
             credit_bytes: self.admission.credit(id),
             leader: self.leader,
             open_for_us: self.closer.due_at().saturating_sub(now).as_micros() as u32,

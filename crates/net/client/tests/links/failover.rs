@@ -171,7 +171,7 @@ async fn a_unary_refusal_has_a_standard_code_and_a_retry_hint() {
     let behind = client
         .get_header(GetHeaderRequest {
             min_height: 4,
-            block: None,
+            ..GetHeaderRequest::default()
         })
         .await
         .unwrap_err();

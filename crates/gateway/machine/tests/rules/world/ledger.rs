@@ -200,6 +200,7 @@ impl Ledger {
     pub fn answer(&self, call: &Call) -> Answer {
         let tip = self.signed(self.height()).clone();
         match call {
+            Call::Header { block: Some(block) } => Answer::Header(self.signed(*block).clone()),
             Call::BlockPath { block } => Answer::BlockPath(BlockPathAnswer {
                 tip,
                 path: self.path(*block),

@@ -1,6 +1,7 @@
 //! One gateway, and everything around it, on a virtual clock.
 
 mod ledger;
+mod link;
 mod pool;
 mod replicas;
 
@@ -23,6 +24,7 @@ use tally_protocol::{
 
 use self::{
     ledger::Ledger,
+    link::Link,
     pool::Pool,
     replicas::{Follower, Offers, Replica},
 };
@@ -124,6 +126,7 @@ pub struct World {
     pub pool: Pool,
     /// The first three, and two mirrors that a test may tell the gateway of.
     pub replicas: [Replica; tally_gateway_machine::FIRST_MIRROR + 2],
+    pub link: Link,
     pub leader: usize,
     pub makes_blocks: bool,
     pub feed_is_frozen: bool,
@@ -186,6 +189,7 @@ impl World {
             gateway: Gateway::new(now, config(&network, 1)),
             pool: Pool::default(),
             replicas: Default::default(),
+            link: Link::new(now),
             leader: 0,
             makes_blocks: true,
             feed_is_frozen: false,

@@ -2,14 +2,18 @@
 
 use std::time::{Duration, Instant};
 
-use tally_api::{Cause, Refusal, ReplyBody, Response, pb};
-use tally_gateway_machine::{Block, Probed, Read, StreamId};
+use tally_api::{Call, Cause, Refusal, ReplyBody, Response, pb};
+use tally_gateway_machine::{Block, FIRST_MIRROR, Probed, Read, StreamId};
 use tally_protocol::{Batch, Namespace};
 
 use super::{MS, World};
 
 /// A link gives up on a silent replica after this long.
 const SILENCE: Duration = Duration::from_millis(400);
+/// What an answer to a read takes of the link, with its header and proof.
+const ANSWER_BYTES: usize = 1000;
+/// A replica waits so long for its store.
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRANSMISSION: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Default)]
@@ -24,6 +28,8 @@ pub struct Replica {
     pub loses_one_in: Option<u32>,
     /// It runs an earlier release, and the reads are of a later kind.
     pub is_old: bool,
+    /// It needs its store for the blocks before this one, and the store is silent.
+    pub silent_before: u64,
     pub reads: usize,
 }
 
@@ -39,6 +45,7 @@ pub(super) struct Follower {
 pub(super) struct Offers {
     stream: StreamId,
     replica: usize,
+    taken: u64,
     stored: u64,
     received: u64,
     credit: u64,
@@ -50,7 +57,7 @@ impl World {
         let draw = Namespace::AccountId.hash(&self.last_step).0[0];
         let is_lost =
             (self.replicas[replica].loses_one_in).is_some_and(|it| u32::from(draw) % it == 0);
-        let delay = delay + RETRANSMISSION * u32::from(is_lost);
+        let delay = delay + RETRANSMISSION * u32::from(is_lost) + self.link.delay(self.now);
         self.after(if is_cut { SILENCE } else { MS + delay }, move |it| {
             answer(it, !is_cut)
         });
@@ -89,11 +96,19 @@ impl World {
         self.replicas[replica].reads += 1;
         self.reads_in_flight += 1;
         self.most_reads_in_flight = self.most_reads_in_flight.max(self.reads_in_flight);
+        let silent_before = self.replicas[replica].silent_before;
+        let needs_store =
+            matches!(request.call, Call::Transactions { block, .. } if block < silent_before);
+        let store_time = STORE_TIMEOUT * u32::from(needs_store && !request.skips_store);
         let answer = move |it: &mut Self, is_up: bool| {
             let height = it.height_at(replica);
             let reply = match is_up {
                 false => ReplyBody::Refusal(Refusal::new(Cause::Unavailable, "silent")),
                 true if it.replicas[replica].is_old => ReplyBody::Refusal(Refusal::unknown_call()),
+                true if needs_store => ReplyBody::Refusal(Refusal {
+                    needs_store: request.skips_store,
+                    ..Refusal::new(Cause::Unavailable, "no store")
+                }),
                 true if height < request.min_height => {
                     ReplyBody::Refusal(Refusal::new(Cause::Behind, "behind"))
                 }
@@ -103,7 +118,9 @@ impl World {
             it.gateway.handle_read(it.now, id, reply);
         };
         self.reads_free = self.reads_free.max(self.now) + self.read_time;
-        match self.reads_free - self.now {
+        let bytes = ANSWER_BYTES * usize::from(replica < FIRST_MIRROR);
+        let on_link = self.link.carry(self.now, bytes) * u32::from(bytes > 0);
+        match self.reads_free - self.now + store_time + on_link {
             Duration::ZERO => self.answer_after(replica, answer),
             wait => self.after(wait, move |it| it.answer_after(replica, answer)),
         }
@@ -170,6 +187,7 @@ impl World {
         self.offers = Some(Offers {
             stream,
             replica,
+            taken: 0,
             stored: 0,
             received: 0,
             credit: self.credit_per_block,
@@ -194,9 +212,11 @@ impl World {
                 "a batch was sent without credit"
             );
             offers.received += entry.len() as u64;
+            offers.taken += 1;
             let stream = offers.stream;
             self.log_free = self.log_free.max(self.now) + self.log_time * entry.len() as u32;
-            match self.log_free - self.now + self.quorum_time {
+            let to_followers = self.link.carry(self.now, 2 * entry.len());
+            match self.log_free - self.now + to_followers + self.quorum_time {
                 Duration::ZERO => self.store(stream, entry),
                 wait => self.after(wait, move |it| {
                     it.store(stream, entry);
@@ -228,6 +248,7 @@ impl World {
             return;
         };
         let grant = pb::Grant {
+            taken: offers.taken,
             stored: offers.stored,
             credit_bytes: offers.credit,
             leader: self.leader as u32,
