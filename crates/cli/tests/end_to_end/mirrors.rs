@@ -304,3 +304,48 @@ async fn a_mirror_lists_the_accounts_from_where_a_gateway_stopped() {
     assert!(all.len() == 200 && all.is_sorted());
     assert_eq!(rows_from(&all[150]).await, all[150..]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_whose_last_block_no_replica_can_read_serves_from_a_checkpoint() {
+    let store = tempfile::tempdir().unwrap();
+    let location = store.path().to_str().unwrap();
+    let settings = toml::toml! {
+        checkpoint_blocks = 8
+        retained_log_bytes = 2000
+        recent_block_bytes = 0
+        store = { location = location, local_bytes = 0 }
+    };
+    let network = Network::start_with(|shape, spec| {
+        shape.mirrors = 1;
+        spec.settings.push((Role::Replica, settings));
+        spec.settings
+            .push((Role::Mirror, toml::toml! { checkpoint_blocks = 8 }));
+    })
+    .await;
+    let (mut payer, shop) = (network.account(), network.account());
+    let paid = network.pay(&mut payer, &shop, 1).await;
+    network.wait_for_height(paid.receipt.height() + 24).await;
+    wait_for_whole_copy(&network).await;
+    network.kill(MIRROR);
+
+    // An index is written within 32 blocks.
+    let height = network.tip().await.height;
+    network.wait_for_height(height + 40).await;
+    let replicas = network.nodes_of(Role::Replica);
+    let indexes = |it: &Peer| fs::read_dir(network.folder_path(*it).join("data/archive/indexes"));
+    let old = replicas.iter().flat_map(|it| indexes(it).unwrap());
+    let old = Vec::from_iter(old.map(|it| it.unwrap().path()));
+    while old.iter().any(|path| path.exists()) {
+        network.pay(&mut payer, &shop, 1).await;
+    }
+    replicas.iter().for_each(|it| network.kill(*it));
+    for folder in fs::read_dir(store.path()).unwrap() {
+        fs::remove_dir_all(folder.unwrap().path().join("segments")).unwrap();
+    }
+    for node in replicas.iter().chain([&MIRROR]) {
+        network.start(*node).unwrap();
+    }
+    let serves = async || network.status(MIRROR).await.ok().filter(|it| it.ready);
+    let status = eventually("the mirror serves", serves).await;
+    assert!(status.height > Some(height + 40));
+}

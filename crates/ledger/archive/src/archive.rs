@@ -145,6 +145,7 @@ impl Archive {
             let (tags, nonces) = (tags.into_iter(), nonces.into_iter());
             mailbox.add(mailbox::run_of(&block.header, tags, nonces));
         }
+        store.place(block.header.height, block.entries.iter().map(|it| it.1));
         let (block, index) = StoredBlock::build(block, &store.bodies)?;
         let block = Arc::new(block);
         store.remember(block.clone());
@@ -173,6 +174,7 @@ impl Archive {
                 notes: block.note_tree(),
                 entries: block.entries.into_iter().zip(&mut locations).collect(),
             };
+            store.place(block.header.height, block.entries.iter().map(|it| it.1));
             let (block, index) = StoredBlock::build(block, &store.bodies)?;
             built.push((Arc::new(block), index));
         }
@@ -200,7 +202,10 @@ impl Archive {
     /// be deleted. The mailbox index and the tree of header hashes keep what they have of them.
     pub fn forget_before(&self, height: u64) -> io::Result<()> {
         self.sync()?;
-        self.shared.store.forget_before(height);
+        let store = &self.shared.store;
+        store.forget_before(height);
+        // The open segments of fetched blocks hold the oldest, and could not be deleted.
+        *self.restorer.lock() = (store.bodies.writer(), store.indexes.writer());
         self.sync()
     }
 

@@ -8,13 +8,14 @@ use std::{
 };
 
 use tally_files::Bodies;
+use tally_protocol::Header;
 
 use crate::{
     Archive, StoredBlock,
     catalog::{self, Catalog, Listing},
     chain::{self, ChainTree},
     ids, mailbox,
-    runs::{Row, run_files},
+    runs::{Row, run_files, write_start_of},
     slots::Slots,
     store::INDEXES,
 };
@@ -59,6 +60,23 @@ pub fn forget_from(dir: &Path, end: u64) -> io::Result<()> {
     let catalog = Catalog::open(dir)?;
     catalog.cut_back(end, catalog.load_held()?)?;
     cut_back_indexes(dir, end)
+}
+
+/// For an archive that has deleted its old blocks, and so cannot index them again: call it before
+/// [`forget_from`], which deletes whole every run that reaches past `last`.
+pub fn keep_mailboxes_up_to(dir: &Path, last: &Header) -> io::Result<()> {
+    let runs = dir.join(mailbox::Row::FOLDER);
+    tally_files::create_folder(&runs)?;
+    let reaches_past = |run: &Range<u64>| run.start <= last.height && run.end > last.height + 1;
+    for (path, _) in run_files(&runs)?.iter().filter(|it| reaches_past(&it.1)) {
+        match write_start_of(path, last, |row: mailbox::Row| row.is_up_to(last)) {
+            Err(error) if tally_files::is_damage(&error) => {
+                tracing::warn!(%error, "part of the mailbox index is lost");
+            }
+            written => written?,
+        }
+    }
+    Ok(())
 }
 
 fn cut_back_indexes(dir: &Path, end: u64) -> io::Result<()> {
@@ -123,6 +141,11 @@ impl Archive {
     /// The segments of the entries, and of the indexes.
     pub fn segment_folders(&self) -> [&Bodies; 2] {
         [&self.shared.store.bodies, &self.shared.store.indexes]
+    }
+
+    /// The highest block with bytes in a segment, if those were written since the archive was opened.
+    pub fn newest_block_in(&self, segment: u64) -> Option<u64> {
+        self.shared.store.newest_in.lock().get(&segment).copied()
     }
 
     /// Rises before and after each filling of a gap.

@@ -24,6 +24,7 @@ pub use archive::{Archive, Limits};
 pub use block::{NewBlock, StoredBlock, Turns};
 pub use copy::{
     Blocks, IN_PLACE_FILES, blocks_lost_in, cut_back, finished_files, forget_blocks, forget_from,
+    keep_mailboxes_up_to,
 };
 pub use ids::{Candidates, IdStart};
 pub use mailbox::LANDMARK_NONCES;

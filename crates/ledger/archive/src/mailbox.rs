@@ -38,6 +38,14 @@ impl Row {
         self.position() & !LANDMARK
     }
 
+    /// Whether it comes from that block or an earlier one.
+    pub fn is_up_to(self, last: &Header) -> bool {
+        match self.position() & LANDMARK {
+            0 => self.position() < last.next_position(),
+            _ => self.landmark_height() <= last.height,
+        }
+    }
+
     fn position(self) -> u64 {
         self.0 as u64
     }

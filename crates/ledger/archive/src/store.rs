@@ -1,12 +1,18 @@
 //! Finds a block in memory or on disk, and keeps count of which blocks there are.
 
-use std::{collections::VecDeque, io, ops::Range, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    ops::Range,
+    path::Path,
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 use rangemap::RangeSet;
-use tally_files::{Bodies, BodyWriter};
+use tally_files::{Bodies, BodyWriter, Location};
 use tally_protocol::{Hash, Header};
 
 use crate::{
@@ -60,6 +66,8 @@ pub struct Store {
     pub indexes: Bodies,
     pub chain: ChainTree,
     pub damage: Arc<DamageLog>,
+    /// For each segment that this process has written to, by id, its highest block.
+    pub newest_in: Mutex<BTreeMap<u64, u64>>,
     catalog: Catalog,
     inventory: RwLock<Inventory>,
     old: Cache<u64, Arc<StoredBlock>>,
@@ -75,6 +83,7 @@ impl Store {
             indexes,
             chain: ChainTree::open(&dir.join(chain::FILE))?,
             damage: Arc::default(),
+            newest_in: Mutex::default(),
             inventory: RwLock::new(Inventory {
                 on_disk: catalog.load_held()?,
                 ..Inventory::default()
@@ -116,6 +125,15 @@ impl Store {
         }
     }
 
+    /// Notes that these bytes are part of block `height`.
+    pub fn place(&self, height: u64, locations: impl IntoIterator<Item = Location>) {
+        let mut newest_in = self.newest_in.lock();
+        for location in locations {
+            let newest = newest_in.entry(location.segment).or_default();
+            *newest = height.max(*newest);
+        }
+    }
+
     /// Writes blocks with their indexes. They outlast a crash once [`Self::sync`] has returned.
     pub fn write(
         &self,
@@ -125,6 +143,7 @@ impl Store {
         let indexes: Vec<_> = blocks.iter().map(|(_, index)| index).collect();
         for ((block, _), index) in blocks.iter().zip(writer.write(&indexes)?) {
             let height = block.header().height;
+            self.place(height, [index]);
             self.catalog.list(height, &block.listing(index))?;
             self.old.remove(&height);
             self.inventory.write().on_disk.insert(height..height + 1);

@@ -40,7 +40,7 @@ pub use config::{Config, MAX_PAYLOAD_BYTES, MAX_REPLICAS};
 pub use consensus::Consensus;
 pub use disk::LogUnreadable;
 pub use disk::{StoppedIndex, note_served, read_index, read_served, reset_voters};
-pub use grpc::{FETCH_CHECKPOINT_PATH, Service, Staging};
+pub use grpc::{CHECKPOINT_PATHS, Service, Staging};
 pub use log::{CheckpointMissing, Recovered};
 pub use machine::{Checkpoint, Committed, Machine, Position};
 pub use members::ReplicaSet;

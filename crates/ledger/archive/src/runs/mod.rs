@@ -24,6 +24,7 @@ use run::{Extent, Rows};
 pub use run::{Row, Run};
 use run_file::RunFile;
 use sieve::Sieve;
+use tally_protocol::Header;
 
 use crate::{ReadError, damage::DamageLog, files};
 
@@ -54,6 +55,26 @@ pub fn run_files(dir: &Path) -> io::Result<Vec<(PathBuf, Range<u64>)>> {
         runs.extend(heights_of(&path).map(|heights| (path, heights)));
     }
     Ok(runs)
+}
+
+/// Writes, beside the run at `path`, one of its blocks up to `last`. Their rows are those that `is_kept`.
+pub fn write_start_of<R: Row>(
+    path: &Path,
+    last: &Header,
+    is_kept: impl Fn(R) -> bool,
+) -> io::Result<()> {
+    let (whole, file) = RunFile::<R>::open(path)?;
+    let kept = || io::Result::Ok(file.rows_from(R::default())?.filter_ok(|row| is_kept(*row)));
+    let rows = kept()?.fold_ok(0_u64, |count, _| count + 1)?;
+    let notes = last.next_position().checked_sub(whole.positions.start);
+    let other_rows = notes.and_then(|notes| rows.checked_sub(notes));
+    let extent = Extent {
+        heights: whole.heights.start..last.height + 1,
+        positions: whole.positions.start..last.next_position(),
+        other_rows: other_rows.ok_or_else(|| files::damaged("the run is of another chain"))?,
+    };
+    let dir = path.parent().expect("a run is in a folder");
+    RunFile::write(dir, &extent, kept()?).map(drop)
 }
 
 impl<R: Row> Runs<R> {

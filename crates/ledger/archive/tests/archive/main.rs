@@ -4,3 +4,4 @@ mod answers;
 mod faults;
 mod ids;
 mod model;
+mod trimmed;

@@ -20,7 +20,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use self::naming::Namer;
 use self::receive::Check;
-pub use self::receive::{FETCH_CHECKPOINT_PATH, Staging, clear_staging};
+pub use self::receive::{CHECKPOINT_PATHS, Staging, clear_staging};
 pub use self::send::Soundness;
 use crate::config::BATCH_BYTES;
 use crate::node::Node;

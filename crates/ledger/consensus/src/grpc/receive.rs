@@ -24,8 +24,11 @@ use crate::transport::Staged;
 use crate::wire::{CheckpointRequest, Empty, FileDigest, HeldFile, checkpoint_part::Kind};
 use crate::{Position, files};
 
-/// The one call of the service that changes nothing in the log.
-pub const FETCH_CHECKPOINT_PATH: &str = "/tally.replication.v1.Replication/FetchCheckpoint";
+/// The calls that a receiver makes. They change nothing in the log.
+pub const CHECKPOINT_PATHS: [&str; 2] = [
+    "/tally.replication.v1.Replication/FetchCheckpoint",
+    "/tally.replication.v1.Replication/DoubtCheckpoint",
+];
 const FOLDER: &str = "staging";
 /// Long enough for the sender to hash a file of many gigabytes that it need not send.
 const PART_TIMEOUT: Duration = Duration::from_secs(120);
@@ -159,7 +162,8 @@ fn prepare(folder: &Path, own: &[PathBuf]) -> anyhow::Result<Vec<HeldFile>> {
     }
     // So is one that cannot be read.
     let identify = |entry: io::Result<fs::DirEntry>| {
-        let (name, file) = send::open(&entry.ok()?.path()).ok()?;
+        let path = entry.ok()?.path();
+        let (name, file) = (send::name_of(&path).ok()?, File::open(&path).ok()?);
         // A link to a file of the live checkpoint must not be written through.
         let resumable = file.metadata().ok().filter(|it| it.nlink() == 1);
         Some(HeldFile {
@@ -301,6 +305,31 @@ mod tests {
     fn contents(folder: &Path) -> BTreeSet<(std::ffi::OsString, Vec<u8>)> {
         let read = |entry: fs::DirEntry| (entry.file_name(), fs::read(entry.path()).unwrap());
         fs::read_dir(folder).unwrap().flatten().map(read).collect()
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_checkpoint_is_sent_through_few_descriptors_though_its_files_are_deleted_meanwhile() {
+        let names = Vec::from_iter((0..300).map(|it| it.to_string()));
+        let named = Vec::from_iter(names.iter().map(|it| (&it[..], it.as_bytes())));
+        let ((theirs, files), position) = (write_files(&named), POSITION);
+        let (before, last) = (contents(theirs.path()), files[299].clone());
+        let (mut parts, mut most_open) = (Vec::new(), 0);
+        let emit = |part| {
+            if parts.is_empty() {
+                files::LazyFile::delete(&last)?;
+            }
+            let open = fs::read_dir("/proc/self/fd")?.flatten();
+            let open = open.filter_map(|it| fs::read_link(it.path()).ok());
+            most_open = most_open.max(open.filter(|it| it.starts_with(theirs.path())).count());
+            parts.push(part);
+            Ok(())
+        };
+        send::send(&Checkpoint { position, files }, &[], emit).unwrap();
+        assert_eq!(most_open, 2);
+        let staging = tempfile::tempdir().unwrap();
+        receive(staging.path(), parts.into_iter()).unwrap();
+        assert_eq!(contents(staging.path()), before);
     }
 
     #[test]

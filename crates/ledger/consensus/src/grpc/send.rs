@@ -59,12 +59,14 @@ pub(super) fn send(
     held: &[HeldFile],
     mut emit: impl FnMut(Kind) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    // Opened together, because the machine deletes them once it has a newer checkpoint.
-    let opened = checkpoint.files.iter().map(|path| open(path));
-    for (name, mut file) in opened.collect::<anyhow::Result<Vec<_>>>()? {
+    // The machine deletes them once it has a newer checkpoint, and there may be too many to open at once.
+    let claimed = Vec::from_iter(checkpoint.files.iter().cloned().map(files::LazyFile::new));
+    for lazy in claimed {
+        let name = name_of(lazy.path())?;
+        let file = (lazy.open()).map_err(|error| files::naming(lazy.path(), error))?;
         let theirs = held.iter().find(|held| held.name == name);
         let first = match theirs {
-            Some(theirs) => compare(theirs, &mut file)?,
+            Some(theirs) => compare(theirs, &file)?,
             None => Kind::Begin(name.clone()),
         };
         let is_kept = matches!(first, Kind::Keep(_));
@@ -87,17 +89,14 @@ pub(super) fn send(
     emit(Kind::Complete(checkpoint.position))
 }
 
-pub fn open(path: &Path) -> anyhow::Result<(String, File)> {
+pub fn name_of(path: &Path) -> anyhow::Result<String> {
     let name = path.file_name().and_then(|name| name.to_str());
     let name = name.with_context(|| format!("{} has no UTF-8 file name", path.display()))?;
-    Ok((
-        name.to_owned(),
-        File::open(path).map_err(|error| files::naming(path, error))?,
-    ))
+    Ok(name.to_owned())
 }
 
 /// How the sending of `file` begins. Leaves it at the first byte to send.
-fn compare(theirs: &HeldFile, file: &mut File) -> anyhow::Result<Kind> {
+fn compare(theirs: &HeldFile, mut file: &File) -> anyhow::Result<Kind> {
     let name = theirs.name.clone();
     let is_start = (1..file.metadata()?.len()).contains(&theirs.resumable_bytes);
     let compared = if is_start {
@@ -105,7 +104,7 @@ fn compare(theirs: &HeldFile, file: &mut File) -> anyhow::Result<Kind> {
     } else {
         u64::MAX
     };
-    Ok(match hash(&name, (&*file).take(compared))? == theirs.hash {
+    Ok(match hash(&name, file.take(compared))? == theirs.hash {
         true if is_start => Kind::Resume(name),
         true => Kind::Keep(name),
         false => file.rewind().map(|()| Kind::Begin(name))?,

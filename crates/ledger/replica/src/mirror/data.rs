@@ -49,6 +49,7 @@ impl Data {
         let open_archive = || {
             // Only the ledger's tip is compared with the replicas' chain, so no later block may stay.
             tally_files::create_folder(&path.join(ARCHIVE))?;
+            tally_archive::keep_mailboxes_up_to(&path.join(ARCHIVE), &restored.header)?;
             tally_archive::forget_from(&path.join(ARCHIVE), restored.header.height + 1)?;
             let bodies =
                 Bodies::with_segments_of(&path.join(BODIES), settings.store.segment_bytes())?;
@@ -129,14 +130,14 @@ impl Retention {
             "Older blocks were deleted to make room",
         );
         loop {
-            let serving = serving.clone();
-            self = spawn_blocking(move || self.trim(&serving).map(|()| self)).await??;
+            let tip = serving.height();
+            self = spawn_blocking(move || self.trim(tip).map(|()| self)).await??;
             oldest.set(self.segments.oldest_kept as i64);
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    fn trim(&mut self, serving: &Serving) -> Result<()> {
+    fn trim(&mut self, tip: u64) -> Result<()> {
         let (mut closed, mut bytes) = (Vec::new(), 0);
         for folder in self.archive.segment_folders() {
             for segment in folder.segments()? {
@@ -144,9 +145,15 @@ impl Retention {
                 closed.extend(segment.is_closed.then_some((folder, segment)));
             }
         }
-        // The block after the tip may be on its way in.
-        let (tip, known) = (serving.height(), &self.segments.newest_block);
-        let newest_in = |id| known.get(&id).copied().unwrap_or(tip + 1);
+        let known = &self.segments.newest_block;
+        // Of an earlier process's last segments, nothing better is known than that process's tip.
+        let newest_in = |id| {
+            let newest = self
+                .archive
+                .newest_block_in(id)
+                .max(known.get(&id).copied());
+            newest.unwrap_or(tip + 1)
+        };
         closed.sort_by_key(|(_, segment)| newest_in(segment.id));
         let mut next = Segments {
             oldest_kept: self.segments.oldest_kept,
@@ -157,7 +164,8 @@ impl Retention {
         };
         for (folder, segment) in &closed {
             let newest = newest_in(segment.id);
-            if bytes <= self.kept_bytes || newest >= tip {
+            // The last block of one that has only just been closed may still be on its way in.
+            if bytes <= self.kept_bytes || newest >= tip || !known.contains_key(&segment.id) {
                 break;
             }
             next.oldest_kept = next.oldest_kept.max(newest + 1);

@@ -6,16 +6,19 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use tally_api::{adopt_charter, pb::replica_client::ReplicaClient};
 use tally_proof::Verifier;
-use tally_protocol::{CheckedHeader, Entry, Header, decode, entries_hash};
-use tally_timing::{HICCUP, RESTART};
-use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
+use tally_protocol::{CheckedHeader, Entry, Hash, Header, decode, entries_hash};
+use tally_timing::{HICCUP, RESTART, RETRY_PAUSE};
+use tokio::{
+    sync::mpsc,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 use tonic::transport::Channel;
 
 use super::{Driver, LeftBehind, Mirror, Relay, replay::Step};
 use crate::{
-    backfill::fetch_header,
     links::Links,
-    wire::{BlocksRequest, mirroring_client::MirroringClient},
+    wire::{BlockHashRequest, BlocksRequest, mirroring_client::MirroringClient},
 };
 
 pub struct Follower {
@@ -65,15 +68,16 @@ impl Driver {
 
 impl Follower {
     pub async fn run(mut self, links: Links) -> Result<()> {
-        let driver = self.driver.clone();
+        let (driver, mut next_try) = (self.driver.clone(), Instant::now());
         loop {
             let source = driver.next_source(None).await?;
             // No better source interrupts this, since another replica's files would all be new.
-            if self.wants_checkpoint() {
+            if Instant::now() >= next_try && self.wants_checkpoint() {
                 match self.take_checkpoint(&links.to(source)?).await {
                     Err(error) if error.is::<LeftBehind>() => return Err(error),
                     Err(error) => {
-                        tracing::warn!("replaying blocks for want of a checkpoint: {error:#}")
+                        tracing::warn!("replaying blocks for want of a checkpoint: {error:#}");
+                        next_try = Instant::now() + RETRY_PAUSE;
                     }
                     Ok(()) => self.has_jumped = true,
                 }
@@ -132,6 +136,7 @@ impl Follower {
     }
 
     async fn take_checkpoint(&mut self, source: &Channel) -> Result<()> {
+        self.compare_with(source).await?;
         let staged = self
             .driver
             .staging
@@ -146,11 +151,22 @@ impl Follower {
             header.height > newest.height && header.restored_ms >= newest.restored_ms,
             "the replica's is older than this mirror's tip"
         );
-        // No parent's hash will tie the blocks that are here to those after the gap.
-        if newest.height > 0 && fetch_header(source.clone(), newest.height).await? != *newest {
-            bail!(LeftBehind);
-        }
+        // The ledger may have been restored meanwhile.
+        self.compare_with(source).await?;
         self.hand_on(header, Step::Install(staged)).await
+    }
+
+    /// No parent's hash will tie the blocks that are here to those after a checkpoint's gap.
+    async fn compare_with(&self, source: &Channel) -> Result<()> {
+        let height = self.newest.height;
+        if height > 0 {
+            let mut client = tally_node::client!(MirroringClient, source.clone());
+            let told = timeout(RESTART, client.block_hash(BlockHashRequest { height })).await??;
+            if decode::<Hash>("hash", &told.get_ref().hash)? != self.newest.hash() {
+                bail!(LeftBehind);
+            }
+        }
+        Ok(())
     }
 
     async fn hand_on(&mut self, header: Header, step: Step) -> Result<()> {

@@ -27,7 +27,8 @@ use crate::{
     driver::Driver,
     machine::Replica,
     wire::{
-        BlocksPart, BlocksRequest, LeaseRequest, LeaseResponse,
+        BlockHashRequest, BlockHashResponse, BlocksPart, BlocksRequest, LeaseRequest,
+        LeaseResponse,
         mirroring_server::{Mirroring, MirroringServer},
     },
 };
@@ -64,6 +65,21 @@ impl Mirroring for Source {
                 .map(charter_bytes)
                 .unwrap_or_default(),
         }))
+    }
+
+    async fn block_hash(
+        &self,
+        request: Request<BlockHashRequest>,
+    ) -> Result<Response<BlockHashResponse>, Status> {
+        let (archive, height) = (self.archive.clone(), request.get_ref().height);
+        if height > self.driver.serving_tip()?.header.height {
+            return Err(Status::unavailable("this replica is behind"));
+        }
+        let hash = (spawn_blocking(move || with_remote_reads(|| archive.hash_of(height))).await)
+            .map_err(|error| Status::internal(error.to_string()))?
+            .map_err(|error| Status::unavailable(error.to_string()))?;
+        let hash = encode(&hash).into();
+        Ok(Response::new(BlockHashResponse { hash }))
     }
 
     /// A part is read only when the last has been taken, so a slow mirror holds up nothing.
@@ -112,7 +128,7 @@ fn read_part(archive: &Archive, height: u64, from_entry: usize) -> Result<Blocks
     })
 }
 
-/// The log's service, of which anyone but a replica may call only the method that sends a checkpoint.
+/// The log's service, of which anyone but a replica may call only the methods that fetch and doubt a checkpoint.
 #[derive(Clone)]
 pub struct VotersOnly<S>(pub S);
 
@@ -134,11 +150,52 @@ impl<S: Service<http::Request<Body>, Response = http::Response<Body>>> Service<h
     fn call(&mut self, request: http::Request<Body>) -> Self::Future {
         let caller = request.extensions().get::<Caller>().and_then(|it| it.peer);
         if caller.is_some_and(|it| it.role == Role::Replica)
-            || request.uri().path() == tally_consensus::FETCH_CHECKPOINT_PATH
+            || tally_consensus::CHECKPOINT_PATHS.contains(&request.uri().path())
         {
             return Either::Left(self.0.call(request));
         }
         let refusal = Status::permission_denied("only a replica may make this call");
         Either::Right(ready(Ok(refusal.into_http())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use super::*;
+
+    struct Answers;
+
+    impl Service<http::Request<Body>> for Answers {
+        type Response = http::Response<Body>;
+        type Error = Infallible;
+        type Future = Ready<Result<Self::Response, Infallible>>;
+
+        fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+            Poll::Ready(Ok(()))
+        }
+
+        fn call(&mut self, _: http::Request<Body>) -> Self::Future {
+            ready(Ok(Self::Response::default()))
+        }
+    }
+
+    #[test]
+    fn one_who_is_no_replica_may_fetch_and_doubt_a_checkpoint_and_nothing_else() {
+        let methods = [
+            "FetchCheckpoint",
+            "DoubtCheckpoint",
+            "Call",
+            "Append",
+            "AppendNaming",
+        ];
+        let passes = methods.map(|method| {
+            let request =
+                http::Request::post(format!("/tally.replication.v1.Replication/{method}"));
+            let answer = VotersOnly(Answers).call(request.body(Body::empty()).unwrap());
+            matches!(answer, Either::Left(_))
+        });
+        assert_eq!(passes, [true, true, false, false, false]);
     }
 }
