@@ -1,6 +1,6 @@
 //! Both ends of the `Blocks` service, which replicas call on each other.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use tally_archive::{Archive, StoredBlock};
 use tally_files::with_remote_reads;
 use tally_node::{Peer, Role};
 use tally_protocol::{Hash, encode};
-use tally_timing::unix_ms;
+use tally_timing::{HICCUP, READING_LIFE, RESTART, unix_ms};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::spawn_blocking,
@@ -36,6 +36,10 @@ use crate::{
 /// A fetch ends with the block that takes it past this.
 const FETCH_BYTES: usize = 16 << 20;
 const FETCH_BLOCKS: usize = 1024;
+/// More than a jumbo frame holds.
+const LARGE_PROBE_BYTES: usize = 9216;
+/// The pause after one is this many times its own time, so that they fill no narrow link.
+const PAUSE_PER_LARGE_PROBE: u32 = 8;
 const UNSENT_PARTS: usize = 4;
 /// One for each other replica.
 const MAX_FETCHES: usize = 4;
@@ -71,6 +75,30 @@ pub async fn gather(driver: Arc<Driver>, links: Links, peer: u32) -> Result<()> 
         if driver.ask(Replica::attested) == before {
             sleep(REOPEN_ATTESTATIONS_AFTER).await;
         }
+    }
+}
+
+/// Tries the path to one peer with large packets, whenever it is a member. A connection that loses those
+/// carries nothing more, so `links` are used for nothing else.
+pub async fn try_large_packets(driver: Arc<Driver>, links: Links, peer: u32) -> Result<()> {
+    let request = ProgressRequest {
+        padding: vec![0; LARGE_PROBE_BYTES].into(),
+        ..ProgressRequest::default()
+    };
+    loop {
+        driver.wait_until(|it| it.members().contains(peer)).await;
+        let began = Instant::now();
+        driver.tell(|machine, now| machine.handle_large_asked(now, peer));
+        let mut pause = 2 * HICCUP;
+        // It has no time-out, since a slow link would then never show what it can do.
+        if let Ok(link) = links.to(peer)
+            && let mut client = tally_node::client!(BlocksClient, link)
+            && client.progress(request.clone()).await.is_ok()
+        {
+            driver.tell(|machine, now| machine.handle_large_answer(now, peer));
+            pause = (began.elapsed() * PAUSE_PER_LARGE_PROBE).clamp(READING_LIFE, RESTART);
+        }
+        sleep(pause).await;
     }
 }
 
@@ -156,10 +184,10 @@ impl Blocks for Service {
                 (self.driver).tell(|machine, now| machine.handle_attestations(now, checked));
             }
         }
-        Ok(self
-            .driver
-            .tell(|machine, now| machine.progress(now, unix_ms()))
-            .into())
+        Ok(Response::new(ProgressResponse {
+            padding: request.into_inner().padding,
+            ..(self.driver).tell(|machine, now| machine.progress(now, unix_ms()))
+        }))
     }
 
     async fn fetch(

@@ -208,6 +208,7 @@ async fn start(
     };
     stages.thread("apply", || applier.run(work.steps));
     for peer in ReplicaSet::first(MAX_REPLICAS).without(index).iter() {
+        stages.task(peers::try_large_packets(driver.clone(), new_links(), peer));
         stages.task(peers::gather(
             driver.clone(),
             for_attestations.clone(),

@@ -203,6 +203,7 @@ impl Replica {
             Attestations { height, hash, all }.to_message(self.attested())
         };
         ProgressRequest {
+            padding: Default::default(),
             missed: blocks.map(message).collect(),
         }
     }

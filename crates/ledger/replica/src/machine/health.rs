@@ -122,6 +122,7 @@ impl Replica {
             delays_us: own.delays.0.map(|delay| delay.as_micros() as u64).into(),
             distance_us: own.distance.as_micros() as u64,
             resting: own.is_resting,
+            padding: Default::default(),
         }
     }
 
@@ -145,7 +146,7 @@ impl Replica {
         let Some(answer) = answer else {
             return;
         };
-        let delays_us = answer.delays_us.first_chunk().copied().unwrap_or_default();
+        let delays_us = std::array::from_fn(|at| answer.delays_us.get(at).copied().unwrap_or(0));
         let report = PeerReport {
             delays: Delays(delays_us.map(Duration::from_micros)),
             distance: Duration::from_micros(answer.distance_us),
@@ -171,6 +172,19 @@ impl Replica {
         (health.freshness).handle_answer(now, peer, asked_at, [own, theirs]);
         health.confirm();
         self.handle_peers_blocks(now, peer, &answer);
+    }
+
+    /// A padded probe has left for the peer.
+    pub fn handle_large_asked(&mut self, now: Duration, peer: u32) {
+        if self.health.probes.contains_key(&peer) {
+            self.health.slowness.handle_large_asked(now, peer);
+        }
+    }
+
+    pub fn handle_large_answer(&mut self, now: Duration, peer: u32) {
+        if self.health.probes.contains_key(&peer) {
+            self.health.slowness.handle_large_answer(now, peer);
+        }
     }
 
     /// This replica or a peer holds a proof of block `height`.

@@ -49,11 +49,20 @@ pub enum Delay {
     /// For how long it has lacked a block that another has signed.
     #[display("its blocks are late")]
     Behind,
+    /// Its round trip to a majority with several full packets, which a path may drop while small ones pass.
+    #[display("large packets do not get through its links")]
+    LargePackets,
 }
 
 impl Delay {
     /// Causes come before their effects.
-    pub const ALL: [Self; 4] = [Self::Disk, Self::Paused, Self::Link, Self::Behind];
+    pub const ALL: [Self; 5] = [
+        Self::Disk,
+        Self::Paused,
+        Self::Link,
+        Self::LargePackets,
+        Self::Behind,
+    ];
 
     /// A leader's pauses and links are in every payment's way. A majority can do without its disk.
     fn tolerated(self) -> Duration {
@@ -61,6 +70,7 @@ impl Delay {
             Self::Paused => 3 * ZONE_ROUND_TRIP,
             Self::Link => 5 * ZONE_ROUND_TRIP,
             Self::Disk | Self::Behind => 3 * HICCUP,
+            Self::LargePackets => STALL / 2,
         }
     }
 
@@ -71,9 +81,9 @@ impl Delay {
     }
 }
 
-/// One for each of [`Delay::ALL`].
+/// One for each [`Delay`], in the order of their declaration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Delays(pub [Duration; 4]);
+pub struct Delays(pub [Duration; 5]);
 
 impl Index<Delay> for Delays {
     type Output = Duration;
@@ -123,6 +133,9 @@ struct Replica {
     /// When the question that it has yet to answer was sent.
     asked_at: Option<Duration>,
     round_trip: Option<Duration>,
+    /// The same two for the large question.
+    large_asked_at: Option<Duration>,
+    large_round_trip: Duration,
     distance: Distance,
     /// What it did worse at in the last look.
     worse_at: Option<Delay>,
@@ -169,6 +182,21 @@ impl Slowness {
         peer.round_trip = peer.asked_at.take().map(|asked_at| now - asked_at);
         peer.round_trip.inspect(|&it| peer.distance.observe(it));
         peer.report = Some((now, report));
+        // What has held up small packets too says nothing of large ones.
+        if peer.round_trip > Some(STALL / 4) {
+            peer.large_asked_at = peer.large_asked_at.and(Some(now));
+            peer.large_round_trip = Duration::ZERO;
+        }
+    }
+
+    /// As [`Self::handle_asked`], for a question and an answer that each fill several packets.
+    pub fn handle_large_asked(&mut self, now: Duration, peer: u32) {
+        self.replica(peer).large_asked_at.get_or_insert(now);
+    }
+
+    pub fn handle_large_answer(&mut self, now: Duration, peer: u32) {
+        let peer = self.replica(peer);
+        peer.large_round_trip = now - peer.large_asked_at.take().unwrap_or(now);
     }
 
     /// Takes this replica's own measures, and judges every replica anew.
@@ -179,7 +207,13 @@ impl Slowness {
         let paused = (3 * self.own_report().delays[Delay::Paused] + late) / 4;
         let (round_trip, distance) = self.way_to_majority(now);
         let own = PeerReport {
-            delays: Delays([disk, paused, round_trip, behind]),
+            delays: Delays([
+                disk,
+                paused,
+                round_trip,
+                behind,
+                self.large_way_to_majority(now),
+            ]),
             distance,
             is_serving: serves,
             is_resting: self.rest.is_some_and(|rest| now < rest.until),
@@ -275,6 +309,15 @@ impl Slowness {
                 )
             })
             .collect();
+        trips.sort_unstable();
+        trips[self.majority - 2]
+    }
+
+    fn large_way_to_majority(&self, now: Duration) -> Duration {
+        let peers = self.replicas.iter().filter(|(index, _)| **index != self.me);
+        let mut trips = Vec::from_iter(peers.map(|(_, peer)| {
+            (peer.large_round_trip).max(now - peer.large_asked_at.unwrap_or(now))
+        }));
         trips.sort_unstable();
         trips[self.majority - 2]
     }

@@ -13,12 +13,14 @@ struct Ailment {
     disk_ms: u64,
     /// Added to each of its round trips.
     link_ms: u64,
+    drops_large_packets: bool,
 }
 
 const WELL: Ailment = Ailment {
     is_frozen: false,
     disk_ms: 0,
     link_ms: 0,
+    drops_large_packets: false,
 };
 const ONSET: u64 = 5000;
 
@@ -31,6 +33,10 @@ fn ailing(delay: Delay, now: u64) -> Ailment {
         },
         (_, Delay::Link) => Ailment {
             link_ms: 200,
+            ..WELL
+        },
+        (_, Delay::LargePackets) => Ailment {
+            drops_large_packets: true,
             ..WELL
         },
         // 7 MB/s come, and one is written.
@@ -72,6 +78,15 @@ fn run_in_regions(
                     [one, other] => regions_ms[one + other - 1],
                 };
                 let trip = distance + ailments[me].link_ms + ailments[peer].link_ms;
+                if now % 1000 == 0 {
+                    replicas[me].handle_large_asked(ms(now), peer as u32);
+                    if ![me, peer]
+                        .iter()
+                        .any(|it| ailments[*it].drops_large_packets)
+                    {
+                        replicas[me].handle_large_answer(ms(now), peer as u32);
+                    }
+                }
                 match &mut probes[me][peer] {
                     (asked, answer @ None) if now >= *asked + 100 => {
                         (*asked, *answer) = (now, Some(None));
@@ -163,6 +178,7 @@ fn nobody_moves_in_twenty_minutes_of_hiccups() {
             is_frozen: is(0),
             disk_ms: if is(1) { now - *began } else { 3 },
             link_ms: if is(2) { 250 } else { 0 },
+            ..WELL
         }
     };
     assert_eq!(run(3, 1_200_000, ail).0, []);
@@ -243,4 +259,25 @@ fn a_new_leader_does_not_hand_back_to_the_nearer_one_that_has_just_stopped() {
             assert_eq!(far.poll_nearer(ms(now + 70)), None, "at {now} ms");
         }
     }
+}
+
+#[test]
+fn a_leader_whose_link_drops_large_packets_hands_over_and_is_named() {
+    for count in [3, 5] {
+        let ail = |hit| {
+            move |now, replica, _| match replica == hit {
+                true => ailing(Delay::LargePackets, now),
+                false => WELL,
+            }
+        };
+        let (hand_overs, slow) = run(count, 40_000, ail(0));
+        assert!(
+            matches!(hand_overs[..], [(at, _)] if at < ONSET + 2000),
+            "{hand_overs:?}"
+        );
+        assert_eq!(slow, [(0, Delay::LargePackets)]);
+        assert_eq!(run(count, 40_000, ail(1)).0, []);
+    }
+    let everywhere = |now, _, _| ailing(Delay::LargePackets, now);
+    assert_eq!(run(5, 40_000, everywhere), (vec![], vec![]));
 }
