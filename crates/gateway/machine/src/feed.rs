@@ -28,6 +28,11 @@ pub(crate) struct Feed {
     has_notes: bool,
     /// When the stream last brought any bytes, or no replica had a later block.
     last_level: Instant,
+    /// Part of the next block has come, on this stream or an earlier one.
+    is_arriving: bool,
+    /// That block has been begun anew at a better server. Its own bytes make any server look slow, so
+    /// it is not begun a third time.
+    has_moved: bool,
     accounts: Option<Open>,
     follow_at: Instant,
     load_at: Instant,
@@ -49,6 +54,8 @@ impl Feed {
             blocks: None,
             has_notes: false,
             last_level: now,
+            is_arriving: false,
+            has_moved: false,
             accounts: None,
             follow_at: now,
             load_at: now,
@@ -71,11 +78,12 @@ impl Feed {
     pub fn block_came(&mut self, now: Instant, leader: Option<u32>) {
         self.leader = leader.map(|it| it as usize).or(self.leader);
         (self.last_level, self.failures) = (now, 0);
+        (self.is_arriving, self.has_moved) = (false, false);
     }
 
     pub fn bytes_came(&mut self, now: Instant, stream: StreamId) {
         if self.blocks.is_some_and(|open| open.stream == stream) {
-            self.last_level = now;
+            (self.last_level, self.is_arriving) = (now, true);
         }
     }
 
@@ -124,8 +132,11 @@ impl Feed {
             choices.retain(|it| Some(*it) != self.leader);
         }
         let best = choices[self.index % choices.len()];
-        let may_stay =
-            |it: &usize| *it == best || (now < self.settled_until && replicas.is_usable(*it));
+        let may_stay = |it: &usize| {
+            *it == best
+                || (now < self.settled_until && replicas.is_usable(*it))
+                || (self.has_moved && replicas.serves(*it))
+        };
         let kept = self.source().filter(may_stay);
         if (kept.is_none() || notes != self.has_notes) && now >= self.follow_at {
             let servers = Vec::from_iter(
@@ -136,6 +147,7 @@ impl Feed {
             );
             let first = servers.iter().position(|it| *it == best).unwrap_or(0);
             let replica = kept.unwrap_or(servers[(first + self.failures) % servers.len()]);
+            self.has_moved = self.is_arriving;
             let stream = out.new_stream();
             let request = FollowRequest {
                 release: tally_protocol::RELEASE.into(),

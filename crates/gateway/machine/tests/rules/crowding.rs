@@ -134,3 +134,18 @@ fn a_silent_store_holds_up_only_the_reads_that_need_it() {
     }
     assert!(old.iter().all(|it| it.cause() == Cause::Unavailable));
 }
+
+#[test]
+fn a_large_block_that_slows_whoever_sends_it_is_begun_only_twice() {
+    let mut world = World::new();
+    let (large, follows) = (world.ledger.height() + 1, world.follows);
+    world.large_block = Some((large, Duration::from_secs(5)));
+    while world.figures().height < Some(large) {
+        let source = world.figures().feed_from;
+        for (index, replica) in world.replicas.iter_mut().enumerate() {
+            replica.delay = 100 * MS * u32::from(Some(index) == source);
+        }
+        assert!(world.follows <= follows + 1);
+        world.run(10);
+    }
+}
