@@ -393,7 +393,15 @@ impl<C: Caller> Jobs<C> {
                 batch.push(id);
                 fetch_for_batch(job);
                 self.table.set_sent(id, out.now);
-                self.set_footing(chain, out.now, id, Footing::FIRM);
+                // Its parent has been sent too, and may still lose to a rival.
+                let parents = match self.ground(chain, &self.table[id]) {
+                    Ground::On(Footing { is_sure, .. }) => Footing {
+                        is_sure,
+                        ..Footing::FIRM
+                    },
+                    _ => Footing::FIRM,
+                };
+                self.set_footing(chain, out.now, id, parents);
             }
             self.advance(chain, out);
         }

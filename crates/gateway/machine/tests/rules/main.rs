@@ -21,6 +21,7 @@ mod quotes;
 mod reads;
 mod regions;
 mod rivals;
+mod sent_chains;
 mod setbacks;
 mod standby;
 mod stops;

@@ -1,0 +1,24 @@
+//! A chain that is on its way into the log can still lose to a rival of its first transaction.
+
+use std::time::Duration;
+
+use crate::network::{Network, QUEUE};
+
+#[test]
+fn a_payment_is_not_accepted_while_a_sent_ancestor_has_a_rival() {
+    let mut network = Network::new(&[0, 1]);
+    let chain = network.worlds[0].chain(1, 3);
+    let rival = network.worlds[1].rival(&chain[0], 0);
+    network.worlds[1].prove(&rival);
+    network.run(100);
+
+    let world = &mut network.worlds[0];
+    (world.pool.wait, world.quorum_time) = (Duration::from_secs(2), Duration::from_secs(2));
+    chain[..2].iter().for_each(|it| _ = world.prove(it));
+    network.run(100);
+    network.worlds[0].pool.wait = QUEUE;
+    let last = network.worlds[0].prove(&chain[2]);
+    network.run(3500);
+    assert_eq!(network.worlds[0].figures().folded, 2);
+    assert!(last.waits() || last.reply().is_err() || !last.is_accepted());
+}
