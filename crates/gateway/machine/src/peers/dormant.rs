@@ -1,7 +1,7 @@
 //! One other gateway's accepted jobs, kept in case it fails. They are not even decoded until then.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -41,6 +41,11 @@ impl Sleeper {
             job: None,
         })
     }
+
+    /// With no witness it cannot be taken up.
+    fn has_ended(&self) -> bool {
+        self.copy.sealed_witness.is_empty()
+    }
 }
 
 /// Sleepers are numbered as they come, so parents wake before their children. One stays after it
@@ -48,8 +53,8 @@ impl Sleeper {
 #[derive(Default)]
 pub(crate) struct Dormant {
     sleepers: BTreeMap<u64, Sleeper>,
-    /// Finds a copy that is sent twice.
-    latest: HashMap<Slot, u64>,
+    /// A nonce may have rivals, and copies from several runs.
+    by_slot: BTreeSet<(Slot, u64)>,
     /// Those of the present run, by `copy_number`.
     by_copy: HashMap<u64, u64>,
     next: u64,
@@ -74,8 +79,8 @@ impl Dormant {
     }
 
     pub(super) fn has(&self, intent: &Placed) -> bool {
-        let is_it = |it: &Sleeper| it.slot == intent.slot && it.copy.intent == intent.bytes();
-        self.sleepers.values().any(is_it)
+        let is_it = |it: &Sleeper| !it.has_ended() && it.copy.intent == intent.bytes();
+        self.at(intent.slot).any(|it| is_it(&self.sleepers[&it]))
     }
 
     /// False if it is no job.
@@ -84,19 +89,20 @@ impl Dormant {
             return false;
         };
         let (slot, ends, copy) = (sleeper.slot, sleeper.ends, &sleeper.copy);
-        let latest = (self.latest.get(&slot)).filter(|it| **it >= self.orphans_below);
+        let latest = (self.at(slot).next_back()).filter(|it| *it >= self.orphans_below);
         if let Some(number) = latest
-            && let Some(known) = self.sleepers.get_mut(number)
+            && let Some(known) = self.sleepers.get_mut(&number)
+            && !known.has_ended()
             && known.copy.intent == copy.intent
         {
             known.ends = known.ends.max(ends);
             self.by_copy.remove(&known.copy_number);
-            self.by_copy.insert(copy_number, *number);
+            self.by_copy.insert(copy_number, number);
             known.copy_number = copy_number;
             return true;
         }
         self.bytes += size(copy);
-        self.latest.insert(slot, self.next);
+        self.by_slot.insert((slot, self.next));
         self.by_copy.insert(copy_number, self.next);
         self.sleepers.insert(
             self.next,
@@ -114,11 +120,26 @@ impl Dormant {
         self.by_copy.clear();
     }
 
-    /// A later copy of the same job outlives this word.
+    /// A later copy of the same job outlives this word. Word of its descendants may be lost, so while
+    /// there may be some its intent stays, by which a sweep finds them.
     pub(super) fn end(&mut self, copy_number: u64) {
-        if let Some(number) = self.by_copy.remove(&copy_number) {
-            self.remove(number);
+        let Some(number) = self.by_copy.remove(&copy_number) else {
+            return;
+        };
+        if !self.may_have_child(&self.sleepers[&number]) {
+            return self.remove(number);
         }
+        let sleeper = self.sleepers.get_mut(&number).expect("it was just read");
+        self.bytes -= std::mem::take(&mut sleeper.copy.sealed_witness).len();
+    }
+
+    fn at(&self, slot: Slot) -> impl DoubleEndedIterator<Item = u64> {
+        (self.by_slot.range((slot, 0)..=(slot, u64::MAX))).map(|it| it.1)
+    }
+
+    fn may_have_child(&self, sleeper: &Sleeper) -> bool {
+        let (account, nonce) = sleeper.slot;
+        self.at((account, nonce.wrapping_add(1))).next().is_some()
     }
 
     /// The next to be taken up: any if `all` are to be, and else only an orphan.
@@ -160,7 +181,10 @@ impl Dormant {
                 break;
             }
             let state = accounts.and_then(|accounts| accounts.get(&it.slot.0));
-            if it.ends <= now || state.is_some_and(|state| state.nonce >= it.slot.1) {
+            if it.ends <= now
+                || state.is_some_and(|state| state.nonce >= it.slot.1)
+                || (it.has_ended() && !self.may_have_child(it))
+            {
                 over.push((*number, it.slot.0, state));
             }
         }
@@ -173,21 +197,24 @@ impl Dormant {
 
     /// Drops the descendants of a job that has lost to a rival, whose own nonces may never be used.
     fn prune(&mut self, network: &NetworkId, account: AccountKey, state: State) {
-        let mut dead_end = None;
+        let mut dead_ends = Vec::new();
         for nonce in state.nonce.saturating_add(1)..u64::MAX {
-            let Some(&number) = self.latest.get(&(account, nonce)) else {
-                return;
-            };
-            let Ok(intent) = Intent::decode(network, self.sleepers[&number].copy.intent.clone())
-            else {
-                return;
-            };
-            let start = intent.old_commitment();
-            if dead_end.map_or(state.has(&start), |it| it != start) {
+            let dead_starts = std::mem::take(&mut dead_ends);
+            for number in Vec::from_iter(self.at((account, nonce))) {
+                let bytes = self.sleepers[&number].copy.intent.clone();
+                if let Ok(intent) = Intent::decode(network, bytes)
+                    && match nonce - 1 == state.nonce {
+                        true => !state.has(&intent.old_commitment()),
+                        false => dead_starts.contains(&intent.old_commitment()),
+                    }
+                {
+                    dead_ends.push(intent.new_commitment());
+                    self.remove(number);
+                }
+            }
+            if dead_ends.is_empty() {
                 return;
             }
-            dead_end = Some(intent.new_commitment());
-            self.remove(number);
         }
     }
 
@@ -196,9 +223,7 @@ impl Dormant {
             return;
         };
         self.bytes -= size(&sleeper.copy);
-        if self.latest.get(&sleeper.slot) == Some(&number) {
-            self.latest.remove(&sleeper.slot);
-        }
+        self.by_slot.remove(&(sleeper.slot, number));
         if number >= self.orphans_below {
             self.by_copy.remove(&sleeper.copy_number);
         }

@@ -22,3 +22,22 @@ fn a_payment_is_not_accepted_while_a_sent_ancestor_has_a_rival() {
     assert_eq!(network.worlds[0].figures().folded, 2);
     assert!(last.waits() || last.reply().is_err() || !last.is_accepted());
 }
+
+#[test]
+fn a_standby_drops_a_chain_that_has_lost_though_it_never_hears_the_last_of_it() {
+    let mut network = Network::new(&[0, 1]);
+    let chain = network.worlds[0].chain(1, 5);
+    let phones = Vec::from_iter(chain.iter().map(|it| network.worlds[0].prove(it)));
+    network.run(500);
+    assert!(phones.iter().all(|it| it.is_accepted()));
+    let rival = network.worlds[0].rival(&chain[0], 0);
+    (network.worlds.iter_mut()).for_each(|it| it.commit_elsewhere(&rival));
+    network.worlds[1].feed_is_frozen = true;
+    network.run(500);
+    network.restart(0);
+    network.worlds[1].feed_is_frozen = false;
+    network.run(20_000);
+    for figures in network.worlds.iter().map(|it| it.figures()) {
+        assert_eq!((figures.jobs, figures.dormant_jobs), (0, 0));
+    }
+}
