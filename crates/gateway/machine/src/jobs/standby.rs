@@ -113,7 +113,9 @@ impl<C: Caller> Jobs<C> {
             TAKEN_UP_AT_ONCE,
         );
         let mut spare = Vec::new();
+        let tip = chain.map(Chain::tip).filter(|it| it.clock().leaps() > 0);
         for (dormant, duty) in peers.dormant() {
+            dormant.leapt_to = tip.map(|it| it.clock_ms);
             while left > 0
                 && duty == Duty::PutBack
                 && let Some(sleeper) = dormant.put_back()

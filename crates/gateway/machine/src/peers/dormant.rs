@@ -1,6 +1,7 @@
 //! One other gateway's accepted jobs, kept in case it fails. They are not even decoded until then.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
@@ -23,6 +24,8 @@ pub(crate) struct Sleeper {
     copy_number: u64,
     pub queued_since: Instant,
     pub ends: Instant,
+    /// Its intent's, which is read only once the chain clock has leapt. Until then `ends` is as good.
+    deadline: OnceCell<u64>,
     /// The job that it became, unless the table had it already.
     pub job: Option<JobId>,
 }
@@ -38,8 +41,15 @@ impl Sleeper {
             queued_since: now.checked_sub(span(copy.waited_ms)).unwrap_or(now),
             ends: now + span(copy.time_left_ms),
             copy,
+            deadline: OnceCell::new(),
             job: None,
         })
+    }
+
+    fn deadline(&self, network: &NetworkId) -> u64 {
+        let read =
+            || Intent::decode(network, self.copy.intent.clone()).map_or(0, |it| it.deadline());
+        *self.deadline.get_or_init(read)
     }
 
     /// With no witness it cannot be taken up.
@@ -62,6 +72,8 @@ pub(crate) struct Dormant {
     orphans_below: u64,
     awake_below: u64,
     swept_below: u64,
+    /// The tip's chain clock, if that has ever leapt.
+    pub leapt_to: Option<u64>,
     bytes: usize,
 }
 
@@ -182,6 +194,7 @@ impl Dormant {
             }
             let state = accounts.and_then(|accounts| accounts.get(&it.slot.0));
             if it.ends <= now
+                || self.leapt_to.is_some_and(|at| it.deadline(network) <= at)
                 || state.is_some_and(|state| state.nonce >= it.slot.1)
                 || (it.has_ended() && !self.may_have_child(it))
             {

@@ -41,3 +41,22 @@ fn a_standby_drops_a_chain_that_has_lost_though_it_never_hears_the_last_of_it() 
         assert_eq!((figures.jobs, figures.dormant_jobs), (0, 0));
     }
 }
+
+#[test]
+fn a_standby_drops_the_copies_whose_deadlines_the_chain_clock_has_leapt() {
+    let mut network = Network::new(&[0, 1]);
+    let world = &mut network.worlds[0];
+    let deadline = world.clock_ms() + 600_000;
+    let phone = world.prove(&world.changed(&world.first(1), |it| it.deadline = deadline));
+    network.run(500);
+    assert!(phone.is_accepted());
+    network.stopped = vec![0];
+    network.worlds[1].makes_blocks = false;
+    for _ in 0..24 {
+        let world = &mut network.worlds[1];
+        world.ledger.close((1 << 40) + world.clock_ms());
+        network.run(125);
+    }
+    let figures = network.worlds[1].figures();
+    assert_eq!((figures.jobs, figures.dormant_jobs), (0, 0));
+}
