@@ -11,11 +11,12 @@ The next stream sent the block from its start, which slowed every other gateway'
 in whole frames, so a feed's connection asks for frames of 64 KiB in place of 1 MiB. The longer patience after a failure
 stays, for a server that is slow to begin. More patience alone had cured one run, but would slow the flight from a dead feed.
 
-**The bug stays open.** One run of the first case with this fix, in a debug build on shared cores, still had 81% of the
-taps late, and its control none. From second 18 the gateways were level with the replicas, but the leader's link stayed
-full and transactions were being rejected. That looks like crush-1, in which gateways send unstored batches again, and
-which is not mended. A feed also still moves, and begins its block anew, when probes show a better replica.
+That alone was not enough: one run still had 81% of the taps late, with the gateways level and the leader's link full of rejected copies. That was
+[crush-1](crush-1-backlog-makes-gateways-fill-the-log-with-copies.md). With it mended, one run had none late and the replicas sent 112 MB, against 15% and 161 MB without, both on a crowded machine.
 
-**Test.** `a_block_that_takes_long_to_arrive_is_fetched_once`. Without word of the bytes, a block of 5 s is begun three times.
+A feed also moved whenever probes showed a better replica, and a large block makes its own sender's probes late. Now a block that has begun to arrive moves once, which gets it away from a sick replica, and then stays while its server serves.
+So a feed that trickles after that move is kept until its block is whole.
+
+**Test.** `a_block_that_takes_long_to_arrive_is_fetched_once`. Without word of the bytes, a block of 5 s is begun three times. Also `a_large_block_that_slows_whoever_sends_it_is_begun_only_twice`.
 
 **Cost.** Up to five more inputs a second for a gateway's machine, and 16 times the frames for a large block.
