@@ -40,7 +40,7 @@ The replicas keep their lease, for gateways of 0.5.0. The rule holds once every 
 
 ## What is left
 
-- A job that was written to the journal, and whose gateway died before any peer heard of it, comes back as a rival that nobody named. The window is the few milliseconds between the two, or a second if the gateway was cut off first.
+- A job that was written to the journal, and whose gateway died before any peer heard of it, came back as a rival that nobody named. That was [beacon-1](bugs/beacon-1-accepted-payment-loses-to-an-earlier-rival-that-a-returning-gateway-kept.md), since fixed.
 - Holds cover nonces and not notes. A payment that takes a revocable note along fails if the note's payer takes it back first.
 - A leap of the chain clock, or a new rulebook, still ends earlier promises.
 - The independent check got its accepted jobs from outages, so its faults now meet few or none. It needs a short pool.

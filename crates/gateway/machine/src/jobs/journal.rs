@@ -119,6 +119,7 @@ impl<C: Caller> Jobs<C> {
         journal.open(number, segment.jobs.len());
         let jobs = segment.jobs.into_iter();
         (journal.recovered).extend(jobs.map(|it| (number, segment.clock_ms, it)));
+        self.peers.is_recovering = journal.holds_recovered();
     }
 
     /// Takes up some of the recovered jobs. True if more are left.
@@ -129,14 +130,20 @@ impl<C: Caller> Jobs<C> {
         }
         for _ in 0..TAKEN_UP_AT_ONCE {
             let Some((segment, written, mut copy)) = self.journal.recovered.pop_front() else {
+                self.peers.is_recovering &= chain.is_none();
                 return false;
             };
             let since = chain.map_or(0, |it| clock_ms(it, out.now).saturating_sub(written));
             let since = millis(Duration::from_millis(since));
             copy.waited_ms = copy.waited_ms.saturating_add(since);
             copy.time_left_ms = copy.time_left_ms.saturating_sub(since);
-            if let Some(sleeper) = Sleeper::new(out.now, copy).filter(|it| it.ends > out.now) {
-                self.take_up(out, &sleeper, Some(segment));
+            let sleeper = Sleeper::new(out.now, copy).filter(|it| it.ends > out.now);
+            let id = sleeper.and_then(|it| self.take_up(out, &it, Some(segment)));
+            // Its account may have to be read first, and peers are not to promise its nonce meanwhile.
+            if let Some((chain, id)) = chain.zip(id)
+                && !self.table[id].intent.is_claim
+            {
+                self.hold_line(chain, out.now, id);
             }
             self.journal.release(segment);
         }

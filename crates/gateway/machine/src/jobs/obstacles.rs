@@ -20,6 +20,8 @@ pub enum Obstacle {
     NoStandby,
     #[error("a gateway has started or vanished, and what it had sent may still commit")]
     Strays,
+    #[error("a gateway is away, and its journal may hold payments that were accepted")]
+    UnknownJournal,
 }
 
 impl<C: Caller> Jobs<C> {
@@ -35,6 +37,7 @@ impl<C: Caller> Jobs<C> {
                 Obstacle::NoStandby,
             ),
             (peers.may_have_strays(), Obstacle::Strays),
+            (peers.any_journal_is_unknown(now), Obstacle::UnknownJournal),
         ];
         (obstacles.into_iter()).find_map(|(applies, why)| applies.then_some(why))
     }

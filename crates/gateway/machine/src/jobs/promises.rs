@@ -69,7 +69,9 @@ impl<C: Caller> Jobs<C> {
             is_checked && is_in_time && has_known_era && !is_lone_claim && obstacle.is_none();
         // Silence would have its sender copy it to gateways that can do no more.
         let waits_everywhere = self.pool_reach == PoolReach::LostByAll
-            || (is_queued && is_checked && obstacle == Some(Obstacle::Strays))
+            || (is_queued
+                && is_checked
+                && matches!(obstacle, Some(Obstacle::Strays | Obstacle::UnknownJournal)))
             || (self.blocks == Blocks::Stopped
                 && is_owners
                 && !is_sure
@@ -77,7 +79,9 @@ impl<C: Caller> Jobs<C> {
         if is_checked && !job.intent.is_claim {
             self.hold_line(chain, now, id);
         }
-        if is_sure {
+        // A promised job outlives cuts and restarts, so it must be one that every gateway knows.
+        let is_heeded = (self.table[id].hold).is_some_and(|it| it.0 <= self.peers.heeded(now));
+        if is_sure && is_heeded {
             self.promise(chain, out, id);
         }
         let is_durable = self.is_durable(id);
@@ -85,7 +89,6 @@ impl<C: Caller> Jobs<C> {
         let (is_safe, will_be) = match job.promise {
             _ if !is_sure => (false, false),
             Promise::Copied(copy) if self.peers.will_do(copy) => {
-                let is_heeded = job.hold.is_some_and(|it| it.0 <= self.peers.heeded(now));
                 (is_heeded && self.peers.is_confirmed(copy), true)
             }
             _ if self.peers.is_alone() => (true, true),

@@ -70,7 +70,9 @@ impl<C: Caller> Jobs<C> {
     }
 
     pub(super) fn must_hear_peers_first(&self, now: Instant, job: &Job<C>) -> bool {
-        (job.may_yield() && self.may_have_missed_holds(now))
+        let may_come_back =
+            || (self.peers).may_bring_rival(now, &job.slot(), job.intent.short_id());
+        (job.may_yield() && (self.may_have_missed_holds(now) || may_come_back()))
             || (job.reference()).is_some_and(|it| !self.peers.touch.may_send(now, it.height))
     }
 

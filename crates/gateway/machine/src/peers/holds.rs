@@ -34,6 +34,8 @@ pub(super) struct Hold {
     /// The highest of all if it is from an earlier run.
     number: u64,
     ends: Instant,
+    /// When another gateway held the same intent while this one's was silent.
+    pub taken_over: Option<Instant>,
 }
 
 /// Every peer's holds. One ends with the block that decides its nonce, or else at a review.
@@ -71,6 +73,16 @@ impl Holds {
         self.by_slot.get(slot).into_iter().flatten()
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Hold> {
+        self.by_slot.values().flatten()
+    }
+
+    /// Those for the same intent as this one.
+    pub fn twins_of(&mut self, told: &Promised) -> impl Iterator<Item = &mut Hold> {
+        let holds = slot_of(told).and_then(|slot| self.by_slot.get_mut(&slot));
+        (holds.into_iter().flatten()).filter(|it| it.intent == told.intent)
+    }
+
     /// A peer has restarted. Its holds last until its standby has had time to announce them as its own.
     pub fn orphan(&mut self, now: Instant, peer: u32, told: &Announcements) {
         for hold in (self.by_slot.values_mut().flatten()).filter(|it| it.peer == peer) {
@@ -101,6 +113,7 @@ impl Holds {
                 },
                 number: before.saturating_add(place),
                 ends: now + left.clamp(ACCEPT_AFTER, LONGEST_JOB),
+                taken_over: None,
             }));
         }
     }
@@ -160,6 +173,11 @@ impl Announcements {
         if self.lost <= word.promises_void {
             self.void = self.void.max(word.promises_void);
         }
+    }
+
+    /// No hold that the peer has sent in this run is missing here.
+    pub fn are_whole(&self) -> bool {
+        self.lost <= self.void
     }
 
     /// Whether a hold of this peer's is still in force.

@@ -3,6 +3,7 @@
 
 mod dormant;
 mod holds;
+mod journals;
 mod presence;
 
 use std::{
@@ -15,7 +16,7 @@ use tally_api::{
     pb::{Bulletin, JobCopy, Promised, bulletin::State},
 };
 use tally_health::Silence;
-use tally_protocol::{Keyring, NetworkId};
+use tally_protocol::{Keyring, LIFETIME_BLOCKS, NetworkId};
 
 pub(crate) use self::{
     dormant::{Dormant, Sleeper},
@@ -24,6 +25,7 @@ pub(crate) use self::{
 };
 use self::{
     holds::{Announcements, Holds},
+    journals::Journal,
     presence::{Calls, Strays, Touch},
 };
 use crate::{
@@ -50,6 +52,7 @@ struct Peer {
     is_revoked: bool,
     /// It has been found gone, and its strays are reckoned with.
     has_vanished: bool,
+    journal: Journal,
     /// Its last bulletin, without the copies. Absent while it is silent.
     word: Option<Bulletin>,
     heard_at: Option<Instant>,
@@ -187,6 +190,7 @@ pub(crate) struct Peers {
     holds: Holds,
     /// With no block before then, the dormant jobs are swept all the same.
     next_sweep: Option<Instant>,
+    next_settling: Option<Instant>,
     /// Copies have been voided since [`Self::take_voided`].
     has_voided: bool,
     /// The number of the last hold that was announced.
@@ -198,6 +202,8 @@ pub(crate) struct Peers {
     pub touch: Touch,
     /// The charter lists another gateway, met or not, or nothing says which there are.
     pub may_be_more: bool,
+    /// This gateway's journal has jobs that hold no nonce yet.
+    pub is_recovering: bool,
 }
 
 impl Peers {
@@ -209,6 +215,7 @@ impl Peers {
             all: BTreeMap::new(),
             holds: Holds::default(),
             next_sweep: None,
+            next_settling: None,
             has_voided: false,
             announced: 0,
             renewed: (0, None),
@@ -216,6 +223,7 @@ impl Peers {
             strays: Strays::default(),
             touch: Touch::default(),
             may_be_more: false,
+            is_recovering: false,
         }
     }
 
@@ -230,6 +238,7 @@ impl Peers {
             shares_zone,
             is_revoked: false,
             has_vanished: false,
+            journal: Journal::Unknown(now),
             word: None,
             heard_at: None,
             called_at: None,
@@ -253,6 +262,7 @@ impl Peers {
     ) -> Vec<JobId> {
         // Every peer that was told that there is room may have a window on its way.
         let has_room = self.dormant_bytes() < DORMANT_BYTES + DORMANT_BYTES / 4;
+        promised.iter().for_each(|it| self.note_takeover(now, it));
         let Some(peer) = self.all.get_mut(&from) else {
             return Vec::new();
         };
@@ -261,7 +271,8 @@ impl Peers {
         if incoming.run != word.run || peer.word.is_none() || needs_answer {
             peer.next_bulletin = now;
         }
-        if incoming.run != word.run {
+        let is_new_run = incoming.run != word.run;
+        if is_new_run {
             (incoming.run, incoming.received, incoming.lost) = (word.run, 0, 0);
             incoming.dormant.orphan_all();
             self.holds.orphan(now, from, &peer.announcements);
@@ -296,6 +307,8 @@ impl Peers {
         }
         let (received, lost) = (word.received, word.lost);
         peer.word = Some(word);
+        self.learn_of_journals(now, from, is_new_run);
+        let peer = self.all.get_mut(&from).expect("it was just found");
         // A later copy may rest on a lost ancestor, so none counts.
         if !peer.keeps_copies(self.run) || lost > peer.outgoing.void {
             self.has_voided |= peer.outgoing.void_all();
@@ -348,7 +361,11 @@ impl Peers {
             peer.has_vanished = has_vanished;
         }
         ledger.inspect(|it| self.strays.sound(*it));
-        self.touch.renew(now, self.counted_until(now), ledger)
+        let was_left_out = self.touch.renew(now, self.counted_until(now), ledger);
+        if was_left_out {
+            self.doubt_journals(now);
+        }
+        was_left_out
     }
 
     /// Until when no peer can take this gateway for gone: each that runs hears it, or the rosters tell them.
@@ -386,6 +403,7 @@ impl Peers {
             state.is_none_or(|it| it.nonce < *nonce)
                 && (holds.iter()).any(|it| self.all[&it.peer].announcements.upholds(now, it))
         });
+        self.settle_journals(now);
         if self.next_sweep <= Some(now) {
             self.next_sweep = Some(now + PEER_SILENCE);
             let total = self.dormant_jobs().max(1);
@@ -401,6 +419,10 @@ impl Peers {
     }
 
     pub fn block_came(&mut self, height: u64, rows: &[AccountRow]) {
+        // No gateway promises in a ledger's first blocks, and none has since without asking this one.
+        if self.height == 0 && height < LIFETIME_BLOCKS {
+            self.presume_empty_journals();
+        }
         (self.height, self.next_sweep) = (height, None);
         self.holds.settle(rows);
         (self.all.values_mut()).for_each(|it| it.announcements.reach(height));
@@ -524,6 +546,7 @@ impl Peers {
 
     /// Tells every peer soon, since any may have a rival. Returns the hold's number.
     pub fn announce(&mut self, now: Instant, hold: &Promised) -> u64 {
+        self.note_takeover(now, hold);
         for peer in self.all.values_mut() {
             peer.announcements.unsent.push_back(hold.clone());
             peer.next_bulletin = peer.next_bulletin.min(now + ANNOUNCE_WITHIN);
@@ -577,13 +600,16 @@ impl Peers {
         is_due
     }
 
-    /// Whether another intent holds this nonce at a peer, at least so firmly. A peer that is gone holds
-    /// nothing until it is back.
+    /// Whether another intent holds this nonce at a peer, at least so firmly. One at a peer that is gone
+    /// may come back and win, but nothing yields to it meanwhile.
     pub fn have_rival(&self, now: Instant, slot: &Slot, intent: u64, least: Grip) -> bool {
         let mut rivals = (self.holds.at(slot)).filter(|it| it.intent != intent && it.grip >= least);
         rivals.any(|hold| {
             let peer = &self.all[&hold.peer];
-            peer.announcements.upholds(now, hold) && !self.is_gone(peer)
+            match self.is_gone(peer) {
+                true => least < Grip::Firm && peer.alone_answers_for(now, hold),
+                false => peer.announcements.upholds(now, hold),
+            }
         })
     }
 
@@ -591,6 +617,7 @@ impl Peers {
         let is_due = |it: &Peer| it.next_bulletin <= now || !it.outgoing.unsent.is_empty();
         let to = *self.all.iter().find(|(_, it)| is_due(it))?.0;
         let is_full = self.dormant_bytes() >= DORMANT_BYTES;
+        let settled = self.settled(now);
         let peer = self.all.get_mut(&to)?;
         let (mut copies, mut bytes) = (Vec::new(), 0);
         while bytes < BULLETIN_BYTES
@@ -613,10 +640,12 @@ impl Peers {
             lost: peer.incoming.lost,
             is_full,
             height: Some(self.height),
+            settled,
             ..Bulletin::default()
         };
         peer.announcements
             .fill(&mut bulletin, self.announced, self.renewed.0);
+        bulletin.is_recovering = self.is_recovering || !peer.announcements.unsent.is_empty();
         if !peer.announcements.unsent.is_empty() {
             peer.next_bulletin = now;
         }

@@ -68,6 +68,8 @@ fn a_gateway_that_was_taken_for_gone_sends_none_of_the_payments_that_it_had() {
         let earlier = [world.rival(&payment[0], 0)];
         world.pool.wait = Duration::from_secs(12);
         world.prove_with(&earlier[0], crate::world::GOOD_WITNESS, 16_000);
+        // A rival that the others could name would keep them from promising.
+        network.cuts = vec![(2, 0), (2, 1)];
         network.run(100);
         if is_paused {
             network.stopped = vec![2];
@@ -213,4 +215,95 @@ fn the_first_blocks_after_a_stall_bring_no_promise() {
     assert!(phone.waits());
     world.run(1000);
     assert!(phone.is_accepted());
+}
+
+#[test]
+fn a_payment_that_no_peer_has_heard_of_outlives_neither_a_cut_nor_a_restart() {
+    for restarts in [false, true] {
+        let mut network = Network::new(&[0, 1, 2]);
+        let (payment, world) = (network.payments(1), &mut network.worlds[2]);
+        let earlier = [world.rival(&payment[0], 0)];
+        world.pool.wait = Duration::from_secs(12);
+        world.prove_with(&earlier[0], crate::world::GOOD_WITNESS, 60_000);
+        network.cuts = vec![(0, 2), (2, 0), (1, 2), (2, 1)];
+        network.run(100);
+        (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = true);
+        network.outwait_strays();
+        network.accept(&payment);
+        if restarts {
+            network.restart(2);
+        }
+        network.cuts.clear();
+        (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = false);
+        network.run(15_000);
+        assert_eq!(network.committed(2, &earlier), 0, "{restarts}");
+    }
+}
+
+#[test]
+fn a_nonce_is_not_promised_again_while_only_an_absent_gateways_journal_has_its_payment() {
+    // Its standby restarts with it, and the third gateway does or does not.
+    for all_restart in [false, true] {
+        let mut network = Network::new(&[0, 1, 2]);
+        let payment = network.payments(1);
+        network.accept(&payment);
+        let standby = network.dormant().iter().position(|it| *it == 1).unwrap();
+        network.stopped = vec![0];
+        network.restart(standby);
+        if all_restart {
+            network.restart(3 - standby);
+        }
+        network.outwait_strays();
+        network.run(2000);
+        let later = network.worlds[1].rival(&payment[0], 0);
+        let phones = [1, 2].map(|it| network.worlds[it].prove(&later));
+        network.run(1000);
+        assert!(!phones.iter().any(was_promised), "{all_restart}");
+
+        network.stopped.clear();
+        network.restart(0);
+        network.outwait_strays();
+        assert!((network.worlds.iter()).all(|it| it.figures().obstacle.is_none()));
+    }
+}
+
+#[test]
+fn gateways_that_restart_in_turn_tell_each_other_that_an_absent_one_has_left_nothing() {
+    let mut network = Network::new(&[0, 1, 2]);
+    network.stopped = vec![2];
+    for gateway in [0, 1, 0] {
+        network.outwait_strays();
+        network.restart(gateway);
+    }
+    network.outwait_strays();
+    network.accept(&network.payments(1));
+}
+
+#[test]
+fn a_claim_waits_for_a_gateway_that_restarts_later_than_the_rest_but_not_for_ever() {
+    for (all_restart, returns) in [(false, true), (true, true), (false, false), (true, false)] {
+        let mut network = Network::new(&[0, 1, 2]);
+        let payment = network.payments(1);
+        network.accept(&payment);
+        let standby = network.dormant().iter().position(|it| *it == 1).unwrap();
+        let third = 3 - standby;
+        network.stopped = vec![0];
+        network.restart(standby);
+        if all_restart {
+            network.restart(third);
+        }
+        network.run(4000);
+        let world = &mut network.worlds[third];
+        let claim = [claiming(world, &payment[0], 1)];
+        world.pool.wait = Duration::ZERO;
+        world.prove(&claim[0]);
+        network.run(10_000);
+        if returns {
+            network.stopped.clear();
+            network.restart(0);
+        }
+        network.run(if returns { 5000 } else { 20_000 });
+        let committed = network.committed(third, &claim);
+        assert_eq!(committed, usize::from(!returns), "{all_restart}");
+    }
 }

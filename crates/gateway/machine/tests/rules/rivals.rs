@@ -265,7 +265,8 @@ fn a_hold_ends_when_two_gateways_are_lost_with_its_job_and_stay_down() {
     let payment = network.payments(1);
     network.accept(&payment);
     network.stopped = vec![0, 1];
-    network.run(5000);
+    // Until then either may return with the payment in its journal.
+    network.run(tally_gateway_machine::limits::CLAIMS_WAIT.as_millis() as u64);
     assert!(claim_commits(&mut network, 2, &payment[0]));
 }
 
