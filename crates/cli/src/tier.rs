@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
+use tally_cluster::Operator;
 use tally_kernel::Address;
 use tally_page::views::parse_account;
 use tally_protocol::{Fee, NetworkId, Tier, Tiers};
@@ -21,6 +22,8 @@ pub enum Command {
         /// 0.4.0 cannot do. Until then it pays no fee, and the daily cap only bounds each transaction.
         #[arg(long, value_name = "COUNT")]
         plain_transactions: Option<u64>,
+        #[command(flatten)]
+        timing: Timing,
     },
     /// Print a certificate that puts one account in a tier of its own. Its wallet must add it.
     Issue {
@@ -35,12 +38,36 @@ pub enum Command {
         days: u16,
     },
     /// Let the present officers issue certificates. Those of any other officer stop counting.
-    Officers,
+    Officers {
+        #[command(flatten)]
+        timing: Timing,
+    },
     /// Show the base tier, and whose certificates count.
     Show {
         #[arg(long)]
         json: bool,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Timing {
+    /// Do not wait for the payments that gateways have called accepted. The new rules may end them.
+    #[arg(long)]
+    now: bool,
+}
+
+impl Timing {
+    async fn run(
+        &self,
+        operator: &Operator,
+        order: impl Future<Output = Result<u64>>,
+    ) -> Result<u64> {
+        let say = || eprintln!("Waiting for the payments that gateways have called accepted.");
+        match self.now {
+            true => order.await,
+            false => operator.between_promises(say, order).await,
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -103,6 +130,7 @@ pub async fn run(args: Args) -> Result<()> {
         Command::Base {
             terms,
             plain_transactions,
+            timing,
         } => {
             let base = terms.tier(&network, "base".to_owned())?;
             ensure!(
@@ -114,7 +142,7 @@ pub async fn run(args: Args) -> Result<()> {
             };
             println!(
                 "The base tier is in force as of block {}.",
-                operator.amend_tiers(set).await?
+                timing.run(&operator, operator.amend_tiers(set)).await?
             );
         }
         Command::Issue {
@@ -132,8 +160,8 @@ pub async fn run(args: Args) -> Result<()> {
                 Certificate(operator.issue_tier(account, tier, days).await?.into())
             );
         }
-        Command::Officers => {
-            let height = operator.name_tier_officers().await?;
+        Command::Officers { timing } => {
+            let height = timing.run(&operator, operator.name_tier_officers()).await?;
             println!(
                 "As of block {height}, only the present officers' and the authority's certificates count."
             );

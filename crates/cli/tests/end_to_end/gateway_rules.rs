@@ -193,6 +193,21 @@ async fn accepted_payments_outlive_a_kill_of_every_gateway() {
 }
 
 #[tokio::test]
+async fn new_tiers_wait_for_the_accepted_payments_that_they_would_refuse() {
+    let network = with_one_slot().await;
+    let payments = chain(&network, &mut network.account(), 3).await;
+    accept(&network, &payments).await;
+    let base = ["tier", "base", "--daily-cap=500", "--plain-transactions=0"];
+    network.tally(&base).await.text();
+    let last = &payments[2].intent;
+    let outcome = network
+        .gateway(1)
+        .ask(outcome_of(last).at_least(network.tip().await.height));
+    network.receipt(last, outcome.await.unwrap());
+    network.finish().await;
+}
+
+#[tokio::test]
 async fn a_stopping_gateway_stays_until_another_has_its_accepted_payments() {
     let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;
@@ -251,8 +266,14 @@ pub async fn wait_for_promises(network: &Network) {
     detail_becomes(network, "not_accepting_because", Value::is_null).await;
 }
 
-/// Has gateway 0 accept the payments behind 8 s of others, and then kills the replicas.
 async fn accept_before_an_outage(network: &Network, payments: &[SignedIntent]) {
+    accept(network, payments).await;
+    let replicas = network.nodes_of(Role::Replica);
+    replicas.iter().for_each(|it| network.kill(*it));
+}
+
+/// Has gateway 0 accept the payments behind 8 s of others.
+async fn accept(network: &Network, payments: &[SignedIntent]) {
     detail_becomes(network, "accounts_loaded", |it| it == true).await;
     wait_for_promises(network).await;
     let (gateway, payee, tip) = (network.gateway(0), network.account(), network.tip().await);
@@ -267,8 +288,6 @@ async fn accept_before_an_outage(network: &Network, payments: &[SignedIntent]) {
             "{outcome:?}"
         );
     }
-    let replicas = network.nodes_of(Role::Replica);
-    replicas.iter().for_each(|it| network.kill(*it));
 }
 
 async fn commits_after_the_outage(network: &Network, gateway: u32, payment: &SignedIntent) {

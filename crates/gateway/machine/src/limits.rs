@@ -120,6 +120,8 @@ pub const ROSTER_PERIOD: Duration = part(PEER_SILENCE, 1, 2);
 pub const ROSTER_MEMORY: Duration = part(ROSTER_PERIOD, 3, 1);
 /// A failed gateway's holds last this long, by when its standby has announced those that still have a job.
 pub const ORPHANED_HOLD: Duration = part(PEER_SILENCE, 3, 1);
+/// The operator renews it until a new rulebook is in a block. Every dispatcher in use has that before it ends.
+pub const PROMISES_PAUSE: Duration = part(STALL, 5, 2);
 /// Claims wait this long for an absent gateway whose journal may hold their nonces. Machines that lost
 /// power together are back within it, and one that never returns must not stop every claim.
 pub const CLAIMS_WAIT: Duration = part(tally_timing::RESTART, 3, 1);

@@ -54,6 +54,7 @@ pub(crate) enum Input {
     /// The gateways in node.toml.
     Listed(Vec<pb::RosterEntry>),
     Roster(RosterAnswer),
+    Pause(tokio::sync::oneshot::Sender<pb::OpenPromises>),
     Bulletin(u32, pb::Bulletin, OwnedSemaphorePermit),
     StreamEnded(StreamId, Option<u32>),
 }
@@ -246,6 +247,7 @@ impl Driver {
                 self.streams.copies.send_to(grant.copy_to);
                 machine.handle_grant(now, stream, &grant);
             }
+            Input::Pause(reply) => _ = reply.send(machine.pause_promises(now)),
             Input::Listed(entries) => self.meet(now, &entries),
             Input::Roster(answer) => {
                 self.meet(now, &answer.entries);

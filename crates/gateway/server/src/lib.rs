@@ -8,6 +8,7 @@ mod journal;
 mod metrics;
 mod mirrors;
 mod peers;
+mod promises;
 mod streams;
 mod traces;
 
@@ -51,6 +52,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let (door, calls) = Door::new(keyring, directory, driver.gate(), figures.clone(), metrics);
     let (health, drained) = (HealthReporter::new(), CancellationToken::new());
     let standby = peers::service(driver.inbox());
+    let promises = promises::service(driver.inbox());
     let mut tasks = JoinSet::new();
     tasks.spawn_on(driver.run(calls, shutdown.clone()), &threads::home());
     tasks.spawn(report_health(figures.clone(), health.clone()));
@@ -66,6 +68,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let health = HealthServer::new(HealthService::from_health_reporter(health));
     let routes = Routes::new(health.max_decoding_message_size(SIDE_MESSAGE_BYTES))
         .add_service(standby)
+        .add_service(promises)
         .add_service((reflection().build_v1()?).max_decoding_message_size(SIDE_MESSAGE_BYTES))
         .add_service((reflection().build_v1alpha()?).max_decoding_message_size(SIDE_MESSAGE_BYTES));
     serve_gateway(&folder, door, routes, listener, drained).await

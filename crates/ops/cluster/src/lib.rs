@@ -22,6 +22,7 @@ mod operator;
 mod orderer;
 mod ports;
 mod process;
+mod promises;
 mod reading;
 mod register;
 mod replacing;

@@ -10,6 +10,8 @@ use tally_protocol::{
 
 use crate::Operator;
 
+const UNOPENED: &str = "the network has no rulebook yet: finish `tally upgrade` first";
+
 fn rulebooks(register: &Register) -> impl Iterator<Item = &Rulebook> {
     let changes = register.history().iter().flat_map(|it| &it.changes);
     changes.filter_map(|change| match change {
@@ -45,15 +47,19 @@ impl Operator {
         Ok(tiers.is_some_and(|it| it.officers.iter().any(|key| register.is_revoked(key))))
     }
 
-    /// Orders a rulebook with what `change` makes of the tiers, and returns a height at which it holds.
-    pub async fn amend_tiers(&self, change: impl Fn(&mut Tiers, &Register)) -> Result<u64> {
+    pub(crate) async fn check_tiers_can_change(&self) -> Result<()> {
         let is_officer = self.folder().config.role == Role::Officer;
         ensure!(!is_officer, AmendmentError::BeyondAnOfficer);
         self.wait_for_ledger("rulebook").await?;
-        let unopened = "the network has no rulebook yet: finish `tally upgrade` first";
-        ensure!(self.has_register()?, unopened);
+        ensure!(self.has_register()?, UNOPENED);
+        Ok(())
+    }
+
+    /// Orders a rulebook with what `change` makes of the tiers, and returns a height at which it holds.
+    pub async fn amend_tiers(&self, change: impl Fn(&mut Tiers, &Register)) -> Result<u64> {
+        self.check_tiers_can_change().await?;
         self.amend_register("rulebook", |register| {
-            let in_force = register.rulebook().context(unopened)?;
+            let in_force = register.rulebook().context(UNOPENED)?;
             let mut tiers = in_force.tiers().cloned().unwrap_or_default();
             change(&mut tiers, register);
             Ok(vec![Change::Rulebook(

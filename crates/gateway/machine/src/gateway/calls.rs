@@ -1,6 +1,6 @@
 //! A call whose turn has come: whether it is sent away, and which part of the gateway takes it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
 use tally_protocol::VERSION;
@@ -14,6 +14,11 @@ use crate::{
 };
 
 impl<C: Caller> Gateway<C> {
+    /// The operator's call before a new rulebook.
+    pub fn pause_promises(&mut self, now: Instant) -> pb::OpenPromises {
+        self.jobs.pause_promises(now)
+    }
+
     pub(super) fn serve(&mut self, arrival: Arrival<C>) {
         if let Some(refusal) = self.refusal_for(&arrival.call) {
             return self.out.refuse(arrival.caller, arrival.client, refusal);

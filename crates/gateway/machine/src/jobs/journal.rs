@@ -88,6 +88,11 @@ impl Journal {
             || (self.writing.as_ref()).is_some_and(|(since, _)| now >= *since + PEER_SILENCE)
     }
 
+    /// Whether any promised job has yet to end.
+    pub fn has_jobs(&self) -> bool {
+        !self.unwritten.is_empty() || self.needs.values().any(|it| *it > 0)
+    }
+
     /// Jobs wait for the first block, and no peer is known to have them.
     pub fn holds_recovered(&self) -> bool {
         !self.recovered.is_empty()

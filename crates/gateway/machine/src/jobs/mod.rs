@@ -88,6 +88,8 @@ pub(crate) struct Jobs<C> {
     catching_up_until: Instant,
     /// When it could last have said "accepted", or else when it started.
     could_promise_at: Instant,
+    /// The rulebook may change until then, so no earlier check of a witness is grounds for a promise.
+    paused_until: Option<Instant>,
     blocks: Blocks,
     pub admission: Admission,
     /// The jobs that [`Job::is_being_proved`].
@@ -132,6 +134,7 @@ impl<C: Caller> Jobs<C> {
             last_tick: now,
             catching_up_until: now + PEER_SILENCE,
             could_promise_at: now,
+            paused_until: None,
             blocks: Blocks::Coming,
             table: Table::default(),
             marked: VecDeque::new(),

@@ -2,8 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use tally_api::pb::OpenPromises;
+
 use super::Jobs;
-use crate::{Caller, chain::Chain};
+use crate::{Caller, chain::Chain, limits::PROMISES_PAUSE};
 
 /// The first that applies is named.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -22,6 +24,8 @@ pub enum Obstacle {
     Strays,
     #[error("a gateway is away, and its journal may hold payments that were accepted")]
     UnknownJournal,
+    #[error("the operator is changing the rulebook")]
+    Paused,
 }
 
 impl<C: Caller> Jobs<C> {
@@ -38,8 +42,17 @@ impl<C: Caller> Jobs<C> {
             ),
             (peers.may_have_strays(), Obstacle::Strays),
             (peers.any_journal_is_unknown(now), Obstacle::UnknownJournal),
+            (Some(now) < self.paused_until, Obstacle::Paused),
         ];
         (obstacles.into_iter()).find_map(|(applies, why)| applies.then_some(why))
+    }
+
+    pub fn pause_promises(&mut self, now: Instant) -> OpenPromises {
+        self.paused_until = Some(now + PROMISES_PAUSE);
+        OpenPromises {
+            has_any: self.journal.has_jobs(),
+            others: self.peers.unsettled(now),
+        }
     }
 
     /// With the time for which one or another has stood.

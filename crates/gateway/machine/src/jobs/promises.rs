@@ -64,14 +64,18 @@ impl<C: Caller> Jobs<C> {
         // The kernel does not check the era that an approval names.
         let has_known_era =
             job.intent.newest_era <= Some(self.keyring.era_of(chain.tip().next_position()));
-        let obstacle = self.obstacle(chain, now);
+        let is_from_a_pause = !job.is_promised() && Some(job.arrived) < self.paused_until;
+        let obstacle = (self.obstacle(chain, now)).or(is_from_a_pause.then_some(Obstacle::Paused));
         let is_sure =
             is_checked && is_in_time && has_known_era && !is_lone_claim && obstacle.is_none();
         // Silence would have its sender copy it to gateways that can do no more.
         let waits_everywhere = self.pool_reach == PoolReach::LostByAll
             || (is_queued
                 && is_checked
-                && matches!(obstacle, Some(Obstacle::Strays | Obstacle::UnknownJournal)))
+                && matches!(
+                    obstacle,
+                    Some(Obstacle::Strays | Obstacle::UnknownJournal | Obstacle::Paused)
+                ))
             || (self.blocks == Blocks::Stopped
                 && is_owners
                 && !is_sure

@@ -66,6 +66,13 @@ impl Peers {
         }
     }
 
+    /// The peers that may have promised jobs.
+    pub fn unsettled(&self, now: Instant) -> Vec<u32> {
+        let may_have = |it: &Peer| it.journal == Journal::Named || it.has_unknown_journal(now);
+        let unsettled = self.all.iter().filter(|(_, it)| may_have(it));
+        unsettled.map(|(index, _)| *index).collect()
+    }
+
     /// Call it with each bulletin, once that is the peer's `word`.
     pub(super) fn learn_of_journals(&mut self, now: Instant, from: u32, is_new_run: bool) {
         let peer = self.all.get_mut(&from).expect("it has just spoken");

@@ -307,3 +307,26 @@ fn a_claim_waits_for_a_gateway_that_restarts_later_than_the_rest_but_not_for_eve
         assert_eq!(committed, usize::from(!returns), "{all_restart}");
     }
 }
+
+#[test]
+fn a_pause_tells_of_open_promises_and_no_job_from_before_its_end_is_promised() {
+    let mut network = Network::new(&[0, 1]);
+    let pause = |network: &mut Network| {
+        let world = &mut network.worlds[0];
+        world.gateway.pause_promises(world.now)
+    };
+    let payments = network.payments(3);
+    network.accept(&payments[..1]);
+    let open = pause(&mut network);
+    assert!(open.has_any && open.others == [1]);
+    network.run(4000);
+    for wait_ms in [0, 2000] {
+        network.run(wait_ms);
+        let phone = network.worlds[0].prove(&payments[1]);
+        network.run(100);
+        assert!(phone.is_only_queued());
+    }
+    network.accept(&payments[2..]);
+    network.run(11_000);
+    assert!(!pause(&mut network).has_any);
+}

@@ -1,0 +1,41 @@
+# caveat-6: a new base tier ended a payment that was accepted
+
+## Found by
+
+A model that tested the manual's limits and warnings.
+
+## How it showed
+
+A payment of 250 heard `accepted` in a short pool. The operator ran `tier base --daily-cap 50000 --plain-transactions 0`, and the payment never committed.
+
+## Cause
+
+A witness is checked under one rulebook and proved under the next, which may refuse it. Nothing tied a new rulebook to the promises that were open.
+
+## Fix
+
+`tier base` and `tier officers` pause `accepted` at every gateway, wait until no promised job is left, and only then order the rulebook. The pause is a lease of 5 s that the command renews, so one that is killed leaves nothing behind.
+A job that came before the pause ended is never promised, as its check may be of the old rules.
+
+Each gateway names the others whose journals may have jobs. If one of those does not answer, the command refuses, and `--now` goes on.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Only wait until no gateway holds a promise | In an overload that never happens, and otherwise a promise can be made just after the look |
+| Announce the rulebook in the register, and check witnesses under both | A new format, a second check, and a bound on a promise's length |
+| Prove a promised job under its old rulebook | The ledger would have to trust a gateway's word on which jobs are old |
+
+## What it does not cover
+
+- Revoking an officer changes the rulebook at once, since that answers a theft. It can end an accepted payment that relies on that officer's certificate.
+- By reading: a dispatcher remembers a queued job's check. A copy that reaches a second gateway after the pause, while the first is still queued from before it, can be promised on the old check.
+
+## Test
+
+`new_tiers_wait_for_the_accepted_payments_that_they_would_refuse`, end to end, and `a_pause_tells_of_open_promises_and_no_job_from_before_its_end_is_promised` among the gateway's.
+
+## Cost
+
+In an overload the command takes as long as the promised queue. Nobody hears `accepted` meanwhile, nor for 5 s afterwards.
