@@ -42,6 +42,13 @@ The replicas keep their lease, for gateways of 0.5.0. The rule holds once every 
 
 - A job that was written to the journal, and whose gateway died before any peer heard of it, came back as a rival that nobody named. That was [beacon-1](bugs/beacon-1-accepted-payment-loses-to-an-earlier-rival-that-a-returning-gateway-kept.md), since fixed.
 - Holds cover nonces and not notes. A payment that takes a revocable note along fails if the note's payer takes it back first.
-- A leap of the chain clock, or a new rulebook, still ends earlier promises.
-- The independent check got its accepted jobs from outages, so its faults now meet few or none. It needs a short pool.
-- The tests' longer start showed an older fault. `only_an_outage_that_held_a_crowd_has_wallets_defer_and_only_for_a_while` passes if its outage begins at 3 s or 14 s, and fails at 3.5 s or 9 s, before this change as after it. Probably the waiting reads are answered before the first block comes, and so are not counted as a backlog.
+- A leap of the chain clock still ends earlier promises, but it now takes [a restart of the gateways too](bugs/caveat-20-accepted-payment-is-dropped-by-a-reboot-of-seconds.md). New tiers [wait for them](bugs/caveat-6-new-tier-ends-an-accepted-payment.md).
+
+## Two tests that the change had eased
+
+The independent check got its accepted jobs from outages, so its faults met few or none. Those faults now begin in a short pool, and strike once the client has left a job far back in it. A run fails unless a gateway was killed with such a job open.
+A pool of one slot was not enough in the short run, whose proofs take no time. Timer proofs there would have ended its test of forged ones, so these faults have a run of their own.
+
+The gateway tests' longer start hid an older fault. `only_an_outage_that_held_a_crowd_has_wallets_defer_and_only_for_a_while` passed if its outage began at 3 s or 14 s, and failed at 3.5 s or 9 s.
+The crowd was counted when the first block came. But a replica that is back may answer every read before the feed brings a block, and then no wallet was told to put off its claims.
+The gateway now counts the most reads that have waited since the last block, and the test tries all four moments.

@@ -19,13 +19,21 @@ use crate::{
 
 #[derive(Default)]
 pub(crate) struct Backlog {
+    /// The most reads that have waited at once since the last block.
+    most_reads: usize,
     defer: Duration,
     clearing: Option<Range<Instant>>,
 }
 
 impl Backlog {
-    /// So many calls were `waiting` when the block `next` came.
-    pub fn block_came(&mut self, now: Instant, tip: &Header, next: &Header, waiting: usize) {
+    /// A replica that is back may answer them all before its first block comes.
+    pub fn reads_wait(&mut self, count: usize) {
+        self.most_reads = self.most_reads.max(count);
+    }
+
+    /// So many `jobs` were waiting when the block `next` came.
+    pub fn block_came(&mut self, now: Instant, tip: &Header, next: &Header, jobs: usize) {
+        let waiting = jobs + std::mem::take(&mut self.most_reads);
         let due_ms = tip.clock_ms.saturating_add(tip.interval_ms.into());
         let outage = Duration::from_millis(next.clock_ms.saturating_sub(due_ms));
         // Over twice the outage's length, its claims add half to their usual rate.

@@ -86,8 +86,9 @@ impl<C: Caller> Gateway<C> {
                 return chain.revoked.extend(block.revoked);
             }
             Some(chain) if header.parent == chain.tip().hash() => {
-                let waiting = self.jobs.figures(now).jobs + self.out.reads.len();
-                (self.out.backlog).block_came(now, chain.tip(), &header, waiting);
+                let jobs = self.jobs.figures(now).jobs;
+                self.out.backlog.reads_wait(self.out.reads.len());
+                (self.out.backlog).block_came(now, chain.tip(), &header, jobs);
                 chain.push(now, header, signed, block.notes.take());
                 chain
             }

@@ -20,6 +20,7 @@ impl<C: Caller> Gateway<C> {
     }
 
     pub(super) fn serve(&mut self, arrival: Arrival<C>) {
+        self.out.backlog.reads_wait(self.out.reads.len());
         if let Some(refusal) = self.refusal_for(&arrival.call) {
             return self.out.refuse(arrival.caller, arrival.client, refusal);
         }

@@ -217,12 +217,12 @@ fn a_payer_who_asks_just_after_an_outage_is_not_shed_with_the_other_reads() {
 
 #[test]
 fn only_an_outage_that_held_a_crowd_has_wallets_defer_and_only_for_a_while() {
-    for (outage_ms, crowd, expected_s) in [
-        (4000, 20_000, 7..10),
-        (4000, 100, 0..1),
-        (1000, 20_000, 0..1),
-    ] {
-        let mut world = World::new();
+    // Whether the reads or the first block come first depends on when the outage begins.
+    let crowded = [3000, 3500, 9000, 14_000].map(|start_ms| (start_ms, 4000, 20_000, 7..10));
+    let others = [(3500, 4000, 100, 0..1), (3500, 1000, 20_000, 0..1)];
+    for (start_ms, outage_ms, crowd, expected_s) in crowded.into_iter().chain(others) {
+        let mut world = World::starting(Default::default());
+        world.run(start_ms);
         let read = Call::Account(world.first(1).account());
         set_ledger_up(&mut world, false);
         world.run(outage_ms);
@@ -236,7 +236,7 @@ fn only_an_outage_that_held_a_crowd_has_wallets_defer_and_only_for_a_while() {
         };
         assert!(
             expected_s.contains(&defer_after(2000).as_secs()),
-            "{outage_ms} ms, {crowd}"
+            "{outage_ms} ms from {start_ms}, {crowd}"
         );
         assert_eq!(defer_after(8000), Duration::ZERO);
         assert!(phones.iter().all(|it| it.reply().is_ok()));
