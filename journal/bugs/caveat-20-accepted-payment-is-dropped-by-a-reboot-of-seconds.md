@@ -6,24 +6,32 @@ A model that tested the manual's limits and warnings.
 
 ## How it showed
 
-A payment heard `accepted` 3 s after every replica was killed. Their machines came back with no measure of the outage, the clock leapt, and the payment expired.
+A payment with 120 s to live heard `accepted`, before or just after every replica was killed. Their machines came back 5 s later with no measure of the outage, the clock leapt, and the payment expired.
 
 ## Cause
 
-Gateways promised for 20 s with no block, and a leap passes every deadline.
+Gateways promised for 20 s with no block. And only replicas measured an outage, though the gateways had run through it.
 
 ## Fix
 
-In part. Nobody hears `accepted` while no blocks come. A payment that was accepted *before* the outage still expires in a leap.
+Nobody hears `accepted` while no blocks come.
+
+Each call of a gateway to a replica's roster says how long ago its newest block came. A leader with no other measure takes that, if its own date gives the same length to within 2 s.
 
 ## Tried and wrong guesses
 
-Gateways that kept running could bound the outage for the replicas. That makes the ledger's clock trust gateways, and was not built.
+The first fix stopped at the first part, since the second would make the ledger's clock trust gateways. A thief with one gateway could then end every reclaim window and recovery delay, or keep a deadline open.
+[Dates alone](../leaps.md) cannot be trusted either. But the two fail for unrelated reasons, so each checks the other, and a disagreement still leaps. A thief gains at most 2 s, unless the leader's date is wrong as well.
+
+## What no design can remove
+
+If the gateways' machines restart too, as under `tally up`, no clock has run through the outage. Take two histories: an outage of 5 s, and one of an hour after which the dates come back 3,595 s slow.
+Every disk and every clock reads the same in both, so the network does the same in both. If it commits the payment, then in the second it does so an hour after its payer gave up and paid another way. So it must commit it in neither, or trust the date.
 
 ## Test
 
-`a_payment_in_an_outage_is_not_called_accepted_and_commits_though_its_phone_has_left`, end to end.
+`accepted_payments_outlive_a_restart_of_every_replicas_machine` and `a_payment_in_an_outage_is_not_called_accepted_and_commits_though_its_phone_has_left`, end to end, and `a_gateway_measures_an_outage_only_if_the_date_agrees`.
 
 ## Cost
 
-Phones stay online through an outage.
+Phones stay online through an outage. A leap comes up to a second later, while the leader waits for a gateway's call. A gateway whose call comes later still is not waited for.

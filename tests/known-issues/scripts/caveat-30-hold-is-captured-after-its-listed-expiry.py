@@ -12,7 +12,7 @@ def case(net):
     net.up()
     guest, hotel = net.wallet("guest", 1000), net.wallet("hotel", 1)
     hold = guest("hold", hotel.address, 50, "--expires-in", "15s")["hold"]
-    net.kill(*net.all("replica"))
+    net.kill(*net.all("replica"), *net.all("gateway"))
     time.sleep(25)
     CONTROL or net.new_boot()
     net.start().ready()

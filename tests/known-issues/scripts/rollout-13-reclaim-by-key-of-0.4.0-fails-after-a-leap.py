@@ -20,7 +20,7 @@ def case(net):
     bank("pay", ann.address, 10_000)
     ann("pay", bob.address, 5000, "--key", "deposit", "--reclaim-after", "60s")
     replicas = net.all("replica")
-    net.kill(*replicas)
+    net.kill(*replicas, *net.all("gateway"))
     if not CONTROL:
         for it in replicas:
             (net.hosts / it / "chain-clock").unlink()

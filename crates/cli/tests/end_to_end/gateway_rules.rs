@@ -193,17 +193,28 @@ async fn accepted_payments_outlive_a_kill_of_every_gateway() {
 }
 
 #[tokio::test]
+async fn accepted_payments_outlive_a_restart_of_every_replicas_machine() {
+    let network = with_one_slot().await;
+    let payments = chain(&network, &mut network.account(), 3).await;
+    accept_before_an_outage(&network, &payments).await;
+    for replica in network.nodes_of(Role::Replica) {
+        _ = std::fs::remove_file(network.folder_path(replica).join("chain-clock"));
+    }
+    commits_after_the_outage(&network, 1, &payments[2]).await;
+    assert_eq!(network.tip().await.clock().leaps(), 0);
+    network.finish().await;
+}
+
+#[tokio::test]
 async fn new_tiers_wait_for_the_accepted_payments_that_they_would_refuse() {
     let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;
     accept(&network, &payments).await;
     let base = ["tier", "base", "--daily-cap=500", "--plain-transactions=0"];
-    network.tally(&base).await.text();
+    network.tally(&base).await.success();
     let last = &payments[2].intent;
-    let outcome = network
-        .gateway(1)
-        .ask(outcome_of(last).at_least(network.tip().await.height));
-    network.receipt(last, outcome.await.unwrap());
+    let call = outcome_of(last).at_least(network.tip().await.height);
+    network.receipt(last, network.gateway(1).ask(call).await.unwrap());
     network.finish().await;
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use tally_api::{Call, Cause};
 use tally_kernel::{Draft, Moment, Note, Reclaim};
-use tally_node::Peer;
+use tally_node::{Peer, Role};
 use tally_proof::Effort;
 use tally_protocol::{ChainTime, Grant, Hash, Namespace, NeverReason, encode};
 
@@ -17,11 +17,13 @@ const HOUR_MS: u64 = 3_600_000;
 
 /// As on new machines, where no uptime says how long they were down.
 fn restart_with_no_uptimes(network: &Network) {
-    let replicas = [0, 1, 2].map(Peer::replica);
-    replicas.iter().for_each(|it| network.kill(*it));
-    for replica in replicas {
-        _ = fs::remove_file(network.folder_path(replica).join("chain-clock"));
-        network.start(replica).unwrap();
+    let nodes = [Role::Replica, Role::Gateway]
+        .map(|it| network.nodes_of(it))
+        .concat();
+    nodes.iter().for_each(|it| network.kill(*it));
+    for node in nodes {
+        _ = fs::remove_file(network.folder_path(node).join("chain-clock"));
+        network.start(node).unwrap();
     }
 }
 
@@ -31,6 +33,7 @@ async fn leap(network: &Network) {
     restart_with_no_uptimes(network);
     let leapt = async || (network.tip().await.clock().leaps() > before.leaps()).then_some(());
     eventually("the clock leaps", leapt).await;
+    network.tally(&["status", "--wait", "60"]).await.success();
 }
 
 #[tokio::test]

@@ -230,6 +230,7 @@ impl Driver {
             Input::Read(id, reply) => machine.handle_read(now, id, reply),
             Input::Probe(replica, probed) => machine.handle_probe(now, replica, probed),
             Input::Block(block, _room) => {
+                self.peers.block_came(now, block.header().clock_ms);
                 (block.revoked().iter()).for_each(|key| self.tls.refuse_key(*key));
                 machine.handle_block(now, *block);
                 self.flush();

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use anyhow::Result;
 use tally_api::pb::{
-    Bulletin, RosterEntry, TellResponse,
+    Bulletin, LastBlock, RosterEntry, TellResponse,
     roster_client::RosterClient,
     standby_client::StandbyClient,
     standby_server::{self, StandbyServer},
@@ -16,7 +16,7 @@ use tally_gateway_machine::{
 use tally_node::{NodeFolder, Peer, Role, Tls, threads};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::{
-    sync::{Semaphore, broadcast},
+    sync::{Semaphore, broadcast, watch},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -43,6 +43,7 @@ pub(crate) struct Peers {
     /// Those that node.toml lists are dialled as it says, whatever a roster does.
     listed: Vec<RosterEntry>,
     links: BTreeMap<u32, Outgoing>,
+    last_block: watch::Sender<Option<(u64, Instant)>>,
     _asking: JoinSet<()>,
 }
 
@@ -54,7 +55,7 @@ impl Peers {
             gateway,
             address: address.clone(),
             zone: config.zone_of(address).to_owned(),
-            silent_ms: None,
+            ..RosterEntry::default()
         };
         let mut listed: Vec<_> = (0..).zip(&config.gateways).map(entry).collect();
         listed.retain(|it| !it.address.is_empty());
@@ -69,20 +70,34 @@ impl Peers {
                 .or(config.listen.map(|it| it.to_string()))
                 .unwrap_or_default(),
             zone: config.zone.clone(),
-            silent_ms: None,
+            ..RosterEntry::default()
         };
-        let mut asking = JoinSet::new();
+        let (mut asking, last_block) = (JoinSet::new(), watch::Sender::new(None));
         let channels = (folder.tls).channels(Role::Replica, &folder.replica_places())?;
         for (replica, channel) in channels.into_iter().enumerate() {
-            asking.spawn(keep_asking(replica, channel, own.clone(), inbox.clone()));
+            asking.spawn(keep_asking(
+                replica,
+                channel,
+                own.clone(),
+                last_block.subscribe(),
+                inbox.clone(),
+            ));
         }
         Ok(Self {
             tls: folder.tls.clone(),
             zone: config.zone.clone(),
             listed,
             links: BTreeMap::new(),
+            last_block,
             _asking: asking,
         })
+    }
+
+    /// A stream may begin with a block that came long ago.
+    pub fn block_came(&self, now: Instant, clock_ms: u64) {
+        if self.last_block.borrow().is_none_or(|it| it.0 < clock_ms) {
+            self.last_block.send_replace(Some((clock_ms, now)));
+        }
     }
 
     /// Dials a gateway that is new or has moved, and then says whether it shares this one's zone.
@@ -114,11 +129,21 @@ impl Peers {
     }
 }
 
-async fn keep_asking(replica: usize, channel: Channel, own: RosterEntry, inbox: Inbox) {
+async fn keep_asking(
+    replica: usize,
+    channel: Channel,
+    mut own: RosterEntry,
+    last_block: watch::Receiver<Option<(u64, Instant)>>,
+    inbox: Inbox,
+) {
     let mut client = RosterClient::new(channel);
     loop {
         // Timed from the call's start, so that a long round trip does not let the lease lapse.
         let (asked, next_call) = (Instant::now(), sleep(ROSTER_PERIOD));
+        own.last_block = last_block.borrow().map(|(clock_ms, came)| LastBlock {
+            clock_ms,
+            age_ms: came.elapsed().as_millis() as u64,
+        });
         if let Ok(Ok(answer)) = timeout(SLOWEST_ANSWER, client.exchange(own.clone())).await {
             _ = inbox.send(Input::Roster(RosterAnswer {
                 replica,

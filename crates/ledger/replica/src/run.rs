@@ -280,7 +280,13 @@ async fn start(
             .map_or(Ok(()), |error| Err(error.into()))
     });
 
-    let roster = Arc::new(tally_node::roster::Roster::default());
+    let weak_driver = Arc::downgrade(&driver);
+    let roster = Arc::new(tally_node::roster::Roster::new(move |gateway, block| {
+        if let Some(driver) = weak_driver.upgrade() {
+            let date_ms = tally_timing::unix_ms();
+            driver.tell(|machine, now| machine.handle_last_block(now, date_ms, gateway, block));
+        }
+    }));
     let for_relays = new_links();
     stages.task(for_relays.clone().keep_open());
     let offers = Offers {

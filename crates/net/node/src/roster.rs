@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tally_api::pb::{
-    RosterEntries, RosterEntry,
+    LastBlock, RosterEntries, RosterEntry,
     roster_server::{self, RosterServer},
 };
 use tally_timing::{GATEWAY_LEASE, RESTART};
@@ -25,8 +25,8 @@ pub const CALLERS: &[Role] = &[Role::Gateway];
 const ENTRY_LIFE: Duration = RESTART.saturating_mul(2);
 const MAX_ENTRY_BYTES: usize = 1024;
 
-#[derive(Default)]
 pub struct Roster {
+    hear_of_block: Box<dyn Fn(u32, LastBlock) + Send + Sync>,
     entries: Mutex<BTreeMap<u32, (RosterEntry, Instant)>>,
     leases: Mutex<BTreeMap<u32, Lease>>,
 }
@@ -48,6 +48,15 @@ impl Lease {
 }
 
 impl Roster {
+    /// Each gateway's word on its newest block is passed on as it comes.
+    pub fn new(hear_of_block: impl Fn(u32, LastBlock) + Send + Sync + 'static) -> Self {
+        Self {
+            hear_of_block: Box::new(hear_of_block),
+            entries: Mutex::default(),
+            leases: Mutex::default(),
+        }
+    }
+
     pub fn service(self: Arc<Self>) -> RosterServer<Self> {
         RosterServer::from_arc(self).max_decoding_message_size(MAX_ENTRY_BYTES)
     }
@@ -70,6 +79,9 @@ impl roster_server::Roster for Roster {
             gateway,
             ..request.into_inner()
         };
+        if let Some(block) = entry.last_block.take() {
+            (self.hear_of_block)(gateway, block);
+        }
         if let (Ok(own), Some(from)) = (entry.address.parse::<SocketAddr>(), from)
             && own.ip().is_unspecified()
         {

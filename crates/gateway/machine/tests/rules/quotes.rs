@@ -245,22 +245,21 @@ fn nobody_hears_accepted_after_20_s_with_no_block_even_from_a_gateway_that_has_r
     }
 }
 
-/// A known issue: nothing says how long an outage will last.
+/// Until an outage has ended, nothing tells a short one from a long one.
 #[test]
-#[should_panic(expected = "an accepted payment expired")]
-fn a_payment_that_is_accepted_as_an_outage_begins_outlasts_it() {
-    let mut world = World::new();
-    world.makes_blocks = false;
-    let intent = due_in(&world, &world.first(1), 16_000);
-    let phone = world.prove(&intent);
-    world.run(17_000);
-    let was_accepted = !phone.waits() && phone.is_accepted();
-    world.makes_blocks = true;
-    world.run(3000);
-    assert!(
-        !was_accepted || world.ledger.height_of(&intent).is_some(),
-        "an accepted payment expired"
-    );
+fn a_payment_that_is_accepted_as_an_outage_begins_commits_unless_its_deadline_comes_first() {
+    for (outage_ms, commits) in [(14_000, true), (17_000, false)] {
+        let mut world = World::new();
+        world.pool.wait = Duration::from_secs(3);
+        let intent = due_in(&world, &world.first(1), 16_000);
+        let phone = world.prove(&intent);
+        world.makes_blocks = false;
+        world.run(outage_ms);
+        assert!(phone.is_accepted());
+        world.makes_blocks = true;
+        world.run(3000);
+        assert_eq!(world.ledger.height_of(&intent).is_some(), commits);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
+use tally_api::pb::LastBlock;
 use tally_consensus::Position;
 use tally_protocol::{Change, Entry, Header};
 
@@ -97,6 +98,17 @@ impl Replica {
         let mut amendments = offer.entries().iter().filter_map(amendment);
         self.may_leap |=
             amendments.any(|it| it.officer.is_none() && it.changes.iter().any(is_rulebook));
+    }
+
+    /// A gateway says how long ago its newest block came.
+    pub fn handle_last_block(
+        &mut self,
+        now: Duration,
+        date_ms: u64,
+        gateway: u32,
+        block: LastBlock,
+    ) {
+        (self.health.clocks).handle_last_block(now, date_ms, gateway, block);
     }
 
     /// The log's next entry, if this replica has checked it as leader.

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use tally_protocol::ChainTime;
+use tally_api::pb::LastBlock;
+use tally_consensus::ReplicaSet;
+use tally_protocol::{ChainTime, Header, testing::TestNetwork};
 use tally_replica::{
-    rules::{ClockNote, Outage, Uptime},
+    rules::{ClockNote, Clocks, Outage, Uptime},
     wire::Reckoning,
 };
 
@@ -68,4 +70,30 @@ fn an_older_replicas_guess_from_its_date_is_not_used() {
         ..it
     });
     assert_eq!(Outage::since(LAST_MS.into(), guess), Outage::Unmeasured);
+}
+
+#[test]
+fn a_gateway_measures_an_outage_only_if_the_date_agrees() {
+    let last = Header {
+        height: 1000,
+        clock_ms: LAST_MS,
+        time_ms: 100 * DAY_MS,
+        ..TestNetwork::default().genesis.header()
+    };
+    let outage = |age_ms, by_date_ms| {
+        let (mut clocks, now) = (Clocks::default(), Duration::from_secs(5));
+        clocks.handle_members(ReplicaSet::from_bits(1));
+        assert_eq!(clocks.outage(now, &last, now), None, "it waits for a call");
+        let block = LastBlock {
+            clock_ms: LAST_MS,
+            age_ms,
+        };
+        clocks.handle_last_block(now, last.time_ms + by_date_ms, 0, block);
+        clocks.outage(now, &last, Duration::ZERO).unwrap()
+    };
+    let measured = Outage::Measured(Duration::from_secs(30));
+    assert_eq!(outage(30_000, 30_500), measured);
+    for (age_ms, by_date_ms) in [(DAY_MS, 30_000), (1000, 30_000), (30_000, DAY_MS)] {
+        assert_eq!(outage(age_ms, by_date_ms), Outage::Unmeasured);
+    }
 }
