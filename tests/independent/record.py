@@ -25,6 +25,8 @@ WITH_A_PASS = "with a pass"
 """The scenarios that the checks know by name."""
 ACCEPTED_ALONE_SECONDS = 20
 """How long after sending it the client leaves an accepted job alone."""
+FAR_BACK, FAR_BACK_MS = "far-back-at-", 1500
+"""The client makes this file, with a gateway's name, when it leaves a job with so long to wait."""
 EFFECTS = ("unwell", "restart", "clock")
 REPLAYED = "replayed datagram"
 """The way of a call whose very packets were sent before."""
@@ -167,9 +169,20 @@ class Setting:
         (folder / SETTING).write_text(json.dumps(saved, default=bytes.hex))
 
 
+def wait_for_a_job_far_back(folder: Path, gateway: str, seconds: float) -> bool:
+    """Whether the client leaves one at this gateway within that time. `*` stands for any."""
+    for mark in folder.glob(FAR_BACK + gateway):
+        mark.unlink()
+    until = time.monotonic() + seconds
+    while not (found := any(folder.glob(FAR_BACK + gateway))) and time.monotonic() < until:
+        time.sleep(0.02)
+    return found
+
+
 class Recorder:
     def __init__(self, folder: Path, setting: Setting, funded: Path) -> None:
         folder.mkdir(parents=True)
+        self.folder = folder
         setting.save(folder)
         if setting.genesis.header.supply and not setting.is_excerpt:
             shutil.copy(funded, folder / FUNDED)

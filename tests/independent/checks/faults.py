@@ -62,6 +62,10 @@ class Faults:
     def gateways_hit(self, start: float, end: float) -> set[str]:
         return {node for node in self._hit(start, end, *UNWELL) if role(node) == "gateway"}
 
+    def killed_at(self, node: str, after: float) -> float:
+        kills = (each for each in self._faults if each.effect == "restart" and each.nodes == [node])
+        return min((each.start for each in kills if each.start >= after), default=math.inf)
+
     def gateways_back(self, start: float, end: float) -> float:
         """When the last of those was well again."""
         hit = (each for each in self._faults if each.start <= end and start <= each.end)

@@ -114,7 +114,7 @@ def check_jobs_go_on(
         return next((due for due, end in dues if due <= end), math.inf)
 
     kinds = "accepted", "accepted_at_a_lost_gateway", "accepted_on_disk", "unanswered", "lost"
-    counts = dict.fromkeys(kinds, 0)
+    counts = dict.fromkeys((*kinds, "open_at_a_kill"), 0)
     for job, *later in filter(None, jobs.values()):
         sent, ended = job.exchange.sent, job.exchange.ended
         if job.asked != "prove" or job.answered == "refusal":
@@ -136,6 +136,8 @@ def check_jobs_go_on(
                     continue
             if due <= sent + ACCEPTED_ALONE_SECONDS:
                 counts[kind] += 1
+                killed = faults.killed_at(job.exchange.server, since)
+                counts["open_at_a_kill"] += killed < due and late(job, killed)
                 if late(job, due):
                     findings.add(Check.ACCEPTED_OUTLIVES if bereft else Check.JOB_GOES_ON, str(job))
         elif not job.answered and faults.calm(sent, ended + PROMPT_SECONDS):

@@ -14,7 +14,7 @@ from protocol.headers import Receipt, Reference
 from protocol.pages import Page, proved_page
 from protocol.proofs import Prover
 from protocol.transactions import AccountState, Address, Note, transaction_id
-from record import ACCEPTED_ALONE_SECONDS, Attempt
+from record import ACCEPTED_ALONE_SECONDS, FAR_BACK, FAR_BACK_MS, Attempt
 
 MOST_OPEN_ATTEMPTS = 3
 UNANSWERED_ALONE_SECONDS = 6
@@ -133,6 +133,8 @@ class Household:
         """Sends the job once, and then only asks what has become of it."""
         sent = time.monotonic()
         reply = await self.caller.ask(pool_job(transaction), gateway, seconds=hang_up_after)
+        if reply.outcome.accepted.expected_wait_ms >= FAR_BACK_MS:
+            (self.caller.recorder.folder / (FAR_BACK + gateway.name)).touch()
         until = time.monotonic() + (0 if reply.HasField("refusal") else UNANSWERED_ALONE_SECONDS)
         while not is_final(reply) and time.monotonic() < until:
             if reply.outcome.HasField("accepted"):

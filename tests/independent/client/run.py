@@ -106,7 +106,7 @@ class Run:
             raise SystemExit("This network began at version 1. A run needs a new network.")
         self.rng = random.Random(options.seed)
         housed = 2 * (1 + options.households)
-        self.habits = list(product(watchers.HABITS, network.gateways))
+        self.habits = list(product(watchers.AT_EACH_GATEWAY, network.gateways))
         owners = [network.issuer, *(Signer() for _ in range(housed + len(self.habits) - 1))]
         self.wallets = [Wallet(network.genesis, network.authority, owner) for owner in owners]
         accounts = {wallet.account for wallet in self.wallets}

@@ -68,7 +68,8 @@ async def leave(home: Household, transaction: Transaction, gateway: Gateway) -> 
 
 
 HABITS = {PULSE: stay, PHONE: roam, LEFT_ALONE: leave}
-"""Each gateway has one wallet of each habit."""
+AT_EACH_GATEWAY = PULSE, PHONE, *3 * [LEFT_ALONE]
+"""The habit of each wallet that a gateway has to itself."""
 
 
 async def keep_paying(home: Household, scenario: str, gateway: Gateway, until: float) -> None:

@@ -157,6 +157,8 @@ def check_network(shape: Shape, tally: str, old: str, folder: Path) -> bool:
     ]
     give_up = tomllib.loads(WORKLOAD.read_text())["give_up_s"]
     lapsed = trace(folder / "bench/lapsed.csv", start, give_up, outages)
+    open_at_a_kill = judged.get("checked", {}).get("jobs_left_alone", {}).get("open_at_a_kill")
+    met_none = shape.plan == "regions" and not shape.stories and not open_at_a_kill
     verdict = {
         "start": start,
         "scale": shape.scale,
@@ -167,6 +169,8 @@ def check_network(shape: Shape, tally: str, old: str, folder: Path) -> bool:
         "violations": judged["violations"],
         "bench_violations": audited,
         "accepted_but_not_committed": lapsed,
+        "accepted_and_open_at_a_kill": open_at_a_kill,
     }
     (folder / "verdict.json").write_text(json.dumps(verdict, indent=1) + "\n")
-    return not (cluster.crashed or judged["violations"] or audited or lapsed[UNEXPLAINED])
+    is_wrong = cluster.crashed or judged["violations"] or audited or lapsed[UNEXPLAINED]
+    return not (is_wrong or met_none)

@@ -4,14 +4,16 @@ import shutil
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from random import Random
 
 from one_machine import faults as f
 from one_machine.cluster import NOTARY, Cluster
 from one_machine.links import Damage
 from one_machine.tools import shell
+from record import wait_for_a_job_far_back
 
+SHORT_POOL_SECONDS = 10
 BACKLOG_SECONDS = 3
 OLD_DISKS_SECONDS = 7
 
@@ -35,9 +37,12 @@ def cut_from_replicas(cluster: Cluster, rng: Random, nodes: list[str]) -> None:
 
 
 def power_loss_with_a_backlog(cluster: Cluster, _: Random, nodes: list[str]) -> None:
-    """While the ledger stands still, the pool goes on proving and jobs pile up at the gateways."""
-    with cluster.fault("unwell", "pause", *cluster.replicas):
-        cluster.send(signal.SIGSTOP, *cluster.replicas)
+    """Jobs are accepted in a short pool. Then the ledger stands still, and they pile up."""
+    with ExitStack() as outage:
+        with cluster.short_of_provers():
+            wait_for_a_job_far_back(cluster.folder / "record", "*", SHORT_POOL_SECONDS)
+            outage.enter_context(cluster.fault("unwell", "pause", *cluster.replicas))
+            cluster.send(signal.SIGSTOP, *cluster.replicas)
         time.sleep(BACKLOG_SECONDS)
         with cluster.without_power(*f.machines_of(cluster, nodes)):
             time.sleep(1)

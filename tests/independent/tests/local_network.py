@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -12,11 +13,12 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from record import FAULTS, Fault
+from record import FAULTS, Fault, wait_for_a_job_far_back
 
 COUNTS = {"replica": 3, "gateway": 2, "dispatcher": 2, "prover": 2}
 NODES = [f"{role}-{index}" for role, count in COUNTS.items() for index in range(count)]
 REPLICAS = NODES[: COUNTS["replica"]]
+PROVERS = NODES[-COUNTS["prover"] :]
 NEWCOMERS = ["replica-3", "replica-4"]
 SMALL_SETTINGS = """
 [settings]
@@ -51,7 +53,7 @@ def hold_ports(count: int) -> tuple[int, ExitStack]:
 
 
 class LocalNetwork:
-    def __init__(self, tally: str, folder: Path) -> None:
+    def __init__(self, tally: str, folder: Path, *options: str) -> None:
         self.tally = tally
         self.folder = folder
         self.running: dict[str, subprocess.Popen[bytes]] = {}
@@ -62,7 +64,7 @@ class LocalNetwork:
         hosts = [f"--{role}s={','.join(['127.0.0.1'] * count)}" for role, count in COUNTS.items()]
         # Short blocks and small eras let a short run reach expiries, and eras that are on disk.
         genesis = ["--block-interval-ms=100", "--era-size=32", "--work-rounds=1000"]
-        self.run("init", *hosts, *genesis, self._first_port, "--bench-wallets=100")
+        self.run("init", *hosts, *genesis, self._first_port, "--bench-wallets=100", *options)
         for replica in REPLICAS:
             self.keep_little(replica)
 
@@ -172,7 +174,23 @@ class LocalNetwork:
             raise AssertionError(f"a node is not ready; exit codes: {codes}") from error
         time.sleep(1)
 
-    def lose_a_gateway_with_accepted_jobs(self, gateway: str) -> None:
+    def lose_gateways_with_accepted_jobs(self, record: Path, *gateways: str) -> None:
+        """They are killed in a pool of one slot, once the first has accepted a job far back in it.
+
+        The network must allow timer proofs, since its others take no time.
+        """
+        settings = self.folder / PROVERS[0] / "node.toml"
+        usual = settings.read_text()
+        with self.down(*PROVERS):
+            settings.write_text(re.sub(r"(?m)^slots = .*", "slots = 1", usual))
+            self.start(PROVERS[0])
+            assert wait_for_a_job_far_back(record, gateways[0], 40), "no job was accepted"
+            self.kill(PROVERS[0])
+            self.restart(*gateways)
+            settings.write_text(usual)
+        time.sleep(6)
+
+    def lose_a_gateway_in_an_outage(self, gateway: str) -> None:
         """While the ledger stands still, the pool proves on, and jobs pile up at gateways."""
         with self.down(*REPLICAS):
             time.sleep(2.5)
@@ -200,13 +218,13 @@ class LocalNetwork:
         with self.down(rolled_back):
             shutil.copytree(self.folder / rolled_back / "data", old_disk)
         self.recover()
-        self.lose_a_gateway_with_accepted_jobs(f"gateway-{rng.randrange(COUNTS['gateway'])}")
+        self.lose_a_gateway_in_an_outage(f"gateway-{rng.randrange(COUNTS['gateway'])}")
         for replica in rng.sample(REPLICAS, len(REPLICAS)):
             self.pause(2, replica)
         # Longer than receipts may stop for, so the others have to take over.
         self.pause(7, *(f"{role}-{rng.randrange(count)}" for role, count in COUNTS.items()))
         # Blocks stretch while the pool is silent.
-        self.pause(6, *(node for node in NODES if node.startswith("prover")))
+        self.pause(6, *PROVERS)
         for role in "gateway", "dispatcher", "prover":
             self.restart(f"{role}-{rng.randrange(COUNTS[role])}")
         self.recover()
