@@ -117,7 +117,7 @@ impl Dispatcher {
 
     /// Measures the line's need, and hands its first jobs back if others can better afford them.
     pub(super) fn share_the_line(&mut self, now: Time) {
-        let last_start = self.proof_time + self.config.commit_margin + self.block_interval;
+        let last_start = self.proof_time + self.config.commit_margin;
         let rate = self.line.by_deadline.counts.least_rate(now + last_start);
         let need = rate / self.capacity() * f64::from(needs::ALL_SLOTS);
         self.line.need = (need as u32).min(needs::GREATEST);

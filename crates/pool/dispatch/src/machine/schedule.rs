@@ -40,12 +40,14 @@ impl Counts {
         )
     }
 
-    /// The fewest jobs a second that start each in time, from then on. It may be infinite.
+    /// The fewest jobs a second that start each in time, from then on. Times are known only to the
+    /// second, so no job counts as having less than one.
     pub fn least_rate(&self, from: Time) -> f64 {
         let mut count = 0;
         let rates = self.by_second.iter().map(|(second, jobs)| {
             count += jobs;
-            count as f64 / Time::from_secs(*second).saturating_sub(from).as_secs_f64()
+            let time = Time::from_secs(*second).saturating_sub(from);
+            count as f64 / time.as_secs_f64().max(1.0)
         });
         rates.fold(0.0, f64::max)
     }

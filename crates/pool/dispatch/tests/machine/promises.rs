@@ -540,3 +540,18 @@ fn a_lost_gateways_promises_keep_their_room_until_their_deadlines() {
         "{first}, {meanwhile}, {later}"
     );
 }
+
+#[test]
+fn promises_that_are_about_to_expire_keep_no_patient_job_out_of_the_line() {
+    let mut pool = Pool::new(1, 1);
+    (1000..1200).for_each(|number| pool.ask(payment(number)));
+    for round in 0..40 {
+        // As from a journal, so that it joins whether it fits or not.
+        let time_left = Duration::from_millis(800 + 55 * round);
+        promise_for(&mut pool, time_left, payment(round));
+        pool.run(TICK);
+        let patient = offer(&mut pool, secs(600), payment(100 + round));
+        assert_eq!(patient.len(), 1, "beside one with {time_left:?}");
+        pool.run(3 * PROOF);
+    }
+}
