@@ -21,6 +21,7 @@ use tally_pool_link::wire::{
 };
 use tally_protocol::encode;
 use tally_timing::{HICCUP, PROOF, RESTART, SLOWEST_ANSWER};
+use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -130,6 +131,8 @@ struct Node {
     started: Instant,
     discovery: Discovery,
     drain: CancellationToken,
+    /// It has just lost the last dispatcher that it could serve.
+    lost_all: Notify,
     state: Mutex<State>,
 }
 
@@ -174,11 +177,14 @@ pub(crate) async fn run(
         started: Instant::now(),
         discovery,
         drain,
+        lost_all: Notify::new(),
         state: Mutex::new(state),
     });
     let (mut links, mut dialled) = (FuturesUnordered::new(), BTreeSet::new());
     let mut draining = std::pin::pin!(node.drain.cancelled());
     let mut outsider = None;
+    // How many outsiders are still to be tried in quick succession.
+    let (mut hurry, mut next_look) = (0, std::pin::pin!(sleep(SLOWEST_ANSWER)));
     loop {
         let cell = Vec::from_iter(node.state.lock().slots.ranking.cell());
         for index in cell.into_iter().chain(outsider.take()) {
@@ -205,11 +211,18 @@ pub(crate) async fn run(
             Some(index) = links.next() => {
                 dialled.remove(&index);
             }
-            () = sleep(SLOWEST_ANSWER) => {
+            () = node.lost_all.notified() => {
+                hurry = known.len();
+                next_look.set(sleep(HICCUP));
+            }
+            // A silent one takes seconds to fail, so the next is tried beside it.
+            () = &mut next_look => {
                 let slots = &mut node.state.lock().slots;
-                if slots.seeks_outsider() && dialled.len() <= slots.ranking.cell().count() {
+                if slots.seeks_outsider() {
                     outsider = slots.ranking.next_outsider();
                 }
+                hurry = if slots.is_serving() { 0 } else { hurry.saturating_sub(1) };
+                next_look.set(sleep(if hurry > 0 { HICCUP } else { SLOWEST_ANSWER }));
             }
         }
     }
@@ -326,7 +339,10 @@ impl Node {
         input(&mut state.slots, now - self.started);
         match (was_serving, state.slots.is_serving()) {
             (false, true) => _ = self.setup.serving.fetch_add(1, Relaxed),
-            (true, false) => _ = self.setup.serving.fetch_sub(1, Relaxed),
+            (true, false) => {
+                self.setup.serving.fetch_sub(1, Relaxed);
+                self.lost_all.notify_one();
+            }
             _ => {}
         }
         while let Some(output) = state.slots.poll_output() {

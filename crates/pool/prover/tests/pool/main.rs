@@ -216,3 +216,19 @@ async fn draining_from_either_end_loses_no_job() {
     assert_eq!((counters.proofs_made, counters.second_attempts), (16, 0));
     network.admin.drain("no-such-node").await.unwrap();
 }
+
+/// One at a time, with 5.5 s for each that is silent, it would take over a minute.
+#[tokio::test]
+async fn a_prover_whose_cell_falls_silent_tries_the_others_side_by_side() {
+    let network = Network::new(16);
+    let _provers = network.provers(1, 1).await;
+    let mut ranking = tally_prover::slots::Slots::new(1, 0).ranking;
+    (0..16).for_each(|it| ranking.add(it, false));
+    let last = (0..14).filter_map(|_| ranking.next_outsider()).last();
+    for (index, wire) in (0..).zip(&network.wires) {
+        if Some(index) != last {
+            wire.send_replace(Wire::Silent);
+        }
+    }
+    network.prove_all(0..1).await;
+}
