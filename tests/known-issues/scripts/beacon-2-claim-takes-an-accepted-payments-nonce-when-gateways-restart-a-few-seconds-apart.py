@@ -37,12 +37,12 @@ async def case(net):
 
     net.kill(*net.all("gateway"))
     net.start(*net.all("gateway")[1:])
-    await asyncio.sleep(1.5)
+    await asyncio.sleep(1.5 if CONTROL else 35)
     other = Caller(net, "gateway-1")
     await other.tip()
     for _, claim in pairs:
         other.prove(claim)
-    await asyncio.sleep(1.5 if CONTROL else 38.5)
+    await asyncio.sleep(1.5 if CONTROL else 5)
     net.start()
     ends = [(await other.ending(pay), await other.ending(claim)) for pay, claim in pairs]
     say("the payments heard", said, "and they and the claims ended as", ends)
