@@ -1,17 +1,15 @@
-# quarry-2: A damaged era is not mended from sound peers that keep more eras in memory (open)
+# quarry-2: a damaged era is not mended from sound peers that keep more eras in memory
 
-**Found by** a model that tested the core. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the core.
 
-**Rank** 3. **Takes** one flipped bit, and replicas whose documented setting `resident_eras` differs. It is lead 5 of leads/cellar.md, which had only been read.
+**How it showed.** One bit flipped in an era's pages on a replica with `resident_eras = 1`, beside peers with 2. In 30 s it fetched 30 sound checkpoints, and refused each.
 
-**Promise.** docs/storage.md (Damage): at its next checkpoint "the replica takes a sound peer's instead". Only "an era on disk that no replica has sound needs a restore".
+**Cause.** A running ledger cannot take an era back into memory, so it refused a whole checkpoint that kept in memory any era which it had on disk.
 
-**Steps.** Give replica-0 `resident_eras = 1` and the others 2, with eras of 100 notes. Pay and claim until there are many eras. Stop replica-0, flip a bit in its `era0-*.pages`, and start it.
+**Fix.** `Checkpoints::install_to_adopt` first writes such eras as pages, among the fetched files, and gives those a new manifest. The install is as before, so a crash leaves the old checkpoint or the new.
 
-**Got.** It finds the damage and raises its alarm. In the next 30 s it fetches and checks 30 sound checkpoints, and refuses each with "it keeps an old era in memory". The file stays damaged, and the alarm still says that the next checkpoint replaces it, or else to restore a backup. By the manual, it meanwhile neither sends nor backs up a checkpoint. It showed in 2 of 2 runs. With equal settings (`--control`) the file is replaced.
+**Tried and wrong guesses.** Taking only the damaged era's files was not built. They are of another height, and the peer may have that very era in memory.
 
-**Cause** (the log confirms it). `take_a_peers` (crates/ledger/replica/src/checkpoint/mend.rs) demands `theirs.has_on_disk_all_eras_of(own)`. The peer has the second newest era in memory, so its whole checkpoint is refused, though the damage is in era 0.
+**Test.** `a_damaged_era_is_mended_from_a_peer_that_keeps_it_in_memory` in [checkpoints.rs](../../crates/ledger/state/tests/ledger/checkpoints.rs).
 
-**Wrong guesses.** None.
-
-**Fix.** Take the peer's checkpoint all the same, and write as pages those of its resident eras that this replica has on disk. Or take only the damaged era's files.
+**Cost.** While it mends, the replica loads one such era at a time, which takes up to 1.6 GB.

@@ -18,7 +18,7 @@ use crate::view::Summary;
 pub(crate) const EXTENSION: &str = "manifest";
 const STEM: &str = "checkpoint-";
 
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
     pub summary: Summary,
     pub position: Vec<u8>,
@@ -163,13 +163,6 @@ impl Checkpoint {
             }
         }
         Ok(())
-    }
-
-    /// Whether a ledger that reads from `other` can [adopt](crate::Ledger::adopt) this one instead.
-    pub fn has_on_disk_all_eras_of(&self, other: &Self) -> bool {
-        let is_on_disk = |era: &SavedEra| era.on_disk().is_some();
-        let mut eras = self.manifest.eras.iter().zip(&other.manifest.eras);
-        eras.all(|(ours, theirs)| is_on_disk(ours) || !is_on_disk(theirs))
     }
 
     /// The checkpoint that a peer has sent to `staging`. Only its manifest is read.

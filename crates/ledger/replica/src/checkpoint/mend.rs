@@ -69,12 +69,8 @@ impl Mender {
             let is_ours = archive.read(theirs.height(), |it| Ok(it.header() == theirs.header()));
             ensure!(is_ours?, "it is of another chain");
             let mut checkpoints = self.store.checkpoints.lock();
-            let own = checkpoints.latest().context("there is none to mend")?;
-            ensure!(
-                theirs.has_on_disk_all_eras_of(own),
-                "it keeps an old era in memory"
-            );
-            let installed = checkpoints.install(staging)?;
+            checkpoints.latest().context("there is none to mend")?;
+            let installed = checkpoints.install_to_adopt(staging)?;
             self.store
                 .put_to_use(&mut checkpoints, installed, Some(&self.consensus))
         };

@@ -207,6 +207,31 @@ impl Checkpoints {
         Ok(self.latest.insert(checkpoint.moved_to(&self.dir)).clone())
     }
 
+    /// The same for a ledger that goes on, and is to [adopt](crate::Ledger::adopt) it. An era that
+    /// is on disk here stays there, so one that the peer keeps in memory is first written as pages.
+    pub fn install_to_adopt(&mut self, staging: &Path) -> Result<Checkpoint, StorageError> {
+        let theirs = Checkpoint::staged(staging)?;
+        self.check_not_superseded(theirs.height())?;
+        let staged = Self {
+            pause: self.pause.clone(),
+            ..Self::open(staging)?
+        };
+        let (mut manifest, mut has_changed) = (theirs.manifest().clone(), false);
+        for (era, saved) in manifest.eras.iter_mut().enumerate() {
+            if saved.on_disk().is_none() && self.saved(era).and_then(SavedEra::on_disk).is_some() {
+                // One at a time, since each is whole in memory.
+                let write =
+                    || staged.save_old_eras(vec![(era, saved.load(staging)?)], theirs.height(), 0);
+                (*saved, has_changed) = (workers::run_aside(write)?.remove(0).1, true);
+            }
+        }
+        if has_changed {
+            LazyFile::delete(&theirs.path()).map_err(StorageError::io(staging))?;
+            Checkpoint::commit(staging, manifest)?;
+        }
+        self.install(staging)
+    }
+
     /// Deletes the ledger's files that the latest checkpoint does not need, unfinished ones too.
     /// Views that read from them keep working.
     pub fn prune(&mut self) -> Result<(), StorageError> {

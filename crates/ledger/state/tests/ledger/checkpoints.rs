@@ -22,6 +22,10 @@ struct Saved {
 
 impl Saved {
     fn new() -> Self {
+        Self::keeping(tally_ledger::DEFAULT_RESIDENT_ERAS)
+    }
+
+    fn keeping(resident_eras: usize) -> Self {
         let mut chain = Chain::new(2000, ERA);
         for _ in 0..2 {
             let outputs = notes(ERA as usize);
@@ -33,7 +37,9 @@ impl Saved {
         let dir = tempdir().unwrap();
         let mut saved = Self {
             chain,
-            checkpoints: Checkpoints::open(dir.path()).unwrap(),
+            checkpoints: Checkpoints::open(dir.path())
+                .unwrap()
+                .with_resident_eras(resident_eras),
             dir,
         };
         saved.spend(0, 0..ERA);
@@ -284,6 +290,35 @@ fn a_ledger_adopts_a_peers_checkpoint_whose_patch_has_what_its_own_pages_had() {
     let restarted = saved.restart(saved.dir.path()).unwrap();
     let spent_at = |index| restarted.view().spent_at(&nullifier(0, index)).unwrap();
     assert_eq!([10 * ERA, ERA, ERA + 1].map(spent_at), [6, 8, 9].map(Some));
+}
+
+#[test]
+fn a_damaged_era_is_mended_from_a_peer_that_keeps_it_in_memory() {
+    let (mut saved, mut peer) = (Saved::new(), Saved::keeping(3));
+    assert_eq!(peer.eras_with("pages"), [""; 0]);
+    for replica in [&mut saved, &mut peer] {
+        replica.spend(0, ERA..ERA + 1);
+    }
+    let staging = copy(&peer.save().files());
+    saved.spend(0, ERA + 1..ERA + 2);
+    let is_pages = |it: &PathBuf| it.extension().unwrap() == "pages";
+    let pages = saved.files().into_iter().find(is_pages).unwrap();
+    flip_byte(&pages, bytes([&pages]) as usize / 2);
+    assert!(saved.checkpoints.latest().unwrap().verify().is_err());
+
+    let installed = saved.checkpoints.install_to_adopt(staging.path()).unwrap();
+    installed.verify().unwrap();
+    assert_eq!(installed.position(), b"position");
+    saved.chain.ledger.adopt(&installed).unwrap();
+    saved.checkpoints.prune().unwrap();
+    for index in 0..ERA {
+        let spent_at = saved.chain.view().spent_at(&nullifier(0, index));
+        assert_eq!(spent_at.unwrap(), Some(3));
+    }
+    saved.save().verify().unwrap();
+    let restarted = saved.restart(saved.dir.path()).unwrap();
+    let spent_at = |index| restarted.view().spent_at(&nullifier(0, index)).unwrap();
+    assert_eq!([ERA, ERA + 1].map(spent_at), [5, 6].map(Some));
 }
 
 #[test]
