@@ -15,6 +15,12 @@
 
 **What remains.** Payments still stop until the new folder runs, so the find's script, which expects the command to succeed, still fails. That wait keeps a rolled-back disk from voting, and 5 replicas do not have it. `a_replica_of_three_restarts_before_a_moved_one_runs_again` is expected to fail.
 
+**What can and cannot be done.** While the moved replica is a voter, no rule can end the wait. Take two runs in which it leads and is then shut out, and a second replica restarts. In one, those two had committed an entry that the third never got, and the restart rolled it back. In the other there was no such entry.
+The two that run hold the same bytes in both, so if they go on in the second they go on in the first, and lose a commit. That settles a restart during the change.
+
+It does not settle one afterwards, since a move could first take the replica's vote away. `replicas remove` and then `add` do just that, and `nobody_waits_for_a_replica_that_is_removed_and_added_in_place_of_a_move` shows that nobody waits. The manual names that way.
+Building it into `move` was weighed and not tried. It needs a charter that keeps a member's key without its vote, which 0.5.0 would ignore. And the old machine must stay in until the log has dropped it, so a thief who leads could put off its own eviction.
+
 **Test.** `a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_new_folder` fails without it.
 
 **Cost.** None.

@@ -108,21 +108,30 @@ pub async fn run(args: Args) -> Result<()> {
             crate::replace::run(&mut operator, args).await
         }
         Command::Renew { nodes, days } => renew(folder, nodes, days).await,
-        Command::Publish => {
-            let (operator, _turn) = folder.open_up_to_date().await?;
-            operator.publish().await?;
-            println!("Wallets now learn the present gateways.");
-            if operator.end_outgrown_sets().await? {
-                println!("A block's proof now takes a majority of the present replicas.");
-            }
-            operator.check_no_key_is_contested()
-        }
+        Command::Publish => publish(folder).await,
         Command::List => list(&folder.open()?).await,
         Command::Revoke {
             name_or_key,
             issued_elsewhere,
         } => revoke(folder, name_or_key.trim(), issued_elsewhere).await,
     }
+}
+
+async fn publish(folder: &OperatorFolder) -> Result<()> {
+    let (mut operator, _turn) = folder.open_in_turn()?;
+    operator.catch_up_with_nodes().await?;
+    let published = operator.publish().await;
+    for node in operator.shut_out().await {
+        println!(
+            "{node} runs with a retired certificate, and is shut out. Run `tally credential renew {node}`, and copy its folder over the running one."
+        );
+    }
+    published?;
+    println!("Wallets now learn the present gateways.");
+    if operator.end_outgrown_sets().await? {
+        println!("A block's proof now takes a majority of the present replicas.");
+    }
+    operator.check_no_key_is_contested()
 }
 
 async fn renew(folder: &OperatorFolder, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
@@ -146,6 +155,7 @@ async fn issue(folder: &OperatorFolder, kind: Kind) -> Result<()> {
     let (mut operator, _turn) = folder.open_in_turn()?;
     if !matches!(kind, Kind::Device { .. }) {
         let reports = operator.catch_up().await?;
+        operator.check_charter_is_not_lost().await?;
         match kind {
             Kind::Prover { .. } => operator.check_has_provers_keys(&reports)?,
             Kind::Dispatcher(_) => operator.check_has_ticket_key()?,

@@ -83,6 +83,7 @@ impl OperatorFolder {
     pub async fn open_up_to_date(&self) -> Result<(Operator, Turn)> {
         let (mut operator, turn) = self.open_in_turn()?;
         operator.catch_up_with_nodes().await?;
+        operator.check_charter_is_not_lost().await?;
         Ok((operator, turn))
     }
 

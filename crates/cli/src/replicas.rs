@@ -58,7 +58,7 @@ pub async fn run(args: Args) -> Result<()> {
             }
             println!(
                 "Once all vote, run `tally credential publish`. Until then, the keys of a majority \
-                 of the earlier replicas can forge a receipt."
+                 of the earlier replicas can forge a receipt, and `tally status` fails."
             );
         }
         Command::Remove { replicas } => {

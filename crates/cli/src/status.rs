@@ -16,7 +16,8 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// First wait up to this long for all to be well, as between planned restarts. With the
-    /// operator's folder, this also begins a network that has never run.
+    /// operator's folder, this also begins a network that has never run, and finishes a change of
+    /// the replicas.
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
     /// Print a JSON list.
@@ -31,12 +32,22 @@ pub async fn run(args: Args) -> Result<()> {
     let operator = Operator::open(&args.dir)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
     let mut survey = survey_and_allow_leap(&operator).await;
-    while check(&operator, &survey).is_err() && Instant::now() < deadline {
+    let mut outcome = check(&operator, &survey).await;
+    while outcome.is_err() && Instant::now() < deadline {
         if operator.begin_if_new().await? {
             eprintln!("The network is new, and its replicas have begun the chain.");
         }
+        if survey.reports.iter().all(NodeReport::is_well)
+            && operator
+                .finish_change_of_replicas()
+                .await
+                .is_ok_and(|it| it)
+        {
+            eprintln!("A block's proof now takes a majority of the present replicas.");
+        }
         tokio::time::sleep(POLL).await;
         survey = survey_and_allow_leap(&operator).await;
+        outcome = check(&operator, &survey).await;
     }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&survey.reports)?);
@@ -48,7 +59,7 @@ pub async fn run(args: Args) -> Result<()> {
     if operator.admits_release_5()? {
         eprintln!("\n{}", crate::upgrade::OLD_PROVERS);
     }
-    check(&operator, &survey)
+    outcome
 }
 
 async fn survey_and_allow_leap(operator: &Operator) -> Survey {
@@ -59,7 +70,7 @@ async fn survey_and_allow_leap(operator: &Operator) -> Survey {
     survey
 }
 
-fn check(operator: &Operator, survey: &Survey) -> Result<()> {
+async fn check(operator: &Operator, survey: &Survey) -> Result<()> {
     operator.check_none_is_shut_out(&survey.reports)?;
     let (verdict, nodes) = (survey.verdict(), survey.reports.len());
     let unwell = survey.reports.iter().filter(|it| !it.is_well()).count();
@@ -69,6 +80,7 @@ fn check(operator: &Operator, survey: &Survey) -> Result<()> {
     );
     let is_settled = survey.unsettled_gateway().is_none();
     ensure!(verdict.payments_work && is_settled, "{verdict}");
+    operator.check_revocations_are_whole().await?;
     ensure!(
         !operator.lists_revoked_officer()?,
         "a revoked officer's certificates still count: run `tally tier officers`"
@@ -76,6 +88,14 @@ fn check(operator: &Operator, survey: &Survey) -> Result<()> {
     ensure!(
         !operator.has_unfinished_resume()?,
         "a resume has not finished: run `tally backup resume` again"
+    );
+    // A folder that reaches only status ports may lack the charter that has finished it.
+    let charter = operator.keyring().keys();
+    let is_outdated = (survey.reports.iter()).any(|it| it.status.charter > charter.serial);
+    ensure!(
+        is_outdated || !charter.lets_a_minority_prove(),
+        "a change of the replicas is not finished, and a minority of their keys could forge a \
+         receipt: run `tally credential publish`"
     );
     Ok(())
 }

@@ -175,6 +175,12 @@ impl Charter {
         })
     }
 
+    /// Whether the replicas with these keys can prove new headers by themselves.
+    pub fn is_enough_to_prove(&self, keys: &[u8]) -> bool {
+        let signers = |set: &KeySet| set.keys.iter().filter(|key| keys.contains(key)).count();
+        (self.key_sets.iter()).any(|set| self.is_whole(set) && signers(set) >= set.majority())
+    }
+
     /// Whether every key of `set` is still a replica's.
     fn is_whole(&self, set: &KeySet) -> bool {
         let is_held = |key: &u8| self.replicas.iter().any(|member| member.key == *key);
@@ -220,6 +226,17 @@ impl Charter {
             .map(|set| set.last_height = Some(NOT_YET_KNOWN))
             .count()
             > 0
+    }
+
+    /// Whether a minority of the replicas, with the keys that they no longer hold, could prove a
+    /// header that is yet to come.
+    pub fn lets_a_minority_prove(&self) -> bool {
+        let present = self.present_set();
+        self.key_sets.iter().any(|set| {
+            let former = set.keys.iter().filter(|key| !present.keys.contains(key));
+            set.last_height.is_none_or(|last| last == NOT_YET_KNOWN)
+                && set.majority() < present.majority() + former.count()
+        })
     }
 
     fn present_set(&self) -> KeySet {

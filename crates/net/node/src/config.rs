@@ -59,6 +59,19 @@ impl NodeConfig {
         Peer::new(self.role, self.index)
     }
 
+    /// In words, the settings that say where a replica's store and notary are.
+    pub fn store_places(&self) -> String {
+        let store = self.settings.get("store");
+        let describe = |key| Some(format!("{key} = {}", store?.get(key)?));
+        let set = ["location", "notary", "endpoint"]
+            .into_iter()
+            .filter_map(describe);
+        match Vec::from_iter(set).join(", ") {
+            none if none.is_empty() => "the default store".to_owned(),
+            some => some,
+        }
+    }
+
     /// The zone of the node that this one dials at `address`. Empty if it has none.
     pub fn zone_of(&self, address: &str) -> &str {
         self.zones.get(address).map_or("", String::as_str)

@@ -72,6 +72,7 @@ impl NodeFolder {
         let zone_key = (self.config.role == Role::Gateway)
             .then(zone_key)
             .transpose()?;
+        let store = (self.config.role == Role::Replica).then(|| self.config.store_places());
         status::publish_keys(move |status| {
             let certificate = folder.tls.certificate();
             let seconds = certificate.seconds_left();
@@ -79,6 +80,7 @@ impl NodeFolder {
             status.network = Some(folder.genesis().network());
             status.charter = folder.keyring().charter_serial();
             status.zone_key = zone_key.as_ref().and_then(|it| *it.get());
+            status.store.clone_from(&store);
             status.certificate = certificate.serial;
             if certificate.is_due() && status.alarm.is_none() {
                 let when = match seconds {

@@ -43,6 +43,9 @@ pub struct NodeStatus {
     /// The key in a gateway's folder that all behind its zone's load balancer share.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub zone_key: Option<SealingKey>,
+    /// The [`store_places`](crate::NodeConfig::store_places) that a replica has started with.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub store: Option<String>,
     /// Drawn at each start of the process, so that a watcher notices even a quick restart.
     pub run: u32,
     /// Anything else that the role reports, as a JSON object.

@@ -85,6 +85,13 @@ impl Operator {
         }
     }
 
+    /// The running nodes whose certificates are retired.
+    pub async fn shut_out(&self) -> Vec<Peer> {
+        let (reports, retirements) = (self.reports().await, self.retirements());
+        let shut_out = reports.iter().filter(|it| retirements.shut_out(it));
+        shut_out.map(|it| it.node).collect()
+    }
+
     pub(crate) fn key_record<T>(&self, change: impl FnOnce(&mut KeyRecord) -> T) -> Result<T> {
         self.amend_file(RECORD, change)
     }
@@ -199,9 +206,10 @@ impl Operator {
             }
             let in_force = self.charter_in(&rules)?;
             let newest = self.keyring().charter_serial();
+            // The leap passes one that a resume has gone on without.
             ensure!(
-                in_force.serial == newest,
-                "the ledger lacks charter {newest}: if its block was lost, run `tally backup resume --unnoticed`"
+                in_force.serial == newest || newest < lowest && rules.height >= tip.height,
+                "the ledger lacks charter {newest}: if its block was lost, run `tally backup resume --force`"
             );
             let settled = ordered.lock().take_if(|it| it.serial <= in_force.serial);
             if settled.is_some_and(|it| it != in_force) {
@@ -291,6 +299,23 @@ impl Operator {
         }
         let seconds = tip.restored_ms / 1000;
         Ok(seconds.min(HIGHEST_LEAP.into()) as u32)
+    }
+
+    /// A node takes up any charter in the folder that it is given, and passes it on to wallets.
+    pub async fn check_charter_is_not_lost(&self) -> Result<()> {
+        let own = self.keyring().charter_serial();
+        if own > 0
+            && let Ok(chain) = self.read_chain().await
+            && own < self.lowest_serial(&chain.tip)?
+            && let Ok(rules) = self.read_rules(&[]).await
+        {
+            ensure!(
+                self.charter_in(&rules)?.serial >= own,
+                "this folder holds charter {own}, which was lost with its block, so nothing was \
+                 done: run `tally credential publish` first"
+            );
+        }
+        Ok(())
     }
 
     /// `in_force` held at `height`.

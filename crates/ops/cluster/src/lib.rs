@@ -17,6 +17,7 @@ mod leaps;
 mod local;
 mod loss;
 mod node_folders;
+mod node_settings;
 mod notary;
 mod operator;
 mod orderer;
@@ -35,6 +36,7 @@ mod secrets;
 mod survey;
 mod tls_authority;
 mod turn;
+mod unfinished;
 mod upgrade;
 mod zones;
 

@@ -81,22 +81,6 @@ impl Operator {
         })
     }
 
-    /// A prover asks the gateways for charters, and folders from before release 0.6.0 name none.
-    /// Returns the provers whose folders here have changed.
-    pub fn name_gateways_to_provers(&self) -> Result<Vec<Peer>> {
-        let mut changed = Vec::new();
-        for prover in self.holders_of(Role::Prover)? {
-            if let Ok(mut folder) = NodeFolder::inspect(self.folder_of(prover))
-                && folder.config.gateways.is_empty()
-            {
-                folder.config.gateways = self.layout().addresses(Role::Gateway);
-                folder.save_config()?;
-                changed.push(prover);
-            }
-        }
-        Ok(changed)
-    }
-
     /// Writes the folder of a new network's node. A replica's attestation key is the caller's to add.
     pub(crate) fn issue_folder(&self, path: &Path, config: NodeConfig) -> Result<NodeFolder> {
         ensure!(!path.exists(), "{} already exists", path.display());

@@ -76,6 +76,7 @@ impl Operator {
         for &node in nodes {
             ensure!(holders.contains(&node), "the network has no {node}");
             let tls = self.certificate_for(node, self.present_key(&register, node)?, life)?;
+            self.update_config(node)?;
             NodeFolder::write_identity(&self.folder_of(node), &tls, self.keyring())?;
         }
         Ok(())
@@ -177,6 +178,7 @@ impl Operator {
         let provers = self.holders_of(Role::Prover)?;
         self.check_own_keys_in_folders(&provers)?;
         self.check_certificates_in_folders(&provers)?;
+        self.name_gateways_to_provers()?;
         let mut secrets = self.folder().pool_secrets()?;
         secrets.push(Secret::generate());
         self.key_record(|it| it.half_made.insert(POOL.to_owned()))?;

@@ -77,7 +77,8 @@ impl Operator {
             added.len() == hosts.len(),
             "a network has at most {MAX_REPLICAS} replicas: remove or move one"
         );
-        let serving = self.check_enough(&[], &added).await?;
+        self.check_stores_in_folders(&added).await?;
+        let serving = self.check_enough(&[], &added, None).await?;
         // An earlier try may have left a folder, which has never run.
         for node in &added {
             let data = self.folder_of(*node).join("data");
@@ -98,7 +99,7 @@ impl Operator {
 
     /// Returns once no log counts them and their keys are worth nothing. They may be stopped then.
     pub async fn remove_replicas(&mut self, nodes: &[Peer]) -> Result<()> {
-        self.prepare_to_amend().await?;
+        self.prepare_to_go_without(nodes).await?;
         let before = self.keyring().keys();
         let is_named = |it: &Member| nodes.contains(&Peer::replica(it.index));
         let (_, adding) = self.read_key_record()?.adding.unwrap_or_default();
@@ -119,7 +120,7 @@ impl Operator {
             "at least {MIN_REPLICAS} replicas must stay"
         );
         if before.replicas.iter().any(is_named) {
-            let serving = self.check_enough(nodes, &[]).await?;
+            let serving = self.check_enough(nodes, &[], None).await?;
             self.check_old_blocks_stay(nodes).await?;
             self.amend_charter(|charter| {
                 serving.check(charter)?;
@@ -157,12 +158,28 @@ impl Operator {
         self.change_layout(|_| Ok(()))
     }
 
+    /// Takes the last step of a change, if it is due and this folder can sign it. Returns whether it did.
+    pub async fn finish_change_of_replicas(&self) -> Result<bool> {
+        if !self.keyring().keys().lets_a_minority_prove() {
+            return Ok(false);
+        }
+        self.authority()?;
+        let (mut operator, _turn) = Self::open_in_turn(self.folder().path())?;
+        operator.catch_up_with_nodes().await?;
+        operator.check_charter_is_not_lost().await?;
+        operator.end_outgrown_sets().await
+    }
+
     /// Once replicas that were added all vote, a majority of the earlier ones must prove no more
     /// blocks. Returns whether that was due.
     pub async fn end_outgrown_sets(&self) -> Result<bool> {
         let mut in_force = Charter::clone(&self.keyring().keys());
         if !in_force.give_up_earlier_sets() {
-            return Ok(false);
+            let was_cut_off = in_force.lets_a_minority_prove();
+            if was_cut_off {
+                self.amend_charter(|_| Ok(())).await?;
+            }
+            return Ok(was_cut_off);
         }
         let reports = self.reports().await;
         let votes = |member: &Member| {

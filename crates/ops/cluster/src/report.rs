@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde::Serialize;
-use tally_node::{NodeStatus, Peer};
+use tally_node::{NodeStatus, Peer, Role};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeReport {
@@ -36,6 +36,18 @@ impl NodeReport {
             status,
             remarks,
         }
+    }
+
+    /// A node does not miss those who no longer talk to it. A replica is left to say whether it
+    /// serves, since a rollback of all of them shows in that.
+    pub(crate) fn mark_as_shut_out(&mut self) {
+        let alarm = "its certificate is retired, so no node talks to it: give it its newest files";
+        let alarms = [alarm.to_owned()]
+            .into_iter()
+            .chain(self.status.alarm.take());
+        self.status.alarm = Some(Vec::from_iter(alarms).join("; "));
+        self.status.ready &= self.node.role == Role::Replica;
+        self.remarks = remarks(&self.status);
     }
 
     /// The one that says it leads. Of two, the one with the higher block.

@@ -45,13 +45,9 @@ fn revocations(register: &Register, name_or_key: &str) -> Result<Vec<Change>> {
         !keys.is_empty(),
         "{name_or_key:?} is neither a public key nor a name in `tally credential list`"
     );
-    let mut valid = keys
-        .iter()
-        .filter(|it| !register.is_revoked(&it.key))
-        .map(|it| it.grant);
-    let first = valid.next();
+    // Revoked ones count too, or a repeat would take the other account's.
     ensure!(
-        valid.all(|it| Some(it) == first),
+        keys.iter().all(|it| it.grant == keys[0].grant),
         "devices of several accounts are called {name}, so nothing was revoked: give the key from \
          `tally credential list`"
     );
@@ -112,14 +108,15 @@ impl Operator {
         Ok((height, keys_in(&changes)))
     }
 
-    /// The form that replicas of release 0.4.0 read. Only this folder remembers it for a resume.
+    /// The form that replicas of release 0.4.0 read.
     async fn revoke_unregistered(&self, keys: &[PublicKey]) -> Result<u64> {
         self.keep_addresses_of(keys)?;
-        self.record_revoked(keys.iter().copied())?;
         self.revoke_bare(keys).await
     }
 
+    /// The notary keeps only amendments, so this folder remembers it for a resume.
     async fn revoke_bare(&self, keys: &[PublicKey]) -> Result<u64> {
+        self.record_revoked(keys.iter().copied())?;
         self.order_for_good("revocation", |chain| {
             let lacking = keys.iter().filter(|it| !chain.revoked.contains(it));
             lacking.copied().map(Directive::Revoke).collect()

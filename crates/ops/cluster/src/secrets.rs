@@ -103,11 +103,12 @@ impl Operator {
         Ok(())
     }
 
-    /// The operator copies these nodes' folders over the running ones, so none may hold a key that has
-    /// been replaced. Call it once the charter and the register have been read.
+    /// The operator copies these nodes' folders over the running ones, so none may hold a key or a store
+    /// that has been replaced. Call it once the charter and the register have been read.
     pub(crate) async fn check_keys_in_folders(&self, nodes: &[Peer]) -> Result<()> {
         self.check_own_keys_in_folders(nodes)?;
         self.check_pool_keys_in_folders(nodes)?;
+        self.check_stores_in_folders(nodes).await?;
         self.check_zone_keys_in_folders(nodes).await
     }
 

@@ -53,11 +53,14 @@ impl Operator {
     pub async fn survey(&self) -> Survey {
         let read = async |node| Some((node, Reading::parse(&self.metrics(node).await.ok()?)));
         let nodes = self.layout().nodes();
-        let (readings, reports) = tokio::join!(join_all(nodes.map(read)), self.reports());
+        let (readings, mut reports) = tokio::join!(join_all(nodes.map(read)), self.reports());
+        let retirements = self.retirements();
+        (reports.iter_mut().filter(|it| retirements.shut_out(it)))
+            .for_each(NodeReport::mark_as_shut_out);
         Survey {
             reports,
             readings: readings.into_iter().flatten().collect(),
-            retirements: self.retirements(),
+            retirements,
             layout: self.layout().clone(),
         }
     }

@@ -1,15 +1,15 @@
 //! Orders that a resume without the notary has missed. Each is judged by its effect.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use tally_api::Cause;
 use tally_cluster::Operator;
 use tally_node::{Peer, Role};
-use tally_protocol::Outcome;
+use tally_protocol::{Outcome, PublicKey};
 use tempfile::TempDir;
 
 use super::{
-    copies::issue,
+    copies::{credential, issue},
     register::{lose, tally},
 };
 use crate::harness::{Network, TALLY, copy_of_operator, eventually, text};
@@ -58,27 +58,54 @@ async fn wait_until_an_order_is_missed(network: &Network, is_missed: bool) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_lost_change_of_issuer_is_made_again_by_the_publish_that_the_alarm_asks_for() {
-    let network = Network::start().await;
+/// Returns the copy of the folder that has resumed, once the alarm asks for `credential publish`.
+async fn lose_a_change_of_issuer(network: &Network) -> TempDir {
     // So that only the notary remembers the charter.
     (network
         .nodes()
         .into_iter()
         .filter(|it| it.role != Role::Replica))
     .for_each(|it| network.kill(it));
-    let old = lose_with_the_notary_down(&network, &["credential replace issuer"]).await;
+    let old = lose_with_the_notary_down(network, &["credential replace issuer"]).await;
     for replica in network.nodes_of(Role::Replica) {
         network.kill(replica);
         _ = fs::remove_file(network.folder_path(replica).join("charter.json"));
     }
     (network.nodes_of(Role::Replica).into_iter()).for_each(|it| network.start(it).unwrap());
-    let issuer_in = |folder| Operator::open(folder).unwrap().keyring().keys().issuer;
     let new = issuer_in(network.dir());
     tally(old.path(), "backup resume --force").await.success();
     assert_ne!(issuer_in(old.path()), new);
-    bring_back_the_notary(&network);
-    wait_until_an_order_is_missed(&network, true).await;
+    bring_back_the_notary(network);
+    wait_until_an_order_is_missed(network, true).await;
+    old
+}
+
+fn issuer_in(folder: &Path) -> PublicKey {
+    Operator::open(folder).unwrap().keyring().keys().issuer
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_copy_that_made_a_lost_charter_hands_it_to_nobody_and_can_publish() {
+    let network = Network::start().await;
+    let old = lose_a_change_of_issuer(&network).await;
+    let new = issuer_in(network.dir());
+    for command in ["renew dispatcher-1", &issue("prover")] {
+        (credential(network.dir(), command).await).fails_with("lost with its block");
+    }
+    tally(network.dir(), "credential publish").await.success();
+    wait_until_an_order_is_missed(&network, false).await;
+    tally(old.path(), "control show").await.success();
+    assert_eq!(issuer_in(old.path()), new);
+    credential(network.dir(), "renew dispatcher-1")
+        .await
+        .success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_change_of_issuer_is_made_again_by_the_publish_that_the_alarm_asks_for() {
+    let network = Network::start().await;
+    let old = lose_a_change_of_issuer(&network).await;
+    let new = issuer_in(network.dir());
     tally(old.path(), "control permits off").await.success();
     wait_until_an_order_is_missed(&network, true).await;
     tally(old.path(), "credential publish").await.success();

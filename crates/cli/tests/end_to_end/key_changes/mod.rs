@@ -10,6 +10,7 @@ pub mod register;
 mod repeats;
 mod serials;
 mod two_copies;
+mod unfinished;
 mod upgrades;
 
 use std::{

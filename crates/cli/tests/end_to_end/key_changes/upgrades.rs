@@ -155,6 +155,15 @@ async fn every_copy_is_imported_and_a_name_then_covers_the_keys_of_all() {
     credential(network.dir(), "revoke device-0")
         .await
         .fails_with("several accounts");
+    let register = Operator::open(network.dir())
+        .unwrap()
+        .known_register()
+        .unwrap();
+    let first = register.keys_of("device-0").next().unwrap().key;
+    credential(network.dir(), &format!("revoke {first}"))
+        .await
+        .success();
+    (credential(network.dir(), "revoke device-0").await).fails_with("several accounts");
     credential(network.dir(), "revoke prover-2").await.success();
     (tally(late.path(), "upgrade").await).fails_with(&twins[2].credential.key.to_string());
     assert!(!proves(&network, &twins[2]).await);

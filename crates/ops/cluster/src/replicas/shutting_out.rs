@@ -4,8 +4,8 @@ use std::fs;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
-use tally_node::{NodeConfig, NodeFolder, Peer};
-use tally_protocol::{Charter, Member};
+use tally_node::{NodeFolder, Peer};
+use tally_protocol::{Charter, Member, PublicKey};
 
 use super::sparing::Serving;
 use crate::{Layout, Operator};
@@ -32,7 +32,12 @@ impl Operator {
     }
 
     async fn order_move(&self, node: Peer, moved: &Self) -> Result<bool> {
-        let serving = self.check_can_spare(node).await?;
+        let folder = NodeFolder::inspect(self.folder_of(node));
+        let kept_key = folder
+            .and_then(|it| it.signing_key())
+            .ok()
+            .map(|it| it.public());
+        let serving = self.check_can_spare(node, kept_key).await?;
         // The folder of an earlier try may run already, and must not be shut out.
         if let Some(member) = self.unconfirmed(node)?
             && member == moved.member(node, member.key)?
@@ -86,13 +91,9 @@ impl Operator {
         let charter = self.keyring().keys();
         if let Some(member) = self.taken_hold(node)?
             && member == moved.member(node, member.key)?
-            && let Some(mut folder) = self.folder_with_key(&charter, node)
+            && let Some(folder) = self.folder_with_key(&charter, node)
         {
-            folder.config = NodeConfig {
-                settings: folder.config.settings,
-                ..moved.node_config(node, &mut None)?
-            };
-            folder.save_config()?;
+            moved.write_addresses(folder)?;
             if !self.has_folder_for(&charter, node) {
                 moved.write_certificates(&[node], Self::usual_life())?;
             }
@@ -103,7 +104,7 @@ impl Operator {
     /// Gives a replica a new attestation key and a new TLS key, and ends the old ones at once.
     pub async fn replace_replica_keys(&self, node: Peer) -> Result<()> {
         let order = async {
-            let serving = self.check_can_spare(node).await?;
+            let serving = self.check_can_spare(node, None).await?;
             self.amend_charter_to_retire(|charter| {
                 serving.check(charter)?;
                 let member = charter
@@ -170,15 +171,16 @@ impl Operator {
         self.key_record(|record| record.shutting_out = None)
     }
 
-    async fn check_can_spare(&self, node: Peer) -> Result<Serving> {
-        self.prepare_to_amend().await?;
+    async fn check_can_spare(&self, node: Peer, kept_key: Option<PublicKey>) -> Result<Serving> {
+        self.prepare_to_go_without(&[node]).await?;
         self.check_has_newest_authority()?;
         let mut members = self.keyring().replicas().into_iter();
         ensure!(
             members.any(|it| Peer::replica(it.index) == node),
             "the network has no {node} among its replicas"
         );
-        self.check_enough(&[node], &[node]).await
+        self.check_stores_in_folders(&[node]).await?;
+        self.check_enough(&[node], &[node], kept_key).await
     }
 }
 

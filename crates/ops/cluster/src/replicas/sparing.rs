@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use serde_json::Value;
 use tally_node::Peer;
-use tally_protocol::Charter;
+use tally_protocol::{Charter, PublicKey};
 use tally_timing::{HICCUP, RESTART};
 
 use crate::{NodeReport, Operator, charters::Retirements, retry};
@@ -15,6 +16,8 @@ pub(super) struct Serving {
     coming: Vec<Peer>,
     reports: Vec<NodeReport>,
     authority_serial: u32,
+    /// The attestation key that a moved replica takes along.
+    kept_key: Option<PublicKey>,
 }
 
 impl Serving {
@@ -38,24 +41,67 @@ impl Serving {
         }
         let mut known = self.reports.iter().filter(serves);
         let voters = known.find_map(|it| it.status.details["voters"].as_array());
+        let sound = Vec::from_iter(staying().filter(serves).map(|it| it.node.index));
+        if voters.is_some_and(|it| self.goes_on_without_newcomers(before, it, &sound)) {
+            return Ok(());
+        }
         let is_new = |it: &Peer| voters.is_some_and(|all| !all.contains(&it.index.into()));
         let newcomers = staying().map(|it| it.node).filter(is_new);
         let way_out = match Vec::from_iter(newcomers.map(|it| it.to_string())).join(",") {
             none if none.is_empty() => none,
             some => format!(
-                ". Start the added replicas first. If they wait for one that is dead, run `tally \
-                 replicas remove {some}`, move the dead one, and add them again"
+                ". Start the added replicas first. If they wait for one that is dead, move that \
+                 one, with its folder beside the operator's. If that folder is lost, first run \
+                 `tally replicas remove {some}`, and add them again afterwards"
             ),
         };
         bail!(
             "only {serving} of the {count} replicas would serve after that change, so payments would stop{way_out}"
         )
     }
+
+    /// A move that keeps its key changes neither the log's voters nor any set of keys. So the
+    /// majority that commits and proves blocks before newcomers vote goes on doing so.
+    fn goes_on_without_newcomers(&self, before: &Charter, voters: &[Value], sound: &[u32]) -> bool {
+        let key_of = |index: u32| before.member(index).map(|it| it.key);
+        let kept = self.kept_key.and_then(|it| before.key_number(&it));
+        let keeps_key = kept.is_some() && self.going.iter().all(|it| key_of(it.index) == kept);
+        let voting = sound.iter().filter(|it| voters.contains(&(**it).into()));
+        let keys = Vec::from_iter(sound.iter().filter_map(|it| key_of(*it)));
+        keeps_key && voting.count() > voters.len() / 2 && before.is_enough_to_prove(&keys)
+    }
 }
 
 impl Operator {
+    /// The ledger orders every change, and may be waiting for just the replica that is to go.
+    pub(super) async fn prepare_to_go_without(&self, going: &[Peer]) -> Result<()> {
+        let Err(error) = self.prepare_to_amend().await else {
+            return Ok(());
+        };
+        let reports = self.reports_of_members().await;
+        let is_awaited = |node: &&Peer| {
+            let waits = |it: &NodeReport| it.status.waiting_for.contains(&node.index);
+            reports.iter().any(waits)
+                && !reports
+                    .iter()
+                    .any(|it| it.node == **node && it.has_answered())
+        };
+        Err(match going.iter().find(is_awaited) {
+            Some(node) => error.context(format!(
+                "the other replicas wait for {node}. Start it at its present address, with no data \
+                 if its machine is gone for good, and run this again"
+            )),
+            None => error,
+        })
+    }
+
     /// A replica that is moved, or gets new keys, is both `going` and `coming`.
-    pub(super) async fn check_enough(&self, going: &[Peer], coming: &[Peer]) -> Result<Serving> {
+    pub(super) async fn check_enough(
+        &self,
+        going: &[Peer],
+        coming: &[Peer],
+        kept_key: Option<PublicKey>,
+    ) -> Result<Serving> {
         let look = async || {
             let serving = Serving {
                 going: self
@@ -66,6 +112,7 @@ impl Operator {
                 coming: coming.to_vec(),
                 reports: self.reports_of_members().await,
                 authority_serial: self.retirements().authority_serial,
+                kept_key,
             };
             serving.check(&self.keyring().keys()).map(|()| serving)
         };

@@ -1,0 +1,51 @@
+//! Changes in several steps that were cut off, judged from the ledger so that every copy of the
+//! folder sees them.
+
+use anyhow::{Result, bail, ensure};
+use tally_node::{Peer, Role};
+
+use crate::{Operator, layout::has_left};
+
+impl Operator {
+    /// A monitor's folder may not read the chain, and sees only what the register shows.
+    pub async fn check_revocations_are_whole(&self) -> Result<()> {
+        // In this order, so that the register is no older than the chain.
+        let revoked = self
+            .read_chain()
+            .await
+            .map(|it| it.revoked)
+            .unwrap_or_default();
+        let Ok(snapshot) = self.read_snapshot().await else {
+            return Ok(());
+        };
+        let register = snapshot.register;
+        if !register.is_open() {
+            return Ok(());
+        }
+        // Only one replica says so, and no header vouches for it, so it is not ordered on that word.
+        if let Some(key) = revoked.difference(register.revoked()).next() {
+            let line = register.keys().iter().find(|it| it.key == *key);
+            let (name, flag) = match line {
+                Some(line) => (&*line.name, ""),
+                None => ("a key", " --issued-elsewhere"),
+            };
+            bail!(
+                "the revocation of {name} is not finished, and a loss of blocks could undo it: run \
+                 `tally credential revoke {key}{flag}`"
+            );
+        }
+        // The nodes that a drill has dismissed are under another TLS authority.
+        let is_drill = self.genesis().authority() != self.genesis().parameters().authority;
+        let charter = self.keyring().keys();
+        let is_dialled = |it: Peer| matches!(it.role, Role::Gateway | Role::Dispatcher);
+        for name in register.nodes().keys().filter(|_| !is_drill) {
+            ensure!(
+                !(name.parse().is_ok_and(is_dialled) && has_left(&register, name))
+                    || charter.has_retired(name, 0),
+                "the revocation of {name} is not finished, and its certificate still counts: run \
+                 `tally credential revoke {name}`"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,18 @@
+# ember-6: a revoke that was cut off reads `revoked`, and a resume undoes it
+
+**Found by** a model that tested the fixes to the operator's tools. Our fix of rollout-3 caused it, and no release has it.
+
+**How it showed.** `credential revoke officer-0` was killed once the ledger had the revocation. `list` said `revoked` and `status` passed, so nobody would repeat it. After a restore and a plain resume, the officer froze an account.
+
+**Cause.** So that a stolen officer cannot win every race for the register, the command first orders a bare revocation, and then the amendment. The notary and the folder's cache keep only amendments, and nothing compared the two.
+
+**Fix.** The folder records the keys before the bare order, so its resume or its next import revokes them again. From any copy, `status` fails while the chain has a revoked key that no amendment holds, and names the command (`unfinished.rs`).
+The same mistake was in the later steps: `status` passed while a revoked gateway's or dispatcher's certificate was not retired yet. It fails for those too.
+
+**Tried and wrong guesses.** The report suggested that `publish` import the chain's revoked keys. That list is one replica's word, under no header, so a stolen replica could have any key revoked for good. The operator repeats the command instead.
+
+**What remains.** If the command is cut off, the failing `status` is ignored, blocks are lost, and another copy resumes, the key is valid again. That revocation was never confirmed. A monitor's folder cannot read the chain, and sees only the later steps.
+
+**Test.** The first two in [unfinished.rs](../../crates/cli/tests/end_to_end/key_changes/unfinished.rs).
+
+**Cost.** A `status` that would pass makes two more reads.
