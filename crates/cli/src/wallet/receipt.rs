@@ -2,14 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use serde_json::json;
 use tally_client::CheckedReader;
 use tally_kernel::Address;
 use tally_node::files;
 use tally_protocol::HeaderChecker;
 use tally_wallet::{
-    Delivery, Error, Key, NoteStatus, PaymentProof, PaymentRequest, Reclaimable, look_up,
+    Delivery, Error, Key, NoteStatus, PaymentProof, PaymentRequest, Reclaimable, confirm,
     shows_a_later_restore,
 };
 
@@ -78,14 +78,11 @@ pub async fn run(
     let delivery = deliveries.reduce(Result::or).transpose()?;
     let mut standing = None;
     if !offline {
-        standing = match look_up(&CheckedReader::to_network(&network)?, &paid).await {
+        standing = match confirm(&network, &paid).await {
+            Err(Error::PayerTookItBack) => bail!("the payer has taken that payment back"),
             Err(silent @ Error::Unreachable(_)) => return Err(silent).context(NO_VERDICT),
             status => Some(status?),
         };
-        ensure!(
-            standing != Some(NoteStatus::Reclaimed),
-            "the payer has taken that payment back"
-        );
     }
     let (memo, request) = PaymentRequest::split_memo(&paid.note.memo);
     let (note, time) = (&paid.note, format_time(paid.time_ms));

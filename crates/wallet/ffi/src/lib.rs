@@ -31,20 +31,28 @@ fn new_phrase() -> String {
     tally_wallet::new_phrase(&mut rand::rng()).to_string()
 }
 
-/// Checks a receipt offline. `network` is the text of `client.json`. With `to`, it also checks
-/// that the payment was delivered to that address.
-#[uniffi::export(default(to = None))]
+/// Checks a receipt. `network` is the text of `client.json`. With `to`, it also checks that the
+/// payment was delivered to that address.
+///
+/// Unless `offline`, it raises if the ledger does not answer, has lost the payment, or shows that
+/// its payer took it back.
+#[uniffi::export(default(to = None, offline = false))]
 fn verify_receipt(
     network: &str,
     receipt: &str,
     to: Option<String>,
+    offline: bool,
 ) -> Result<ProvedPayment, WalletError> {
-    let headers = HeaderChecker::new(client_file(network)?.keyring);
+    let network = client_file(network)?;
+    let headers = HeaderChecker::new(network.keyring.clone());
     let proof = PaymentProof::from_json(receipt).map_err(invalid)?;
     let paid = proof.verify(&headers).map_err(invalid)?;
     let to = to.map(|to| to.parse()).transpose().map_err(invalid)?;
     let delivery = to.map(|to| paid.check_recipient(&to)).transpose();
     let readable = delivery.map_err(invalid)? == Some(Delivery::Readable);
+    if !offline {
+        process::runtime().block_on(tally_wallet::confirm(&network, &paid))?;
+    }
     Ok(ProvedPayment::new(headers.genesis(), paid, readable))
 }
 

@@ -395,3 +395,15 @@ def test_a_wallet_that_is_loaded_for_a_cancel_does_not_send_the_payment_first(
     for number in range(3):
         subprocess.run([*command, "pay", to, "1", "--key", f"{to[-9:]} {number}"], check=True)
     assert wallet.cancel("rent") is None
+
+
+def test_a_receipt_is_held_against_the_ledger_unless_it_is_checked_offline(tmp_path: Path) -> None:
+    payer = funded(tmp_path / "payer", new_phrase())
+    shop = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase())
+    payer.pay(Payment(key="slip", to=shop.address(), amount=700, reclaim_after_seconds=0))
+    receipt = payer.receipt("slip")
+    assert verify_receipt(NETWORK, receipt).amount == 700
+    payer.reclaim("slip")
+    with pytest.raises(WalletError, match="taken that payment back"):
+        verify_receipt(NETWORK, receipt)
+    assert verify_receipt(NETWORK, receipt, offline=True).amount == 700

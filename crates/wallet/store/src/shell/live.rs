@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tally_api::{Call, TransactionsPage};
 use tally_client::CheckedReader;
+use tally_config::ClientFile;
 use tally_protocol::{AccountId, Nullifier};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::time::timeout;
@@ -91,6 +92,16 @@ async fn unless_stalled<T>(
 pub async fn shows_a_later_restore(ledger: &CheckedReader, restored_ms: u64) -> bool {
     let tip = timeout(SLOWEST_ANSWER, ledger.any_tip()).await;
     matches!(tip, Ok(Ok(tip)) if tip.restored_ms > restored_ms)
+}
+
+/// [`look_up`] for one who is shown a receipt. It also fails if the payer has taken the payment back.
+pub async fn confirm(network: &ClientFile, paid: &ProvedPayment) -> Result<NoteStatus, Error> {
+    let ledger = CheckedReader::to_network(network);
+    let ledger = ledger.map_err(|why| Error::Setup(format!("{why:#}")))?;
+    match look_up(&ledger, paid).await? {
+        NoteStatus::Reclaimed => Err(Error::PayerTookItBack),
+        status => Ok(status),
+    }
 }
 
 pub async fn look_up(ledger: &CheckedReader, paid: &ProvedPayment) -> Result<NoteStatus, Error> {

@@ -68,7 +68,7 @@ pub use self::{
     claims::Claimed,
     controls::check_not_stopped,
     holds::{Charge, Charged, HoldRefusal},
-    live::{NoteStatus, look_up, shows_a_later_restore},
+    live::{NoteStatus, confirm, look_up, shows_a_later_restore},
     losses::Loss,
     options::{DeviceProver, Options},
     orders::{Placed, Submitted, Terms},
