@@ -78,6 +78,7 @@ impl From<Error> for WalletError {
             Error::NotInChain(_)
             | Error::UnknownCursor { .. }
             | Error::UnknownPage
+            | Error::AmbiguousPosition
             | Error::Rereading => Self::Lost { code, reason },
             Error::LockedOut => Self::LockedOut { code, reason },
             Error::NeedsPassphrase | Error::WrongPassphrase => Self::Passphrase { code, reason },

@@ -174,7 +174,7 @@ impl Wallet {
     }
 
     /// Catches up, and lists all holds or the one with that id, oldest first and from an entry's `cursor`.
-    /// `after` takes its position instead, which another hold may have after a loss of blocks.
+    /// `after` takes its position instead, and is refused once the network has lost blocks.
     #[uniffi::method(default(hold = None, after = None, limit = 1000, cursor = None))]
     fn holds(
         &self,

@@ -95,6 +95,10 @@ pub enum Error {
         "this wallet gave out no such cursor, or a loss of blocks has changed its history since"
     )]
     UnknownPage,
+    #[error(
+        "the network has lost blocks, so a position may have named another hold: list them from the start, and go on from an entry's \"cursor\""
+    )]
+    AmbiguousPosition,
     #[error("the wallet has not read all that this needs: let it go online")]
     NotRead,
     /// By a control of the operator's. The notes stay, and can be claimed once it is lifted.
@@ -184,7 +188,9 @@ impl Error {
             Self::NoRefund(_) => "not_refundable",
             Self::TooLate(..) => "too_late",
             Self::NotInChain(_) | Self::NoSuchOrder(_) | Self::NoSuchPayment(_) => "not_found",
-            Self::UnknownCursor { .. } | Self::UnknownPage => "unknown_cursor",
+            Self::UnknownCursor { .. } | Self::UnknownPage | Self::AmbiguousPosition => {
+                "unknown_cursor"
+            }
             Self::Rereading | Self::NotRead | Self::Unreachable(_) | Self::Closed => "unavailable",
             Self::Stopped(_) | Self::CannotClaim(_) => "stopped",
             Self::LockedOut => "locked_out",

@@ -77,6 +77,8 @@ async fn a_lost_payment_is_not_verified_and_a_lost_holds_cursor_is_refused() {
         .await;
     assert!(matches!(stale, Err(Error::UnknownPage)), "{stale:?}");
     let all = open.holds(None, None, 10).await.unwrap();
+    let bare = open.holds(None, Some(all[2].position), 10).await;
+    assert_eq!(bare.map_err(|it| it.code()), Err("unknown_cursor"));
     assert_eq!(
         open.holds_after(None, all[2].cursor.clone(), 10)
             .await

@@ -79,7 +79,23 @@ impl Charge {
 
 impl OpenWallet {
     /// [`Book::holds`], once the wallet has asked what has become of those.
+    ///
+    /// A restored chain gives the positions of lost notes to new ones, and nothing says which those
+    /// are. So there `after` is refused, and [`holds_after`](Self::holds_after) gives the next page.
     pub async fn holds(
+        &self,
+        id: Option<Hash>,
+        after: Option<u64>,
+        limit: usize,
+    ) -> Result<Vec<HoldEntry>, Error> {
+        let page = self.page_of_holds(id, after, limit).await?;
+        match after.is_some() && self.read(Book::has_seen_a_loss).await? {
+            true => Err(Error::AmbiguousPosition),
+            false => Ok(page),
+        }
+    }
+
+    async fn page_of_holds(
         &self,
         id: Option<Hash>,
         after: Option<u64>,
@@ -117,7 +133,7 @@ impl OpenWallet {
             self.read(move |book| book.position_of_hold(&cursor))
         };
         let after = self.read_from_cursor(position).await?;
-        let page = self.holds(id, Some(after), limit).await?;
+        let page = self.page_of_holds(id, Some(after), limit).await?;
         // That has caught up, and may have found a loss.
         position().await.map(|_| page)
     }

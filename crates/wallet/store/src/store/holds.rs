@@ -168,12 +168,7 @@ impl Book {
             self.hold_reader()?,
             i64::try_from(limit).unwrap_or(i64::MAX),
         );
-        if after >= Some(self.closed()?.position.max(1))
-            && self.restored_ms()? > 0
-            && reader.entries("position = ?", [first - 1])?.is_empty()
-        {
-            return Err(Error::UnknownPage);
-        }
+
         let page = "position >= ? ORDER BY position LIMIT ?";
         match id {
             Some(id) => reader.entries(&format!("id = ? AND {page}"), params![id.0, first, limit]),
