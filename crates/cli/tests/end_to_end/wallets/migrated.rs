@@ -213,7 +213,38 @@ async fn a_capture_whose_record_names_another_hold_is_no_repeat_of_that_holds() 
 #[tokio::test]
 async fn the_first_payment_after_an_update_finds_the_change_that_was_passed_over() {
     let (town, issuer) = Town::start().await;
-    let guest = town.funded(&issuer, "guest", 1000).await;
+    let (guest, _) = guest_with_change_passed_over(&town, &issuer).await;
+    guest.pay(&issuer, 500, &["--key", "rent"]).await;
+}
+
+#[tokio::test]
+async fn an_order_from_before_an_update_finds_the_change_that_was_passed_over() {
+    let (town, issuer) = Town::start().await;
+    let (guest, file) = guest_with_change_passed_over(&town, &issuer).await;
+    let (key, to) = (Key::new("rent").unwrap(), issuer.address.parse().unwrap());
+    let fate = Fate::Pending {
+        give_up_ms: 1 << 50,
+        limit: Limit::Deadline(1 << 50),
+    };
+    let body = with_checksum(encode(&(&key, Action::Pay(Payment::new(to, 500)), fate)));
+    let sql = "INSERT INTO orders (key, committed, body) VALUES ('rent', 0, ?)";
+    file.execute(sql, [body]).unwrap();
+    drop(file);
+
+    // No call is made that would list the mailbox.
+    let open = guest.open().await;
+    let ended = async || {
+        let key = key.clone();
+        let fate = open.read(move |book| book.fate(&key)).await.unwrap();
+        fate.filter(|it| !matches!(it, Fate::Pending { .. }))
+    };
+    let fate = crate::harness::eventually("the order ends", ended).await;
+    assert!(matches!(fate, Fate::Committed(_)), "{fate:?}");
+}
+
+/// All its money is 900 of change, which its file of version 5 lacks.
+async fn guest_with_change_passed_over(town: &Town, issuer: &Person) -> (Person, Connection) {
+    let guest = town.funded(issuer, "guest", 1000).await;
     let held = guest
         .json(&["hold", &issuer.address, "1000", "--expires-in", "1day"])
         .await;
@@ -223,6 +254,7 @@ async fn the_first_payment_after_an_update_finds_the_change_that_was_passed_over
     let has_change = async || (guest.money().await[1] == 900).then_some(());
     crate::harness::eventually("the change arrives", has_change).await;
     let pass_over = "DELETE FROM notes WHERE position IN open_notes; DELETE FROM open_notes";
-    guest.as_version_5().execute_batch(pass_over).unwrap();
-    guest.pay(&issuer, 500, &["--key", "rent"]).await;
+    let file = guest.as_version_5();
+    file.execute_batch(pass_over).unwrap();
+    (guest, file)
 }

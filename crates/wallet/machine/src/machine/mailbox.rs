@@ -11,7 +11,7 @@ use tally_kernel::{Note, SealingSecret, map_on_cores};
 use tally_protocol::{AccountId, FIRST_VERSION, Hash};
 
 use super::{
-    CallId, Change, Event, HeldNote,
+    CallId, Change, Event, HeldNote, Wallet,
     calls::{Lane, Question},
     holds::Party,
     lost_addresses::Searches,
@@ -32,6 +32,8 @@ pub(super) struct Mailbox {
     pub read_after: CallId,
     /// The last call that reached the end.
     pub read: CallId,
+    /// What was read before may lack notes: see [`Wallet::set_missing_notes`].
+    pub may_miss_notes: bool,
     /// An order needs more money than has been found so far.
     pub wants_page: bool,
     /// Notes are due as they are found, until the end is reached.
@@ -84,6 +86,20 @@ impl Mailbox {
 
     pub fn is_subscribed(&self) -> bool {
         self.watching || self.listening || self.claiming_late || !self.expected.is_empty()
+    }
+}
+
+impl Wallet {
+    /// While this is on, no order ends for want of money. The caller is still looking for notes that
+    /// were passed over, and gives them to [`take_missed`](Self::take_missed).
+    pub fn set_missing_notes(&mut self, on: bool) {
+        self.work.get_or_insert_default().mailbox.may_miss_notes = on;
+    }
+
+    pub fn is_missing_notes(&self) -> bool {
+        self.work
+            .as_ref()
+            .is_some_and(|it| it.mailbox.may_miss_notes)
     }
 }
 

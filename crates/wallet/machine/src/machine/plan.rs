@@ -216,6 +216,7 @@ impl Step<'_> {
         // A note that is known to be spent may have gone to another device of this account.
         currency.covers >= pending.since
             && self.work.mailbox.read >= currency.from
+            && !self.work.mailbox.may_miss_notes
             && self.core.notes.spent().next().is_none()
     }
 

@@ -64,7 +64,11 @@ impl Work {
 
     pub fn is_idle(&self) -> bool {
         let quiet = self.calls.is_empty() && self.alarm.is_none() && !self.turn.is_kept;
-        quiet && !self.is_busy() && !self.locked_out && !self.mailbox.is_subscribed()
+        quiet
+            && !self.mailbox.may_miss_notes
+            && !self.is_busy()
+            && !self.locked_out
+            && !self.mailbox.is_subscribed()
     }
 
     pub fn round_trip(&self) -> RoundTrip {

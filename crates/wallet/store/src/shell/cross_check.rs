@@ -19,7 +19,7 @@ use futures::{
 use rand::seq::SliceRandom;
 use tally_api::{Call, NotesPage, PositionsPage};
 use tally_client::{Client, Link};
-use tally_timing::{HICCUP, SLOWEST_ANSWER};
+use tally_timing::{HICCUP, RETRY_PAUSE, SLOWEST_ANSWER};
 use tokio::{task::JoinHandle, time::timeout};
 
 use super::{
@@ -352,20 +352,40 @@ impl Driver {
     /// It replaces the last one, which a gateway could draw out for ever.
     fn cross_check(&mut self) -> JoinHandle<bool> {
         let check = self.handles.runtime.spawn(self.listings());
-        let next = (self.now() + WATCHERS_PERIOD, check.abort_handle());
+        let next = (self.now(), check.abort_handle());
         if let Some((_, last)) = self.last_cross_check.replace(next) {
             last.abort();
         }
         check
     }
 
-    /// Starts one if it is due, and says when the next is.
-    pub(super) fn cross_check_while_watching(&mut self) -> Option<Time> {
-        let next_at = |it: &Self| it.last_cross_check.as_ref().map(|(at, _)| *at);
-        if self.expecting.is_watching && next_at(self) <= Some(self.now()) {
+    /// Starts one if it is due, and says when to look again. An order cannot be refused until the
+    /// notes that an earlier release passed over have been listed.
+    pub(super) fn cross_check_in_the_background(&mut self) -> Option<Time> {
+        let is_awaited = self.wallet.is_missing_notes() && self.wallet.is_busy();
+        let period = match (is_awaited, self.expecting.is_watching) {
+            (true, _) => RETRY_PAUSE,
+            (false, true) => WATCHERS_PERIOD,
+            (false, false) => return None,
+        };
+        let now = self.now();
+        let next_at = self.last_cross_check.as_ref().map(|(began, check)| {
+            *began
+                + if check.is_finished() {
+                    period
+                } else {
+                    WATCHERS_PERIOD
+                }
+        });
+        if next_at <= Some(now) {
             self.cross_check();
         }
-        next_at(self).filter(|_| self.expecting.is_watching)
+        Some(
+            next_at
+                .filter(|at| *at > now)
+                .unwrap_or(Time::MAX)
+                .min(now + period),
+        )
     }
 
     /// `None` if the gateway has listed all that the wallet has read.

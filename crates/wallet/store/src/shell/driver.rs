@@ -70,7 +70,7 @@ pub(super) struct Driver {
     pub withdrawn_by_loss: Vec<Key>,
     pub owed_voids: OwedVoids,
     pub expecting: Expecting,
-    /// With the time at which a watching wallet starts the next.
+    /// With the time at which it began.
     pub last_cross_check: Option<(Time, AbortHandle)>,
     pub give_up_after: Duration,
     pub patience: Duration,
@@ -101,6 +101,7 @@ impl Driver {
         }
         wallet.pass_over_jump(store.clock_doubt);
         wallet.stay_awake();
+        wallet.set_missing_notes(!store.has_read_passed_over()?);
         if options.alone {
             wallet.set_alone();
         }
@@ -324,7 +325,7 @@ impl Driver {
             save_at,
             look_at,
             self.expecting.ends_at(),
-            self.cross_check_while_watching(),
+            self.cross_check_in_the_background(),
         ];
         let wake_at = wake_at.into_iter().flatten().min();
         let wake_at = wake_at.filter(|_| self.waiters.stopped.is_none());
@@ -335,6 +336,9 @@ impl Driver {
     /// nothing is left unsaved.
     fn turn(&mut self) -> Result<(), Error> {
         self.save_control()?;
+        if !self.has_outputs() && self.store.has_read_passed_over()? {
+            self.wallet.set_missing_notes(false);
+        }
         self.outputs.holds_building &= self.queue.is_empty();
         let (now, mut exchange) = (self.now(), self.exchange());
         Cores::of_this_process().run(|| exchange.poll(now));
