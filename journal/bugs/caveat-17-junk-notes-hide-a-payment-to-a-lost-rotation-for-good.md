@@ -8,8 +8,11 @@
 
 **Fix.** The file keeps the positions of those that were left. Each sync, each claim and each minute of watching goes on with the oldest. A file of 0.5.0 that has passed such a note needs a `restore`.
 
-**Other options.** Searching without a ration in `restore` would let a flood keep the whole account from being restored.
+That missed the addresses that only the phrase reaches: three epochs and eight numbers. A restore now gives the file its name, and then tries those on every note that the ration left, before it returns.
 
-**Test.** `wallets::unread::junk_delays_a_payment_to_a_lost_address_and_does_not_hide_it`.
+**Other options.** Searching without a ration before the file is made would let a flood keep the whole account from being restored.
+Keeping those epochs' keys in the file would give a stolen device the keys of later rotations.
 
-**Cost.** Eight bytes for each such note, and up to 64 searches in each command while any are left.
+**Test.** `junk_delays_a_payment_to_a_lost_address_and_does_not_hide_it` and `junk_does_not_hide_a_payment_to_an_address_that_only_the_phrase_reaches`, in `wallets::unread`.
+
+**Cost.** Eight bytes for each such note, and up to 64 searches in each command while any are left. On a chain that has been restored, `restore` takes a core about 0.6 s more for each junk note. If it is interrupted then, its file works, and may lack such a payment.

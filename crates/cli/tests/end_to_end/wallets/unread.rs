@@ -1,7 +1,8 @@
 //! After a loss of blocks, what a wallet has not read does not count as absent.
 
-use tally_kernel::Address;
-use tally_wallet::Error;
+use tally_kernel::{Address, SealingSecret};
+use tally_protocol::Namespace;
+use tally_wallet::{Error, Keys, OpenWallet, Options, Seed};
 
 use super::Town;
 
@@ -84,5 +85,36 @@ async fn a_lost_payment_is_not_verified_and_a_lost_holds_cursor_is_refused() {
             .await
             .unwrap(),
         all[3..]
+    );
+}
+
+#[tokio::test]
+async fn junk_does_not_hide_a_payment_to_an_address_that_only_the_phrase_reaches() {
+    let (town, issuer) = Town::start().await;
+    town.back_up().await;
+    town.lose_every_disk().await;
+    issuer.money().await;
+    // The third of the numbered generations, which 0.4.0's rotations led to.
+    let (secret, network) = ([7; 32], town.network.client_file());
+    let derive = |secret: [u8; 32], purpose: &str, context: &[u8]| {
+        Namespace::WalletKey.hash(&(secret, purpose, context)).0
+    };
+    let sealing = derive(derive(secret, "generation", &[3]), "sealing", &[]);
+    let seed = Seed::from_bytes(secret);
+    let sealed_to = |secret| Address {
+        sealing_key: SealingSecret::new(&secret).public(),
+        ..Keys::new(&seed, &network.keyring.network()).address()
+    };
+    let junk = format!("{},1\n", sealed_to([9; 32])).repeat(20);
+    let rows = format!("address,amount\n{},5000\n{junk}", sealed_to(sealing));
+    issuer
+        .json(&["pay-list", &town.write("rows.csv", rows), "--key", "k"])
+        .await;
+
+    let file = town.path("phone");
+    let phone = OpenWallet::restore(&file, &network, &seed, Options::default());
+    assert_eq!(
+        phone.await.unwrap().balance().await.unwrap().unclaimed,
+        5000
     );
 }

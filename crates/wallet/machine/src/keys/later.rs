@@ -407,9 +407,27 @@ impl Keys {
         opens: impl Fn(&SealingSecret) -> bool + Send + Sync + 'static,
     ) -> bool {
         let roots = self.later().lost_roots(now);
+        self.find_among(&roots, opens)
+    }
+
+    /// The same for only those addresses that no device keeps the means to derive.
+    pub(crate) fn find_addresses_of_the_seed(
+        &mut self,
+        now: Epoch,
+        opens: impl Fn(&SealingSecret) -> bool + Send + Sync + 'static,
+    ) -> bool {
+        let roots = self.later().lost_roots(now);
+        self.find_among(roots.get(now.0 as usize..).unwrap_or_default(), opens)
+    }
+
+    fn find_among(
+        &mut self,
+        roots: &[Secret],
+        opens: impl Fn(&SealingSecret) -> bool + Send + Sync + 'static,
+    ) -> bool {
         let others = self
             .later()
-            .others(self.newest().saturating_add(LOST_NUMBERS), &roots);
+            .others(self.newest().saturating_add(LOST_NUMBERS), roots);
         let secrets = Zeroizing::new(Vec::from_iter(others.map(|it| *sealing_secret(&it))));
         let hits = map_on_cores(&secrets, KEYS_A_THREAD, move |it| {
             opens(&SealingSecret::new(it))

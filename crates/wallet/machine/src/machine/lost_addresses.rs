@@ -9,7 +9,7 @@ use tally_api::LedgerNote;
 use tally_kernel::{Note, SealingSecret};
 
 use super::{Change, Core, Wallet, mailbox::open, work::Step};
-use crate::Time;
+use crate::{OrderError, Seed, Time};
 
 /// A wallet makes one fruitless search in this time, after a first few.
 const SEARCH_EVERY: Duration = Duration::from_secs(10);
@@ -21,6 +21,8 @@ pub(super) struct Searches {
     paid_until: Time,
     /// The positions of their notes.
     fruitless: BTreeSet<u64>,
+    /// The positions of the notes that the ration left while the seed was lent.
+    await_the_seed: BTreeSet<u64>,
 }
 
 impl Searches {
@@ -46,6 +48,27 @@ impl Wallet {
         let searches = self.work.as_ref().map(|it| &it.mailbox.searches);
         self.core.epochs_to_search() == 0
             || searches.is_some_and(|it| it.fruitless.contains(&position))
+    }
+
+    /// The positions of the unreadable notes for which there was no time while the seed was lent. Some
+    /// addresses are found only with the seed, so give each note to [`try_seed_on`](Self::try_seed_on).
+    pub fn notes_that_await_the_seed(&self) -> Vec<u64> {
+        let left = self
+            .work
+            .iter()
+            .flat_map(|it| &it.mailbox.searches.await_the_seed);
+        left.copied().filter(|at| !self.has_searched(*at)).collect()
+    }
+
+    /// Keeps the keys of those addresses that open one of `notes`, and says whether there was one. It is
+    /// not rationed. Then give the notes to [`take_missed`](Self::take_missed).
+    pub fn try_seed_on(&mut self, seed: &Seed, notes: Vec<LedgerNote>) -> Result<bool, OrderError> {
+        self.lend_seed(seed)?;
+        let (account, epoch) = (self.account(), self.core.progress.epoch());
+        let opens = move |secret: &SealingSecret| {
+            notes.iter().any(|it| open(secret, &account, it).is_some())
+        };
+        Ok(self.core.keys.find_addresses_of_the_seed(epoch, opens))
     }
 }
 
@@ -97,6 +120,12 @@ impl Step<'_> {
                 .fruitless
                 .extend(places.iter().map(|at| positions[*at]));
             size = size.saturating_mul(4);
+        }
+        if epochs > 0 && self.core.keys.are_lent() {
+            let unread = order
+                .filter(|at| notes[*at].is_none())
+                .map(|at| positions[at]);
+            self.work.mailbox.searches.await_the_seed.extend(unread);
         }
         // A note of nothing is read and not kept, and no other key would make more of it.
         let empty = (0..notes.len())

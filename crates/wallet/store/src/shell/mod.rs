@@ -17,6 +17,7 @@ mod listening;
 mod lists;
 mod live;
 mod losses;
+mod lost_addresses;
 mod note_marks;
 mod options;
 mod orders;
@@ -138,8 +139,11 @@ impl OpenWallet {
         };
         let wallet = Self::open(&file.path(), meanwhile).await?;
         let synced = wallet.sync_with(seed.cloned()).await;
+        let unsearched = wallet
+            .with(|it| Ok(it.wallet.notes_that_await_the_seed()))
+            .await;
         wallet.close().await;
-        synced?;
+        let unsearched = synced.and(unsearched)?;
         // One time in 16, the first half of a phrase is a phrase too, of an empty account.
         if seed.is_some_and(Seed::is_from_short_phrase)
             && Book::unlock(&file.path(), Some(&lent))?.is_unused()?
@@ -147,8 +151,13 @@ impl OpenWallet {
             let why = "the phrase has fewer than 24 words and its account has never been used: some words are probably missing";
             return Err(Error::Setup(why.to_owned()));
         }
+        // A flood of junk can make the rest long, so the file is there first.
         file.publish()?;
-        Self::open(path, options).await
+        let wallet = Self::open(path, options).await?;
+        if let Some(seed) = seed {
+            wallet.try_seed_on(seed, &unsearched).await?;
+        }
+        Ok(wallet)
     }
 
     pub async fn open(path: &Path, options: Options) -> Result<Self, Error> {
