@@ -1,6 +1,12 @@
 //! What a client knows of its own network and of the gateways, and the part that a phone stores.
 
-use std::{collections::BTreeMap, mem, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tally_api::{
@@ -92,6 +98,8 @@ pub(crate) struct Memory {
     pub datagram_heard_at: Option<Instant>,
     /// When a request by datagram was first missed, if none has arrived since.
     requests_missed_since: Option<Instant>,
+    /// The size and number of each request that is out, and of which no gateway has said anything.
+    pub unheard_requests: BTreeSet<(usize, u64)>,
     /// What a gateway last said, and when.
     pub shared_delay: Option<(Instant, Duration)>,
     round_trip: RoundTrip,
@@ -117,6 +125,7 @@ impl Memory {
             black_hole: BlackHole::default(),
             datagram_heard_at: None,
             requests_missed_since: None,
+            unheard_requests: BTreeSet::new(),
             shared_delay: None,
             least_round_trip: None,
             round_trip: RoundTrip::guess(round_trip),
@@ -185,9 +194,13 @@ impl Memory {
         self.requests_missed_since.is_some()
     }
 
-    /// A whole request has reached some gateway.
-    pub fn request_arrived(&mut self) {
-        self.requests_missed_since = None;
+    /// A whole request has reached some gateway. That shows nothing of a larger one.
+    pub fn request_arrived(&mut self, request @ (bytes, _): (usize, u64)) {
+        self.unheard_requests.remove(&request);
+        let passes = bytes.max(SMALL_DATAGRAM_BYTES);
+        if (self.unheard_requests.last()).is_none_or(|(largest, _)| *largest <= passes) {
+            self.requests_missed_since = None;
+        }
     }
 
     /// TCP gets through. If requests do not, the phone must be free to dial on, since a frozen

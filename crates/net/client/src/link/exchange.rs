@@ -209,7 +209,22 @@ struct Exchange<'a> {
     reply_key: ReplyKey,
 }
 
+impl Drop for Exchange<'_> {
+    fn drop(&mut self) {
+        self.link
+            .memory
+            .lock()
+            .unheard_requests
+            .remove(&self.request());
+    }
+}
+
 impl Exchange<'_> {
+    /// Its size and its number.
+    fn request(&self) -> (usize, u64) {
+        (self.sealed.len(), self.number)
+    }
+
     /// Sends the request until it is acknowledged, and then probes until it is answered.
     async fn run(&self, socket: &mut dyn Datagrams) -> io::Result<Outcome> {
         let (mut sent_at, mut unanswered, mut has_arrived) = (Vec::new(), 0, false);
@@ -218,6 +233,11 @@ impl Exchange<'_> {
         let mut next_step = sleep(Duration::ZERO).boxed();
         let (mut is_due, mut is_spent, mut is_held) = (true, false, false);
         let mut acknowledged = 0;
+        self.link
+            .memory
+            .lock()
+            .unheard_requests
+            .insert(self.request());
         loop {
             if mem::take(&mut is_due) {
                 if acknowledged >= MAX_ACKNOWLEDGEMENTS {
@@ -248,7 +268,7 @@ impl Exchange<'_> {
             }
             let packet = Packet::decode(packet.filled()).filter(|it| it.call == self.number);
             let Some(packet) = packet else { continue };
-            self.link.memory.lock().request_arrived();
+            self.link.memory.lock().request_arrived(self.request());
             let copy = packet.copy & !OBEYS_WAIT;
             let sent = sent_at.get(usize::from(copy));
             if let (Kind::Received | Kind::UseSession | Kind::Wait, Some(sent)) =

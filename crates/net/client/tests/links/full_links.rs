@@ -142,3 +142,23 @@ async fn a_phone_still_pays_where_udp_is_newly_blocked_and_its_gateway_is_gone()
         assert_eq!(reply, Ok(receipt(9)));
     }
 }
+
+#[tokio::test]
+async fn short_reads_that_get_through_do_not_keep_a_larger_request_from_a_session() {
+    let narrow = Conditions {
+        largest_up: Some(1000),
+        ..Conditions::default()
+    };
+    let phone = Phone::meeting([Script::Pays(9)], 0, narrow).await;
+    let reads = async {
+        loop {
+            sleep(Duration::from_secs(2)).await;
+            _ = phone.client.call(Call::TIP.at_least(0)).await;
+        }
+    };
+    let paid = timeout(Duration::from_secs(13), send(&phone.client, payment(3000)));
+    tokio::select! {
+        paid = paid => assert_eq!(paid, Ok(receipt(9))),
+        () = reads => {}
+    }
+}
