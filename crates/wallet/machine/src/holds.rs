@@ -7,7 +7,7 @@ use chrono::{DateTime, Months};
 use tally_kernel::{Address, Condition, Hold, MAX_MEMO_BYTES, Note};
 use tally_protocol::{AccountId, Hash, NetworkId};
 
-use crate::OrderError;
+use crate::{Key, OrderError};
 
 /// Ten years of months.
 pub const MAX_PERIODS: u16 = 120;
@@ -63,6 +63,22 @@ pub struct Capture {
     /// Of the period's note.
     pub position: u64,
     pub amount: u64,
+}
+
+impl Capture {
+    /// The run of a firm hold's one capture, unless its caller gives a key.
+    pub const DEFAULT_RUN: &str = "capture";
+
+    /// The text of the key of the one charge of `hold` in the run `name`.
+    pub fn key_in_run(name: &str, hold: &Hash) -> String {
+        format!("{name}/{hold:.32}")
+    }
+
+    /// Whether under `key` it is a row of a biller's run, which the same command gives again.
+    pub fn is_row(&self, key: &Key) -> bool {
+        let name = key.as_str().strip_suffix(&Self::key_in_run("", &self.hold));
+        name.is_some_and(|it| it != Self::DEFAULT_RUN)
+    }
 }
 
 /// Names a hold. The periods of a mandate differ only in their times, and so share one.

@@ -130,6 +130,15 @@ impl Work {
 
 impl Step<'_> {
     pub fn doom(&mut self, key: &Key, failure: Failure) {
+        // A run that stops is run again, so it voids no key.
+        let capture = self
+            .work
+            .orders
+            .get(key)
+            .and_then(|it| it.order.action.capture());
+        if failure == Failure::GaveUp && capture.is_some_and(|it| it.is_row(key)) {
+            return self.work.withdraw_alone(self.core, key);
+        }
         self.work.doom(self.core, key, failure);
         if failure == Failure::GaveUp {
             self.work.spread.gave_up_at.get_or_insert(self.now);

@@ -1,5 +1,6 @@
 //! Holds and mandates.
 
+mod ends;
 mod queues;
 mod random;
 mod ruled;

@@ -64,13 +64,13 @@ impl HoldRefusal {
 impl Charge {
     /// For a firm hold, which is captured only once.
     pub fn default_key(hold: &Hash) -> Key {
-        Self::key_in_run("capture", hold).expect("it is short and plain")
+        Self::key_in_run(Capture::DEFAULT_RUN, hold).expect("it is short and plain")
     }
 
     /// The key of the one charge of `hold` in the run `name`, wherever it stands in that run.
     pub fn key_in_run(name: &str, hold: &Hash) -> Result<Key, Error> {
         let why = "a run's name is 1 to 31 bytes of text, with no control characters";
-        let key = Key::new(&format!("{name}/{hold:.32}"))
+        let key = Key::new(&Capture::key_in_run(name, hold))
             .ok()
             .filter(|_| !name.is_empty());
         key.ok_or_else(|| Error::Setup(why.to_owned()))
@@ -185,6 +185,14 @@ impl OpenWallet {
                 left.retain(|it| {
                     matches!(outcomes[*it], Err(Error::Failed(_, Failure::Withdrawn)))
                 });
+                let is_late =
+                    move |it: &mut Driver| Ok(prepared.given_at.elapsed() >= it.give_up_after);
+                if !left.is_empty() && self.with(is_late).await.unwrap_or(true) {
+                    for index in left.drain(..) {
+                        let why = "it was not charged by its give-up time".to_owned();
+                        outcomes[index] = Err(Error::Unknown(charges[index].key.clone(), why));
+                    }
+                }
             }
             Ok(outcomes)
         })
