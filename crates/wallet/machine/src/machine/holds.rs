@@ -10,8 +10,14 @@ use tally_protocol::{ChainTime, MAX_NOTES};
 use tally_timing::PROOF;
 
 use super::{
-    Change, Event, HeldNote, Wallet, budget::Budget, build::Plan, chain::Goal, clock::to_ms,
-    notes::Entry, orders::Pending, work::Step,
+    Change, Event, HeldNote, Wallet,
+    budget::Budget,
+    build::Plan,
+    chain::Goal,
+    clock::to_ms,
+    notes::Entry,
+    orders::{Pending, Stage},
+    work::Step,
 };
 use crate::{Action, Capture, Failure, hold_id, holds::Start};
 
@@ -82,6 +88,15 @@ impl Step<'_> {
             return Some(Failure::GaveUp);
         }
         (!is_allowed).then_some(Failure::HoldEnded)
+    }
+
+    /// Every attempt with a capture consumes its hold before the expiry. The wallet lets go of a hold only
+    /// once it is spent or has expired, so none of them can commit then.
+    pub fn has_lost_its_hold(&self, pending: &Pending) -> bool {
+        let capture = pending.order.action.capture();
+        pending.stage == Stage::Doomed(Failure::HoldEnded)
+            && !self.core.progress.rereading
+            && capture.is_some_and(|it| self.core.notes.get(it.position).is_none())
     }
 
     /// Whether there was one.

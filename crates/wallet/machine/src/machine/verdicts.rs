@@ -189,7 +189,8 @@ impl Step<'_> {
         let is_dead = |pending: &&Pending| {
             pending.since <= call
                 && (!self.is_at_large(pending.exposure, pending.sent_in)
-                    || pending.attempts_end_ms(nonce) <= clock_ms)
+                    || pending.attempts_end_ms(nonce) <= clock_ms
+                    || self.has_lost_its_hold(pending))
         };
         let dead = self.work.orders.doomed().filter(is_dead);
         let (mut failed, mut expired) = (Vec::new(), Vec::new());
@@ -221,6 +222,8 @@ impl Step<'_> {
             && let Some(ended) = self.work.orders.remove(key)
         {
             let failure = match voiding {
+                // Its caller looks at the hold again, and says what has become of it.
+                Voiding::Impossible if cause == Failure::HoldEnded => Failure::Withdrawn,
                 Voiding::Impossible => Failure::Unfunded,
                 _ => cause,
             };

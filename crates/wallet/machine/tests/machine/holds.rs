@@ -142,7 +142,7 @@ fn a_payment_that_was_built_on_a_new_accounts_capture_ends_when_the_capture_expi
     world.run(32, &mut [&mut hotel]);
     assert_eq!(
         ["bill", "tip"].map(|it| hotel.outcome(it)),
-        [Some(Err(Failure::Unfunded)); 2]
+        [Failure::Withdrawn, Failure::Unfunded].map(|it| Some(Err(it)))
     );
     for attempt in hotel.attempts() {
         world.chain.order(attempt.intent.clone());

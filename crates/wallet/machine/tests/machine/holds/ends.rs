@@ -26,3 +26,19 @@ fn a_row_of_a_run_that_gives_up_leaves_its_key_unused() {
         .try_order(&mut gym, &row, capture(period, 25))
         .unwrap();
 }
+
+#[test]
+fn a_first_charge_that_a_cancel_spoils_ends_at_once() {
+    let (mut world, mut member, mut gym) =
+        World::with_hold(Schedule::Mandate((60 * MINUTE).into(), 1));
+    let period = &holds_of(&gym)[0];
+    world
+        .try_order(&mut member, "cancel", capture(period, 0))
+        .unwrap();
+    world.order(&mut gym, "may", capture(period, 25));
+    world.run(16, &mut [&mut gym]);
+    assert_eq!(
+        (gym.submissions(), gym.outcome("may")),
+        (1, Some(Err(Failure::Withdrawn)))
+    );
+}

@@ -1,0 +1,13 @@
+# caveat-21: a first charge that a cancel spoiled waited out its give-up time, and then said `overdraft`
+
+**Found by** a model that tested the manual's limits and warnings.
+
+**How it showed.** A new biller's charge lost a race with the payer's cancel, and answered after 40 s that the account had never had money.
+
+**Cause.** A wallet ends a sent attempt by taking its nonce, which an unopened account cannot. So it waited for the deadline.
+
+**Fix.** Every attempt with a capture consumes its hold, so all are dead once the hold is proved spent. Nothing new need be remembered. The key cannot be voided, so the order is withdrawn, and its caller refuses it with the hold's state, such as `hold_cancelled`.
+
+**Test.** `holds::ends::a_first_charge_that_a_cancel_spoils_ends_at_once`.
+
+**Cost.** None. A first payment out of a note that its sender takes back still waits for its deadline, since its attempts need not share a note.
