@@ -10,6 +10,7 @@ mod dates;
 mod devices;
 mod drills;
 mod finality;
+mod hold_ends;
 mod holds;
 mod liars;
 mod lists;

@@ -7,8 +7,8 @@ use tally_proof::Effort;
 
 use super::{Driver, Input};
 use crate::{
-    Commit, DeviceJob, Error, Event, Failure, OrderError, Output, Time, is_unsound,
-    shell::waiters::Consumer,
+    Commit, DeviceJob, Error, Event, Failure, HeldNote, OrderError, Output, Settled, Time,
+    is_unsound, shell::waiters::Consumer,
 };
 
 impl Driver {
@@ -49,6 +49,9 @@ impl Driver {
                 self.waiters
                     .expired(now, &key, void_at.saturating_add(self.patience));
             }
+            // A capture, a release or a cancel is an order, and no part of a claim.
+            Event::NoteConsumed { note, transaction } if is_captured(&note, &transaction) => {}
+            Event::NoteLost(note) if note.note.hold().is_some() => {}
             Event::NoteConsumed { note, transaction } => {
                 let by = match transaction.own {
                     true => Consumer::ThisProcess,
@@ -120,4 +123,12 @@ impl Driver {
             _ = inputs.send(Input::Run(Box::new(handle)));
         });
     }
+}
+
+fn is_captured(held: &HeldNote, transaction: &Settled) -> bool {
+    let mut captures = transaction
+        .orders
+        .iter()
+        .filter_map(|it| it.action.capture());
+    held.note.hold().is_some() && captures.any(|it| it.position == held.position)
 }

@@ -31,10 +31,12 @@ pub(in crate::shell) enum Consumer {
 }
 
 impl Claim {
+    /// `held` is no live hold.
     fn wants(&self, account: &AccountId, held: &HeldNote) -> bool {
+        let is_incoming = held.note.recipient == *account || held.note.hold().is_some();
         match self.wanted {
-            Wanted::Received => held.note.recipient == *account,
-            Wanted::Sent => held.note.recipient != *account,
+            Wanted::Received => is_incoming,
+            Wanted::Sent => !is_incoming,
             Wanted::One(commitment) => held.commitment == commitment,
         }
     }

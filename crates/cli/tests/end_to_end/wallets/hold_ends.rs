@@ -1,0 +1,54 @@
+//! What a wallet says and does as a hold begins and ends.
+
+use serde_json::{Value, json};
+
+use super::{Person, Town};
+use crate::harness::eventually;
+
+impl Person {
+    async fn hold_50(&self, to: &Person, life: &str) -> String {
+        let hold = [
+            "hold",
+            &to.address,
+            "50",
+            "--expires-in",
+            life,
+            "--memo",
+            "Room 12",
+        ];
+        self.json(&hold).await["hold"].as_str().unwrap().to_owned()
+    }
+
+    async fn mandate_25(&self, to: &Person, key: &str) -> String {
+        let create = [
+            "mandate",
+            "create",
+            &to.address,
+            "25",
+            "--periods",
+            "2",
+            "--key",
+            key,
+        ];
+        self.json(&create).await["hold"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    }
+}
+
+#[tokio::test]
+async fn a_claim_waits_for_an_expired_hold_and_counts_it() {
+    let (town, issuer) = Town::start().await;
+    let guest = town.funded(&issuer, "guest", 1000).await;
+    guest.hold_50(&issuer, "5s").await;
+    eventually("it expires", async || {
+        (guest.money().await[1] == 50).then_some(())
+    })
+    .await;
+    let claimed = guest.json(&["claim"]).await;
+    assert_eq!(
+        json!([claimed["amount"], claimed["balance"]]),
+        json!([50, 1000])
+    );
+}
