@@ -52,3 +52,18 @@ async fn a_claim_waits_for_an_expired_hold_and_counts_it() {
         json!([50, 1000])
     );
 }
+
+#[tokio::test]
+async fn another_order_under_a_cancels_key_does_not_keep_a_mandate_alive() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 1000).await;
+    let id = shop.mandate_25(&issuer, "gym").await;
+    let last = &shop.json(&["holds", &id]).await[1]["position"];
+    shop.pay(&issuer, 1, &["--key", &format!("release-{id:.32}-{last}")])
+        .await;
+    let periods = shop.json(&["mandate", "cancel", &id]).await;
+    assert_eq!(
+        [&periods[0]["status"], &periods[1]["status"]],
+        ["cancelled"; 2]
+    );
+}

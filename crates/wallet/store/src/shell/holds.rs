@@ -249,7 +249,7 @@ impl OpenWallet {
     pub async fn release(&self, id: Hash) -> Result<Vec<HoldEntry>, Error> {
         call::as_one(async {
             self.with(|it| Ok(it.wallet.check_can_sign()?)).await?;
-            let mut ended = Vec::new();
+            let (mut ended, mut draws_keys) = (Vec::new(), false);
             loop {
                 let periods = self.holds(Some(id), None, usize::MAX).await?;
                 let first = periods.first().ok_or(HoldRefusal::NotFound)?;
@@ -268,12 +268,21 @@ impl OpenWallet {
                         _ => Ok(periods),
                     };
                 }
-                let orders = Vec::from_iter(live.iter().copied().map(release_order));
-                for (period, placed) in live.iter().zip(self.place(orders, Terms::RETRY).await?) {
+                // Any device can foresee the usual keys, and use one for another order.
+                let orders = Vec::from_iter(live.iter().map(|it| release_order(it, draws_keys)));
+                let placed = match self.place(orders, Terms::RETRY).await {
+                    Err(Error::Refused(OrderError::KeyReused(_))) if !draws_keys => {
+                        draws_keys = true;
+                        continue;
+                    }
+                    placed => placed?,
+                };
+                for (period, placed) in live.iter().zip(placed) {
                     match placed.outcome().await {
                         Ok(_) | Err(Error::Failed(_, Failure::HoldEnded)) => {
                             ended.push(period.position)
                         }
+                        Err(Error::Refused(OrderError::KeyReused(_))) => draws_keys = true,
                         Err(Error::Failed(_, Failure::Withdrawn)) => {}
                         Err(error) => return Err(error),
                     }
@@ -289,9 +298,15 @@ fn is_doubtful(period: &HoldEntry) -> bool {
     period.is_overdue || (period.is_mandate && !period.is_sent && !period.status.has_ended())
 }
 
-fn release_order(period: &HoldEntry) -> (Key, Action) {
+/// A period ends only once under any key. The usual one lets a repeat wait for an order that is under way.
+fn release_order(period: &HoldEntry, draws_key: bool) -> (Key, Action) {
     let &HoldEntry { hold, position, .. } = period;
-    let key = Key::new(&format!("release-{hold:.32}-{position}")).expect("it is short and plain");
+    let key = match draws_key {
+        true => Key::random(),
+        false => {
+            Key::new(&format!("release-{hold:.32}-{position}")).expect("it is short and plain")
+        }
+    };
     (
         key,
         Action::Capture(Capture {
