@@ -67,3 +67,20 @@ async fn another_order_under_a_cancels_key_does_not_keep_a_mandate_alive() {
         ["cancelled"; 2]
     );
 }
+
+#[tokio::test]
+async fn money_that_may_come_back_is_in_the_balance_as_soon_as_its_order_is_answered() {
+    let (town, issuer) = Town::start().await;
+    let guest = town.funded(&issuer, "guest", 1000).await;
+    let id = guest.hold_50(&issuer, "1h").await;
+    assert_eq!(
+        guest.json(&["holds", "--offline", &id]).await[0]["status"],
+        "open"
+    );
+    guest.pay(&issuer, 7, &["--reclaim-after", "3days"]).await;
+    let funds = guest.json(&["balance", "--offline"]).await;
+    assert_eq!(
+        json!([funds["balance"], funds["held"], funds["reclaimable"]]),
+        json!([943, 50, 7])
+    );
+}

@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 
 use tally_protocol::Hash;
+use tally_timing::{HICCUP, SLOWEST_ANSWER};
+use tokio::time::{sleep, timeout};
 
 use super::{OpenWallet, Placed, Prepared, Terms, call, driver::Driver};
 use crate::{
@@ -136,6 +138,19 @@ impl OpenWallet {
         let page = self.page_of_holds(id, Some(after), limit).await?;
         // That has caught up, and may have found a loss.
         position().await.map(|_| page)
+    }
+
+    /// The file lists a hold once it knows its position, which takes a read after the receipt. That
+    /// answer is not worth a long wait.
+    pub(super) async fn locate_holds(&self, nonce: u64) {
+        let is_unlocated =
+            move |book: &Book| Ok(book.progress()?.unlocated.iter().any(|it| it.1 == nonce));
+        let located = async {
+            while matches!(self.read(is_unlocated).await, Ok(true)) {
+                sleep(HICCUP / 8).await;
+            }
+        };
+        _ = timeout(SLOWEST_ANSWER + self.client().round_trip(), located).await;
     }
 
     async fn look_up_holds(&self, positions: Vec<u64>) -> Result<(), Error> {

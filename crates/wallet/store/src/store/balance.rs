@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use tally_protocol::{AccountId, ChainTime, Keyring};
 
-use super::{Book, Store, holds::HoldEnd, write::put};
-use crate::{Error, HeldNote, Order, Progress};
+use super::{Book, Fate, Store, holds::HoldEnd, write::put};
+use crate::{Action, Error, HeldNote, Order, Progress, Schedule};
 
 const STOP: &str = "stop";
 
@@ -103,6 +103,17 @@ impl Balance {
                 sums.reclaimable = sums.reclaimable.saturating_add(note.amount);
             }
         }
+        for action in book.unlocated_orders(progress)? {
+            let sum = match &action {
+                Action::Hold(it) if matches!(it.schedule, Schedule::Firm(_)) => &mut sums.held,
+                Action::Hold(_) => &mut sums.mandated,
+                Action::Pay(it) if it.reclaim_after.is_some() && it.to.account != account => {
+                    &mut sums.reclaimable
+                }
+                _ => continue,
+            };
+            *sum = sum.saturating_add(action.cost());
+        }
         if sums.stopped_by.is_none() {
             let now_ms = ChainTime::from(progress.seen_clock_ms).measured_ms();
             let mut total = sums.balance.saturating_add(sums.unclaimed - sums.revocable);
@@ -150,6 +161,22 @@ impl Book {
         let unfinished = pending.iter().map(|it| &it.order);
         let (keyring, progress) = (self.network()?.keyring, self.progress()?);
         Balance::of(self, &keyring, account, &progress, notes.iter(), unfinished)
+    }
+
+    /// The committed orders whose notes the file does not hold yet, since a receipt gives no position.
+    fn unlocated_orders(&self, progress: &Progress) -> Result<Vec<Action>, Error> {
+        let nonces = Vec::from_iter(progress.unlocated.iter().map(|(_, nonce)| *nonce));
+        let mut actions = Vec::new();
+        if let Some(first) = nonces.iter().min() {
+            self.find_newest_order(|order| {
+                let Fate::Committed(commit) = &order.fate else {
+                    return None;
+                };
+                actions.extend(nonces.contains(&commit.nonce).then(|| order.action.clone()));
+                (commit.nonce < *first).then_some(())
+            })?;
+        }
+        Ok(actions)
     }
 
     pub(super) fn open_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {
