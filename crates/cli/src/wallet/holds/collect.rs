@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use tally_protocol::Hash;
 use tally_wallet::{
-    Charge, Charged, Error,
+    Charge, Charged, Error, HoldRefusal, OrderError,
     payout::{parse_amount, read_charges},
 };
 
@@ -47,6 +47,9 @@ struct Uncharged {
     mandate: Hash,
     #[serde(flatten)]
     why: ErrorReport,
+    /// A repeat may still charge it, in the period that the run is for.
+    #[serde(skip)]
+    is_open: bool,
 }
 
 pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
@@ -74,10 +77,13 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         write!(text, "\nRow {row}: {why}")?;
     }
     wallet.print(&summary, text)?;
-    let is_open =
-        |it: &Uncharged| it.why.status == OrderStatus::Unknown || it.why.code == "unavailable";
+
     if !uncharged.is_empty() {
-        crate::process::exit(if uncharged.iter().any(is_open) { 3 } else { 4 });
+        crate::process::exit(if uncharged.iter().any(|it| it.is_open) {
+            3
+        } else {
+            4
+        });
     }
     Ok(())
 }
@@ -91,8 +97,20 @@ impl Summary {
                 self.amount += u128::from(amount);
             }
             Err(error) => {
+                let may_pass = matches!(
+                    error,
+                    Error::Refused(OrderError::Forbidden(_) | OrderError::TooManyOrders)
+                        | Error::Hold(HoldRefusal::NotOpen)
+                );
                 let why = ErrorReport::of(&error.into());
-                self.uncharged.push(Uncharged { row, mandate, why });
+                let is_open =
+                    may_pass || why.status == OrderStatus::Unknown || why.code == "unavailable";
+                self.uncharged.push(Uncharged {
+                    row,
+                    mandate,
+                    why,
+                    is_open,
+                });
             }
         }
     }
@@ -163,4 +181,21 @@ fn a_file_that_can_be_misread_is_refused_whole() {
     ] {
         assert!(read(&text, "may").is_err(), "{text}");
     }
+}
+
+#[test]
+fn a_row_that_a_cap_or_a_signer_holds_up_stays_open_and_one_over_its_mandate_does_not() {
+    use tally_kernel::Forbidden::{BalanceCap, Declined};
+    let mut summary = Summary::default();
+    for refusal in [
+        OrderError::Forbidden(BalanceCap).into(),
+        OrderError::Forbidden(Declined).into(),
+        HoldRefusal::NotOpen.into(),
+        HoldRefusal::OverLimit(5).into(),
+        HoldRefusal::Cancelled.into(),
+    ] {
+        summary.add(1, Hash([1; 32]), Err(refusal));
+    }
+    let are_open = Vec::from_iter(summary.uncharged.iter().map(|it| it.is_open));
+    assert_eq!(are_open, [true, true, true, false, false]);
 }
