@@ -84,3 +84,32 @@ async fn money_that_may_come_back_is_in_the_balance_as_soon_as_its_order_is_answ
         json!([943, 50, 7])
     );
 }
+
+#[tokio::test]
+async fn a_lost_capture_is_found_by_its_payment_id_whether_or_not_its_hold_is_left() {
+    let (town, issuer) = Town::start().await;
+    let hotel = town.funded(&issuer, "hotel", 10).await;
+    let kept = issuer.hold_50(&hotel, "1h").await;
+    town.back_up().await;
+    let mut notes = Vec::new();
+    for id in [kept, issuer.hold_50(&hotel, "1h").await] {
+        hotel.json(&["capture", &id, "37"]).await;
+        let note: Value = hotel.json(&["holds", &id]).await[0]["note"].clone();
+        notes.push(note.as_str().unwrap().parse().unwrap());
+    }
+    town.lose_every_disk().await;
+    hotel.money().await;
+    let book = tally_wallet::Book::open(&hotel.file).unwrap();
+    for note in notes {
+        let found = json!(book.entry_of_note(&note).unwrap());
+        assert_eq!(
+            json!([
+                found["kind"],
+                found["status"],
+                found["amount"],
+                found["memo"]
+            ]),
+            json!(["captured", "lost", 37, "Room 12"])
+        );
+    }
+}

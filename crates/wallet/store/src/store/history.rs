@@ -9,7 +9,7 @@ use tally_protocol::{AccountId, Genesis, Hash, IntentId};
 
 use self::bookmark::Bookmark;
 use super::{Book, Commit, Fate, StoredOrder, holds::HoldEnd, rows::column};
-use crate::{Action, Error, HeldNote, Key, PaymentRequest, ProvedPayment};
+use crate::{Action, Error, HeldNote, Key, PaymentRequest, ProvedPayment, hold_id};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -224,7 +224,7 @@ impl Book {
         match found.filter(|(held, _)| held.note.recipient == account) {
             Some((held, _)) if held.note.hold().is_some() => {
                 let Some(HoldEnd::Took(amount @ 1..)) = self.hold_end(held.position)? else {
-                    return Ok(None);
+                    return self.lost_entry_of_note(id);
                 };
                 let hold = received(&self.network()?.keyring, held, Status::Claimed);
                 Ok(Some(Entry {
@@ -234,8 +234,42 @@ impl Book {
                 }))
             }
             Some((held, status)) => Ok(Some(received(&self.network()?.keyring, held, status))),
-            None => Ok(self.lost()?.into_iter().find(|it| it.note == Some(*id))),
+            None => self.lost_entry_of_note(id),
         }
+    }
+
+    /// A hold and its capture have one id, and only the capture is a payment.
+    fn lost_entry_of_note(&self, id: &Hash) -> Result<Option<Entry>, Error> {
+        let entries = self.lost()?.into_iter().filter(|it| it.note == Some(*id));
+        Ok(entries.min_by_key(|it| it.kind != Kind::Captured))
+    }
+
+    /// The entry of an order, in which a capture has the id, the memo and the payer of its hold. That
+    /// is in the file, or among the `lost` notes.
+    pub(super) fn ordered_with_hold(
+        &self,
+        genesis: &Genesis,
+        order: StoredOrder,
+        since: Option<Status>,
+        lost: &[HeldNote],
+    ) -> Result<Entry, Error> {
+        let capture = order.action.capture().copied().filter(|it| it.amount > 0);
+        let mut entry = ordered(genesis, order, since);
+        let Some(capture) = capture.filter(|_| entry.height.is_some()) else {
+            return Ok(entry);
+        };
+        let kept = self.body(
+            "SELECT body FROM notes WHERE position = ?",
+            [capture.position],
+        )?;
+        let is_it = |it: &&HeldNote| {
+            it.position == capture.position && hold_id(&it.note) == Some(capture.hold)
+        };
+        if let Some(held) = kept.iter().chain(lost).find(is_it) {
+            (entry.note, entry.address) = (Some(held.commitment), held.note.return_address);
+            (entry.memo, _) = split_memo_of(&held.note);
+        }
+        Ok(entry)
     }
 
     fn ordered(
@@ -244,7 +278,7 @@ impl Book {
         account: &AccountId,
         order: StoredOrder,
     ) -> Result<Entry, Error> {
-        let mut entry = ordered(genesis, order, None);
+        let mut entry = self.ordered_with_hold(genesis, order, None, &[])?;
         if let Some(id) = entry
             .note
             .filter(|_| entry.reclaimable.reclaim_time_ms.is_some())

@@ -14,7 +14,7 @@ pub(super) use self::closed::MovedOut;
 pub use self::sharing::{LostCursor, LostPayments};
 use super::{
     Book, Entry, Status,
-    history::{ordered, received},
+    history::received,
     voids::doubt_voids,
     write::{forget_committed, put_note, run},
 };
@@ -110,10 +110,12 @@ impl Book {
         let genesis = self.network()?.keyring;
         let orders = format!("SELECT body FROM lost_orders WHERE NOT {PAID_SINCE}");
         let orders = self.bodies(&orders, [])?.into_iter();
-        let orders = orders.map(|order| ordered(&genesis, order, Some(Status::Lost)));
-        let notes = self.bodies("SELECT body FROM lost_notes", [])?.into_iter();
+        let notes = self.bodies("SELECT body FROM lost_notes", [])?;
+        let orders =
+            orders.map(|it| self.ordered_with_hold(&genesis, it, Some(Status::Lost), &notes));
+        let mut entries = orders.collect::<Result<Vec<_>, _>>()?;
         let account = self.address()?.account;
-        let notes = notes.map(|held: HeldNote| {
+        let notes = notes.into_iter().map(|held: HeldNote| {
             let is_reclaim = held.note.recipient != account;
             let mut entry = received(&genesis, held, Status::Lost);
             if is_reclaim {
@@ -121,7 +123,7 @@ impl Book {
             }
             entry
         });
-        let mut entries: Vec<_> = orders.chain(notes).collect();
+        entries.extend(notes);
         entries.sort_by_key(|entry| entry.height);
         Ok(entries)
     }
