@@ -1,6 +1,8 @@
 //! What a wallet says and does as a hold begins and ends.
 
 use serde_json::{Value, json};
+use tally_protocol::ChainTime;
+use tally_wallet::Fate;
 
 use super::{Person, Town};
 use crate::harness::eventually;
@@ -112,4 +114,43 @@ async fn a_lost_capture_is_found_by_its_payment_id_whether_or_not_its_hold_is_le
             json!(["captured", "lost", 37, "Room 12"])
         );
     }
+}
+
+#[tokio::test]
+async fn an_outage_that_nobody_measured_puts_off_the_listed_expiry() {
+    let (town, issuer) = Town::start().await;
+    let hotel = town.person("hotel").await;
+    let id = issuer.hold_50(&hotel, "1h").await;
+    let expiry = async || {
+        issuer.json(&["holds", &id]).await[0]["expires_time_ms"]
+            .as_u64()
+            .unwrap()
+    };
+    let before = expiry().await;
+    town.back_up().await;
+    // A resume leaps, and its chain has measured nothing since the backup.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    town.lose_every_disk().await;
+    let (after, tip) = (expiry().await, town.network.reader.any_tip().await.unwrap());
+    let book = tally_wallet::Book::open(&issuer.file).unwrap();
+    let Some(Fate::Committed(made)) = book
+        .fate(
+            &book
+                .history()
+                .unwrap()
+                .pop()
+                .unwrap()
+                .key
+                .unwrap()
+                .parse()
+                .unwrap(),
+        )
+        .unwrap()
+    else {
+        panic!("the hold is left");
+    };
+    let left_ms =
+        made.note.unwrap().hold().unwrap().expires_ms - ChainTime::from(tip.clock_ms).measured_ms();
+    assert!(after > before + 2000, "{before} {after}");
+    assert!(after.abs_diff(tip.time_ms + left_ms) < 2000);
 }

@@ -16,7 +16,7 @@ use std::{
 use tally_api::{Refusal, Response};
 use tally_client::{Client, Link};
 use tally_proof::Prover;
-use tally_protocol::HeaderChecker;
+use tally_protocol::{ChainTime, HeaderChecker};
 use tally_timing::{HICCUP, RETRY_PAUSE};
 use tokio::{
     runtime::Handle,
@@ -75,6 +75,8 @@ pub(super) struct Driver {
     pub give_up_after: Duration,
     pub patience: Duration,
     waits_for_first_call: bool,
+    /// The leaps of the chain clock up to the last header for which the file has a date.
+    dated_leaps: u32,
     until_written: Vec<Answer<()>>,
     prover: Option<Arc<Prover>>,
     pub signer: Option<Arc<dyn Signer>>,
@@ -125,6 +127,7 @@ impl Driver {
             signer: options.signer,
             prover: prover.map(Arc::new),
             backdated: None,
+            dated_leaps: 0,
             until_written: Vec::new(),
             withdrawn_by_loss: Vec::new(),
             owed_voids: OwedVoids::default(),
@@ -342,6 +345,12 @@ impl Driver {
         self.outputs.holds_building &= self.queue.is_empty();
         let (now, mut exchange) = (self.now(), self.exchange());
         Cores::of_this_process().run(|| exchange.poll(now));
+        if let Some(tip) = self.wallet.tip()
+            && let leaps = ChainTime::from(tip.clock_ms).leaps()
+            && mem::replace(&mut self.dated_leaps, leaps) != leaps
+        {
+            self.store.date_leap(tip)?;
+        }
         if mem::take(&mut self.outputs.holds_building) {
             self.save_and_release(now, Meanwhile::Build)?;
         }

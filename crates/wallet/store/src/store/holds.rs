@@ -4,12 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, Row, params};
 use serde::Serialize;
 use tally_kernel::Address;
-use tally_protocol::{AccountId, ChainTime, Hash};
+use tally_protocol::{AccountId, ChainTime, CheckedHeader, Hash};
 
 use super::{
-    Book,
+    Book, Store,
     rows::{column, pack, unpack},
-    write::run,
+    write::{put, run},
 };
 use crate::{Error, HeldNote, hold_id};
 
@@ -63,7 +63,7 @@ pub struct HoldEntry {
     pub memo: String,
     pub payer: Option<Address>,
     pub payee: AccountId,
-    /// Dates, as seen from the hold's block. An outage that nobody measured moves them on.
+    /// Dates. An outage that nobody measured moves on those that are still to come.
     pub opens_time_ms: u64,
     pub expires_time_ms: u64,
     /// The id of the payment that its capture is.
@@ -85,6 +85,33 @@ pub(crate) struct HoldReader<'a> {
     book: &'a Book,
     account: AccountId,
     measured_ms: u64,
+    leap: Option<DatedLeap>,
+}
+
+const LEAP: &str = "dated leap";
+
+/// The first block that the wallet saw after the last leap of the chain clock. Measured time leaves
+/// that outage out, so what comes later is dated from here.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct DatedLeap {
+    clock_ms: u64,
+    time_ms: u64,
+}
+
+impl Store {
+    pub(crate) fn date_leap(&self, tip: &CheckedHeader) -> Result<(), Error> {
+        let (clock_ms, time_ms) = (self.genesis.clock_at(tip), tip.time_ms);
+        let leaps = |ms| ChainTime::from(ms).leaps();
+        let known = self.book.optional_setting::<DatedLeap>(LEAP)?;
+        match known.map_or(0, |it| leaps(it.clock_ms)) == leaps(clock_ms) {
+            true => Ok(()),
+            false => put(
+                &self.book.connection,
+                LEAP,
+                &DatedLeap { clock_ms, time_ms },
+            ),
+        }
+    }
 }
 
 impl HoldReader<'_> {
@@ -128,8 +155,16 @@ impl HoldReader<'_> {
             None if self.measured_ms < hold.opens_ms => HoldStatus::Scheduled,
             None => HoldStatus::Open,
         };
-        let made_ms = ChainTime::from(held.clock_ms).measured_ms();
-        let date = |ms: u64| held.time_ms.saturating_add(ms.saturating_sub(made_ms));
+        let measured = |clock_ms| ChainTime::from(clock_ms).measured_ms();
+        let date = |ms: u64| {
+            let leap = self
+                .leap
+                .filter(|it| it.clock_ms > held.clock_ms && measured(it.clock_ms) < ms);
+            let (clock_ms, time_ms) = leap.map_or((held.clock_ms, held.time_ms), |it| {
+                (it.clock_ms, it.time_ms)
+            });
+            time_ms.saturating_add(ms.saturating_sub(measured(clock_ms)))
+        };
         Ok(HoldEntry {
             hold: Hash(row.get(3)?),
             position: held.position,
@@ -197,6 +232,7 @@ impl Book {
             book: self,
             account: self.address()?.account,
             measured_ms: ChainTime::from(self.progress()?.seen_clock_ms).measured_ms(),
+            leap: self.optional_setting(LEAP)?,
         })
     }
 
