@@ -9,6 +9,7 @@ mod controls;
 mod dates;
 mod devices;
 mod drills;
+mod fees;
 mod finality;
 mod hold_ends;
 mod holds;

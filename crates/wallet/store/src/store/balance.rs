@@ -51,6 +51,9 @@ pub struct Balance {
     pub held: u64,
     /// The same for mandates, which it can cancel.
     pub mandated: u64,
+    /// What its tier will charge on `unclaimed`.
+    #[serde(skip)]
+    pub fees: u64,
 }
 
 impl Balance {
@@ -73,7 +76,8 @@ impl Balance {
             stopped_by: book.stop()?,
             ..Self::default()
         };
-        let mut income = Vec::new();
+        let now_ms = ChainTime::from(progress.seen_clock_ms).measured_ms();
+        let (allowance, mut income) = (progress.allowance(keyring, account, now_ms), Vec::new());
         for held in open_notes {
             let (note, mut is_claimable) = (&held.note, held.note.recipient == account);
             if let Some(hold) = note.hold() {
@@ -94,9 +98,17 @@ impl Balance {
             if is_claimable {
                 sums.unclaimed = sums.unclaimed.saturating_add(note.amount);
                 sums.unclaimed_notes += 1;
+                let is_income = note.recipient == account && note.change_of().is_none();
+                if let Some(fee) = allowance
+                    .as_ref()
+                    .and_then(|it| it.fee)
+                    .filter(|_| is_income)
+                {
+                    sums.fees = sums.fees.saturating_add(fee.on(note.amount));
+                }
                 if note.reclaim().is_some() {
                     sums.revocable = sums.revocable.saturating_add(note.amount);
-                } else if note.recipient == account && note.change_of().is_none() {
+                } else if is_income {
                     income.push(note.amount);
                 }
             } else if note.reclaim().is_some() {
@@ -115,9 +127,8 @@ impl Balance {
             *sum = sum.saturating_add(action.cost());
         }
         if sums.stopped_by.is_none() {
-            let now_ms = ChainTime::from(progress.seen_clock_ms).measured_ms();
             let mut total = sums.balance.saturating_add(sums.unclaimed - sums.revocable);
-            if let Some(allowance) = progress.allowance(keyring, account, now_ms) {
+            if let Some(allowance) = allowance {
                 let own = income.iter().copied().fold(total, u64::saturating_sub);
                 total = allowance.spendable(own, income);
             }
@@ -129,7 +140,8 @@ impl Balance {
     /// What new payments can spend.
     pub fn available(&self) -> u64 {
         let held = self.balance.saturating_add(self.unclaimed);
-        held.saturating_sub(self.set_aside)
+        held.saturating_sub(self.fees)
+            .saturating_sub(self.set_aside)
     }
 
     pub(crate) fn check_covers(&self, needed: u128) -> Result<(), Error> {
