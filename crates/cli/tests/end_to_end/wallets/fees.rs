@@ -9,7 +9,16 @@ async fn a_payroll_that_the_fee_makes_too_large_pays_nobody() {
         town.funded(&issuer, "shop", 100).await,
         town.person("ann").await,
     );
-    let base = ["tier", "base", FEE, "--plain-transactions", "0"];
+    let base = [
+        "tier",
+        "base",
+        "--fee-basis-points",
+        "150",
+        "--collector",
+        &issuer.address,
+        "--plain-transactions",
+        "0",
+    ];
     town.network.tally(&base).await.success();
     issuer.pay(&shop, 10_000, &[]).await;
     let payout = ["payout", &town.payroll(&ann, &[4000, 6000]), "--key", "may"];

@@ -71,7 +71,8 @@ impl Work {
     }
 
     /// `first`, and the waiting payments that need not be tried after it: a payout stops at its first
-    /// refused row, and only the balance cap can allow a payment because it is larger.
+    /// refused row, and only the balance cap can allow a payment because it is larger. A signer's choice
+    /// says nothing of other payments.
     fn refused_with(&self, first: &Pending, failure: Failure) -> Vec<Key> {
         let covered = self.account.currency.covers;
         let amount = |it: &Pending| {
@@ -85,7 +86,9 @@ impl Work {
         };
         let is_refused = |it: &&Pending| {
             let are_rows = first.precondition.is_row && it.precondition.is_row;
-            amount(it).is_some_and(|amount| are_rows || amount >= least)
+            let is_like_it = it.order.key == first.order.key
+                || failure != Failure::Forbidden(Forbidden::Declined);
+            amount(it).is_some_and(|amount| are_rows || (is_like_it && amount >= least))
         };
         let refused = self.orders.waiting().filter(is_refused);
         refused.map(|it| it.order.key.clone()).collect()

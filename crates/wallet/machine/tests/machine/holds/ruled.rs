@@ -135,3 +135,18 @@ fn a_signature_for_a_claim_that_never_comes_is_asked_for_again() {
     world.answer_signer(&mut till, true);
     assert_eq!(till.balance(), OPENING_BALANCE + 5);
 }
+
+#[test]
+fn a_payment_that_waits_behind_a_declined_one_is_shown_to_the_signer() {
+    let mut world = World::new();
+    let ((_, mut device), to) = (world.shop_with_signer(Power::Pay), world.keys(1).address());
+    world.tap(&mut device, "first", to, 3);
+    world.run(3, &mut [&mut device]);
+    world.tap(&mut device, "second", to, 7);
+    device.sync_up_to(world.now);
+    world.run(16, &mut [&mut device]);
+    assert_eq!(world.answer_signer(&mut device, false), [3]);
+    assert_eq!(device.outcome("second"), None);
+    assert_eq!(world.answer_signer(&mut device, true), [7]);
+    assert_eq!(device.balance(), OPENING_BALANCE - 7);
+}
