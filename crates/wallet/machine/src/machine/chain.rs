@@ -177,6 +177,12 @@ pub(super) struct Chain {
     pub outrun: u32,
     pub outrun_at: Time,
     pub device_refused: bool,
+    /// That may be for an old rulebook, so the user has not been told yet.
+    pub refusal_awaits_rulebook: bool,
+    /// While the device has a proof under way: when the wallet last ran.
+    pub ran_at: Option<Time>,
+    /// When it last ran again after a pause. A proof that began before then has not shown its speed.
+    pub woke_at: Time,
     /// The last attempt that had been built when the pool first refused one.
     pub pool_refused: Option<Serial>,
     /// Rivals may have pushed an attempt out of a gateway, so each now shows whose it is.

@@ -23,6 +23,9 @@ const RACES_LOST: u32 = 2;
 /// Much more would leave a slow device's backlog unpaid for minutes.
 const RACES_FOR: Duration = Duration::from_secs(6);
 
+/// How often a wallet runs at least, while it times a proof.
+const PULSE: Duration = Duration::from_secs(1);
+
 /// What a signer has for a claim or a void: an order's usual give-up time.
 const LONGEST_SIGNING: Duration = Duration::from_secs(120);
 
@@ -104,7 +107,34 @@ impl Step<'_> {
         attempts.any(|it| matches!(it.device, Device::Proving { .. }))
     }
 
+    /// Notices a pause of the whole process during a proof, as when the device sleeps.
+    fn keep_watch(&mut self) {
+        let chain = &mut self.work.chain;
+        let gap = self
+            .now
+            .saturating_sub(chain.ran_at.take().unwrap_or(self.now));
+        if gap > 2 * PULSE {
+            chain.woke_at = self.now;
+            for attempt in &mut chain.attempts {
+                if let Device::Proving { until, .. } = &mut attempt.device {
+                    *until += gap;
+                }
+            }
+        }
+        let is_timed = |it: &Attempt| {
+            matches!(
+                it.device,
+                Device::Proving { .. } | Device::Proved { .. } | Device::Submitted { .. }
+            )
+        };
+        if chain.attempts.iter().any(is_timed) {
+            chain.ran_at = Some(self.now);
+            self.has_reached(self.now + PULSE);
+        }
+    }
+
     pub fn tend_device(&mut self) {
+        self.keep_watch();
         let mut is_free = !self.is_proving();
         for place in 0..self.work.chain.attempts.len() {
             let Some(attempt) = self.work.chain.attempts.get_mut(place) else {
@@ -223,6 +253,7 @@ impl Step<'_> {
                 rulebook: self.core.progress.rulebook().clone(),
             };
             self.work.outputs.push_back(Output::Prove(Arc::new(job)));
+            self.keep_watch();
             return self.tell(Event::Waiting { expected: needs });
         }
         let done_at = (now + SLOWEST_ANSWER).saturating_add(needs);
@@ -241,15 +272,24 @@ impl Step<'_> {
         }
     }
 
-    /// The intent is still good, so the pool gets it.
+    /// The pool gets the intent, unless a pause or a new rulebook explains the refusal.
     pub fn proof_refused(&mut self, serial: Serial, cause: Cause) {
+        self.keep_watch();
         let chain = &mut self.work.chain;
         let Some(attempt) = chain.get_mut(serial) else {
             return;
         };
         match std::mem::replace(&mut attempt.device, Device::Nothing) {
             Device::Submitted { began } if cause == Cause::StaleReference => {
+                if began < chain.woke_at {
+                    return self.dispatch(serial);
+                }
                 chain.slowest_proof = self.now.saturating_sub(began);
+            }
+            // Nothing is built until the rulebook has been read again.
+            _ if cause == Cause::BadProof => {
+                (chain.device_refused, chain.refusal_awaits_rulebook) = (true, true);
+                return self.abandon(serial, Duration::ZERO);
             }
             _ => chain.device_refused = true,
         }

@@ -3,11 +3,11 @@
 //! It is asked for after a refusal, or when a gateway names a later one, and is taken on a gateway's word.
 //! A wrong one moves no money: the kernel that applies the right one refuses whatever was built or proved under it.
 
-use tally_api::{Answer, Call, Refusal};
+use tally_api::{Answer, Call, Cause, Refusal};
 use tally_protocol::Rulebook;
 
 use super::{
-    CallId, Core, Progress, Wallet,
+    CallId, Core, Event, Progress, Wallet,
     calls::Lane,
     work::{Step, unsound},
 };
@@ -80,6 +80,7 @@ impl Step<'_> {
             self.save_progress();
         }
         let told = told.rulebook();
+        let was_refused = std::mem::take(&mut self.work.chain.refusal_awaits_rulebook);
         if *told != *self.core.progress.rulebook() {
             self.core.progress.rulebook = Some(told);
             self.save_progress();
@@ -87,6 +88,8 @@ impl Step<'_> {
             self.work.chain.not_before = self.now;
             self.work.chain.device_refused = false;
             self.work.account.governing.over_cap = None;
+        } else if was_refused {
+            self.tell(Event::ProofRefused(Cause::BadProof));
         }
         Ok(())
     }

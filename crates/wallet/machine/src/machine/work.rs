@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use rand::CryptoRng;
 use tally_api::{Answer, Call, Cause, Pass, Refusal, Response};
 use tally_protocol::{Charter, Genesis, HeaderChecker};
-use tally_timing::{PHONE_ROUND_TRIP, RoundTrip};
+use tally_timing::{PHONE_ROUND_TRIP, RoundTrip, SLOWEST_ANSWER, SLOWEST_ROUND_TRIP};
 
 use super::{
     CallId, Change, Core, Event, Output,
@@ -195,6 +195,8 @@ impl<'a> Step<'a> {
     fn answer(&mut self, question: &Question, answer: Answer) -> Result<(), Refusal> {
         if let (Call::Account(_) | Call::Header { .. }, Some(sent_at)) =
             (&question.call, question.sent_at)
+// A longer wait is an outage, or a pause of the device.
+&& self.now.saturating_sub(sent_at) <= SLOWEST_ROUND_TRIP + SLOWEST_ANSWER
         {
             let mut round_trip = self.work.round_trip();
             round_trip.observe(self.now.saturating_sub(sent_at));

@@ -17,6 +17,7 @@ mod payments;
 mod policies;
 mod pool;
 mod preconditions;
+mod proving;
 mod random;
 mod server;
 mod store;

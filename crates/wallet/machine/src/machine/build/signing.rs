@@ -80,7 +80,7 @@ impl Step<'_> {
     }
 
     /// Gives the attempt to the signer if it needs one, and otherwise to a prover.
-    pub(super) fn dispatch(&mut self, serial: Serial) {
+    pub(in crate::machine) fn dispatch(&mut self, serial: Serial) {
         let on_device = self.prefers_device();
         let attempt = self.work.chain.get_mut(serial).expect("it is in the chain");
         if attempt.signed.witness.signature == UNSIGNED {
