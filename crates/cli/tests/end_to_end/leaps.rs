@@ -16,7 +16,7 @@ use crate::{
 const HOUR_MS: u64 = 3_600_000;
 
 /// As on new machines, where no uptime says how long they were down.
-fn restart_with_no_uptimes(network: &Network) {
+pub fn restart_with_no_uptimes(network: &Network) {
     let nodes = [Role::Replica, Role::Gateway]
         .map(|it| network.nodes_of(it))
         .concat();

@@ -1,11 +1,11 @@
 //! What a wallet says and does as a hold begins and ends.
 
 use serde_json::{Value, json};
-use tally_protocol::ChainTime;
-use tally_wallet::Fate;
+use tally_node::Peer;
+use tally_wallet::{Book, Fate};
 
 use super::{Person, Town};
-use crate::harness::eventually;
+use crate::{harness::eventually, leaps::restart_with_no_uptimes};
 
 impl Person {
     async fn hold_50(&self, to: &Person, life: &str) -> String {
@@ -101,7 +101,7 @@ async fn a_lost_capture_is_found_by_its_payment_id_whether_or_not_its_hold_is_le
     }
     town.lose_every_disk().await;
     hotel.money().await;
-    let book = tally_wallet::Book::open(&hotel.file).unwrap();
+    let book = Book::open(&hotel.file).unwrap();
     for note in notes {
         let found = json!(book.entry_of_note(&note).unwrap());
         assert_eq!(
@@ -127,30 +127,30 @@ async fn an_outage_that_nobody_measured_puts_off_the_listed_expiry() {
             .unwrap()
     };
     let before = expiry().await;
-    town.back_up().await;
-    // A resume leaps, and its chain has measured nothing since the backup.
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-    town.lose_every_disk().await;
-    let (after, tip) = (expiry().await, town.network.reader.any_tip().await.unwrap());
-    let book = tally_wallet::Book::open(&issuer.file).unwrap();
-    let Some(Fate::Committed(made)) = book
-        .fate(
-            &book
-                .history()
-                .unwrap()
-                .pop()
-                .unwrap()
-                .key
-                .unwrap()
-                .parse()
-                .unwrap(),
-        )
+    let key = Book::open(&issuer.file)
         .unwrap()
-    else {
-        panic!("the hold is left");
-    };
-    let left_ms =
-        made.note.unwrap().hold().unwrap().expires_ms - ChainTime::from(tip.clock_ms).measured_ms();
+        .history()
+        .unwrap()
+        .pop()
+        .unwrap()
+        .key
+        .unwrap()
+        .parse()
+        .unwrap();
+    (0..3).for_each(|it| town.network.kill(Peer::replica(it)));
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    restart_with_no_uptimes(&town.network);
+    let has_leapt = async || (town.network.tip().await.clock().leaps() > 0).then_some(());
+    eventually("the clock leaps", has_leapt).await;
+    let is_well = town.network.tally(&["status", "--wait", "60"]);
+    is_well.await.success();
+    issuer.pay(&hotel, 1, &[]).await;
+    let (after, tip) = (expiry().await, town.network.reader.any_tip().await.unwrap());
     assert!(after > before + 2000, "{before} {after}");
+    let tip = town.network.tip().await;
+    let Some(Fate::Committed(made)) = Book::open(&issuer.file).unwrap().fate(&key).unwrap() else {
+        panic!("the hold has committed");
+    };
+    let left_ms = made.note.unwrap().hold().unwrap().expires_ms - tip.clock().measured_ms();
     assert!(after.abs_diff(tip.time_ms + left_ms) < 2000);
 }

@@ -99,9 +99,7 @@ impl OpenWallet {
             let new_try = self.begin_try(terms, [&key]).await?;
             let is_veto = action == Action::Govern(Governance::Veto);
             let commit = self.carry_out(terms, new_try, key, action, |_, _| {}).await?;
-            if commit.note.as_ref().is_some_and(|it| it.hold().is_some()) {
-self.locate_holds(commit.nonce).await;
-}
+            
 if is_veto && commit.repeat && self.policy().await?.recovery.is_some() {
                 return Err(Error::Setup(format!(
                     "nothing was vetoed, and a recovery is pending: that key was used by the veto in block {}, so veto again under a new key",
@@ -185,6 +183,10 @@ if is_veto && commit.repeat && self.policy().await?.recovery.is_some() {
             let placed = self.admit(slice::from_ref(&order), prepared.terms, place.clone());
             match only_outcome(placed.await?).await {
                 Err(Error::Failed(_, Failure::Withdrawn)) => {}
+                Ok(commit) if matches!(order.1, Action::Hold(_)) => {
+                    self.locate_holds(commit.nonce).await;
+                    return Ok(commit);
+                }
                 outcome => return outcome,
             }
         }
