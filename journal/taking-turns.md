@@ -34,4 +34,4 @@ A phone with a round trip of 3 s pays. That test was an expected failure before.
 - For clerk-5, a watcher's first claim was cut to 32 notes, which split an ordinary block of 50. It is 128.
 - The age of a loser's view was taken for the length of its link. A server that had been paused for 10 s woke, lost one race and never tried again, and its partner claimed nothing for 15 s.
   I first cut every first pause to 2 s (ec391c7f). But a phone with an old view needs the time to catch up. With six networks on two cores, its payment took 5.1 to 10.2 s in place of 4.2 to 6.4, and record-11's test failed.
-  That is removed. A pair's leader now claims on a lease of 3 s, so one that wakes builds nothing new, but [that is not enough](shop-pairs.md#the-lease-is-not-enough). Any device that loses once with an old view and vanishes can still stop a till's claims for 15 s.
+  That is removed. A pair's leader now claims on a lease of 3 s, so one that wakes builds nothing new, but [that is not enough](shop-pairs.md#the-lease-is-not-enough). Any device that lost once with an old view and vanished could still stop a till's claims for 15 s, until [caveat-27](bugs/caveat-27-phone-that-loses-a-race-and-leaves-stops-a-tills-claims.md) was fixed.

@@ -148,3 +148,11 @@ fn every_accepted_payment_commits_through_a_storm_of_rivals_and_leaves_nothing_b
     let totals = Summary::total_counts(&Vec::from_iter((0..12).map(run)));
     assert!(totals["promises kept"] > 200, "{totals:?}");
 }
+
+/// In each, a payment once waited for a device that no longer wanted a turn.
+#[test]
+fn no_payment_waits_for_a_twin_that_has_left() {
+    for seed in [21, 102, 106] {
+        run(seed..seed + 1);
+    }
+}

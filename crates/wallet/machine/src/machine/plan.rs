@@ -52,6 +52,9 @@ impl Step<'_> {
                 return self.put_aside_what_is_over_the_cap(state);
             };
             if !self.drop_forbidden_reclaims(&plan) {
+                if matches!(plan.goal, Goal::Orders | Goal::Funds) {
+                    self.work.turn.order_nonce = state.nonce + 1;
+                }
                 self.build(state, plan, rng);
             }
         }
@@ -79,7 +82,11 @@ impl Step<'_> {
         // A void and an order that is short of time do not wait for another device.
         let soonest = self.work.orders.next_give_up().map(|it| it.give_up_at);
         let can_wait = |until| soonest.is_some_and(|at| at > until + LONGEST_PAUSE);
-        if has_orders && !self.wants_to_void() && self.makes_way_until().is_some_and(can_wait) {
+        if has_orders
+            && !self.wants_to_void()
+            && self.work.turn.holds_back_orders()
+            && self.makes_way_until().is_some_and(can_wait)
+        {
             return self.plan_claim(state);
         }
         self.plan_orders(state)

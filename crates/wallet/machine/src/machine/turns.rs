@@ -24,6 +24,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(125);
 const SHORTEST_PAUSE: Duration = PROOF.saturating_mul(4);
 /// Enough for the slowest link. A note that its sender can take back sooner is claimed regardless.
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(15);
+/// A device that has lost once may have left since. It holds up another for no longer at a time.
+const PAUSE_ON_TRUST: Duration = Duration::from_secs(2);
 /// A minute of transactions, at one in each block.
 const REMEMBERED: usize = 512;
 
@@ -43,6 +45,8 @@ struct Pause {
     nonce: u64,
     length: Duration,
     from: Time,
+    /// Until the other device has shown that it is still there, this one may take a turn at this time.
+    next_turn: Option<Time>,
 }
 
 /// A state that the account has had, or that a dropped attempt of this device would have given it.
@@ -66,6 +70,11 @@ pub(super) struct Turns {
     keeps_until: Time,
     /// The last pause, if the other device did not commit in it.
     too_short: Duration,
+    /// The account's nonce when the last race was heard of, and until when its loser may be back. A try
+    /// for that nonce or a later one shows that it has read the account since.
+    awaited: Option<(u64, Time)>,
+    /// The nonce of the last transaction that it built for an order.
+    pub order_nonce: u64,
     /// Races up to this nonce need no more pause.
     answered_through: u64,
     known: VecDeque<KnownState>,
@@ -89,6 +98,12 @@ impl Turns {
             is_kept: self.is_kept,
             ..Self::default()
         };
+    }
+
+    /// Whether its orders have been in the other device's way. That one may want no turn any more, so
+    /// nobody is kept waiting for it because it lost to a claim.
+    pub fn holds_back_orders(&self) -> bool {
+        self.pause.is_some_and(|it| it.nonce <= self.order_nonce)
     }
 
     fn end_pause(&mut self, at: Time) {
@@ -132,9 +147,12 @@ impl Step<'_> {
         let state = self.core.progress.state.expect("it has just been set");
         turn.remember(&state, self.now);
         if is_own {
+            if let Some(next_turn) = turn.pause.as_mut().and_then(|it| it.next_turn.as_mut()) {
+                *next_turn = (*next_turn).max(self.now + PAUSE_ON_TRUST);
+            }
             return;
         }
-        turn.answered_through = state.nonce;
+        (turn.answered_through, turn.awaited) = (state.nonce, None);
         turn.too_short = Duration::ZERO;
         if turn.pause.is_some_and(|it| it.nonce < state.nonce) {
             turn.end_pause(self.now);
@@ -157,10 +175,16 @@ impl Step<'_> {
             if self.now > turn.keeps_until + LONGEST_PAUSE {
                 turn.too_short = Duration::ZERO;
             }
+            let length = length.max(2 * turn.too_short).min(LONGEST_PAUSE);
+            let from = self.now.max(turn.keeps_until);
+            let is_back = (turn.awaited)
+                .is_some_and(|(nonce, until)| race.nonce >= nonce && self.now <= until);
+            turn.awaited = Some((self.core.nonce(), from + length + LONGEST_PAUSE));
             turn.pause = Some(Pause {
                 nonce: race.nonce,
-                length: length.max(2 * turn.too_short).min(LONGEST_PAUSE),
-                from: self.now.max(turn.keeps_until),
+                length,
+                from,
+                next_turn: (!is_back).then_some(from + PAUSE_ON_TRUST),
             });
         }
     }
@@ -200,6 +224,9 @@ impl Step<'_> {
         if self.has_reached(until) {
             self.work.turn.end_pause(until);
             self.work.turn.too_short = pause.length;
+            return None;
+        }
+        if pause.next_turn.is_some_and(|at| self.has_reached(at)) {
             return None;
         }
         self.work.turn.paused_since.get_or_insert(self.now);

@@ -100,7 +100,7 @@ fn a_follower_reads_every_claim_and_makes_none_until_it_is_told_to() {
 #[test]
 fn a_claim_from_before_a_leaders_pause_does_not_stop_a_successor_that_is_told_of_its_return() {
     // The successor is told so many blocks after the claim has arrived.
-    for (told_after, expected) in [(0, 0..=2), (4, 3..=6), (160, 100..=130)] {
+    for (told_after, expected) in [(0, 0..=2), (4, 3..=6), (160, 16..=20)] {
         let mut shop = Shop::new();
         let (mut sleeper, mut successor) = (shop.till(), shop.till());
         shop.trade(8, &mut [&mut sleeper]);
@@ -167,4 +167,26 @@ fn two_devices_that_both_pay_without_a_break_both_get_on() {
         }
         world.run(1, &mut [&mut near, &mut far]);
     }
+}
+
+#[test]
+fn a_device_that_loses_to_claims_and_leaves_holds_up_no_payment() {
+    let mut shop = Shop::new();
+    let (mut till, mut phone, to) = (
+        shop.till(),
+        shop.world.device(0),
+        shop.world.keys(2).address(),
+    );
+    phone.network = Box::new(|_| Fate::Late(24 * BLOCK));
+    shop.world.tap(&mut phone, "rent", to, 1);
+    shop.world.exchange(&mut phone);
+    shop.trade(80, &mut [&mut till]);
+    shop.world.tap(&mut phone, "tea", to, 1);
+    while shop.world.chain.lost_races.borrow().is_empty() {
+        shop.trade(1, &mut [&mut till, &mut phone]);
+    }
+    shop.trade(4, &mut [&mut till]);
+    shop.world.tap(&mut till, "supplier", to, 1);
+    shop.trade(4, &mut [&mut till]);
+    assert!(matches!(till.outcome("supplier"), Some(Ok(_))));
 }

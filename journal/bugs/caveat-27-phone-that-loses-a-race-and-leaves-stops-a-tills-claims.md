@@ -1,0 +1,16 @@
+# caveat-27: one lost call from the owner's phone stopped a till's claims for 15 s
+
+**Found by** a model that tested the manual's limits and warnings.
+
+**How it showed.** A phone whose view was 8 s old sent one payment and was killed. The till printed nothing for 15 s.
+
+**Cause.** The winner of a race pauses for twice the age of the loser's view, which says nothing of whether the loser is still there.
+
+**Fix.** That pause is now cut by a turn of the winner's every 2 s, until the loser has lost again with a view from after the first race. Then it is whole, as before.
+
+**Other options.** One pause of 2 s [was tried](../taking-turns.md#wrong-guesses): the phone then had to catch up with a till at full speed. With a turn every 2 s it has one transaction to read where it had sixteen.
+A lease that the loser renews needs a field in calls and bulletins, and this rule all the same for older wallets.
+
+**Test.** `a_claim_from_before_a_leaders_pause_does_not_stop_a_successor_that_is_told_of_its_return`, whose last case demanded a stall of 100 to 130 blocks, and now allows 20.
+
+**Cost.** A phone that needs a gap of over 2 s may need one more try. One that loses twice and then leaves still stops the claims for up to 15 s.
