@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tally_wallet::{Action, Key, OpenWallet, Terms, payout::read_sheet};
+use tally_wallet::{Action, Error, Key, OpenWallet, Terms, payout::read_sheet};
 
 use super::{
     open::WalletArgs,
@@ -48,7 +48,7 @@ pub async fn run(
         let commits = open
             .order_all_on(terms, orders.clone())
             .await
-            .map_err(ask_if_repeat)?;
+            .map_err(|why| ask_if_repeat(name_the_list(why)))?;
         let text = match commits.iter().filter(|it| !it.repeat).count() {
             0 => "Nothing moved now: this is a repeat, and all were paid before.".to_owned(),
             paid => format!("Paid {paid} in one transaction."),
@@ -60,4 +60,17 @@ pub async fn run(
             .map_err(|why| unprinted(&orders[0].0, &commits[0], why))
     };
     wallet.with(pay).await
+}
+
+/// The user is told which `--key` shows the earlier payments. A payment's own key would name a new list.
+fn name_the_list(mut error: Error) -> Error {
+    if let Error::Repeat(key, _) = &mut error
+        && let Some(Ok(name)) = key
+            .as_str()
+            .rsplit_once('/')
+            .map(|(name, _)| Key::new(name))
+    {
+        *key = name;
+    }
+    error
 }

@@ -88,7 +88,16 @@ pub fn may_be_cut(action: &Action) -> bool {
 }
 
 /// What texts have in common that differ only in capitals, outer spaces or how an accent is encoded.
+/// In the key `NAME/n` of a list's payment, the spaces after the name are outer ones too.
 pub fn folded(text: &str) -> String {
+    let is_number = |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_digit());
+    match text.trim().rsplit_once('/') {
+        Some((name, number)) if is_number(number) => format!("{}/{number}", folded_whole(name)),
+        _ => folded_whole(text),
+    }
+}
+
+fn folded_whole(text: &str) -> String {
     match text.trim() {
         plain if plain.is_ascii() => plain.to_ascii_lowercase(),
         // Both ways, since "ß", "ẞ" and "SS" are one letter.
@@ -107,6 +116,7 @@ fn capitals_spaces_and_encodings_of_an_accent_are_folded_in_any_script() {
         ("invoice-17", " Invoice-17\u{a0}"),
         ("überweisung", "U\u{308}BERWEISUNG"),
         ("straße", "STRASSE"),
+        ("order-17/2", "Order-17 /2"),
         ("οδος", "ΟΔΟΣ"),
     ] {
         assert_eq!(folded(one), folded(other));

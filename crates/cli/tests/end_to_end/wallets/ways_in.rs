@@ -34,13 +34,14 @@ async fn the_give_up_time_of_every_order_runs_while_it_waits_for_the_network() {
     let list = town.write("list.csv", format!("address,amount\n{to},12\n"));
     let dated = shop.json(&["request", "13", "--expires-in", "3600"]).await;
     let plain = shop.json(&["request", "14"]).await;
-    let ways: [&[&str]; 6] = [
+    let ways: [&[&str]; 7] = [
         &["pay", to, "11", "--key", "k", "--again"],
         &["pay-list", &list, "--key", "list"],
         &["payout", &list],
         &["pay", dated["uri"].as_str().unwrap()],
         &["pay", plain["uri"].as_str().unwrap(), "--again"],
         &["propose", "--key", "k", "pay", to, "15"],
+        &["payout", &list, "--key", "may", "--again"],
     ];
     let mut payers = Vec::new();
     for number in 0..ways.len() {
@@ -49,6 +50,13 @@ async fn the_give_up_time_of_every_order_runs_while_it_waits_for_the_network() {
     town.go_offline();
     assert_eq!(payers[0].hurried(&ways[0][..5]).await, 3);
     assert_eq!(payers[0].hurried(&["cancel", "k"]).await, 3);
+    assert_eq!(
+        payers[6]
+            .hurried(&["pay", to, "12", "--key", "may:1"])
+            .await,
+        3
+    );
+    assert_eq!(payers[6].hurried(&["cancel", "may:1"]).await, 3);
     let give_up = format!("--give-up={}", GIVE_UP.as_secs());
     let start = async |(payer, way): (&Person, &[&str])| {
         let mut child = payer.spawn(&[way, &[&give_up, "--timeout=120"]].concat());
@@ -95,7 +103,10 @@ async fn no_way_in_takes_a_reserved_key_or_pays_another_spelling_of_a_key() {
         };
         let (key, capitals) = (way[0], way[0].to_uppercase());
         assert_eq!([give(key, &[]).await, give(key, &[]).await], [0, 0]);
-        assert_eq!(give(&capitals, &[]).await, 5, "{way:?}");
+        for spelling in [&capitals, &format!("{key} ")] {
+            let (code, refusal) = ann.refusal(&[way, &["--key", spelling]].concat()).await;
+            assert_eq!((code, refusal["key"].as_str()), (5, Some(key)), "{way:?}");
+        }
         assert_eq!(give(&capitals, &["--again"]).await, 0, "{way:?}");
         assert_eq!(give(&format!("\u{fdd0}{key}"), &[]).await, 1, "{way:?}");
     }

@@ -102,6 +102,7 @@ impl<'a> Payout<'a> {
         rows: Vec<Row>,
         naming: Name,
     ) -> Result<Self, PayoutError> {
+        let prepared = Prepared::new(Terms::RETRY);
         let name = match &naming {
             Name::Automatic => default_name(&rows),
             Name::Given(name) | Name::Again(name) | Name::Including(name, _) => name.clone(),
@@ -140,7 +141,7 @@ impl<'a> Payout<'a> {
             cancelled: Problems::default(),
             uncertain: Problems::default(),
             checked: CheckedHistory::default(),
-            prepared: Prepared::new(Terms::RETRY),
+            prepared,
         };
         let (unfinished, finished_now) = finish_what_is_left(wallet).await?;
         if finished_now > 0 {
@@ -297,7 +298,11 @@ impl<'a> Payout<'a> {
             let Some(next) = placed.pop_front() else {
                 break;
             };
-            match next.outcome().await {
+            let outcome = next.outcome().await;
+            if outcome.is_ok() {
+                self.prepared.give_more();
+            }
+            match outcome {
                 Ok(commit) if commit.repeat => summary.paid_before += 1,
                 Ok(_) => summary.paid_now += 1,
                 Err(
@@ -312,7 +317,6 @@ impl<'a> Payout<'a> {
                 }
                 Err(error) => return Err(stopped(row, error)),
             }
-            self.prepared.give_more();
             progress(summary.paid_before + summary.paid_now);
         }
         Ok(is_whole && !wallet.has_lost_blocks_since(self.checked).await)
