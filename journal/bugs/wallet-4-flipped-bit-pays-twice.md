@@ -28,6 +28,7 @@ The tables that only list the history are counted too, and held against their in
 A power cut can tear a free page, since SQLite does not journal one that it reuses. Changing the passphrase then called a sound file damaged. It now checks the pages that are in use, and rewrites the file without checking the others.
 
 **What is left:** if the disk loses every page of a write, the file is its own backup, byte for byte, and a backup must open. No fix is possible for that (`a_write_of_which_the_disk_lost_every_page_is_missed` is expected to fail).
+The count of writes in the `-lock` file was weighed as a witness. But it lies on the same disk, which can lose that write too, and a backup that is put back shows the same lower count. A cancel that has its answer is in the ledger, unless the wallet is set to be alone, so what can be forgotten is one that said `unknown`.
 
 Damage to a journal after a crash had been listed as not caught. A test showed that an opening refuses it, or finds the write whole or undone. But a reader that had the file open already played the damaged page back under a new checksum.
 The layer now checks each page that it reads from a journal. `a_changed_bit_in_the_journal_of_a_crash_is_refused_or_leaves_the_write_whole_or_undone` was seen to fail without that. It passed at first, since its journal's first page was not as SQLite writes it.

@@ -11,7 +11,7 @@ from bech32m.codecs import CHARSET, convertbits
 from harness.api import Caller, accounts, payment
 from harness.network import Network
 from harness.relay import copy, relay
-from harness.verdict import expect
+from harness.verdict import expect, known
 from harness.wallets import Device, client_file, issuer
 from protocol.crypto import SealingKey
 from protocol.encoding import decode
@@ -48,16 +48,16 @@ def address_of(device: Device) -> Address:
     return decode(Address.read, address_bytes(device)[1:])
 
 
-async def test_a_wrongly_sealed_note_commits_and_its_payee_passes_it_over(net: Network) -> None:
-    """A limit: the ledger knows no account's sealing key."""
+@known("caveat-18")
+async def test_a_wrongly_sealed_note_is_refused_or_reaches_its_payee(net: Network) -> None:
     net.init().start().ready()
     caller, (payer,), payee = Caller(net), accounts(net), Device(net, "payee").new()
     address = address_of(payee)._replace(sealing_key=SealingKey().public)
     note = Note(address.account, 700, os.urandom(16))
     made = payment(payer, await caller.tip(), life_s=20, pays=[(note, address)])
     await caller.prove(made)
-    assert await caller.ending(made) == "committed"
-    assert payee.worth() == 0
+    ending, worth = await caller.ending(made), payee.worth()
+    expect(worth == (700 if ending == "committed" else 0), f"{ending}, and the payee has {worth}")
 
 
 @pytest.mark.cores(4)
