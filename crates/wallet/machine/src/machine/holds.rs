@@ -191,6 +191,22 @@ impl Step<'_> {
         Some(plan)
     }
 
+    /// Whether a committed action is the one that was ordered. The wallet chooses a charge's period, so
+    /// another device's may be another. A capture's hold is only its maker's word, so its note must agree.
+    pub fn carries_out(&self, done: &Action, ordered: &Action) -> bool {
+        let is_same_charge = |(done, ordered): (&Capture, &Capture)| {
+            let taken = self.core.notes.get(done.position);
+            (done.hold, done.amount) == (ordered.hold, ordered.amount)
+                && done.amount > 0
+                && taken.is_some_and(|it| hold_id(&it.held.note) == Some(done.hold))
+        };
+        done == ordered
+            || done
+                .capture()
+                .zip(ordered.capture())
+                .is_some_and(is_same_charge)
+    }
+
     /// What goes back for each of the plan's captures.
     pub fn changes(&self, plan: &Plan) -> impl Iterator<Item = (Note, Address)> {
         plan.orders.iter().filter_map(|order| {

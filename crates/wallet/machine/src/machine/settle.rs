@@ -183,13 +183,15 @@ impl Step<'_> {
                 .reduce(|first, _| first)
                 .filter(|_| done.note.is_some());
             let known = self.work.orders.get(&done.key);
-            if known.is_some_and(|it| !it.is_bare && it.order.action != done.action) {
+            let is_other = known
+                .is_some_and(|it| !it.is_bare && !self.carries_out(&done.action, &it.order.action));
+            if is_other {
                 self.doom(&done.key, Failure::KeyReused);
             }
-            let Some(Pending { order, is_bare, .. }) = self.work.orders.remove(&done.key) else {
+            let Some(Pending { order, .. }) = self.work.orders.remove(&done.key) else {
                 continue;
             };
-            self.tell(if is_bare || order.action == done.action {
+            self.tell(if !is_other {
                 Event::Committed {
                     key: order.key,
                     note,

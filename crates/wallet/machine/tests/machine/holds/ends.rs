@@ -42,3 +42,22 @@ fn a_first_charge_that_a_cancel_spoils_ends_at_once() {
         (1, Some(Err(Failure::Withdrawn)))
     );
 }
+
+#[test]
+fn a_charge_that_another_device_made_in_the_next_period_is_a_repeat() {
+    for (amount, expected) in [(25, Ok(())), (24, Err(Failure::KeyReused))] {
+        let (mut world, _, mut first) = World::with_hold(Schedule::Mandate(MINUTE.into(), 2));
+        let (periods, mut second) = (holds_of(&first), world.restore(50));
+        first.spoil_attempts(1, || Fate::Swallow);
+        world.order(&mut first, "may", capture(&periods[0], 25));
+        world.exchange(&mut first);
+        world.pass(MINUTE);
+        world.balance_after_claim(&mut second);
+        world
+            .try_order(&mut second, "may", capture(&periods[1], amount))
+            .unwrap();
+        first.break_connection(world.now);
+        world.finish(&mut [&mut first]);
+        assert_eq!(first.outcome("may").unwrap().map(drop), expected);
+    }
+}
