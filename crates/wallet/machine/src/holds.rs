@@ -132,6 +132,14 @@ impl Schedule {
         }
     }
 
+    /// What its first period lasts at least.
+    pub(crate) fn shortest_ms(self) -> u64 {
+        match self.parts().0 {
+            Period::Millis(ms) => ms,
+            Period::Months(months) => u64::from(months) * 28 * 24 * 3_600_000,
+        }
+    }
+
     /// One for each period, with no gap between them.
     pub(crate) fn holds(self, start: Start) -> impl Iterator<Item = Hold> {
         let (period, count) = self.parts();

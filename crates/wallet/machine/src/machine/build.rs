@@ -87,6 +87,7 @@ impl Step<'_> {
         {
             plan.voids = self.keys_to_void(&plan);
         }
+        self.end_before_its_holds(&mut plan);
         self.hurry(&mut plan);
         match self.fit(&mut plan, old, |plan| self.sign(old, plan, rng)) {
             Ok(signed) => self.start(plan, Arc::new(signed)),
@@ -124,6 +125,8 @@ impl Step<'_> {
         let patience_ms = plan.deadline_ms.saturating_sub(self.chain_now());
         let window_ms = |order: &Order| match &order.action {
             Action::Pay(payment) => payment.reclaim_after.map(|it| self.reclaim_ms(it)),
+            // It counts from the wallet's guess of the clock, which this deadline then checks.
+            Action::Hold(hold) => Some(hold.schedule.shortest_ms()),
             _ => None,
         };
         let windows = plan.orders.iter().filter_map(window_ms);

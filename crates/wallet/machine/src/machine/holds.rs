@@ -54,6 +54,16 @@ impl Step<'_> {
         }
     }
 
+    /// No hold commits once it has expired. Its order is built again, and then counts from that time.
+    pub fn end_before_its_holds(&self, plan: &mut Plan) {
+        for order in &plan.orders {
+            if let Action::Hold(hold) = &order.action {
+                let last_ms = self.chain_now() + hold.schedule.shortest_ms() - 1;
+                plan.deadline_ms = plan.deadline_ms.min(last_ms);
+            }
+        }
+    }
+
     /// If a capture is first: it and those near it, past the payments and holds among them.
     fn front_captures(&self) -> impl Iterator<Item = (&Pending, &Capture)> {
         let run = self.work.orders.near_the_front().enumerate();

@@ -2,8 +2,8 @@
 
 use tally_wallet_machine::{Capture, Failure, Schedule, hold_id};
 
-use super::{MINUTE, capture, holds_of};
-use crate::world::{Fate, GIVE_UP, World};
+use super::{MINUTE, capture, hold, holds_of};
+use crate::world::{Fate, GIVE_UP, SECOND, World};
 
 #[test]
 fn a_row_of_a_run_that_gives_up_leaves_its_key_unused() {
@@ -59,5 +59,26 @@ fn a_charge_that_another_device_made_in_the_next_period_is_a_repeat() {
         first.break_connection(world.now);
         world.finish(&mut [&mut first]);
         assert_eq!(first.outcome("may").unwrap().map(drop), expected);
+    }
+}
+
+#[test]
+fn a_hold_that_is_built_on_the_last_block_before_an_outage_keeps_its_life() {
+    for life_s in [30, 3600] {
+        let mut world = World::new();
+        let (mut guest, hotel) = (world.device(0), world.keys(1).address());
+        world.close(8);
+        world.now += 35 * SECOND;
+        world.order(
+            &mut guest,
+            "room",
+            hold(hotel, 50, Schedule::Firm((life_s * SECOND).into())),
+        );
+        world.exchange(&mut guest);
+        world.chain.close(35 * SECOND, None);
+        world.finish(&mut [&mut guest]);
+        let left_ms = holds_of(&guest)[0].note.hold().unwrap().expires_ms as i64
+            - world.chain.tip().clock_ms as i64;
+        assert!(left_ms > (i64::from(life_s) - 3) * 1000, "{left_ms} ms");
     }
 }
