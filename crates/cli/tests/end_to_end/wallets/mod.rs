@@ -30,6 +30,7 @@ mod phrases;
 mod policies;
 mod random;
 mod refunds;
+mod resumed;
 mod rulebooks;
 mod served_jobs;
 mod serving;

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{
     AccountState, CheckedRecord, Forbidden, Power, Recovery, Refund, Rules, Sale, SignerKey,
 };
@@ -14,7 +15,7 @@ use crate::{
 };
 
 /// What the kernel must be shown before this device's role may carry out an order.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum Evidence {
     Approvals(Approvals),
     /// With the header that its proof is under.
@@ -66,8 +67,7 @@ pub(super) struct OverCap {
 
 #[derive(Clone, Default)]
 pub(super) struct Governing {
-    /// By the key of an unfinished order. It is not saved, so a later run refuses such an order until it
-    /// is given again.
+    /// By the key of an unfinished order.
     pub evidence: BTreeMap<Key, Evidence>,
     pub claims: Claims,
     pub over_cap: Option<OverCap>,
@@ -170,11 +170,13 @@ impl Wallet {
         }
     }
 
-    /// Call it as the order under `key` is given, with no poll in between.
+    /// Call it as the order under `key` is given or loaded, with no poll in between.
     pub fn show(&mut self, key: Key, evidence: Evidence) {
         let work = self.work.get_or_insert_default();
         (work.account.governing.evidence).retain(|key, _| work.orders.get(key).is_some());
         work.account.governing.evidence.insert(key, evidence);
+        work.saves
+            .push_back(Change::Evidence(work.account.governing.evidence.clone()));
     }
 
     /// `None` for a plain account.

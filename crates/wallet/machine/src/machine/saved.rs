@@ -1,14 +1,14 @@
 //! What a wallet keeps across restarts.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{AccountState, Rules};
 use tally_protocol::{CheckedHeader, Genesis, LIFETIME_BLOCKS, Rulebook};
 
-use super::{HeldNote, List, SentCancel, Settled, clock::to_ms};
+use super::{Evidence, HeldNote, List, SentCancel, Settled, clock::to_ms};
 use crate::{
-    Failure, Generation, Keys, Order, Succession, Time,
+    Failure, Generation, Key, Keys, Order, Succession, Time,
     keys::{Epoch, leading},
 };
 
@@ -225,6 +225,8 @@ pub enum Change {
     Failed(Order, Failure),
     /// Replaces [`Saved::cancels`].
     Cancels(Vec<SentCancel>),
+    /// Replaces the last. After a restart, [`show`](super::Wallet::show) it for each order that is unfinished.
+    Evidence(BTreeMap<Key, Evidence>),
     /// Ends its orders and consumes its notes, those that are yet to be found too.
     Settled(Arc<Settled>),
     Note(Arc<HeldNote>),

@@ -95,7 +95,7 @@ impl Store {
             Change::Note(held)
                 if held.note.amount == 0 || self.consumed.contains(&held.position) => {}
             Change::Note(held) if self.changed.contains(&held.position) => {}
-            Change::HoldExpired(_) => {}
+            Change::HoldExpired(_) | Change::Evidence(_) => {}
             Change::Note(held) => _ = self.notes.insert(held.position, held),
             Change::NoteLost(position) => _ = self.notes.remove(&position),
             Change::StartOver => {

@@ -101,6 +101,11 @@ impl Driver {
         if let Some(name) = store.book().unfinished_payout()? {
             wallet.resume_payout(&name);
         }
+        for (key, evidence) in store.evidence()? {
+            if wallet.pending(&key).is_some() {
+                wallet.show(key, evidence);
+            }
+        }
         wallet.pass_over_jump(store.clock_doubt);
         wallet.stay_awake();
         wallet.set_missing_notes(!store.has_read_passed_over()?);

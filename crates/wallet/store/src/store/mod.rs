@@ -248,6 +248,11 @@ impl Store {
         })
     }
 
+    /// The approvals, or the proof of a sale, that orders were last saved with.
+    pub(crate) fn evidence(&self) -> Result<Vec<(Key, crate::Evidence)>, Error> {
+        Ok(self.book.optional_setting("evidence")?.unwrap_or_default())
+    }
+
     /// Makes all the changes durable, or none.
     pub fn apply(&mut self, changes: &[Change]) -> Result<(), Error> {
         let db = Transaction::new_unchecked(&self.book.connection, TransactionBehavior::Immediate)?;
@@ -281,6 +286,7 @@ impl Store {
                     put_open_order(&db, &order.key, &order.action, Fate::Failed(*why))?;
                     put_list(&db, &order.key, None)?;
                 }
+                Change::Evidence(shown) => put(&db, "evidence", shown)?,
                 Change::Cancels(sent) => put(&db, voids::SENT_CANCELS, sent)?,
                 Change::Settled(settled) => {
                     let cancels = self.book.possible_cancels(settled)?;
