@@ -4,8 +4,8 @@ use std::{fs, path::Path, time::Duration};
 
 use rusqlite::Connection;
 use tally_wallet::{
-    Action, Book, Change, Error, Failure, HeldNote, Key, Limit, OpenOrder, Order, PaymentRequest,
-    Store,
+    Action, Book, Change, Error, Failure, HeldNote, Key, Keys, Limit, OpenOrder, Order,
+    PaymentRequest, Seed, Store,
 };
 
 const PAGE: usize = 4096;
@@ -351,6 +351,10 @@ impl Crash {
 
     fn new(path: &Path) -> Self {
         copy_released("voids/wallet-5", path);
+        Self::of(path)
+    }
+
+    fn of(path: &Path) -> Self {
         let mut store = Store::open(path, None).unwrap();
         let before = fs::read(path).unwrap();
         let order = OpenOrder {
@@ -426,5 +430,35 @@ fn a_changed_bit_in_the_journal_of_a_crash_is_refused_or_leaves_the_write_whole_
                 Err(error) => assert!(error.code() == "storage", "byte {at}: {error}"),
             }
         }
+    }
+}
+
+/// The journal is that of the first write after the file was migrated, or made anew under its name.
+#[test]
+fn a_backup_is_not_ruined_by_the_journal_of_the_file_that_it_replaces() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, other) = (dir.path().join("wallet"), dir.path().join("other"));
+    let history = |path: &Path| {
+        Book::open(path)
+            .and_then(|it| it.history())
+            .map_err(|it| it.code())
+    };
+    copy_released("release-4/wallet-7", &other);
+    let expected = history(&other);
+    for is_made_anew in [false, true] {
+        copy_released("release-4/wallet-7", &path);
+        if is_made_anew {
+            let network = Book::open(&path).unwrap().network().unwrap();
+            fs::remove_file(&path).unwrap();
+            let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.keyring.network());
+            Store::create(&path, &network, &keys, None).unwrap();
+        }
+        let lock = path.with_file_name("wallet-lock");
+        drop(Store::open(&path, None).unwrap());
+        let before_the_write = fs::read(&lock).unwrap();
+        Crash::of(&path).leave(&path, None);
+        fs::write(&lock, before_the_write).unwrap();
+        copy_released("release-4/wallet-7", &path);
+        assert_eq!(history(&path), expected, "{is_made_anew}");
     }
 }

@@ -24,7 +24,7 @@ use super::{
     cipher::{Cipher, Passphrase},
     counts,
     forks::AtWork,
-    lock::{LONGEST_WAIT, Lock},
+    lock::{LONGEST_WAIT, Lock, Stamp},
     migrate::{OLDEST_VERSION, migrate},
     outbox,
     rows::{Mark, Memory, StoredTransaction, column, pack, unpack},
@@ -96,6 +96,7 @@ impl Book {
             other => return Err(Error::UnknownVersion(other)),
         }
         let book = Self::connect(path, Some(layer))?;
+        book.stamp_the_lock(path)?;
         outbox::recover_if_free(&book, path)?;
         Ok(book)
     }
@@ -204,12 +205,35 @@ impl Book {
             Err(Error::InUse(_)) => return Ok(()),
             lock => lock?,
         };
-        let mark = Self::as_it_stands(&path, layer)?.split_mark();
-        if mark.is_ok_and(|(_, writes)| writes < lock.writes()) {
+        let found = Self::as_it_stands(&path, layer)?.stamp();
+        if found.is_ok_and(|it| lock.stamp().was_replaced_by(it)) {
             let journal = File::options().write(true).truncate(true).open(journal)?;
             journal.sync_all()?;
         }
         Ok(())
+    }
+
+    /// Some writes take no lock, and their journal must not pass for that of the file that was here before.
+    fn stamp_the_lock(&self, path: &Path) -> Result<(), Error> {
+        let lock = File::open(beside(&path.canonicalize()?, "-lock"));
+        let is_replaced =
+            |it: File| Ok::<_, Error>(Stamp::read(&it).was_replaced_by(self.stamp()?));
+        if !lock.map_or(Ok(false), is_replaced)? {
+            return Ok(());
+        }
+        match Lock::take(path, Duration::ZERO) {
+            Err(Error::InUse(_)) => Ok(()),
+            lock => lock?.set_stamp(self.stamp()?),
+        }
+    }
+
+    /// In a file of any version.
+    pub(super) fn stamp(&self) -> Result<Stamp, Error> {
+        let number = || self.value::<u64>("SELECT (id >> 32 & 0xffffffff) + 1 FROM numbering", []);
+        Ok(Stamp {
+            writes: self.split_mark()?.1,
+            file: (self.version()? >= 6).then(number).transpose()?,
+        })
     }
 
     /// The mark's other bytes, and [`Mark::writes`], in a file of any version.

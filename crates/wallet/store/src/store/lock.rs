@@ -1,7 +1,7 @@
 //! One process at a time acts for a wallet file. The system frees the lock of one that dies.
 //!
-//! The lock's file holds how many writes the wallet had, which tells a wallet that crashed in a
-//! write from an older copy that has taken its place. The [outbox](super::outbox) follows that.
+//! The lock's file holds the wallet's [`Stamp`], which tells a wallet that crashed in a write from
+//! a file that has taken its place. The [outbox](super::outbox) follows that.
 
 use std::{
     fs::File,
@@ -41,6 +41,34 @@ impl Store {
         if let Ok(mut held) = HELD.try_lock() {
             held.retain(|(owner, ..)| *owner == process::id());
         }
+    }
+}
+
+/// Which file a journal beside the wallet was written for.
+#[derive(Clone, Copy)]
+pub(super) struct Stamp {
+    /// Never more than the wallet has had: a crash may leave it lower.
+    pub writes: u64,
+    /// A number that only its copies share, and never 0.
+    pub file: Option<u64>,
+}
+
+impl Stamp {
+    /// The count stands before and after the number. Release 0.5.0 writes only the first, and may change
+    /// the number, which then counts as unknown.
+    pub fn read(lock: &File) -> Self {
+        let [writes, file, again] = [0, 8, 16].map(|at| {
+            let mut bytes = [0; 8];
+            let read = lock.read_exact_at(&mut bytes, at);
+            read.map_or(0, |()| u64::from_le_bytes(bytes))
+        });
+        let file = Some(file).filter(|it| *it != 0 && again == writes);
+        Self { writes, file }
+    }
+
+    /// Whether the file with the stamp `found` is an older copy of this one, or no copy at all.
+    pub fn was_replaced_by(self, found: Self) -> bool {
+        found.writes < self.writes || self.file.is_some_and(|it| Some(it) != found.file)
     }
 }
 
@@ -97,20 +125,27 @@ impl Lock {
         File::open(self.wallet.with_file_name("."))?.sync_all()
     }
 
-    /// Never more than the wallet has had: a crash may leave it lower.
-    pub fn writes(&self) -> u64 {
-        let mut bytes = [0; 8];
-        let read = self.held.read_exact_at(&mut bytes, 0);
-        read.map_or(0, |()| u64::from_le_bytes(bytes))
+    pub fn stamp(&self) -> Stamp {
+        Stamp::read(&self.held)
     }
 
-    pub fn set_writes(&self, writes: u64) -> Result<(), Error> {
-        let before = self.writes();
-        self.held.write_all_at(&writes.to_le_bytes(), 0)?;
-        if writes < before {
+    /// Call it before any write to a file that may have taken another's place.
+    pub fn set_stamp(&self, stamp: Stamp) -> Result<(), Error> {
+        let before = self.stamp();
+        let words = [stamp.writes, stamp.file.unwrap_or(0), stamp.writes];
+        self.held
+            .write_all_at(words.map(u64::to_le_bytes).as_flattened(), 0)?;
+        if stamp.writes < before.writes || before.file.is_some_and(|it| Some(it) != stamp.file) {
             self.held.sync_data()?;
         }
         Ok(())
+    }
+
+    pub fn set_writes(&self, writes: u64) -> Result<(), Error> {
+        self.set_stamp(Stamp {
+            writes,
+            ..self.stamp()
+        })
     }
 
     pub fn is_wanted(&self) -> bool {

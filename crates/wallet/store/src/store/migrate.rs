@@ -81,9 +81,12 @@ pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(
     if version == VERSION {
         return Ok(());
     }
+    lock.set_stamp(plain.stamp()?)?;
     if version >= 6 {
         let book = Book::connect(path, Some(Layer::new(None)))?;
         book.connection.execute_batch(SAFE_WRITES)?;
+        outbox::recover(&book, &lock)?;
+        count_a_write(&book, &lock)?;
         let changes = book.connection.unchecked_transaction()?;
         migrate_from_6(&book, version)?;
         return Ok(changes.commit()?);

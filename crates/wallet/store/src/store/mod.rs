@@ -140,6 +140,7 @@ impl Store {
         // Whoever had the lock may have put another file in its place.
         let book = Book::reopen(path, passphrase)?;
         rewrite::remove_copy(lock.wallet())?;
+        lock.set_stamp(book.stamp()?)?;
         book.connection.execute_batch(SAFE_WRITES)?;
         outbox::recover(&book, &lock)?;
         let vault: Vault = book.setting("keys")?;
@@ -152,7 +153,6 @@ impl Store {
             return Err(Error::Damaged);
         }
         book.check_counts()?;
-        lock.set_writes(mark.writes)?;
         let mut memory: Memory = book.setting("memory")?;
         let (saved_cut_off, told) = (memory.cut_off.clone(), told::read(&book, &lock)?);
         let is_told = |it: &&mut CutOff| Some(&it.key) == told.as_ref();

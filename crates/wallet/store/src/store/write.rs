@@ -69,7 +69,9 @@ pub(super) fn put_list(db: &Connection, key: &Key, list: Option<List>) -> Result
 /// They are about to be put back in other places, so the history's cursors end here.
 pub(super) fn forget_committed(db: &Connection) -> Result<(), Error> {
     run(db, "DELETE FROM orders WHERE committed", [])?;
-    run(db, "UPDATE numbering SET id = random()", [])
+    // The number's high half stays, and tells the file from others.
+    let sql = "UPDATE numbering SET id = (id & ~0xffffffff) | (random() & 0xffffffff)";
+    run(db, sql, [])
 }
 
 /// For an order that ended with no final answer, so that its key can be given again.
