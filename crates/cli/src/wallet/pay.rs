@@ -6,11 +6,16 @@ use anyhow::{Result, bail};
 use serde_json::{Value, json};
 use tally_protocol::Hash;
 use tally_wallet::{
-    Action, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, Reclaimable, Refund,
-    Submitted, Terms, hold_id, payout::parse_amount,
+    Action, Book, Commit, Error, Fate, Key, Limit, OpenWallet, Payment, PaymentRequest,
+    Reclaimable, Refund, Submitted, Terms, hold_id, payout::parse_amount,
 };
 
-use super::{format_time, open::WalletArgs, serve::Server};
+use super::{
+    errors::{ErrorReport, OrderStatus},
+    format_time,
+    open::WalletArgs,
+    serve::Server,
+};
 
 #[derive(clap::Args)]
 pub struct PayArgs {
@@ -138,16 +143,31 @@ pub async fn cancel(wallet: &WalletArgs, key: Key) -> Result<()> {
         Some(server) => {
             let body = Some(json!({"key": key.as_str()}));
             let answer = wallet.ask(&server, "cancellations", body).await;
-            // The server may have saved the cancel.
-            answer.map_err(|error| match error.downcast_ref() {
-                Some(Error::Unreachable(why)) => Error::Unknown(key.clone(), why.clone()).into(),
-                _ => error,
-            })?;
+            answer.map_err(|error| unanswered_cancel(wallet, &key, error))?;
         }
         None => wallet.cancel(key.clone()).await?,
     }
     let text = format!("Cancelled: the order under key {key} will never commit.");
     wallet.print(&json!({"status": "cancelled", "key": key.as_str()}), text)
+}
+
+/// "Unknown" promises that the wallet goes on with the cancel. If the server has not said so itself,
+/// only its file can.
+fn unanswered_cancel(wallet: &WalletArgs, key: &Key, error: anyhow::Error) -> anyhow::Error {
+    let why = match (error.downcast_ref(), error.downcast_ref::<ErrorReport>()) {
+        (Some(Error::Unreachable(why)), _) => why.clone(),
+        // A pair's follower has lost its leader.
+        (_, Some(it)) if it.status == OrderStatus::Unknown && it.key.is_none() => it.to_string(),
+        _ => return error,
+    };
+    match Book::open(&wallet.path).and_then(|it| it.fate(key)) {
+        Ok(Some(Fate::Pending {
+            limit: Limit::Cancelled,
+            ..
+        })) => Error::Unknown(key.clone(), why),
+        _ => Error::Unreachable(format!("{why}. The cancel may not be saved: repeat it")),
+    }
+    .into()
 }
 
 pub async fn refund(wallet: &WalletArgs, args: RefundArgs) -> Result<()> {

@@ -164,6 +164,7 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
         ),
         Command::Policy(PolicyCommand::Set { policy, key }) => {
             let set = async |open: &OpenWallet| govern(open, key, policy.order(open).await?).await;
+            let set = async |open: &OpenWallet| tally_wallet::as_one_call(set(open)).await;
             let answer = wallet.with(set).await?;
             let text = match answer["repeat"] == true {
                 true => "Nothing changed now: this is a repeat. That policy was set in block",

@@ -258,8 +258,11 @@ impl Wallet {
     #[uniffi::method(default(hand_over = false))]
     fn set_policy(&self, key: &str, policy: Policy, hand_over: bool) -> Result<Commit> {
         let (open, key): (_, Key) = (self.open()?, parse(key)?);
-        let action = wait(open.policy_order(policy, hand_over))?;
-        Ok(wait(open.order(key, action))?.into())
+        let set = async {
+            open.order(key, open.policy_order(policy, hand_over).await?)
+                .await
+        };
+        Ok(wait(tally_wallet::as_one_call(set))?.into())
     }
 
     /// What members join with, and what a recovery needs. It never changes.
@@ -287,8 +290,11 @@ impl Wallet {
     #[uniffi::method(default(hand_over = false))]
     fn propose_policy(&self, key: &str, policy: Policy, hand_over: bool) -> Result<Approved> {
         let (open, key): (_, Key) = (self.open()?, parse(key)?);
-        let action = wait(open.policy_order(policy, hand_over))?;
-        Ok(wait(open.propose(key, action))?.into())
+        let propose = async {
+            open.propose(key, open.policy_order(policy, hand_over).await?)
+                .await
+        };
+        Ok(wait(tally_wallet::as_one_call(propose))?.into())
     }
 
     /// Catches up, and gives the caps and the fee that the operator has set for the account.

@@ -14,6 +14,7 @@ use super::{
     answers::{Body, JsonResult, Parameters},
     monitoring::count_order,
     orders::MAX_BATCH,
+    places::in_places,
     reads::{USUAL_PAGE, page_size},
 };
 use crate::wallet::{errors::ErrorReport, holds::charged_json, pay::commit_json};
@@ -144,11 +145,10 @@ pub async fn collect(State(api): Shared, Body(run): Body<Collection>) -> JsonRes
 impl Api {
     async fn authorise(&self, key: &str, again: bool, authorisation: Authorisation) -> JsonResult {
         let (key, action) = (Key::new(key)?, Action::Hold(authorisation));
-        let _place = self.places.acquire().await?;
-        let commit = self
+        let order = self
             .wallet
-            .order_on(terms(again), key.clone(), action.clone())
-            .await;
+            .order_on(terms(again), key.clone(), action.clone());
+        let (_, commit) = in_places(&self.places, 1, order).await?;
         count_order(commit.as_ref());
         Ok(Json(commit_json(&self.wallet, &key, &action, &commit?)))
     }
@@ -158,11 +158,8 @@ impl Api {
             charges.len() <= MAX_BATCH,
             "a call has at most {MAX_BATCH} charges"
         );
-        let _places = self.places.acquire_many(charges.len().try_into()?).await?;
-        let outcomes = self
-            .wallet
-            .capture_each(terms(again), charges.clone())
-            .await?;
+        let capture = self.wallet.capture_each(terms(again), charges.clone());
+        let outcomes = in_places(&self.places, charges.len(), capture).await?.1?;
         let answers = charges.iter().zip(outcomes).map(|(charge, outcome)| {
             count_order(outcome.as_ref().map(|it| &it.commit));
             Ok(charged_json(charge, &outcome?))

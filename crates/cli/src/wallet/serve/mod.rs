@@ -8,6 +8,7 @@ mod holds;
 mod monitoring;
 mod orders;
 mod pair;
+mod places;
 mod policies;
 mod reads;
 mod recoveries;

@@ -14,6 +14,7 @@ use super::{
     Api, Shared,
     answers::{Body, JsonResult},
     monitoring::count_order,
+    places::in_places,
     read_cursor,
     reads::WhichRequest,
 };
@@ -83,8 +84,9 @@ impl Api {
     async fn pay_each(&self, payments: Vec<Pay>) -> Result<Vec<Result<Value>>> {
         let orders = Vec::from_iter(payments.into_iter().map(|it| self.order_of(it)));
         let valid = Vec::from_iter(orders.iter().flatten().cloned());
-        let mut places = self.places.acquire_many(valid.len().try_into()?).await?;
-        let mut commits = self.wallet.order_each(valid).await.into_iter();
+        let (count, give) = (valid.len(), self.wallet.order_each(valid));
+        let (mut places, commits) = in_places(&self.places, count, give).await?;
+        let mut commits = commits.into_iter();
         let answers = orders.into_iter().map(|order| {
             let taken = order.map(|it| (it, commits.next().zip(places.split(1))));
             async move {

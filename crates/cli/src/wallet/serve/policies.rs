@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tally_wallet::{
     Action, Governance, Key, Limits, PaymentRequest, PolicyStatus, WrittenPolicy, WrittenProposal,
-    payment_to_propose,
+    as_one_call, payment_to_propose,
 };
 
 use super::{
@@ -43,11 +43,14 @@ struct SetPolicy {
 
 async fn set(State(api): Shared, Body(given): Body<SetPolicy>) -> JsonResult {
     let key = Key::new(&given.key)?;
-    let action = api
-        .wallet
-        .policy_order(given.policy, given.hand_over)
-        .await?;
-    Ok(Json(policy::govern(&api.wallet, Some(key), action).await?))
+    as_one_call(async {
+        let action = api
+            .wallet
+            .policy_order(given.policy, given.hand_over)
+            .await?;
+        Ok(Json(policy::govern(&api.wallet, Some(key), action).await?))
+    })
+    .await
 }
 
 async fn kit(State(api): Shared) -> JsonResult {
@@ -89,7 +92,11 @@ fn with_status(answer: Value) -> (StatusCode, Json<Value>) {
     }
 }
 
-async fn propose(State(api): Shared, Body(given): Body<Propose>) -> ApprovalResult {
+async fn propose(api: Shared, given: Body<Propose>) -> ApprovalResult {
+    as_one_call(read_and_propose(api, given)).await
+}
+
+async fn read_and_propose(State(api): Shared, Body(given): Body<Propose>) -> ApprovalResult {
     let key = Key::new(&given.key)?;
     let action = match (given.to, given.amount, given.memo, given.policy) {
         (Some(to), amount, memo, None) => {

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use rustix::process::Signal;
 use serde_json::json;
 use tally_client::CheckedReader;
 use tally_wallet::{Book, Fate, Limit, OpenWallet, Options, Payment};
@@ -12,7 +13,7 @@ use tokio::{
     process::Command,
 };
 
-use super::{Person, Town};
+use super::{Person, Town, serving::Server};
 use crate::{
     harness::{Ran, TALLY, eventually, text},
     replicas::faults::Faults,
@@ -34,7 +35,9 @@ async fn the_give_up_time_of_every_order_runs_while_it_waits_for_the_network() {
     let list = town.write("list.csv", format!("address,amount\n{to},12\n"));
     let dated = shop.json(&["request", "13", "--expires-in", "3600"]).await;
     let plain = shop.json(&["request", "14"]).await;
-    let ways: [&[&str]; 7] = [
+    let roles = json!({"roles": [{"name": "me", "power": "govern", "keys": ["self"]}]});
+    let policy = town.write("policy.json", roles.to_string());
+    let ways: [&[&str]; 8] = [
         &["pay", to, "11", "--key", "k", "--again"],
         &["pay-list", &list, "--key", "list"],
         &["payout", &list],
@@ -42,6 +45,7 @@ async fn the_give_up_time_of_every_order_runs_while_it_waits_for_the_network() {
         &["pay", plain["uri"].as_str().unwrap(), "--again"],
         &["propose", "--key", "k", "pay", to, "15"],
         &["payout", &list, "--key", "may", "--again"],
+        &["policy", "set", &policy, "--key", "k"],
     ];
     let mut payers = Vec::new();
     for number in 0..ways.len() {
@@ -273,4 +277,50 @@ async fn a_prompt_repeat_finishes_a_keyless_new_try_that_was_cut_off() {
     town.go_online();
     phone.json(&pay).await;
     assert_eq!(phone.json(&["balance"]).await["spendable"], 900);
+}
+
+#[tokio::test]
+async fn the_give_up_time_runs_while_an_order_waits_for_a_place_in_a_server() {
+    let (town, issuer) = Town::start().await;
+    let (shop, ann) = (
+        town.funded(&issuer, "shop", 100).await,
+        town.person("ann").await,
+    );
+    let server = Server::start_with(&shop, &["--give-up=5", "--timeout=600"]).await;
+    town.go_offline();
+    // Repeats of one order take every place, and end together.
+    let filler = json!({"to": issuer.address, "amount": 1, "key": "filler"});
+    let batch = json!(vec![filler; 10_000]);
+    let batches = join_all((0..10).map(|_| server.ask("POST /v1/batches", batch.clone())));
+    let late = async {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        let order = json!({"to": ann.address, "amount": 7, "key": "late"});
+        server.ask("POST /v1/payments", order).await
+    };
+    let outage = async {
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        town.go_online();
+    };
+    let (_, (status, answer), ()) = tokio::join!(batches, late, outage);
+    assert_ne!(status, 200, "{answer}");
+    assert_eq!(ann.money().await, [0; 3]);
+}
+
+#[tokio::test]
+async fn a_cancel_through_a_silent_server_is_unknown_only_if_the_file_has_it() {
+    let (town, issuer) = Town::start().await;
+    let phone = phone_in_an_outage(&town, &issuer).await;
+    let server = Server::start(&phone).await;
+    server.signal(Signal::STOP);
+    assert_eq!(phone.hurried(&["cancel", "k"]).await, 1);
+    server.signal(Signal::CONT);
+    let is_saved = async || (phone.hurried(&["cancel", "k"]).await == 3).then_some(());
+    eventually("the cancel is saved", is_saved).await;
+    assert!(matches!(
+        fate(&phone),
+        Some(Fate::Pending {
+            limit: Limit::Cancelled,
+            ..
+        })
+    ));
 }
