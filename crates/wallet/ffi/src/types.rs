@@ -192,6 +192,9 @@ pub struct Balance {
     pub mandated: u64,
     #[uniffi(default = None)]
     pub statements_void_after: Option<u64>,
+    /// What its tier will charge on `unclaimed`.
+    #[uniffi(default = 0)]
+    pub fees: u64,
 }
 
 #[derive(uniffi::Record)]

@@ -99,7 +99,6 @@ impl OpenWallet {
             let new_try = self.begin_try(terms, [&key]).await?;
             let is_veto = action == Action::Govern(Governance::Veto);
             let commit = self.carry_out(terms, new_try, key, action, |_, _| {}).await?;
-            
 if is_veto && commit.repeat && self.policy().await?.recovery.is_some() {
                 return Err(Error::Setup(format!(
                     "nothing was vetoed, and a recovery is pending: that key was used by the veto in block {}, so veto again under a new key",
