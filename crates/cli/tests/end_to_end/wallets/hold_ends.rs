@@ -145,7 +145,7 @@ async fn an_outage_that_nobody_measured_puts_off_the_listed_expiry() {
     let is_well = town.network.tally(&["status", "--wait", "60"]);
     is_well.await.success();
     issuer.pay(&hotel, 1, &[]).await;
-    let (after, tip) = (expiry().await, town.network.reader.any_tip().await.unwrap());
+    let after = expiry().await;
     assert!(after > before + 2000, "{before} {after}");
     let tip = town.network.tip().await;
     let Some(Fate::Committed(made)) = Book::open(&issuer.file).unwrap().fate(&key).unwrap() else {
