@@ -15,7 +15,7 @@ async fn an_approved_payment_is_finished_by_the_wallets_next_run() {
     let kit = town.rule(&firm, json!({"roles": [board]})).await;
     town.with_phrase(&partner, &["join", &kit]).await;
     let proposed = firm
-        .json(&["propose", "--key", "van", "pay", &issuer.address, "700"])
+        .answer_to_phrase(&["propose", "--key", "van", "pay", &issuer.address, "700"])
         .await;
     town.stop_proving();
     let proposal = town.keep(&proposed, "proposal", "proposal");
