@@ -134,10 +134,10 @@ impl Step<'_> {
                 .is_some_and(|it| !{ budget }.capture(it.amount))
         };
         let first = self.work.orders.waiting().next().filter(is_over);
-        // An attempt under way may bring another tier.
-        let is_sure = first.map(|it| it.since).is_some_and(|since| {
-            self.work.chain.attempts.is_empty() && self.knows_rules_as_of(since)
-        });
+        // An order under way may bring another tier, or make room. Claims may never stop coming.
+        let is_sure = first
+            .map(|it| it.since)
+            .is_some_and(|since| !self.has_orders_under_way() && self.knows_rules_as_of(since));
         if is_sure {
             let over = self.work.orders.waiting().take_while(is_over);
             let over = over.filter(|it| it.since <= self.work.account.currency.covers);
@@ -168,7 +168,7 @@ impl Step<'_> {
                 .take_while(|it| budget.capture(it.amount))
                 .map(|it| it.position),
         );
-        if wanted.is_empty() && chain.attempts.is_empty() {
+        if wanted.is_empty() && !self.has_orders_under_way() {
             wanted.extend(lasting().next().map(|it| it.position));
         }
         wanted

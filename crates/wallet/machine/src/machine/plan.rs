@@ -250,11 +250,19 @@ impl Step<'_> {
         }
     }
 
+    pub fn has_orders_under_way(&self) -> bool {
+        self.work
+            .chain
+            .attempts
+            .iter()
+            .any(|it| !it.keys.is_empty())
+    }
+
     /// Why the first waiting order cannot be carried out, if that is sure.
     fn hopeless(&self, first: &Pending, state: AccountState) -> Option<Failure> {
         let (work, core) = (&self.work, &self.core);
         // An order of the chain that fails leaves its money for this one.
-        let is_next = || work.chain.attempts.iter().all(|it| it.keys.is_empty());
+        let is_next = || !self.has_orders_under_way();
         let supply = core.tip.as_ref().filter(|_| self.has_recent_tip());
         let action = &first.order.action;
         let lacks = self.shortfall(state, first) > core.notes.free_worth()

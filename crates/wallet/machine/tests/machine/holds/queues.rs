@@ -9,7 +9,7 @@ use tally_wallet_machine::{Action, Authorisation, Event, Failure, Schedule};
 use super::{MINUTE, capture, hold, holds_of};
 use crate::{
     chain::OPENING_BALANCE,
-    world::{BLOCK, Device, Fate, World},
+    world::{BLOCK, Device, Fate, World, is_attempt},
 };
 
 fn committed(device: &Device) -> usize {
@@ -119,4 +119,34 @@ fn captures_over_the_cap_are_refused_together_and_never_drafted() {
         _ => 0,
     });
     assert_eq!(paths.sum::<usize>(), 10);
+}
+
+#[test]
+fn a_stream_of_claims_does_not_put_off_the_refusal_of_a_capture_over_the_cap() {
+    let mut world = World::new();
+    let cap = Tier {
+        balance_cap: Some(OPENING_BALANCE + 200),
+        ..Tier::default()
+    };
+    world.set_tiers(cap, None);
+    let (mut guest, mut shop) = (world.device(0), world.device(1));
+    let stay = hold(shop.address(), 500, Schedule::Firm((60 * MINUTE).into()));
+    world.try_order(&mut guest, "stay", stay).unwrap();
+    world.balance_after_claim(&mut shop);
+    shop.set_watching(true);
+    shop.network = Box::new(|call| Fate::Late(u32::from(is_attempt(call)) * 4 * BLOCK));
+    for block in 0..64 {
+        if block == 16 {
+            let bill = capture(&holds_of(&shop)[0], 500);
+            world.order(&mut shop, "bill", bill);
+            world.tap(&mut shop, "wage", guest.address(), 1);
+        }
+        world.tap(&mut guest, &block.to_string(), shop.address(), 1);
+        world.run(1, &mut [&mut guest, &mut shop]);
+    }
+    assert_eq!(
+        shop.outcome("bill"),
+        Some(Err(Failure::Forbidden(Forbidden::BalanceCap)))
+    );
+    assert!(matches!(shop.outcome("wage"), Some(Ok(_))));
 }
