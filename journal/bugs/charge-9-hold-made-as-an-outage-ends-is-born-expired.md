@@ -12,4 +12,4 @@
 
 **Test.** `holds::ends::a_hold_that_is_built_on_the_last_block_before_an_outage_keeps_its_life`.
 
-**Cost.** A hold that must queue is built a second time. One that is shorter than the pool's queue gives up.
+**Cost.** A hold that must queue is built a second time. One that is shorter than the pool's queue gives up. With an outside signer, who would be asked twice, only the last rule holds: such a hold can still be shorter by an outage.

@@ -176,7 +176,7 @@ impl Step<'_> {
         };
         // A wrong reclaim moment or expiry cannot be mended, and a mint is judged by the supply.
         if (self.front_run().any(dated) && self.needs_recent_tip())
-            || (matches!(first, Action::Mint(_)) && !self.work.chain.attempts.is_empty())
+            || (matches!(first, Action::Mint(_)) && self.has_orders_under_way())
             || !self.is_time_for(false, size)
         {
             return None;
@@ -260,7 +260,7 @@ impl Step<'_> {
 
     /// Why the first waiting order cannot be carried out, if that is sure.
     fn hopeless(&self, first: &Pending, state: AccountState) -> Option<Failure> {
-        let (work, core) = (&self.work, &self.core);
+        let core = &self.core;
         // An order of the chain that fails leaves its money for this one.
         let is_next = || !self.has_orders_under_way();
         let supply = core.tip.as_ref().filter(|_| self.has_recent_tip());
@@ -271,7 +271,7 @@ impl Step<'_> {
         match action {
             _ if first.latest_ms <= core.progress.seen_clock_ms => Some(Failure::GaveUp),
             Action::Rotate if !core.keys.can_rotate(&first.order.key) => Some(Failure::NoNextKey),
-            Action::Mint(amount) if work.chain.attempts.is_empty() => {
+            Action::Mint(amount) if is_next() => {
                 let overflows = supply.is_some_and(|it| it.supply.checked_add(*amount).is_none());
                 overflows.then_some(Failure::Overflow)
             }

@@ -8,7 +8,7 @@ use tally_wallet_machine::{Action, Authorisation, Event, Failure, Schedule};
 
 use super::{MINUTE, capture, hold, holds_of};
 use crate::{
-    chain::OPENING_BALANCE,
+    chain::{ISSUER, OPENING_BALANCE},
     world::{BLOCK, Device, Fate, World, is_attempt},
 };
 
@@ -149,4 +149,20 @@ fn a_stream_of_claims_does_not_put_off_the_refusal_of_a_capture_over_the_cap() {
         Some(Err(Failure::Forbidden(Forbidden::BalanceCap)))
     );
     assert!(matches!(shop.outcome("wage"), Some(Ok(_))));
+}
+
+#[test]
+fn a_stream_of_claims_does_not_put_off_a_mint() {
+    let mut world = World::new();
+    let (mut customer, mut issuer) = (world.device(0), world.device(ISSUER));
+    issuer.set_watching(true);
+    issuer.network = Box::new(|call| Fate::Late(u32::from(is_attempt(call)) * 4 * BLOCK));
+    for block in 0..64 {
+        if block == 16 {
+            world.order(&mut issuer, "mint", Action::Mint(100));
+        }
+        world.tap(&mut customer, &block.to_string(), issuer.address(), 1);
+        world.run(1, &mut [&mut customer, &mut issuer]);
+    }
+    assert_eq!(issuer.outcome("mint"), Some(Ok(None)));
 }
