@@ -231,12 +231,19 @@ pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> Js
     let mut request = terms.request(api.wallet.address().await?)?;
     let mut extended_in = None;
     if let (Some(pair), Some(id)) = (&api.pair, request.id.clone())
-        && let Some(found) = api.wallet.read(move |book| book.requested(&id)).await?
-        && let Some(first) = found.terms.filter(|it| request.terms().outlasts(it))
+        && let wanted = id.clone()
+        && let Some(first) = api
+            .wallet
+            .read(move |book| book.shared_terms(&wanted))
+            .await?
+        && request.terms().outlasts(&first)
     {
         // A partner that is away would call it expired. A repeat after a take-over still needs its link.
         match pair.check_is_not_parted().await {
-            Ok(()) => extended_in = Some(pair),
+            Ok(()) => {
+                api.wallet.set_extending(&id, Some(first)).await?;
+                extended_in = Some((pair, id));
+            }
             Err(parted) if first.has_expired_by(unix_time().as_millis() as u64) => {
                 return Err(parted.into());
             }
@@ -246,8 +253,9 @@ pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> Js
     let request = api
         .change_request(|| api.wallet.remember_request(request.clone()))
         .await?;
-    if let Some(pair) = extended_in {
+    if let Some((pair, id)) = extended_in {
         pair.check_is_not_parted().await?;
+        api.wallet.set_extending(&id, None).await?;
     }
     Ok(Json(request_json(&request)))
 }
@@ -272,8 +280,10 @@ pub async fn withdraw_request(
     Body(WhichRequest { id }): Body<WhichRequest>,
 ) -> JsonResult {
     if let Some(pair) = &api.pair
-        && !api.wallet.withdraws_on_the_ledger().await?
-        && let Err(parted) = pair.check_is_not_parted().await
+        && let Err(parted) = match api.wallet.withdraws_on_the_ledger().await? {
+            true => pair.check_partner_reads_withdrawals(),
+            false => pair.check_is_not_parted().await,
+        }
         && let Some((_, RequestStatus::Open)) = api.wallet.look_up_request(&id).await?
     {
         return Err(parted.into());

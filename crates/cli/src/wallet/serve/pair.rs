@@ -9,7 +9,7 @@ mod losses;
 use std::{
     sync::{
         Mutex,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::{Duration, Instant},
 };
@@ -59,6 +59,8 @@ pub struct Pair {
     /// See [`Book::led_at`].
     led_at: AtomicU64,
     partner_led_at: AtomicU64,
+    /// It ran release 0.5.0 when it last called.
+    partner_is_old: AtomicBool,
     /// This server's own, while it leads.
     pub delivered: Mutex<Option<Delivered>>,
     /// The leader's newest, with its [`Candidate::tenure`], until the webhook takes it.
@@ -90,6 +92,7 @@ impl Pair {
             refusals: AtomicU64::default(),
             led_at: wallet.read(Book::led_at).await?.into(),
             partner_led_at: AtomicU64::default(),
+            partner_is_old: AtomicBool::default(),
             delivered: Mutex::default(),
             leaders_delivered: Mutex::default(),
         })

@@ -162,6 +162,7 @@ async fn a_closed_request_is_not_paid_once_its_claim_is_lost_and_its_payer_has_t
         .json(&["reclaim", sale["key"].as_str().unwrap()])
         .await;
     assert_eq!(taken["amount"], 250);
+    assert_eq!(shop.json(&["balance"]).await["lost_payments"], 1);
     issuer.json(&["pay", link, "--again"]).await;
     shop.json(&["claim"]).await;
     let found = shop.json(&["request-status", "tea"]).await;

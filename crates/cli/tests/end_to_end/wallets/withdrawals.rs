@@ -67,3 +67,18 @@ async fn a_payment_that_commits_before_the_withdrawal_settles_the_request() {
         json!(["paid", false])
     );
 }
+
+#[tokio::test]
+async fn a_withdrawal_whose_block_is_lost_stands_on_the_device_that_knew_it() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let made = shop.json(&["request", "250", "--id=tea"]).await;
+    town.back_up().await;
+    shop.json(&["withdraw-request", "tea"]).await;
+    town.lose_every_disk().await;
+    issuer.pay_link(made["uri"].as_str().unwrap()).await;
+    shop.json(&["claim"]).await;
+    let found = shop.json(&["request-status", "tea"]).await;
+    assert_eq!(found["status"], "withdrawn");
+    assert_eq!(found["payments"][0]["late"], true);
+}

@@ -25,7 +25,8 @@ pub(crate) struct OwedVoid {
 }
 
 /// A void that only replaces a lost one keeps that one's time, so that it ends no new try. An older
-/// one that has survived does not replace it. A request is withdrawn from its first void on.
+/// one that has survived does not replace it. A request is withdrawn from its first void on, even
+/// if that is lost.
 pub(super) fn put_void(db: &Connection, key: &Key, clock_ms: u64, own: bool) -> Result<(), Error> {
     if PaymentRequest::is_withdrawal_key(key) {
         let sql = "INSERT INTO voided (key, clock_ms) VALUES (?1, ?2) ON CONFLICT DO UPDATE
@@ -62,8 +63,6 @@ pub(super) fn answer_cancels(book: &Book, settled: &Settled) -> Result<(), Error
 pub(super) fn doubt_voids(db: &Connection) -> Result<(), Error> {
     let paid = "DELETE FROM voided WHERE key IN (SELECT key FROM orders WHERE committed)";
     run(db, paid, [])?;
-    let undated = "UPDATE voided SET clock_ms = 0 WHERE unicode(key) = unicode(?)";
-    run(db, undated, [PaymentRequest::withdrawal_key("").as_str()])?;
     run(db, "UPDATE voided SET owed = max(owed, ?)", [LOST])
 }
 

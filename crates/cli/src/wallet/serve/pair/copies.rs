@@ -66,6 +66,14 @@ impl Pair {
         Err(Error::Unreachable(why.to_owned()))
     }
 
+    pub fn check_partner_reads_withdrawals(&self) -> Result<(), Error> {
+        let why = "the other server of the pair runs 0.5.0, and would not learn of a withdrawal: upgrade it first";
+        match self.partner_is_old.load(SeqCst) {
+            true => Err(Error::Unreachable(why.to_owned())),
+            false => Ok(()),
+        }
+    }
+
     pub(super) async fn send_requests(&self, wallet: &OpenWallet) -> Result<()> {
         let (mut sender, mut changed) = (RequestSender::default(), self.changed.subscribe());
         let (mut limit, mut has_told) = (REQUESTS_A_CALL, false);
@@ -119,6 +127,7 @@ impl Pair {
 
 pub async fn hear_requests(State(api): Shared, Body(copies): Body<Copies>) -> JsonResult<Copied> {
     let pair = pair_of(&api, copies.account)?;
+    pair.partner_is_old.store(copies.led_at.is_none(), SeqCst);
     pair.partner_led_at
         .fetch_max(copies.led_at.unwrap_or(0), SeqCst);
     let senders = (copies.is_from_leader, copies.led_at.unwrap_or(u64::MAX));

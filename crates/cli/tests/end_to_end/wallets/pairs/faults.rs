@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use tally_node::Role;
 use tally_protocol::{Hash, SigningKey};
+use tally_wallet::{OpenWallet, Options, PaymentRequest};
 
 use super::{Pair, Person, Server, Town};
 use crate::harness::{TALLY, eventually};
@@ -201,4 +202,50 @@ async fn a_later_expiry_is_not_confirmed_just_after_the_partner_has_fallen_silen
     let link = leader.link(tea(900)).await;
     follower.signal(Signal::STOP);
     assert_eq!(leader.link(tea(1800)).await, link);
+}
+
+#[tokio::test]
+async fn a_later_expiry_that_the_partner_may_lack_is_not_confirmed_by_a_repeat() {
+    let (town, _) = Town::start().await;
+    let pair = Pair::new(&town, town.person("shop").await).await;
+    let shop = &pair.devices[0];
+    let request = async |seconds: &str| {
+        let made = shop
+            .json(&["request", "250", "--id=tea", "--expires-in", seconds])
+            .await;
+        made["uri"].as_str().unwrap().to_owned()
+    };
+    let link = request("900").await;
+    // As a server leaves its file if the link fails during an extension.
+    let wallet = OpenWallet::open(&shop.file, Options::default())
+        .await
+        .unwrap();
+    let first = link.parse::<PaymentRequest>().unwrap().terms();
+    wallet.set_extending("tea", Some(first)).await.unwrap();
+    wallet.close().await;
+    request("1800").await;
+
+    let server = Server::of(pair.spawn(0)).await;
+    server.until_role_is("alone").await;
+    let tea = json!({"amount": 250, "id": "tea", "expires_in": 1500});
+    assert_eq!(server.link(tea).await, link);
+}
+
+#[tokio::test]
+async fn no_request_is_withdrawn_beside_a_partner_of_0_5_0() {
+    let (town, issuer) = Town::start().await;
+    let pair = Pair::new(&town, town.funded(&issuer, "shop", 10).await).await;
+    let server = Server::of(pair.spawn(0)).await;
+    server.link(json!({"amount": 250, "id": "tea"})).await;
+    let address: tally_kernel::Address = pair.devices[0].address.parse().unwrap();
+    let start = json!({"file": 0, "row": 0, "id": ""});
+    let changes = json!({"from": start, "to": start, "requests": [], "more": false});
+    let mut copies =
+        json!({"account": address.account, "is_from_leader": false, "changes": changes});
+    for status in [503, 200] {
+        server.ok("POST /pair/requests", copies.clone()).await;
+        let withdrawn = server.ask("POST /v1/requests/withdrawals", json!({"id": "tea"}));
+        assert_eq!(withdrawn.await.0, status);
+        copies["led_at"] = json!(0);
+    }
 }

@@ -6,7 +6,7 @@ use tally_kernel::Forbidden;
 use tally_timing::{SLOWEST_ANSWER, unix_time};
 use tokio::time::timeout;
 
-use crate::{Book, Copied, Error, Key, LostPayments, OpenWallet, RequestChanges};
+use crate::{Book, Copied, Error, Key, LostPayments, OpenWallet, RequestChanges, RequestTerms};
 
 impl OpenWallet {
     /// Fails while this device has no role that may claim, and while notes wait that it has failed to
@@ -67,6 +67,13 @@ impl OpenWallet {
     /// Says that the payments which the wallet reads until then are judged by its requests.
     pub async fn set_answers_until(&self, until: Instant) -> Result<(), Error> {
         self.with(move |driver| driver.store.set_answers_until(Some(until)))
+            .await
+    }
+
+    /// Keeps `from` as that request's [`Book::shared_terms`], until this is called with `None`.
+    pub async fn set_extending(&self, id: &str, from: Option<RequestTerms>) -> Result<(), Error> {
+        let id = id.to_owned();
+        self.with(move |driver| driver.store.set_extending(id, from))
             .await
     }
 

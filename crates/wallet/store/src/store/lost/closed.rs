@@ -6,8 +6,15 @@
 use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::AccountId;
 
-use crate::{Book, Error, HeldNote, store::write::put};
+use crate::{
+    Book, Error, HeldNote,
+    store::{
+        rows::pack,
+        write::{put, run},
+    },
+};
 
 const MOVED_OUT: &str = "moved_out";
 const LOST_UNNAMED: &str = "lost_unnamed";
@@ -53,16 +60,32 @@ impl MovedOut {
         put(&book.connection, MOVED_OUT, self)
     }
 
+    /// A revocable payment that has come back unclaimed is set aside like one that had stayed in the file.
+    fn name_lost_claims(&self, book: &Book) -> Result<(), Error> {
+        let account = book.address()?.account;
+        let sql = "SELECT body FROM notes WHERE position NOT IN (SELECT position FROM consumed)";
+        for held in book.bodies::<HeldNote>(sql, [])? {
+            if held.note.reclaim().is_some() && self.may_hold(book, &account, &held)? {
+                let sql = "INSERT OR IGNORE INTO lost_notes VALUES (?, 0, ?)";
+                run(&book.connection, sql, (held.commitment.0, pack(&held)))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn may_hold(&self, book: &Book, account: &AccountId, held: &HeldNote) -> Result<bool, Error> {
+        Ok(held.position >= self.first_position
+            && held.clock_ms <= self.payments.last_ms
+            && held.note.hold().is_none()
+            && book.amount_received(account, held)?.is_some())
+    }
+
     /// The payments of that time which the file has or calls lost, and the clock of the last that it has.
     fn count_known(&self, book: &Book) -> Result<(u64, u64), Error> {
         let (account, mut known) = (book.address()?.account, HashMap::new());
         for (table, is_there) in [("lost_notes", false), ("notes", true)] {
             for held in book.bodies::<HeldNote>(&format!("SELECT body FROM {table}"), [])? {
-                if held.position >= self.first_position
-                    && held.clock_ms <= self.payments.last_ms
-                    && held.note.hold().is_none()
-                    && book.amount_received(&account, &held)?.is_some()
-                {
+                if self.may_hold(book, &account, &held)? {
                     known.insert(held.commitment, held.clock_ms * u64::from(is_there));
                 }
             }
@@ -85,6 +108,7 @@ pub(super) fn count_missing(book: &Book) -> Result<(), Error> {
     let (moved, mut lost) = (MovedOut::of(book)?, unnamed(book)?);
     if let Some(others) = moved.others {
         let (known, after_ms) = moved.count_known(book)?;
+        moved.name_lost_claims(book)?;
         lost.push(Unnamed {
             count: (moved.payments.count + others).saturating_sub(known),
             after_ms,

@@ -4,7 +4,7 @@
 //! A pass sends every request, the closed ones first, and then each change. Nothing in a file shows
 //! that it is a backup, so each start of a sender begins a new pass, as does any gap.
 
-use std::time::Instant;
+use std::{collections::BTreeMap, time::Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Transaction, TransactionBehavior};
@@ -13,13 +13,15 @@ use tally_protocol::Hash;
 
 use super::merging::SharedRequest;
 use crate::{
-    Book, Error, HeldNote, Store,
+    Book, Error, HeldNote, RequestTerms, Store,
     store::{lost::MovedOut, rows::column, write::put},
 };
 
 const COPIED: &str = "requests_copied";
 const JUDGED_TO: &str = "judged_to";
 const LED_AT: &str = "led_at";
+/// The requests whose extension the partner may lack, each with the expiry that it has.
+const EXTENDING: &str = "extending";
 
 /// A place in one pass.
 #[derive(
@@ -156,6 +158,19 @@ impl Copied {
 }
 
 impl Book {
+    /// A request's terms, without any later expiry that the partner may lack.
+    pub fn shared_terms(&self, id: &str) -> Result<Option<RequestTerms>, Error> {
+        let Some(terms) = self.requested(id)?.and_then(|it| it.terms) else {
+            return Ok(None);
+        };
+        let expires = self.extending()?.remove(id).unwrap_or(terms.expires);
+        Ok(Some(RequestTerms { expires, ..terms }))
+    }
+
+    fn extending(&self) -> Result<BTreeMap<String, Option<u64>>, Error> {
+        Ok(self.optional_setting(EXTENDING)?.unwrap_or_default())
+    }
+
     /// Makes the sender begin a new pass.
     pub(super) fn ask_for_every_request(&self) -> Result<(), Error> {
         put(&self.connection, COPIED, &RequestCursor::default())
@@ -188,6 +203,19 @@ impl Store {
             newest_ms if newest_ms > known => put(&book.connection, JUDGED_TO, &newest_ms),
             _ => Ok(()),
         }
+    }
+
+    pub(crate) fn set_extending(
+        &mut self,
+        id: String,
+        from: Option<RequestTerms>,
+    ) -> Result<(), Error> {
+        let mut extending = self.book.extending()?;
+        match from {
+            Some(terms) => extending.insert(id, terms.expires),
+            None => extending.remove(&id),
+        };
+        put(&self.book.connection, EXTENDING, &extending)
     }
 
     pub(crate) fn set_led_at(&mut self, time_ms: u64) -> Result<(), Error> {
