@@ -6,10 +6,11 @@
 
 **Cause.** So that a stolen officer cannot win every race for the register, the command first orders a bare revocation, and then the amendment. The notary and the folder's cache keep only amendments, and nothing compared the two.
 
-**Fix.** The folder records the keys before the bare order, so its resume or its next import revokes them again. From any copy, `status` fails while the chain has a revoked key that no amendment holds, and names the command (`unfinished.rs`).
+**Fix.** The folder records the keys before the bare order, so its resume or its next import revokes them again. From any copy, `status` fails while the chain has revoked a registered key and no amendment holds that, and names the command (`unfinished.rs`).
 The same mistake was in the later steps: `status` passed while a revoked gateway's or dispatcher's certificate was not retired yet. It fails for those too.
 
 **Tried and wrong guesses.** The report suggested that `publish` import the chain's revoked keys. That list is one replica's word, under no header, so a stolen replica could have any key revoked for good. The operator repeats the command instead.
+The check first covered unregistered keys too. The independent check revokes such keys with bare orders of its own, and its `status` never passed. They prove nothing once registration is required, and `list` never shows them.
 
 **What remains.** If the command is cut off, the failing `status` is ignored, blocks are lost, and another copy resumes, the key is valid again. That revocation was never confirmed. A monitor's folder cannot read the chain, and sees only the later steps.
 

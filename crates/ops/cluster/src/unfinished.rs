@@ -1,7 +1,7 @@
 //! Changes in several steps that were cut off, judged from the ledger so that every copy of the
 //! folder sees them.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use tally_node::{Peer, Role};
 
 use crate::{Operator, layout::has_left};
@@ -23,15 +23,14 @@ impl Operator {
             return Ok(());
         }
         // Only one replica says so, and no header vouches for it, so it is not ordered on that word.
-        if let Some(key) = revoked.difference(register.revoked()).next() {
-            let line = register.keys().iter().find(|it| it.key == *key);
-            let (name, flag) = match line {
-                Some(line) => (&*line.name, ""),
-                None => ("a key", " --issued-elsewhere"),
-            };
-            bail!(
-                "the revocation of {name} is not finished, and a loss of blocks could undo it: run \
-                 `tally credential revoke {key}{flag}`"
+        // A key that is not registered counts for nothing, once the network requires registration.
+        for line in register.keys() {
+            ensure!(
+                !revoked.contains(&line.key) || register.is_revoked(&line.key),
+                "the revocation of {} is not finished, and a loss of blocks could undo it: run \
+                 `tally credential revoke {}`",
+                line.name,
+                line.key
             );
         }
         // The nodes that a drill has dismissed are under another TLS authority.
