@@ -5,14 +5,14 @@ use std::{collections::BTreeSet, fmt};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::AccountId;
+use crate::{AccountId, Intent, Namespace, Nullifier, Register};
 
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Control {
-    /// No transaction of the account is accepted. Notes can still be sent to it.
+    /// No transaction of the account is accepted, but for a [veto](Register::freezes). Notes can still be sent to it.
     Freeze(AccountId),
     Unfreeze(AccountId),
     /// No mint may take the supply above this.
@@ -67,6 +67,25 @@ impl Controls {
             Control::Ceiling(supply) => self.ceiling = supply,
             Control::RequirePermits(is_on) => self.requires_permits = is_on,
         }
+    }
+}
+
+impl Nullifier {
+    /// The kernel gives this stamp only to a transaction that ends a recovery and does nothing else.
+    pub fn of_veto(account: &AccountId, nonce: u64) -> Self {
+        Self {
+            era: 0,
+            digest: Namespace::Veto.hash(&(account, nonce)),
+        }
+    }
+}
+
+impl Register {
+    /// Whether a freeze stops `intent`. It stops no veto, since it does not stop a recovery's delay.
+    pub fn freezes(&self, intent: &Intent) -> bool {
+        let account = intent.account();
+        let is_veto = || (intent.nullifiers()).eq([Nullifier::of_veto(&account, intent.nonce())]);
+        self.controls().frozen.contains(&account) && !(self.is_past_release_5() && is_veto())
     }
 }
 

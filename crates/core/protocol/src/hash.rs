@@ -52,6 +52,7 @@ pub enum Namespace {
     Derived,
     Tier,
     RuledState,
+    Veto,
 }
 
 impl Namespace {
@@ -91,6 +92,7 @@ impl Namespace {
             Self::Refund => b"tally1 refund\n",
             Self::RecordSeed => b"tally1 record seed\n",
             Self::Tier => b"tally1 tier\n",
+            Self::Veto => b"tally1 veto\n",
             Self::RuledState => b"tally1 ruled state\n",
             Self::Derived => b"tally1 derived\n",
         }

@@ -147,7 +147,7 @@ impl<'a> Judge<'a> {
         }
         let supply = change.apply_to(self.supply).ok_or(Rejection::Supply)?;
         if self.directives.register.applies_controls() {
-            self.pass_controls(intent.account(), &current, supply)?;
+            self.pass_controls(intent, &current, supply)?;
         }
         self.supply = supply;
 
@@ -178,9 +178,9 @@ impl<'a> Judge<'a> {
     }
 
     /// The last check, since passing it uses up a permit.
-    fn pass_controls(&mut self, account: AccountId, current: &AccountLeaf, supply: u64) -> Verdict {
-        let controls = self.directives.register.controls();
-        if controls.frozen.contains(&account) {
+    fn pass_controls(&mut self, intent: &Intent, current: &AccountLeaf, supply: u64) -> Verdict {
+        let (account, controls) = (intent.account(), self.directives.register.controls());
+        if self.directives.register.freezes(intent) {
             return Err(Rejection::Frozen);
         }
         if supply > self.supply && controls.ceiling.is_some_and(|ceiling| supply > ceiling) {

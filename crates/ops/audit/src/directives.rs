@@ -85,7 +85,7 @@ impl Directives {
     pub fn forbids(&self, intent: &Intent, supply: Option<u64>, opens: bool) -> Option<&str> {
         let is_mint = matches!(intent.supply(), Supply::Mint(_));
         let controls = self.register.controls();
-        if controls.frozen.contains(&intent.account()) {
+        if self.register.freezes(intent) {
             Some("is of a frozen account")
         } else if is_mint && controls.ceiling.is_some() && supply > controls.ceiling {
             Some("mints above the ceiling")

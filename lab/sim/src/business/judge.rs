@@ -150,7 +150,7 @@ impl Committed<'_> {
             return Ok(());
         };
         let role = match ruled.actor {
-            Actor::Member { role, .. } => role,
+            Actor::Member { role, .. } | Actor::Vetoer { role, .. } => role,
             Actor::Owner => 0,
             Actor::Claimant { .. } => {
                 books.recovery_began = Some(self.clock);

@@ -32,6 +32,7 @@ mod random;
 mod refunds;
 mod resumed;
 mod rulebooks;
+mod safeguards;
 mod served_jobs;
 mod serving;
 mod slow_links;

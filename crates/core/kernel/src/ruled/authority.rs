@@ -64,6 +64,7 @@ impl Transition<'_> {
             Actor::Claimant { role, recovery } => {
                 Ok(self.claimant(rules, role_at(role)?, recovery, span)?)
             }
+            Actor::Vetoer { role, key } => Ok(self.vetoer(rules, role_at(role)?, key)?),
             Actor::Heir => {
                 let recovery = rules.counters.recovery.ok_or(Forbidden::NoPower)?;
                 require(
@@ -119,6 +120,24 @@ impl Transition<'_> {
         })
     }
 
+    fn does_nothing_else(&self) -> bool {
+        self.inputs.is_empty()
+            && self.outputs.is_empty()
+            && self.supply == Supply::Unchanged
+            && self.ruled.policy.is_none()
+    }
+
+    fn vetoer(&self, rules: &Rules, role: &Role, key: u8) -> Result<Authority, Forbidden> {
+        let signer = *role.keys.get(usize::from(key)).ok_or(Forbidden::NoPower)?;
+        let may_veto = role.power == Power::Govern && rules.counters.recovery.is_some();
+        require(may_veto && self.does_nothing_else(), Forbidden::NoPower)?;
+        let stamp = Nullifier::of_veto(&self.account, self.old.nonce.wrapping_add(1));
+        Ok(Authority {
+            stamps: vec![stamp],
+            ..Authority::unlimited(signer)
+        })
+    }
+
     fn claimant(
         &self,
         rules: &Rules,
@@ -126,13 +145,9 @@ impl Transition<'_> {
         recovery: Recovery,
         span: Span,
     ) -> Result<Authority, Forbidden> {
-        let does_nothing_else = self.inputs.is_empty()
-            && self.outputs.is_empty()
-            && self.supply == Supply::Unchanged
-            && self.ruled.policy.is_none();
         require(guardians.power == Power::Recover, Forbidden::NoPower)?;
         require(
-            does_nothing_else && recovery.heir.is_sound(),
+            self.does_nothing_else() && recovery.heir.is_sound(),
             Forbidden::NoPower,
         )?;
         // Guardians who could start again and again would keep the veto from getting a nonce. One that

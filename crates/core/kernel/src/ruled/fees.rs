@@ -6,7 +6,7 @@
 
 use tally_protocol::{AccountId, Fee, SealingKey, Tag};
 
-use super::{Additions, Debt, Policy, Transition, transition::Derived};
+use super::{Actor, Additions, Debt, Policy, Transition, transition::Derived};
 use crate::{Address, Condition, Note, SealError};
 
 pub(super) struct Charge {
@@ -38,6 +38,8 @@ impl Transition<'_> {
             sweeps: Vec::new(),
         };
         match additions {
+            // Its account may be frozen.
+            _ if matches!(self.ruled.actor, Actor::Vetoer { .. }) => {}
             None => self.add_to_owed(&mut charge, policy, terms),
             Some(_) => {
                 self.take_over_owed(&mut charge, policy, terms);

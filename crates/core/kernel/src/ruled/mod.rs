@@ -113,6 +113,8 @@ pub enum Actor {
     Claimant { role: u8, recovery: Recovery },
     /// The heir of the pending recovery, who finishes it.
     Heir,
+    /// A governing member who ends the pending recovery and does nothing else, and shows the ledger so.
+    Vetoer { role: u8, key: u8 },
 }
 
 /// Shows that the account has claimed a final payment, which a till may then give back once.

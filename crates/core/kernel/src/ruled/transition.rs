@@ -101,7 +101,7 @@ impl Transition<'_> {
                 ..before
             },
             role: match ruled.actor {
-                Actor::Member { role, .. } => Some(role),
+                Actor::Member { role, .. } | Actor::Vetoer { role, .. } => Some(role),
                 _ => None,
             },
             sent,

@@ -104,3 +104,31 @@ fn a_recovery_that_nobody_finishes_can_be_replaced_and_the_delay_starts_again() 
     shop.start().unwrap();
     assert_eq!(shop.finish(HEIR.1), forbidden(RecoveryTooSoon));
 }
+
+#[test]
+fn only_a_governing_key_that_ends_a_recovery_and_moves_nothing_gets_a_vetos_stamp() {
+    let vetoer = |role, seed| (Actor::Vetoer { role, key: 0 }, seed);
+    let mut shop = Shop::with_base_fee();
+    shop.set_base_fee(shop.fee(1000));
+    shop.commit(shop.setting((Actor::Owner, 1), shop.policy()), 1)
+        .unwrap();
+    let (mut shop, owner) = (shop.upgraded(), vetoer(0, 1));
+    shop.take(OWNER, &[shop.own.note(100)]).unwrap();
+    assert_eq!(shop.take(owner, &[]), forbidden(NoPower));
+    shop.start().unwrap();
+    assert_eq!(shop.take(vetoer(2, CLERK.1), &[]), forbidden(NoPower));
+    assert_eq!(shop.pay(owner, 1), forbidden(NoPower));
+    assert_eq!(shop.take(owner, &[shop.own.note(1)]), forbidden(NoPower));
+    assert_eq!(
+        shop.commit(shop.setting(owner, shop.policy()), 1),
+        forbidden(NoPower)
+    );
+
+    // Any other transaction would now sweep the fee.
+    shop.set_base_fee(None);
+    let intent = shop.sign(shop.taking(owner, &[]), 1).unwrap().intent;
+    let stamp = tally_protocol::Nullifier::of_veto(&intent.account(), intent.nonce());
+    assert!(intent.nullifiers().eq([stamp]) && intent.outputs().all(|it| it.sealed.is_empty()));
+    shop.take(owner, &[]).unwrap();
+    assert_eq!(shop.rules.unwrap().counters.recovery, None);
+}

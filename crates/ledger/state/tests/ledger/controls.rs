@@ -2,7 +2,8 @@
 
 use tally_ledger::{Checkpoints, Ledger, Outlook};
 use tally_protocol::{
-    AccountId, Charter, Control, Directive, Entry, IntentFields, Rejection, Supply, testing::key,
+    AccountId, Amendment, Change, Charter, Control, Directive, Entry, IntentFields, Nullifier,
+    Rejection, Supply, testing::key,
 };
 
 use crate::support::{Chain, account};
@@ -98,4 +99,29 @@ fn only_an_unopened_account_needs_a_permit_and_a_restart_keeps_all_that_was_orde
     );
     assert!(chain.view().permits().is_empty());
     assert_eq!(chain.commit(&[&chain.next(account(10))]), [Ok(())]);
+}
+
+#[test]
+fn a_freeze_lets_a_veto_through_once_release_5_is_shut_out() {
+    let mut chain = Chain::new(4, 100);
+    let veto = |chain: &Chain, nonce_offset| {
+        let next = chain.next(account(0));
+        IntentFields {
+            nullifiers: vec![Nullifier::of_veto(&account(0), next.nonce + nonce_offset)],
+            ..next
+        }
+    };
+    let freeze = control(&chain, 1, Control::Freeze(account(0)));
+    let verdicts = chain.close(&[freeze, chain.batch(&[&veto(&chain, 0)])]);
+    assert_eq!(verdicts, [Err(Rejection::Frozen)]);
+    let amendment = Amendment {
+        expects: chain.view().register().revision(),
+        drafted: Default::default(),
+        is_replay: false,
+        officer: None,
+        changes: vec![Change::LeastRelease(6)],
+    };
+    let finish = chain.directive(Directive::Amend(amendment.into()));
+    let verdicts = chain.close(&[finish, chain.batch(&[&veto(&chain, 1), &veto(&chain, 0)])]);
+    assert_eq!(verdicts, [Err(Rejection::Frozen), Ok(())]);
 }

@@ -266,6 +266,7 @@ impl Step<'_> {
             self.work.account.rulebook.doubt(self.core);
         }
         match refusal.cause() {
+            Cause::Frozen if self.make_way_for_a_veto() => {}
             Cause::PoolFull => self.pool_full(serial, question, refusal),
             Cause::Overloaded => {
                 // The gateway that accepted it goes on with it, however full this one is.

@@ -54,6 +54,8 @@ pub(super) struct Plan {
     is_hurried: bool,
     /// The rulebook lets the account stay plain no longer.
     takes_policy: bool,
+    /// It is a veto with nothing else in it, which the ledger takes from a frozen account.
+    pub passes_a_freeze: bool,
 }
 
 impl Plan {
@@ -66,6 +68,7 @@ impl Plan {
             voids: Vec::new(),
             is_hurried: false,
             takes_policy: false,
+            passes_a_freeze: false,
         }
     }
 }
@@ -82,6 +85,7 @@ impl Step<'_> {
             self.save(Change::Keys(self.core.keys.without_seed()));
         }
         if matches!(plan.goal, Goal::Orders | Goal::Funds | Goal::Race)
+            && !plan.passes_a_freeze
             && self.work.orders.to_void().next().is_some()
             && !self.overtakes_a_sent_order(&plan.orders)
         {

@@ -72,6 +72,8 @@ pub(super) struct Governing {
     pub claims: Claims,
     pub over_cap: Option<OverCap>,
     told_of: Option<Recovery>,
+    /// The last veto that was waiting when the ledger called the account frozen.
+    pub frozen_veto: Option<Key>,
 }
 
 /// A void is over the cap only for want of a note that fits, to open the account with. One may come.

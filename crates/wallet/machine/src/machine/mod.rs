@@ -29,6 +29,7 @@ mod deferral;
 mod device;
 mod doubts;
 mod expiry;
+mod frozen;
 mod governing;
 mod holds;
 mod lists;

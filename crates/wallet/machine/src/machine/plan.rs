@@ -63,8 +63,9 @@ impl Step<'_> {
     fn state_to_build_on(&mut self) -> Option<AccountState> {
         let attempts = &self.work.chain.attempts;
         // A gateway keeps no child of an attempt that it does not hold.
-        let is_end =
-            |it: &Attempt| it.goal == Goal::Rotation || it.turned_away || it.is_on_device();
+        let is_end = |it: &Attempt| {
+            it.goal == Goal::Rotation || it.passes_a_freeze() || it.turned_away || it.is_on_device()
+        };
         if attempts.len() >= MAX_CHAIN || attempts.iter().any(is_end) {
             return None;
         }
@@ -78,6 +79,9 @@ impl Step<'_> {
         let has_work = has_orders || self.core.notes.has_due();
         if has_work && self.needs_clock() {
             return None;
+        }
+        if let Some(plan) = self.plan_frozen_veto() {
+            return Some(plan);
         }
         // A void and an order that is short of time do not wait for another device.
         let soonest = self.work.orders.next_give_up().map(|it| it.give_up_at);

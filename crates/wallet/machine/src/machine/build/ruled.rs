@@ -201,7 +201,11 @@ impl Step<'_> {
         let mut members = Vec::new();
         for (role, it) in roles.filter(|(_, it)| it.power == Power::Govern || !must_govern) {
             let held = (0..).zip(&it.keys).find(|(_, key)| own.contains(key));
-            members.extend(held.map(|(key, signer)| (Actor::Member { role, key }, *signer)));
+            let actor = |key| match plan.passes_a_freeze {
+                true => Actor::Vetoer { role, key },
+                false => Actor::Member { role, key },
+            };
+            members.extend(held.map(|(key, signer)| (actor(key), *signer)));
         }
         Ok(members)
     }
@@ -210,7 +214,7 @@ impl Step<'_> {
         let (rules, seen_ms) = (self.rules_to_build_on(), self.core.progress.seen_clock_ms);
         let mut ruled = Ruled::new(rules.cloned(), actor, seen_ms.into(), deadline_ms.into());
         let (role, signer) = match actor {
-            Actor::Member { role, key } => (Some(role), Some(key)),
+            Actor::Member { role, key } | Actor::Vetoer { role, key } => (Some(role), Some(key)),
             Actor::Claimant { role, .. } => (Some(role), None),
             Actor::Owner | Actor::Heir => (None, None),
         };
