@@ -24,7 +24,8 @@ A device of 0.5.0 cannot read version 2, and no wallet can tell whether its acco
 | Move at the next transaction | One updated till would stop all of a shop's other devices |
 | Move at the next policy | The owner who removes a thief would stop the tills, at the worst time |
 | Only ever by command | Every new account would begin with five known bugs |
-| **Chosen:** a first policy is of version 2, and an earlier account moves by `policy upgrade` | No ruled account that works today stops. A plain account's second device of 0.5.0 stops when the first gives it a policy, as one of 0.4.0 did |
+| Every first policy is of version 2 | What we built first. A tier then stopped a second device of 0.5.0 when the first one merely paid |
+| **Chosen:** a first policy is of version 2 if its owner wrote it, or the account was never used. Others move by `policy upgrade` | No device that has been used stops unless its owner orders it |
 
 The move sets a policy, so it takes the governing threshold, and approvers sign for the move itself. A stopped device loses nothing: we updated a clerk's file that had stopped in mid-payment, and the same key then paid once.
 

@@ -8,6 +8,8 @@
 
 **Fix.** In [version 2](../ruled-accounts-version-2.md) a debt names its collector. The first transaction under another collector, or none, sweeps it. The move gives what version 1 owed to the collector of the tier in force before it.
 
+An account that a certificate has made ruled stays in version 1, for the sake of its older devices. There an updated wallet sweeps when a new certificate changes the collector, which 0.5.0 can read. A certificate that ends, or a new base tier, still needs version 2.
+
 **A trap.** That sweep happens in every kind of transaction, so a collector to whom nothing can be sealed would have locked the account for good. No debt is run up to one.
 
 **Tests.** `each_fee_reaches_the_collector_that_it_was_charged_for` in [upgraded.rs](../../crates/core/kernel/tests/ruled/upgraded.rs) changes tiers and collectors at random, and holds each collector to its own sum.

@@ -159,7 +159,7 @@ impl Draft {
                 spent,
                 outputs: &self.outputs,
                 ruled,
-                spares_recovery: false,
+                is_of_release_5: false,
             };
             // As for a reclaim, a draft may be made before the time that it waits for.
             let effects = transition.apply(Span::new(deadline.into(), deadline.into()), &record)?;

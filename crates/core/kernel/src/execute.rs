@@ -287,12 +287,12 @@ fn check_ruled(
         spent,
         outputs: &Vec::from_iter(outputs.iter().zip(keys).map(addressed)),
         ruled,
-        spares_recovery: false,
+        is_of_release_5: false,
     };
     let annex = crate::RuledRecord::split(intent.record()).map_or(&[][..], |it| it.annex);
     let mut effects = transition.apply(span, annex)?;
     if effects.new != witness.new && !ruled.leaves_version_2() {
-        transition.spares_recovery = true;
+        transition.is_of_release_5 = true;
         effects = transition.apply(span, annex)?;
     }
     if effects.fields != intent.to_fields() {

@@ -112,7 +112,7 @@ impl Transition<'_> {
         }
         // Whatever a governing key does, in any role, shows that it is not lost, and so is a veto.
         let vetoes = role.power == Power::Govern
-            || (rules.policy.is_governed_by(&signer) && !self.spares_recovery);
+            || (rules.policy.is_governed_by(&signer) && !self.is_of_release_5);
         Ok(Authority {
             signer,
             stamps,

@@ -40,13 +40,33 @@ impl Transition<'_> {
         match additions {
             // Its account may be frozen.
             _ if matches!(self.ruled.actor, Actor::Vetoer { .. }) => {}
-            None => self.add_to_owed(&mut charge, policy, terms),
+            None => {
+                self.settle_with_former_tier(&mut charge, terms);
+                self.add_to_owed(&mut charge, policy, terms);
+            }
             Some(_) => {
                 self.take_over_owed(&mut charge, policy, terms);
                 self.add_to_debt(&mut charge, terms)?;
             }
         }
         Ok(charge)
+    }
+
+    /// Version 1 knows that the collector changes only when a new certificate does that.
+    fn settle_with_former_tier(&self, charge: &mut Charge, terms: Option<Fee>) {
+        if charge.owed == 0 || self.ruled.policy.is_none() || self.is_of_release_5 {
+            return;
+        }
+        let vouching = self.old_policy().and_then(|it| self.fee_above_bound(it));
+        if let Some(Fee { collector, .. }) = self.former_fee()
+            && terms.is_none_or(|it| it.collector != collector)
+            && charge.owed < vouching.map_or(self.owed_bound, |it| it.sweep_at)
+            && self.address_of(collector).is_sealable()
+        {
+            let amount = std::mem::take(&mut charge.owed);
+            let sweep = self.sweep(Debt { amount, collector }, Derived::FormerSweepSerial);
+            charge.sweeps.push(sweep);
+        }
     }
 
     fn add_to_owed(&self, charge: &mut Charge, policy: &Policy, terms: Option<Fee>) {

@@ -36,8 +36,9 @@ pub(crate) struct Transition<'a> {
     /// The payments and the change, without the outputs that the kernel adds.
     pub outputs: &'a [(Note, Address)],
     pub ruled: &'a Ruled,
-    /// A governing key in a lesser role leaves a pending recovery, as a wallet of 0.5.0 has it do.
-    pub spares_recovery: bool,
+    /// It is built as a wallet of 0.5.0 would: a governing key in a lesser role leaves a pending recovery,
+    /// and a new certificate takes over the fees owed. Its maker gains nothing by either.
+    pub is_of_release_5: bool,
 }
 
 pub(crate) struct Effects {

@@ -325,6 +325,24 @@ fn each_fee_reaches_the_collector_that_it_was_charged_for() {
 }
 
 #[test]
+fn a_new_certificate_pays_the_former_collector_in_version_1_too() {
+    let mut shop = Shop::ruled_under_tiers();
+    for (collector, former_gets) in [(COLLECTORS[0], 0), (COLLECTORS[1], 900)] {
+        let terms = (Some(shop.fee_for(collector, 1000)), former_gets);
+        let certificate = shop.certificate(OFFICER, |it| (it.tier.fee, it.issued_ms) = terms);
+        let policy = Policy {
+            certificate: Some(certificate.into()),
+            ..shop.policy()
+        };
+        assert_eq!(
+            shop.sweeps_of(shop.setting(OWNER, policy)),
+            [former_gets, 0, 0]
+        );
+        assert_eq!(shop.sweeps_of_claim(60_000), [0; 3]);
+    }
+}
+
+#[test]
 fn the_move_believes_no_more_fees_than_version_1_and_loses_none() {
     let mut shop = Shop::with_base_fee();
     shop.prepare(5000, None);

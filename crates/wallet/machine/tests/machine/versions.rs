@@ -148,3 +148,15 @@ fn an_owners_refunds_of_a_sale_publish_its_stamp_once_and_leave_the_till_none() 
     till.show(key("again"), world.evidence_of_sale(&held));
     assert!(world.try_pay(&mut till, "again", 30).is_err());
 }
+
+#[test]
+fn a_tier_gives_version_2_only_to_an_account_that_no_device_has_used() {
+    let mut world = World::new();
+    let (mut used, mut unused) = (world.device(0), world.device(2));
+    world.try_pay(&mut used, "plain", 1).unwrap();
+    world.set_tiers(Default::default(), Some(0));
+    for device in [&mut used, &mut unused] {
+        world.try_pay(device, "ruled", 1).unwrap();
+    }
+    assert_eq!([&used, &unused].map(is_version_2), [false, true]);
+}

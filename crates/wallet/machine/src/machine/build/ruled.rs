@@ -54,10 +54,15 @@ impl Step<'_> {
         self.rules_to_build_on().is_some() || plan.governance().is_some() || plan.takes_policy
     }
 
-    /// An account takes its first policy in version 2, once every prover is sure to know that.
+    /// Version 2 stops the account's devices of 0.5.0. So a first policy has it only if its owner has written
+    /// that policy, or the account has never been used. Every prover must be sure to know it, too.
     fn upgrades(&self, plan: &Plan) -> bool {
+        let is_unused = self.core.nonce() == 0 && self.work.chain.attempts.is_empty();
+        let is_wanted = is_unused || matches!(plan.governance(), Some(Governance::SetPolicy(_)));
         plan.governance() == Some(&Governance::Upgrade)
-            || (self.rules_to_build_on().is_none() && self.core.progress.is_past_release_5)
+            || (is_wanted
+                && self.rules_to_build_on().is_none()
+                && self.core.progress.is_past_release_5)
     }
 
     /// Before an order gives the account a first policy of version 1, the wallet looks whether it must.
