@@ -10,6 +10,7 @@
 Nobody can start another recovery during the freeze, so the account makes at most one such transaction. It works in both versions of ruled accounts.
 
 The wallet makes such a veto only after the ledger has called the account frozen, so other vetoes stay private. It drops the attempts that the freeze holds up, and sends the veto ahead of them.
+At first it waited for a refusal. On a busy machine the test then timed out, as we read it because an accepted attempt hears none. So it reads the account before each veto.
 
 | Other option | Why not |
 |---|---|

@@ -188,6 +188,9 @@ impl Step<'_> {
         let account = self.core.keys.account();
         let leaf = answer.proof.check(&tip, &account).map_err(unsound)?;
         self.work.account.rulebook.hear(self.core, answer.rulebook);
+        if answer.control == tally_api::AccountControl::Frozen {
+            self.make_way_for_a_veto();
+        }
         let AccountLeaf {
             commitment,
             nonce,

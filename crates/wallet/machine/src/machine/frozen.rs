@@ -1,6 +1,6 @@
 //! Gets a veto into the ledger while the account is frozen, since a recovery's delay runs on.
 //!
-//! Such a veto shows the ledger what it is, so the wallet makes one only after a refusal.
+//! Such a veto shows the ledger what it is, so the wallet makes one only once it has heard of the freeze.
 
 use tally_kernel::Actor;
 

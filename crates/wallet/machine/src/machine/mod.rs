@@ -320,6 +320,10 @@ impl Wallet {
         precondition: Precondition,
     ) -> Result<(), OrderError> {
         order.action.check(keyring, &self.account())?;
+        if order.action == crate::Action::Govern(crate::Governance::Veto) {
+            // An attempt that the pool has accepted would not hear of a freeze.
+            self.work.get_or_insert_default().mark_stale(&self.core);
+        }
         let (orders, key) = (
             &mut self.work.get_or_insert_default().orders,
             order.key.clone(),
