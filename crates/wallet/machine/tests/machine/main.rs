@@ -19,6 +19,7 @@ mod pool;
 mod preconditions;
 mod proving;
 mod random;
+mod safeguards;
 mod server;
 mod store;
 mod succession;

@@ -29,6 +29,7 @@ mod pulse;
 mod recovery;
 mod refunds;
 mod requests;
+mod safeguards;
 mod saving;
 mod signer;
 mod supply;
