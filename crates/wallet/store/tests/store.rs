@@ -174,16 +174,16 @@ fn a_damaged_newer_or_foreign_file_is_refused() {
         ));
     }
     assert!(matches!(
-        load_with_bit_flipped(63, 7),
+        load_with_bit_flipped(63, 6),
         Err(Error::UnknownVersion(15))
     ));
-    // Version 8 becomes 5, which is known. The file must not be migrated as one.
-    let as_older = load_with_bit_flipped(63, 13).map(drop);
+    // Version 9 becomes 5, which is known. The file must not be migrated as one.
+    let as_older = load_with_bit_flipped(63, 12).map(drop);
     assert!(matches!(as_older, Err(Error::Storage(_))), "{as_older:?}");
     let mut left = fs::read(&wallet.path).unwrap();
-    left[63] ^= 13;
+    left[63] ^= 12;
     assert!(left == good);
-    assert!(matches!(load_with_bit_flipped(63, 15), Err(Error::Damaged)));
+    assert!(matches!(load_with_bit_flipped(63, 14), Err(Error::Damaged)));
 }
 
 #[test]

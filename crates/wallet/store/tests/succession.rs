@@ -43,3 +43,23 @@ fn an_updated_claimant_is_not_taken_for_an_heir() {
         assert!(!wallet.has_inherited());
     }
 }
+
+#[test]
+fn a_file_gets_the_version_that_release_5_refuses_once_it_is_opened_for_writing() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    fs::write(&path, released("approver")).unwrap();
+    // The last byte of SQLite's `user_version`.
+    let version = || fs::read(&path).unwrap()[63];
+    let history = || {
+        tally_wallet::Book::open(&path)
+            .unwrap()
+            .history()
+            .unwrap()
+            .len()
+    };
+    let entries = history();
+    assert_eq!(version(), 8);
+    drop(Store::open(&path, None).unwrap());
+    assert_eq!((version(), history()), (9, entries));
+}

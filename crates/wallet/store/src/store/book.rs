@@ -20,7 +20,7 @@ use tally_protocol::Hash;
 
 use self::pages::Layer;
 use super::{
-    APPLICATION_ID, Commit, Fate, StoredOrder, VERSION,
+    APPLICATION_ID, Commit, Fate, SAME_TABLES_SINCE, StoredOrder, VERSION,
     cipher::{Cipher, Passphrase},
     counts,
     forks::AtWork,
@@ -90,9 +90,11 @@ impl Book {
             _ => return Err(Error::NotAWallet(path.to_owned())),
         }
         match found.version()? {
-            VERSION => {}
-            OLDEST_VERSION..VERSION if layer.cipher().is_some() => return Err(Error::Damaged),
-            OLDEST_VERSION..VERSION => migrate(&found, path, patience)?,
+            SAME_TABLES_SINCE..=VERSION => {}
+            OLDEST_VERSION..SAME_TABLES_SINCE if layer.cipher().is_some() => {
+                return Err(Error::Damaged);
+            }
+            OLDEST_VERSION..SAME_TABLES_SINCE => migrate(&found, path, patience)?,
             other => return Err(Error::UnknownVersion(other)),
         }
         let book = Self::connect(path, Some(layer))?;

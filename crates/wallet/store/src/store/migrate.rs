@@ -13,7 +13,7 @@ use tally_protocol::{Genesis, Hash, IntentId};
 
 pub(super) use self::eight::ADDED_IN_8;
 use super::{
-    Book, Commit, Fate, VERSION,
+    Book, Commit, Fate, SAME_TABLES_SINCE, VERSION,
     book::pages::Layer,
     counts,
     lock::Lock,
@@ -78,7 +78,7 @@ enum OldFate {
 pub(super) fn migrate(plain: &Book, path: &Path, patience: Duration) -> Result<(), Error> {
     let lock = Lock::take(path, patience)?;
     let version = plain.version()?;
-    if version == VERSION {
+    if version >= SAME_TABLES_SINCE {
         return Ok(());
     }
     lock.set_stamp(plain.stamp()?)?;

@@ -73,7 +73,9 @@ use crate::{
     shell::{CutOff, Listed, SystemClocks},
 };
 
-const VERSION: u32 = 8;
+/// Version 9 has the tables of 8, and values that release 0.5.0 would take for damage.
+const VERSION: u32 = 9;
+const SAME_TABLES_SINCE: u32 = 8;
 /// "TLYW", which marks the database as a wallet.
 const APPLICATION_ID: u32 = 0x544c_5957;
 
@@ -153,6 +155,9 @@ impl Store {
             return Err(Error::Damaged);
         }
         book.check_counts()?;
+        if book.version()? < VERSION {
+            (book.connection).pragma_update(None, "user_version", VERSION)?;
+        }
         let mut memory: Memory = book.setting("memory")?;
         let (saved_cut_off, told) = (memory.cut_off.clone(), told::read(&book, &lock)?);
         let is_told = |it: &&mut CutOff| Some(&it.key) == told.as_ref();
