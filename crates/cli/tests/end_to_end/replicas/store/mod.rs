@@ -5,6 +5,7 @@ mod chains;
 mod damage;
 mod disk;
 mod foreign;
+mod gaps;
 mod logged;
 mod marks;
 mod notary;
