@@ -102,13 +102,11 @@ struct Cut<'a> {
     links: &'a Links,
     roles: [Peer; 3],
     term: u64,
-    suspicions: [usize; 3],
 }
 
 impl<'a> Cut<'a> {
     async fn make(replicas: &'a Replicas, links: &'a Links) -> Self {
         links.watch_silences();
-        let suspicions = ALL.map(|replica| suspicions(replicas, replica));
         let (term, roles) = (term(replicas).await, replicas.roles().await);
         links.set(Trouble::Cut([roles[0], roles[1]]));
         Self {
@@ -116,7 +114,6 @@ impl<'a> Cut<'a> {
             links,
             roles,
             term,
-            suspicions,
         }
     }
 
@@ -128,10 +125,8 @@ impl<'a> Cut<'a> {
         }
         let [leader, _, other] = self.roles;
         let silence = self.links.longest_silence([leader, other]);
-        let has_suspected =
-            suspicions(self.replicas, other) > self.suspicions[other.index as usize];
         assert!(
-            silence >= 2 * HICCUP || has_suspected,
+            silence >= 2 * HICCUP,
             "the term changed, though {leader} and {other} heard each other every {silence:?}"
         );
         true
@@ -149,17 +144,13 @@ async fn term(replicas: &Replicas) -> u64 {
         .unwrap()
 }
 
-fn suspicions(replicas: &Replicas, follower: Peer) -> usize {
-    let log = fs::read_to_string(replicas.log_path(follower)).unwrap();
-    log.matches("the leader is silent").count()
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_follower_cut_from_the_leader_disturbs_nobody_and_stops_answering() {
     let replicas = Replicas::start().await;
     let links = Links::install(&replicas).await;
     let (mut paid, mut refusals) = (Vec::new(), 0);
-    loop {
+    for stalls in 0.. {
+        assert!(stalls <= 20, "the lead never stays for two payments");
         let cut = Cut::make(&replicas, &links).await;
         let alone = replicas.only(cut.roles[1]);
         paid.push(replicas.pay(1).await);
