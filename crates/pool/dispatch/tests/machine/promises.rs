@@ -131,6 +131,22 @@ fn promises_that_have_moved_here_are_kept_and_cost_no_later_one_its_deadline() {
     }
 }
 
+/// Each is promised only if its own share of the turns would reach it in time.
+#[test]
+fn promised_claims_and_chains_leave_other_payments_seven_turns_in_eight() {
+    for job in [claim, of_one_chain] {
+        let mut pool = Pool::new(1, 1);
+        let promised = Vec::from_iter((0..400).flat_map(|it| offer(&mut pool, secs(70), job(it))));
+        let before = pool.started().len();
+        keep_paying(&mut pool, 12, Pool::ask);
+        assert!(promised.len() >= 3, "{promised:?}");
+        assert_proved(&pool, &promised);
+        let payments = |turns: &[u64]| turns.iter().filter(|it| **it >= 1000).count();
+        let fewest = pool.started()[before..].windows(64).map(payments).min();
+        assert!(fewest >= Some(56), "{fewest:?}");
+    }
+}
+
 #[test]
 fn a_job_on_many_that_are_due_later_is_not_promised_and_one_on_a_few_takes_them_along() {
     for (below, is_promised) in [(150, false), (4, true)] {
