@@ -39,5 +39,5 @@ That deleted the second, "confirmed" charter in every process, its name in the T
 
 ## What stays
 
-An intent names the network and no chain. A payment that a real phrase signs in a drill is therefore good in production, until its deadline. A phrase is a secret of production, and the command says to use new wallets.
+An intent names the network and no chain. We wrote here that a drill's payment is good in production "until its deadline", and missed that this was 2,265 years away. [Gateways now refuse it](bugs/caveat-11-payment-from-a-drill-commits-in-production-after-its-give-up-time.md).
 A copy of the real folders is still the real network, as far as any signature shows.

@@ -1,18 +1,15 @@
-# sentry-1: An old notary that is unmounted counts as retired, with no alarm, and a rollback is served (open)
+# sentry-1: an old notary that is unmounted counts as retired, with no alarm, and a rollback is served
 
-**Found by** a model that tested the fixes to the notary, to "accepted" and to the operator's folders. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the fixes to the notary.
 
-**Rank 1.** 0.5.0 has it too, as rescue-8 (this script was not run on it). The fix leaves it. Seen on a debug build of the history branch, which landed as 993425d2.
+**How it showed.** A store was moved as the manual says, and the old one was unmounted before each replica started again. No alarm came. Snapshots from before the move, which mount it again, were served, and 500 were paid twice.
 
-**Promise.** B3, and issue 53, points 1 and 2. backups.md: "Keep the old store reachable until then. If you cannot, an alarm asks you to delete its objects."
+**Cause.** `Notary::retire` took an empty place for one that needs no retiring. Three more ways left the old notary live: [ember-1](ember-1-adopt-store-leaves-the-old-notary-live-and-a-rollback-is-served.md), [ember-2](ember-2-moving-the-store-back-leaves-the-wrong-notary-live.md) and [ember-3](ember-3-move-to-another-s3-server-retires-nothing.md).
 
-**Steps.** Move a folder store as the manual says, and unmount the old one on each machine before its replica starts again. No alarm comes, `status` passes, and the old notary has no `retired-` object. Pay. Roll every machine back to its snapshot from before its move, which mounts the old store again. The network serves, the same 500 are paid twice, and the audit lists no loss. A gateway or dispatcher that is not rolled back does stop it.
+**Fix.** A former place is forgotten only once its mark of retirement has read back, or the operator gives `adopt-store --former-is-gone`. Until then it is an alarm.
 
-**Cause.** `Notary::retire` returns `Ok(())` if `claims()` is `None`. So a bare mount point passes for a retired notary, and `handle_retired` forgets the place.
+**What no code can see.** A copy that is mounted at the old path has the same name and the same objects, so it is the same place. The manual says to delete the old objects.
 
-From reading, three more ways skip the retirement silently:
-- A place is known only by its `location` string. So a new volume at the same path (`--same-path` reached no verdict: an "unshared" alarm in mid-move failed its `status`), or the same bucket name at a new `--endpoint`, is no move.
-- `NotaryStore::former` uses the new endpoint and keys.
-- `adopt-store` calls `handle_retired` with no try at retiring. Beside an empty new place no visit gets that far, so the alarm has never come.
+**Test.** `a_former_notary_that_is_not_mounted_is_an_alarm_until_it_is_retired_or_gone`. The recovery simulation now moves its notary, with the old place mounted or not, and also damages it, delays its readings and brings back old copies. With the old `retire`, it gave a chain two histories.
 
-**Suggested fix.** Let `retire` fail on an empty place, so that the alarm lasts until `adopt-store`. Let `adopt-store` try to retire first. Make the endpoint part of the place. For a new volume at the same path, tell the operator to delete the old notary's objects.
+**Cost.** A move that deletes the old objects before every replica has restarted needs one more command.

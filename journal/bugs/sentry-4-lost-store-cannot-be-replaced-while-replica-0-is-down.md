@@ -1,13 +1,13 @@
-# sentry-4: A lost store cannot be replaced while replica-0 is down (open)
+# sentry-4: a lost store cannot be replaced while replica-0 is down
 
-**Found by** a model that tested the fixes to the notary, to "accepted" and to the operator's folders. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the fixes to the notary.
 
-**Rank 3.** 0.5.0 has no `adopt-store` (rescue-11). Seen twice, on a debug build of the history branch.
+**How it showed.** With replica-0 down, `adopt-store` failed at once, and the two replicas that served stayed without a notary.
 
-**Promise.** Issue 53, point 5. backups.md: run `adopt-store` "while the replicas serve".
+**Cause.** It asked the members in order, and returned at the first failure.
 
-**Steps.** Lose replica-0 and the store together, as with a zone. Make an empty store, and run `adopt-store` as the alarm says. It fails with "replica-0 does not answer", and the two that serve stay with no notary. With replica-2 down it fails too, but the notary takes tips again. The error does name a way out, which is to start every replica.
+**Fix.** It asks those that run first, goes on past failures, and names them at the end. The first that succeeds founds the notary.
 
-**Cause.** `Operator::adopt_store` goes through the members in order, and returns at the first failure.
+**Test.** `adopting_an_empty_place_retires_the_former_even_while_the_first_replica_is_down`.
 
-**Suggested fix.** Let the first replica that serves found the notary. Go on past failures, and name them at the end.
+**Cost.** None.

@@ -4,12 +4,12 @@
 
 **How it showed.** Each replica had a folder of its own at the store's path. `status` passed, and a rollback was served.
 
-**Cause.** A follower took its own notary for one that had lost the leader's tips, and filled it.
+**Cause.** Each replica founded a notary of its own, and a follower took that for one that had lost the leader's tips.
 
-**Fix.** Replicas tell each other the place and height of their last tips. One that misses such a tip in the same place raises an alarm.
+**Fix.** Before a first start each replica leaves a mark at its notary, and none founds it or begins until it has found every other's. The operator checks that before it spends its leave, so it can mount the store and try again. In an upgrade or a resume, only one replica founds the notary. Later, a replica that misses a tip which a peer has written raises an alarm.
 
-**What remains.** Such a network still begins, and the alarm comes about 10 s later. Having one replica found the notary would stop that, but strands the first start if that one has the bare mount.
+**Failed attempt.** The first fix had only the alarm, which came 10 s after `status` had passed. We had rejected a single founder, since that strands the start if it has the bare mount. Marks found nothing, so they strand nobody.
 
-**Test.** `replicas_that_do_not_share_their_notary_say_so`.
+**Test.** `no_network_begins_until_its_replicas_share_their_notary`, and `replicas_that_do_not_share_their_notary_say_so`.
 
-**Cost.** Two fields in a poll. A notary that is rolled back raises that alarm too, for up to 10 s.
+**Cost.** Every replica must reach the notary at the first start.

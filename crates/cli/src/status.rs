@@ -20,6 +20,9 @@ pub struct Args {
     /// the replicas.
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
+    /// Begin the chain although the network was made over a day ago. It must never have run.
+    #[arg(long, requires = "wait")]
+    begin: bool,
     /// Print a JSON list.
     #[arg(long)]
     json: bool,
@@ -34,7 +37,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut survey = survey_and_allow_leap(&operator).await;
     let mut outcome = check(&operator, &survey).await;
     while outcome.is_err() && Instant::now() < deadline {
-        if operator.begin_if_new().await? {
+        if operator.begin_if_new(args.begin).await? {
             eprintln!("The network is new, and its replicas have begun the chain.");
         }
         if survey.reports.iter().all(NodeReport::is_well)

@@ -116,7 +116,13 @@ async fn a_resume_leaps_past_every_deadline_of_the_lost_chain() {
     [0, 1, 2]
         .into_iter()
         .for_each(|it| network.start(Peer::replica(it)).unwrap());
-    let resumed = async || network.operator().resume_after_loss(&[], false).await.ok();
+    let resumed = async || {
+        network
+            .operator()
+            .resume_after_loss(&[], Default::default())
+            .await
+            .ok()
+    };
     eventually("the replicas are resumed", resumed).await;
     network.start(Peer::gateway(0)).unwrap();
     let outcome = settle(&network.gateway(0), network.prove(&withheld))

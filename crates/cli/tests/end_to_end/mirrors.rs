@@ -172,7 +172,10 @@ async fn a_mirror_never_serves_the_blocks_that_a_resume_has_left_behind() {
     eventually("its lease runs out", async || read().await.err()).await;
 
     let first_answer = eventually("it serves again", async || read().await.ok());
-    let (resumed, first_answer) = tokio::join!(network.tally(&["backup", "resume"]), first_answer);
+    let (resumed, first_answer) = tokio::join!(
+        network.tally(&["backup", "resume", "--give-up-backups"]),
+        first_answer
+    );
     resumed.success();
     let answer: tally_api::AccountAnswer = first_answer.answer.try_into().unwrap();
     let tip = answer.tip.check(network.keyring()).unwrap();

@@ -4,7 +4,7 @@
 //! counts only time that was measured, and *leaps* after an outage that was not. A leap takes it past
 //! every earlier deadline, and counts for nothing in a window.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 /// Measured time takes the low bits, which last for 34 years, and leaps the others.
 const MEASURED_BITS: u32 = 40;
@@ -23,6 +23,15 @@ impl From<ChainTime> for u64 {
 impl ChainTime {
     /// Wallets store a reading as a signed number, and add windows to it.
     pub const MAX_LEAPS: u32 = 1 << (62 - MEASURED_BITS);
+
+    /// A drill leaps to here. It takes 78 resumes without a notary to bring a real network as far, and
+    /// a reading still fits a JSON number.
+    pub const DRILL_LEAPS: Range<u32> = 5_000..6_000;
+
+    /// Whether this deadline was signed in a drill, and the clock that reads `now` is not a drill's.
+    pub fn is_only_a_drills(self, now: Self) -> bool {
+        Self::DRILL_LEAPS.contains(&self.leaps()) && now.leaps() < Self::DRILL_LEAPS.start
+    }
 
     pub fn leaps(self) -> u32 {
         (self.0 >> MEASURED_BITS) as u32

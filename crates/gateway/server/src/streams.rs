@@ -130,6 +130,7 @@ impl Streams {
         }
         let last_header = LastHeader::of(folder);
         warming.spawn(last_header.clone().keep_saving(folder.path().into()));
+        warming.spawn(tally_node::witness::task(folder)?);
         Ok(Self {
             last_header,
             _warming: warming,

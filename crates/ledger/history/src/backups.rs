@@ -2,15 +2,17 @@
 
 use std::{
     collections::BTreeMap,
-    io,
+    fs, io,
     path::{Component, Path},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
-use tally_protocol::{Hash, encode};
+use tally_files::LEDGER;
+use tally_ledger::Checkpoints;
+use tally_protocol::{Hash, Header, encode};
 
 use crate::{PIECE_BYTES, Store};
 
@@ -106,6 +108,24 @@ impl Backup {
             "{MANIFESTS}/{}-{}-{}",
             self.chain, self.height, self.replica
         )
+    }
+
+    /// Its checkpoint's. `spare` is a folder to work in.
+    pub fn header(&self, store: &Store, spare: &Path) -> Result<Header> {
+        let manifest = self.read(store)?.context("it is damaged or gone")?;
+        let scratch = tempfile::tempdir().or_else(|_| tempfile::tempdir_in(spare))?;
+        for (name, file) in &manifest.files {
+            let name = Path::new(name);
+            if name.starts_with(LEDGER) && name.extension().is_some_and(|it| it == "manifest") {
+                let piece = |hash| manifest.piece(store, hash)?.context("a piece is damaged");
+                let pieces: Vec<_> = file.pieces.iter().map(piece).collect::<Result<_>>()?;
+                let name = name.file_name().context("it has an extension")?;
+                fs::write(scratch.path().join(name), pieces.concat())?;
+            }
+        }
+        let checkpoints = Checkpoints::open(scratch.path())?;
+        let checkpoint = checkpoints.latest().context("it has no checkpoint")?;
+        Ok(checkpoint.header().clone())
     }
 
     /// `None` if it is damaged or gone.

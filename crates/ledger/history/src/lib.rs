@@ -36,6 +36,6 @@ pub use reader::{Reader, UNLISTED};
 pub use save::OUTGOING;
 pub use segment_list::{SEGMENT_LIST, stored_segments};
 pub use segments::Listed;
-pub use settings::{KEYS, Settings};
+pub use settings::{AMAZON, KEYS, Settings};
 pub use store::Store;
 pub use upload::{Upload, Uploaded};

@@ -6,7 +6,7 @@ use anyhow::Result;
 use tally_node::NodeFolder;
 use tally_recovery::{Notary, Objects};
 
-use crate::{Settings, Store};
+use crate::{AMAZON, Settings, Store};
 
 /// Under the network's objects.
 const PREFIX: &str = "notary";
@@ -14,11 +14,13 @@ const PREFIX: &str = "notary";
 const BESIDE_THE_FOLDERS: &str = "../notary";
 /// From a replica's folder, where it outlives only the data.
 const BESIDE_THE_DATA: &str = "notary";
+/// Between a bucket and its endpoint.
+const AT: &str = " at ";
 
 #[derive(Clone)]
 pub struct NotaryStore {
     store: Arc<Store>,
-    /// As the settings would give it.
+    /// As the settings would give it. A bucket's has its endpoint too.
     pub location: String,
     /// The replicas are on several machines and share no store, so each has only a folder of its own.
     pub is_own: bool,
@@ -45,9 +47,13 @@ impl NotaryStore {
             }
             _ => Store::at(folder, &settings.at(location), None)?,
         };
+        let endpoint = settings.endpoint.as_deref().unwrap_or(AMAZON);
         Ok(Notary(Self {
             store,
-            location: location.to_owned(),
+            location: match location.starts_with("s3://") {
+                true => format!("{location}{AT}{endpoint}"),
+                false => location.to_owned(),
+            },
             is_own: common.is_none(),
             is_makeshift: common.is_none() && !folder.genesis().parameters().allow_timer_proofs,
         }))
@@ -55,17 +61,28 @@ impl NotaryStore {
 
     /// The one at a `location` that the settings no longer name. It calls nobody.
     pub fn former(folder: &NodeFolder, location: String) -> Result<Notary<Self>> {
-        let settings = Settings {
-            notary: Some(location),
-            ..Settings::of(folder)?
-        };
+        let (mut settings, (location, endpoint)) = (Settings::of(folder)?, split(&location));
+        settings.notary = Some(location.to_owned());
+        if let Some(endpoint) = endpoint {
+            settings.endpoint = (endpoint != AMAZON).then(|| endpoint.to_owned());
+        }
         Self::open(folder, &settings, None)
+    }
+
+    /// Whether `recorded` is this bucket as release 0.5.0 wrote it, without its endpoint.
+    pub fn was_recorded_as(&self, recorded: &str) -> bool {
+        matches!(split(&self.location), (bucket, Some(_)) if bucket == recorded)
     }
 
     /// For messages.
     pub fn name(&self) -> &str {
         self.store.name()
     }
+}
+
+fn split(location: &str) -> (&str, Option<&str>) {
+    let parts = (location.rsplit_once(AT)).filter(|_| location.starts_with("s3://"));
+    parts.map_or((location, None), |(bucket, at)| (bucket, Some(at)))
 }
 
 fn is_one_machine(addresses: &[String]) -> bool {
@@ -90,8 +107,8 @@ impl Objects for NotaryStore {
         (self.store).get_sound(&format!("{PREFIX}/{name}"), |it| Some(it.into()))
     }
 
-    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let listing = self.store.list(&format!("{PREFIX}/{folder}"))?;
+    fn list(&self, folder: &str, after: Option<&str>) -> io::Result<Vec<String>> {
+        let listing = (self.store).list_after(&format!("{PREFIX}/{folder}"), after)?;
         Ok(listing.objects.into_keys().collect())
     }
 

@@ -20,6 +20,8 @@ use crate::{folder::Folder, marks::read_mark};
 
 const DATA: &str = "data";
 const NO_STORE: &str = "none";
+/// Stands for no `endpoint`.
+pub const AMAZON: &str = "amazon";
 pub const KEYS: &str = "secrets/store.toml";
 /// The disk's use moves by a segment at a time, so the limit is cut into at least this many.
 const SEGMENTS_IN_LIMIT: u64 = 16;

@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use parking_lot::Mutex;
 use tally_files::{damaged, is_damage, unless_damaged};
@@ -242,17 +243,30 @@ impl Store {
     }
 
     pub(crate) fn list(&self, folder: &str) -> io::Result<Listing> {
+        self.list_after(folder, None)
+    }
+
+    /// A bucket begins `after` that name, in a folder that must have only objects.
+    pub(crate) fn list_after(&self, folder: &str, after: Option<&str>) -> io::Result<Listing> {
         let (kind, path) = (self.place.kind.clone(), self.path(folder));
+        let after = after.map(|name| path.clone().join(name));
         let listing = self.call(LIST_TIMEOUT, async move {
-            let listed = match kind {
-                Kind::Folder(folder) => return Ok(folder.list(path.as_ref()).await?),
-                Kind::Bucket(client) => client.list_with_delimiter(Some(&path)).await?,
+            let (objects, folders): (Vec<_>, _) = match (kind, after) {
+                (Kind::Folder(folder), _) => return Ok(folder.list(path.as_ref()).await?),
+                (Kind::Bucket(client), Some(after)) => {
+                    let listed = client.list_with_offset(Some(&path), &after);
+                    (listed.try_collect().await?, Vec::new())
+                }
+                (Kind::Bucket(client), None) => {
+                    let listed = client.list_with_delimiter(Some(&path)).await?;
+                    (listed.objects, listed.common_prefixes)
+                }
             };
             let name = |path: &Path| path.filename().map(str::to_owned);
-            let objects = listed.objects.iter();
+            let objects = objects.iter();
             Ok(Listing {
                 objects: (objects.filter_map(|it| Some((name(&it.location)?, it.size)))).collect(),
-                folders: listed.common_prefixes.iter().filter_map(name).collect(),
+                folders: folders.iter().filter_map(name).collect(),
             })
         });
         // No object is lost with it.

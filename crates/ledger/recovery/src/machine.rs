@@ -315,6 +315,7 @@ impl Recovery {
     /// This replica's `tip` has read back from the notary.
     pub fn handle_written(&mut self, tip: Tip) {
         self.notarized = self.notarized.max(tip.height);
+        self.record.terms.forget_old();
         self.remember_the_notary();
     }
 
@@ -406,6 +407,10 @@ impl Recovery {
             voters: match self.log {
                 Log::Open { voters, .. } => voters,
                 _ => 0,
+            },
+            last: match self.log {
+                Log::Open { last, .. } => last,
+                _ => None,
             },
             terms: self.record.terms.clone(),
             knows_the_notary: self.has_seen_a_tip(),
@@ -622,6 +627,7 @@ impl Recovery {
         for peer in self.running_peers() {
             let mut theirs = peer.terms.clone();
             theirs.cut(self.height);
+            theirs.0.retain(|it| !terms.is_past(it));
             if theirs != terms && !terms.contradicts_any(&theirs) {
                 theirs.0.into_iter().for_each(|it| terms.add(it));
             }

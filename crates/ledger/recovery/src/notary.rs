@@ -6,6 +6,8 @@
 //! |---|---|---|
 //! | `chains/NUMBER` | At the first start, and by each resume | For good |
 //! | `chains/retired-PLACE` | When a replica has gone on to a notary elsewhere | Until it is adopted again |
+//! | `chains/floor-CHAIN-HEIGHT` | Twice an hour, to say where a listing of the tips may begin | The newest |
+//! | `starts/REPLICA` | Before the first start, by each replica | For good |
 //! | `tips/CHAIN-HEIGHT` | Every second | The newest few |
 //! | `register/NAME` | For each of the authority's orders | For good |
 //!
@@ -27,13 +29,19 @@ use crate::{
 const CHAINS: &str = "chains";
 const TIPS: &str = "tips";
 const REGISTER: &str = "register";
+const STARTS: &str = "starts";
+const FLOOR: &str = "floor-";
+/// A bucket that keeps versions walks past every deleted name in a listing. So the floor rises in
+/// steps of this many blocks, which is half an hour.
+const FLOOR_STEP: u64 = 1 << 14;
 /// A reader still finds one of those that it has listed, several seconds later.
-const KEPT_TIPS: usize = 8;
+const KEPT_TIPS: usize = 7;
 const LONGEST_NAME: usize = 128;
 pub(crate) const EMPTY: &str = "it is empty. Mount it, or copy its objects there. If they are lost \
     for good, `tally backup adopt-store` makes them anew while the replicas serve";
 pub const RETIRED: &str = "the notary has moved from there. Give this replica the node.toml that \
-    names the new place. If it has moved back, run `tally backup adopt-store` while the replicas serve";
+    names the new place. If it is moving back, restart the others there too, one at a time, and \
+    then run `tally backup adopt-store`";
 
 /// What the notary needs of an object store. Any call may block, and a write that fails may have
 /// been carried out.
@@ -41,8 +49,8 @@ pub trait Objects {
     /// Does nothing if the name is taken.
     fn create(&self, name: &str, bytes: Vec<u8>) -> io::Result<()>;
     fn get(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
-    /// The last part of each name, in any order.
-    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+    /// The last part of each name, in any order. It may leave out those that are not `after` that.
+    fn list(&self, folder: &str, after: Option<&str>) -> io::Result<Vec<String>>;
     fn delete(&self, name: &str) -> io::Result<()>;
     /// As the settings give it.
     fn location(&self) -> &str;
@@ -66,6 +74,12 @@ pub struct Tip {
 impl Tip {
     fn name(&self) -> String {
         format!("{:020}-{:020}", self.chain, self.height)
+    }
+
+    /// The chain, and the step of the floor, that such a name is in.
+    fn step_of(name: &str) -> Option<(&str, u64)> {
+        let (chain, height) = name.split_once('-')?;
+        Some((chain, height.parse::<u64>().ok()? / FLOOR_STEP))
     }
 }
 
@@ -106,6 +120,8 @@ struct Claims {
     /// `None` if it is damaged.
     last: Option<u64>,
     is_retired: bool,
+    /// The names of tips that had later ones when they were deleted, newest first.
+    floors: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -121,7 +137,7 @@ impl<S: Objects> Notary<S> {
             return Err(io::Error::other(RETIRED));
         }
         let claimed = claims.last.ok_or_else(|| damaged("its newest chain"))?;
-        let tips = self.newest_first(TIPS)?;
+        let tips = self.tips(&claims)?;
         let head = self.head_of(claims.count, claimed, &tips)?;
         match head.tip.is_some() || tips.is_empty() {
             true => Ok(Some(head)),
@@ -129,9 +145,22 @@ impl<S: Objects> Notary<S> {
         }
     }
 
+    /// Before a network's first start, replica `me` leaves its mark, and finds those of the `others`.
+    pub fn meet(&self, me: u32, mut others: impl Iterator<Item = u32>) -> io::Result<()> {
+        self.0.create(&format!("{STARTS}/{me}"), encode(&()))?;
+        let marks = self.0.list(STARTS, None)?;
+        match others.find(|it| !marks.contains(&it.to_string())) {
+            None => Ok(()),
+            Some(other) => Err(io::Error::other(format!(
+                "it lacks the mark of replica-{other}, so the two do not share it. Mount the shared \
+                 store on every replica's machine"
+            ))),
+        }
+    }
+
     /// Founds it for a network's first start, unless another replica just has.
     pub fn begin(&self) -> io::Result<Option<Head>> {
-        if !self.0.list(REGISTER)?.is_empty() {
+        if !self.0.list(REGISTER, None)?.is_empty() {
             return Err(io::Error::other("it holds the orders of an earlier start"));
         }
         self.claim(0, 0)?;
@@ -147,11 +176,12 @@ impl<S: Objects> Notary<S> {
     }
 
     /// No start believes this place from now on. A copy of its objects elsewhere is not affected.
+    /// It fails for an empty place, which may be a mount point.
     pub fn retire(&self) -> io::Result<()> {
-        match self.claims()? {
-            Some(_) => (self.0).create(&format!("{CHAINS}/{}", self.retirement()), encode(&())),
-            None => Ok(()),
-        }
+        (self.claims()?).ok_or_else(|| io::Error::other("it is empty, or not mounted"))?;
+        let name = format!("{CHAINS}/{}", self.retirement());
+        self.0.create(&name, encode(&()))?;
+        self.read_sound(&name)
     }
 
     /// Makes `chain` the next after `claims` others. Of several rivals, only one is told `true`.
@@ -167,7 +197,7 @@ impl<S: Objects> Notary<S> {
             let claims = self.founded_claims()?;
             if let Some(claimed) = claims.last.filter(|it| *it >= chain) {
                 return Ok(Visit {
-                    head: self.head_of(claims.count, claimed, &self.newest_first(TIPS)?)?,
+                    head: self.head_of(claims.count, claimed, &self.tips(&claims)?)?,
                     is_retired: claims.is_retired,
                 });
             }
@@ -196,11 +226,19 @@ impl<S: Objects> Notary<S> {
 
     /// Deletes the old tips, if `own` is among those that it finds.
     pub fn prune(&self, own: &Tip) -> io::Result<()> {
-        let names = self.newest_first(TIPS)?;
-        if !names.contains(&own.name()) {
+        let claims = self.founded_claims()?;
+        let names = self.tips(&claims)?;
+        let old = names.get(KEPT_TIPS..).unwrap_or_default();
+        let Some(floor) = old.first().filter(|_| names.contains(&own.name())) else {
+            return Ok(());
+        };
+        (old.iter()).try_for_each(|it| self.0.delete(&format!("{TIPS}/{it}")))?;
+        if claims.floors.first().and_then(|it| Tip::step_of(it)) >= Tip::step_of(floor) {
             return Ok(());
         }
-        (names.iter().skip(KEPT_TIPS)).try_for_each(|it| self.0.delete(&format!("{TIPS}/{it}")))
+        let name = |floor| format!("{CHAINS}/{FLOOR}{floor}");
+        self.0.create(&name(floor), encode(&()))?;
+        (claims.floors.iter()).try_for_each(|it| self.0.delete(&name(it)))
     }
 
     /// Stores an order unless a sound one has its name, and returns what the name holds.
@@ -224,7 +262,7 @@ impl<S: Objects> Notary<S> {
     /// The names of the orders, from `from` on, in order.
     pub fn orders(&self, from: &str) -> io::Result<Vec<String>> {
         self.founded_claims()?;
-        let names = self.newest_first(REGISTER)?.into_iter().rev();
+        let names = self.newest_first(REGISTER, None)?.into_iter().rev();
         Ok(names.filter(|it| **it >= *from).collect())
     }
 
@@ -238,11 +276,13 @@ impl<S: Objects> Notary<S> {
     }
 
     fn claims(&self) -> io::Result<Option<Claims>> {
-        let names = self.0.list(CHAINS)?;
+        let names = self.newest_first(CHAINS, None)?;
         let Some(last) = names.iter().filter_map(|it| it.parse::<u32>().ok()).max() else {
             return Ok(None);
         };
+        let floors = names.iter().filter_map(|it| it.strip_prefix(FLOOR));
         Ok(Some(Claims {
+            floors: floors.map(str::to_owned).collect(),
             count: u64::from(last) + 1,
             last: self.read(&claim_name(last.into()))?,
             is_retired: names.contains(&self.retirement()),
@@ -265,8 +305,17 @@ impl<S: Objects> Notary<S> {
         Ok(Head { claims, chain, tip })
     }
 
-    fn newest_first(&self, folder: &str) -> io::Result<Vec<String>> {
-        let mut names = self.0.list(folder)?;
+    /// Newest first. A floor with none above it has outlived its tips.
+    fn tips(&self, claims: &Claims) -> io::Result<Vec<String>> {
+        let floor = claims.floors.first().map(String::as_str);
+        match self.newest_first(TIPS, floor)? {
+            none if none.is_empty() && floor.is_some() => self.newest_first(TIPS, None),
+            tips => Ok(tips),
+        }
+    }
+
+    fn newest_first(&self, folder: &str, after: Option<&str>) -> io::Result<Vec<String>> {
+        let mut names = self.0.list(folder, after)?;
         names.sort_unstable_by(|a, b| b.cmp(a));
         Ok(names)
     }

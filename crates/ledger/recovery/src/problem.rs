@@ -50,7 +50,8 @@ pub enum Problem {
     Unshared,
     #[display(
         "the former notary would hide a rollback to before its move, and cannot be retired: {_0}. \
-         Delete this network's objects there, and then run `tally backup adopt-store`"
+         Make it reachable from this machine. If it is lost, or you have deleted this network's \
+         objects there, run `tally backup adopt-store --former-is-gone`"
     )]
     Unretired(String),
     #[display(

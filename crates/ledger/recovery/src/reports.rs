@@ -16,6 +16,8 @@ pub struct Report {
     pub phase: Phase,
     /// A bit for each replica that votes, or may be about to, by its log. 0 while that is closed.
     pub voters: u32,
+    /// The term and index at which its log ends, if that is open.
+    pub last: Option<(u64, u64)>,
     pub terms: Terms,
     /// The newest that it has read at the notary, which may have failed since.
     pub claimed_chain: u64,
@@ -168,10 +170,21 @@ impl Reports {
     /// Without the replicas that were added and do not vote yet: their empty disks have lost
     /// nothing. A change of voters is stored by a majority of the old ones first, so if those kept
     /// their disks, one of them names the new ones. A lost disk may name those of genesis.
+    /// Also without former members that only logs from before their removal name.
     pub fn voters(&self) -> Self {
         let sound = self.answers().filter(|(_, it)| it.is_sound());
         let report = |voter| (voter, self.0.get(&voter).cloned().flatten());
-        match sound.fold(0, |all, (_, it)| all | it.voters) {
+        let members: u32 = self.0.keys().map(|it| 1 << it).sum();
+        let is_outdated = |it: &Report| {
+            let is_later = |other: &Report| other.chain == it.chain && other.last > it.last;
+            it.last.is_some()
+                && (sound.clone()).any(|(_, other)| other.voters != 0 && is_later(other))
+        };
+        let named = |(_, it): (_, &Report)| match is_outdated(it) {
+            true => it.voters & members,
+            false => it.voters,
+        };
+        match sound.clone().map(named).fold(0, |all, it| all | it) {
             0 => self.clone(),
             named => Self(named_by(named).map(report).collect()),
         }

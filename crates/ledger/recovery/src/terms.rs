@@ -5,6 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Elections are rare, so this reaches back past any backup that is worth comparing.
 const KEPT_TERMS: usize = 256;
+/// While the notary takes no tip, the oldest stay too, since its last tip is of one of them.
+const PINNED_TERMS: usize = KEPT_TERMS + 64;
 
 /// The blocks that one leader closed, as far as they are known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,7 +73,19 @@ impl Terms {
         self.0.retain(|it| it.number != term.number);
         let place = self.0.partition_point(|it| it.number < term.number);
         self.0.insert(place, term);
+        if self.0.len() > PINNED_TERMS + KEPT_TERMS {
+            self.0.remove(PINNED_TERMS);
+        }
+    }
+
+    /// The notary has a tip of the newest.
+    pub fn forget_old(&mut self) {
         self.0.drain(..self.0.len().saturating_sub(KEPT_TERMS));
+    }
+
+    /// Whether it has forgotten that term, or would.
+    pub fn is_past(&self, term: &Term) -> bool {
+        self.0.len() >= KEPT_TERMS && term.number < self.0[0].number
     }
 
     /// Block `height` was closed in term `number`.

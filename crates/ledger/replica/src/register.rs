@@ -156,13 +156,18 @@ impl Registrar {
         pending().await
     }
 
-    /// The notary's settled amendments that the ledger lacks, as after a resume without the notary.
+    /// The amendments that the notary or a witness holds and the ledger lacks, as after a resume
+    /// without the notary.
     pub fn lost(&self) -> Vec<SignedAmendment> {
         let mut unknown = self.unknown.lock();
         if !unknown.is_empty() {
             *unknown = Remembered::lacking(&self.register(), &unknown);
         }
-        unknown.clone()
+        // One of this chain is only on its way here.
+        let chain = self.offers.driver.tip.borrow().header.restored_ms;
+        let mut witnessed = self.restore.witnessed();
+        witnessed.retain(|it| it.drafted.chain < chain && !unknown.contains(it));
+        [&unknown[..], &witnessed].concat()
     }
 
     /// While this replica leads, it puts the restrictions of [lost](Self::lost) amendments back in
@@ -192,15 +197,16 @@ impl Registrar {
         let count = lost.len();
         if let Some(control) = notary::unenforced(&self.register(), &lost).first() {
             return Some(format!(
-                "the ledger lacks {count} of the orders that the notary holds, and \"{control}\" is NOT \
-                 in force: run `tally credential publish` at once"
+                "the ledger lacks {count} of the orders that the notary or a witness holds, and \
+                 \"{control}\" is NOT in force: run `tally credential publish` at once"
             ));
         }
         // Only the authority can sign them again, so that they follow what the ledger has taken since.
         if count > 0 {
             return Some(format!(
-                "the ledger lacks {count} of the orders that the notary holds, and the replicas put \
-                 back only revocations and other restrictions: run `tally credential publish`"
+                "the ledger lacks {count} of the orders that the notary or a witness holds, and the \
+                 replicas put back only revocations and other restrictions: run \
+                 `tally credential publish`"
             ));
         }
         if let Some(name) = self.damaged.lock().first() {

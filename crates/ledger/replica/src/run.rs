@@ -329,6 +329,7 @@ async fn start(
         )
         .service(service.into_server(), service::CALLERS)
         .service(restore.service(), restore::CALLERS)
+        .service(restore.witness_service(), restore::WITNESSES)
         .service(roster.service(), tally_node::roster::CALLERS)
         .calls(reads, service::READERS);
     stages.listener = None;

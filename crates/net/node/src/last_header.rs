@@ -81,7 +81,7 @@ fn check(bytes: &[u8], keyring: &Keyring) -> Option<CheckedHeader> {
 }
 
 /// No name comes and goes, so the folder of a running node can still be copied.
-fn write_in_place(path: PathBuf, bytes: &[u8]) -> std::io::Result<()> {
+pub(crate) fn write_in_place(path: PathBuf, bytes: &[u8]) -> std::io::Result<fs::File> {
     let mut options = fs::File::options();
     let file = options
         .write(true)
@@ -89,5 +89,5 @@ fn write_in_place(path: PathBuf, bytes: &[u8]) -> std::io::Result<()> {
         .truncate(false)
         .open(path)?;
     std::os::unix::fs::FileExt::write_all_at(&file, bytes, 0)?;
-    file.set_len(bytes.len() as u64)
+    file.set_len(bytes.len() as u64).map(|()| file)
 }

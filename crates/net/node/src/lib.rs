@@ -27,6 +27,7 @@ pub mod status;
 pub mod testing;
 pub mod threads;
 mod tls;
+pub mod witness;
 
 pub use certificates::{CertificateAuthority, Terms};
 pub use chain::Chain;

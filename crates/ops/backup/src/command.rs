@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tally_cluster::Operator;
+use tally_cluster::{Operator, Waived};
 use tally_node::{NodeFolder, Role};
 use tally_protocol::PublicKey;
 
@@ -87,6 +87,9 @@ enum Command {
         /// The network's folder, or the operator's.
         #[arg(long)]
         dir: PathBuf,
+        /// The place that the notary has moved from is lost, or you have deleted its objects.
+        #[arg(long)]
+        former_is_gone: bool,
     },
     /// After most replicas lost their disks: record that blocks are lost, revoke every revoked key
     /// again, and let the replicas go on. Run it on the operator's machine.
@@ -100,6 +103,9 @@ enum Command {
         /// Go on although the notary cannot be read, or shows no loss.
         #[arg(long, alias = "unnoticed")]
         force: bool,
+        /// Lose the payments that only a backup in the replicas' stores holds.
+        #[arg(long)]
+        give_up_backups: bool,
     },
 }
 
@@ -197,17 +203,25 @@ pub async fn run(args: Args) -> Result<()> {
             );
         }
         Command::SetStore(args) => set_store::run(args)?,
-        Command::AdoptStore { dir } => {
-            Operator::open(&dir)?.adopt_store().await?;
+        Command::AdoptStore {
+            dir,
+            former_is_gone,
+        } => {
+            Operator::open(&dir)?.adopt_store(former_is_gone).await?;
             println!("Every replica has adopted its store and the notary, and is filling them.");
         }
         Command::Resume {
             dir,
             also_revoke,
             force,
+            give_up_backups,
         } => {
             let (operator, _turn) = Operator::open_in_turn(&dir)?;
-            let resumed = operator.resume_after_loss(&also_revoke, force).await?;
+            let waived = Waived {
+                notary: force,
+                backups: give_up_backups,
+            };
+            let resumed = operator.resume_after_loss(&also_revoke, waived).await?;
             for replica in resumed.replaced {
                 println!(
                     "{replica} had a damaged disk or another history. It keeps that in \

@@ -99,9 +99,6 @@ pub async fn run(args: Args) -> Result<()> {
     for prover in drill.nodes_of(Role::Prover) {
         drill.operator().clone().forget(prover)?;
     }
-    println!(
-        "It is stopped. To try it out, run `tally up --dir {dir}`. Use only new wallets there, \
-         since a payment that a real phrase signs is good in the real network too."
-    );
+    println!("It is stopped. To try it out, run `tally up --dir {dir}`.");
     Ok(())
 }

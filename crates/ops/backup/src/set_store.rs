@@ -4,13 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tally_cluster::Operator;
-use tally_history::{KEYS, Settings};
+use tally_history::{AMAZON, KEYS, Settings};
 use tally_node::{NodeFolder, Role, files};
 
 /// Takes `--notary` back.
 const IN_STORE: &str = "in-store";
-/// Takes `--endpoint` back.
-const AMAZON: &str = "amazon";
 
 #[derive(clap::Args)]
 pub struct Args {

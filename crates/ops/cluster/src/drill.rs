@@ -7,14 +7,14 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use tally_node::{Peer, Role, SecretName, amendments};
 use tally_protocol::{
-    Change, Charter, Directive, DrillKeys, FundedAccount, Genesis, Keyring, Member, Register,
-    SealingKey,
+    ChainTime, Change, Charter, Directive, DrillKeys, FundedAccount, Genesis, Keyring, Member,
+    Register, SealingKey,
 };
 use tally_timing::unix_ms;
 use tally_wallet_machine::Seed;
 
 use crate::{
-    Layout, LocalCluster, NetworkSpec, Operator, Place,
+    Layout, LocalCluster, NetworkSpec, Operator, Place, Waived,
     init::{RootSecrets, check, write_folders},
     ports::Reservations,
 };
@@ -64,10 +64,11 @@ impl LocalCluster {
         // The drill's notary is new, and shows no loss.
         // The resume ends by registering the drill's keys, which needs that notary.
         let operator = self.operator();
+        operator.leap_at_least(ChainTime::DRILL_LEAPS.start)?;
         let adopted = crate::retry(crate::loss::START_TIMEOUT, tally_timing::HICCUP, || {
-            operator.adopt_store()
+            operator.adopt_store(false)
         });
-        tokio::try_join!(operator.resume_after_loss(&[], true), adopted)?;
+        tokio::try_join!(operator.resume_after_loss(&[], Waived::FORCED), adopted)?;
         self.operator().take_over_from(restored).await?;
         self.wait_ready(&self.nodes()).await
     }

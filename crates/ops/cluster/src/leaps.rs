@@ -62,6 +62,13 @@ impl ResumesLeap {
 }
 
 impl Operator {
+    /// The next resume takes the clock past so many leaps.
+    pub(crate) fn leap_at_least(&self, leaps: u32) -> Result<()> {
+        self.amend_file(RECORD, |recorded: &mut u32| {
+            *recorded = leaps.max(*recorded)
+        })
+    }
+
     /// Opens the register if this node is a leader that makes no block without its first rulebook.
     pub async fn allow_awaited_leap(&self, status: &NodeStatus) {
         if status.details["awaits_upgrade"] == true {

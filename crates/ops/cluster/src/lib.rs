@@ -46,7 +46,7 @@ pub use funding::Funded;
 pub use init::{NetworkSpec, Route, init};
 pub use layout::{Layout, Place, Shape};
 pub use local::{Exit, LocalCluster};
-pub use loss::running_chain;
+pub use loss::{Waived, running_chain};
 pub use notary::NotaryDown;
 pub use operator::Operator;
 pub use orderer::Orderer;

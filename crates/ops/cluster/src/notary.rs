@@ -2,16 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tally_api::pb::{
-    AdoptStoreRequest, ClaimChainRequest, NotarizedRequest, ReadNotaryRequest,
+    AdoptStoreRequest, ClaimChainRequest, NotarizedRequest, ReadNotaryRequest, WitnessedRequest,
     restore_client::RestoreClient,
 };
-use tally_node::Role;
-use tally_protocol::decode;
-use tally_recovery::{Head, Reports};
+use tally_node::{Role, witness};
+use tally_protocol::{SignedAmendment, decode};
+use tally_recovery::{Head, Phase, Problem, Reports};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::{Instant, timeout, timeout_at};
 use tonic::{Code, Status, transport::Channel};
@@ -72,19 +72,46 @@ impl Operator {
     }
 
     /// Makes the places in the replicas' settings their store and their notary, although those are
-    /// empty or retired. The replicas then fill them.
-    pub async fn adopt_store(&self) -> Result<()> {
-        let members = self.keyring().keys();
+    /// empty or retired. The replicas then fill them. They retire the notary's former place, unless the
+    /// operator says that it is gone.
+    pub async fn adopt_store(&self, former_is_gone: bool) -> Result<()> {
+        let mut members = Vec::from_iter(disks::ask_members(self.folder()).await.0);
+        members.sort_by_key(|(_, disk)| disk.as_ref().is_none_or(|it| it.phase != Phase::Running));
         let mut may_found = !matches!(self.notary_head().await, Ok(Some(_)));
-        for member in &members.replicas {
-            let request = AdoptStoreRequest { may_found };
+        let mut failures = Vec::new();
+        for (replica, _) in members {
+            let request = AdoptStoreRequest {
+                may_found,
+                former_is_gone,
+            };
             let adopt = async |mut it: RestoreClient<Channel>| it.adopt_store(request).await;
-            let adopt = || disks::call(self.folder(), member.index, adopt);
+            let adopt = || disks::call(self.folder(), replica, adopt);
             // It may have just restarted, or resumed.
-            (retry(RESTART, HICCUP, adopt).await).context("this is safe to repeat")?;
-            may_found = false;
+            let adopted = retry(RESTART, HICCUP, adopt).await;
+            may_found &= adopted.is_err();
+            failures.extend(match adopted.map(|it| it.unretired) {
+                Ok(why) if why.is_empty() => None,
+                Ok(why) => Some(format!("replica-{replica}: {}", Problem::Unretired(why))),
+                Err(error) => Some(format!("{error:#}")),
+            });
         }
+        ensure!(
+            failures.is_empty(),
+            "{}\nThe other replicas have adopted their places, and this is safe to repeat",
+            failures.join("\n")
+        );
         Ok(())
+    }
+
+    /// The amendments that witnesses have shown the replicas, and that their ledgers lack.
+    pub(crate) async fn witnessed(&self) -> Result<Vec<SignedAmendment>> {
+        let ask = async |mut replica: RestoreClient<Channel>| {
+            let answer = timeout(RESTART, replica.witnessed(WitnessedRequest {})).await;
+            Some(answer.ok()?.ok()?.into_inner().amendments)
+        };
+        let answers = join_all(self.restore_clients()?.map(ask)).await;
+        let all = Vec::from_iter(BTreeSet::from_iter(answers.into_iter().flatten().flatten()));
+        Ok(witness::genuine(self.genesis(), &all).collect())
     }
 
     /// Disks from before there was a notary cannot tell an upgrade from a rollback beside a bare mount
@@ -105,15 +132,18 @@ impl Operator {
         if self.has_register()? || disks.any(|it| it.knows_the_notary) {
             return Ok(());
         }
-        let found = async |mut replica: RestoreClient<Channel>| {
-            timeout(
-                RESTART,
-                replica.adopt_store(AdoptStoreRequest { may_found: true }),
-            )
-            .await
-        };
         // The replicas' alarms say why it has failed.
-        join_all(self.restore_clients()?.map(found)).await;
+        let mut may_found = true;
+        for mut replica in self.restore_clients()? {
+            let request = AdoptStoreRequest {
+                may_found,
+                former_is_gone: false,
+            };
+            may_found &= !matches!(
+                timeout(RESTART, replica.adopt_store(request)).await,
+                Ok(Ok(_))
+            );
+        }
         Ok(())
     }
 

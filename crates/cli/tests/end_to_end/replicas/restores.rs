@@ -27,7 +27,14 @@ async fn backup(replicas: &Replicas, action: &str, replica: Peer) {
 }
 
 async fn resume(replicas: &Replicas) -> Ran {
-    run(["backup", "resume", "--dir", text(replicas.dir())]).await
+    run([
+        "backup",
+        "resume",
+        "--give-up-backups",
+        "--dir",
+        text(replicas.dir()),
+    ])
+    .await
 }
 
 /// Each of `lost` says what to do, and nobody serves.

@@ -58,7 +58,14 @@ impl Replicas {
     }
 
     pub async fn force_resume(&self) {
-        let resumed = run(["backup", "resume", "--force", "--dir", text(self.dir())]);
+        let resumed = run([
+            "backup",
+            "resume",
+            "--give-up-backups",
+            "--force",
+            "--dir",
+            text(self.dir()),
+        ]);
         resumed.await.success();
     }
 }

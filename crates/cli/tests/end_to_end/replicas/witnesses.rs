@@ -1,9 +1,13 @@
 //! Gateways and dispatchers show a rollback that the notary cannot.
 
-use tally_node::Role;
+use tally_api::Cause;
+use tally_node::{Role, witness};
 
 use super::{ALL, rollbacks::Snapshot};
-use crate::harness::{Network, eventually};
+use crate::{
+    harness::{Network, copy_of_operator, eventually, settle},
+    key_changes::register::tally,
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rollback_that_took_the_notary_along_is_shown_by_one_gateway_or_dispatcher() {
@@ -35,5 +39,46 @@ async fn a_rollback_that_took_the_notary_along_is_shown_by_one_gateway_or_dispat
         }
         network.tally(&["backup", "resume"]).await.success();
         network.wait_ready(&[witness]).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_freeze_that_only_a_gateway_or_dispatcher_has_kept_holds_after_a_resume() {
+    for (role, is_late) in [(Role::Gateway, false), (Role::Dispatcher, true)] {
+        let network = Network::start().await;
+        let (nodes, witness) = (network.nodes(), network.nodes_of(role)[0]);
+        let (earlier, old) = (Snapshot::of(&network), copy_of_operator(network.dir()));
+        nodes.iter().for_each(|it| network.start(*it).unwrap());
+        network.wait_ready(&nodes).await.unwrap();
+        let thief = network.account();
+        let freeze = format!("control freeze {}", thief.id());
+        tally(network.dir(), &freeze).await.success();
+        let file = |node| network.folder_path(node).join(witness::FILE);
+        let is_saved = async || {
+            let saved = std::fs::read(file(witness)).ok()?;
+            saved.windows(32).find(|it| *it == thief.id().0).map(drop)
+        };
+        eventually("the witness has saved the order", is_saved).await;
+        network.kill_all();
+        earlier.roll_back_unnoticed();
+        let others = || nodes.iter().filter(|it| **it != witness);
+        others().for_each(|it| _ = std::fs::remove_file(file(*it)));
+        others().for_each(|it| network.start(*it).unwrap());
+        if !is_late {
+            network.start(witness).unwrap();
+        }
+        tally(old.path(), "backup resume --force").await.success();
+        if is_late {
+            network.start(witness).unwrap();
+        }
+        let is_listed = async || {
+            let rules = network.operator().rules(&[]).await.ok();
+            rules.filter(|it| !it.frozen.is_empty())
+        };
+        eventually("the freeze is back", is_listed).await;
+        let payment = thief.payment(&network.tip().await, &network.issuer(), 1);
+        let call = network.submit(&payment.intent);
+        let refusal = settle(network.reader.client(), call).await.unwrap_err();
+        assert_eq!(refusal.cause(), Cause::Frozen);
     }
 }

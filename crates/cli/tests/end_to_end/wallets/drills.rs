@@ -8,7 +8,7 @@ use tally_node::{NodeFolder, Peer, Role};
 use super::{Person, Town};
 use crate::{
     getting_started::Up,
-    harness::{Ran, eventually, run, text},
+    harness::{Ran, eventually, run, settle, text},
 };
 
 impl Town {
@@ -177,4 +177,28 @@ async fn real_replicas_serve_nobody_from_a_drills_data() {
     swap_disks();
     network.wait_ready(&replicas).await.unwrap();
     issuer.pay(&bob, 5, &[]).await;
+}
+
+#[tokio::test]
+async fn the_real_network_refuses_what_a_real_key_has_signed_in_a_drill() {
+    let (town, _) = Town::start().await;
+    let (network, drill) = (&town.network, town.path("drill"));
+    town.save_a_backup().await;
+    town.drill().await.success();
+    let up = Up::start(&drill).await;
+    let reader = Operator::open(&drill).unwrap().reader().unwrap();
+    let there = eventually("the drill serves", async || reader.tip().await.ok()).await;
+    up.ctrl_c().await;
+    let (payer, here) = (network.account(), network.tip().await);
+    let send_until = async |deadline| {
+        let signed = payer.sign(tally_kernel::Draft {
+            deadline,
+            ..payer.draft(&here)
+        });
+        settle(network.reader.client(), network.prove(&signed)).await
+    };
+    let refusal = send_until(there.clock_ms + 20_000).await.unwrap_err();
+    assert!(refusal.to_string().contains("signed in a drill"));
+    let with_no_end = send_until(u64::MAX).await.unwrap();
+    assert!(matches!(with_no_end, tally_protocol::Outcome::Committed(_)));
 }

@@ -44,7 +44,10 @@ impl Town {
             .nodes()
             .into_iter()
             .for_each(|it| network.start(it).unwrap());
-        network.tally(&["backup", "resume"]).await.success();
+        network
+            .tally(&["backup", "resume", "--give-up-backups"])
+            .await
+            .success();
         network.wait_for_height(old_height + 1).await;
     }
 }

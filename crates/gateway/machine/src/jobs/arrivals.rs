@@ -6,6 +6,7 @@ use std::{
 };
 
 use tally_api::{Call, Cause, Pass, Refusal};
+use tally_protocol::ChainTime;
 
 use super::{
     Ending, JobId, Jobs, Unverified,
@@ -94,6 +95,10 @@ impl<C: Caller> Jobs<C> {
         // A late copy is owed its receipt or its "never", whatever is short.
         if is_decided(chain, &job.intent) {
             return look_up(chain, out, waiter.asker, &job.intent);
+        }
+        if ChainTime::from(job.intent.deadline).is_only_a_drills(chain.tip().clock_ms.into()) {
+            let refusal = Refusal::new(Cause::Malformed, "this was signed in a drill");
+            return refuse(chain, out, waiter.asker, refusal);
         }
         if let Some(refusal) = self.refusal_for(now, &job) {
             return refuse(chain, out, waiter.asker, refusal);

@@ -1,4 +1,6 @@
 mod consensus;
+mod machine;
+mod mishaps;
 mod notary;
 mod operator;
 mod reports;

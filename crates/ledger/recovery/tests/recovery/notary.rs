@@ -119,7 +119,7 @@ fn a_bare_mount_point_takes_nothing_from_a_replica_that_serves() {
     assert!(!notary.has_tip(&tip(0, 1)).unwrap());
     assert!(notary.visit(0).is_err() && notary.orders("").is_err());
     assert!(notary.notarize("01", b"a").is_err());
-    notary.retire().unwrap();
+    assert!(notary.retire().is_err() && notary.prune(&tip(0, 1)).is_err());
     assert!(notary.0.objects.borrow().is_empty());
 }
 
@@ -146,10 +146,43 @@ fn a_retired_place_is_not_believed_though_a_copy_of_it_is() {
     assert!(old.head().is_err() && old.visit(0).unwrap().is_retired);
     let new = Notary(Store {
         objects: old.0.objects.clone(),
-        location: "new",
+        location: "new".into(),
         ..Store::default()
     });
     assert_eq!(new.head().unwrap().unwrap().tip, Some(tip(0, 1)));
     old.adopt(0).unwrap();
     assert_eq!(old.head().unwrap(), new.head().unwrap());
+}
+
+#[test]
+fn a_reading_of_a_bucket_that_keeps_versions_passes_only_the_last_hour_of_deleted_tips() {
+    let notary = Notary(Store {
+        keeps_versions: true,
+        ..Store::default()
+    });
+    notary.begin().unwrap();
+    for second in 0..20_000 {
+        let tip = tip(70 * (second / 15_000), 8 * (second % 15_000));
+        notary.add_tip(&tip).unwrap();
+        if second % 10 == 0 {
+            notary.prune(&tip).unwrap();
+            notary.0.passed.set(0);
+            assert_eq!(notary.head().unwrap().unwrap().tip, Some(tip));
+            assert!(notary.0.passed.get() < 3600, "after {second} s");
+        }
+    }
+    (notary.0.objects.borrow_mut()).retain(|name, _| !name.starts_with("tips"));
+    notary.add_tip(&tip(0, 1)).unwrap();
+    assert_eq!(notary.head().unwrap().unwrap().tip, Some(tip(0, 1)));
+}
+
+#[test]
+fn replicas_meet_only_in_one_place_and_found_nothing_by_that() {
+    let notary = Notary(Store::default());
+    let meet = |me| notary.meet(me, (0..3).filter(|it| *it != me)).is_ok();
+    notary.0.set_unmounted(true);
+    assert!(!meet(2));
+    notary.0.set_unmounted(false);
+    assert_eq!([0, 1, 0, 2, 0].map(meet), [false, false, false, true, true]);
+    assert_eq!(notary.head().unwrap(), None);
 }

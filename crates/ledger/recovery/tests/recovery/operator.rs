@@ -97,7 +97,14 @@ impl World {
         reports
             .all(|it| it.phase == Phase::Stopped { at: after })
             .then_some(())?;
-        let read = |it: &usize| self.machine(*it)?.credit(self.notary.head().ok()?).ok();
+        let read = |it: &usize| {
+            let head = self
+                .notary
+                .head()
+                .ok()
+                .filter(|_| self.disks[*it].old_place.is_none());
+            self.machine(*it)?.credit(head?).ok()
+        };
         let readings: Option<Vec<_>> = self.members().iter().map(read).collect();
         let notary = readings.and_then(|it| it[0]);
         if notary.is_none() && !may_force {
@@ -231,6 +238,11 @@ impl World {
             self.notary.0.hidden.borrow().is_empty(),
             "a bare mount point was written to",
         )?;
+        for replica in self.members() {
+            if self.disks[replica].old_place.take().is_some() {
+                self.kill(replica);
+            }
+        }
         let mut emptied = Vec::new();
         // Each of five disks may take two refusals and its emptying.
         for _ in 0..20 {

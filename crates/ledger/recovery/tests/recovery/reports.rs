@@ -95,3 +95,14 @@ fn a_replica_of_release_0_4_0_vouches_only_if_it_has_caught_up_and_is_not_held()
         [true, false, false]
     );
 }
+
+#[test]
+fn a_log_that_has_missed_a_removal_holds_up_no_empty_disk() {
+    let admits = |stale_end| {
+        let log = |voters, last| kept(Phase::Rejoining, voters).map(|it| Report { last, ..it });
+        let all = [log(0b111, Some((2, 90))), empty(), log(0b11111, stale_end)];
+        reports(all).chain_to_join().is_some()
+    };
+    let ends = [Some((1, 95)), Some((2, 89)), Some((2, 91)), None];
+    assert_eq!(ends.map(admits), [true, true, false, false]);
+}

@@ -1,4 +1,4 @@
-//! A seeded search through kills, a failing store, stale folders, restores, rollbacks, changes of
+//! A seeded search through kills, the store's mishaps, stale folders, restores, rollbacks, changes of
 //! members and interrupted resumes. Each rule that is taken out must make it fail.
 
 use std::collections::BTreeMap;
@@ -54,6 +54,8 @@ pub enum Without {
     NewVoters,
     /// A new chain serves before it has recorded the loss.
     Recording,
+    /// A notary that has moved is left as it was.
+    Retiring,
 }
 
 struct Run {
@@ -87,7 +89,7 @@ impl Run {
         let world = &mut self.world;
         let replica = *world.members().choose(&mut world.random).unwrap();
         let has_operator = world.faults > Faults::Kills;
-        match world.random.random_range(0..34) {
+        match world.random.random_range(0..38) {
             0..3 => _ = world.settle()?,
             3..6 => world.start(replica),
             6..8 => world.read_notary(replica),
@@ -124,6 +126,14 @@ impl Run {
             29..32 if has_operator => self.spoil_disks(replica),
             32 if world.faults == Faults::UnnoticedRollbacks => self.fork()?,
             33 => (0..8).for_each(|_| world.step_resume()),
+            34 => world.read_notary_slowly(replica),
+            35 => self.move_the_notary()?,
+            36 if world.faults == Faults::UnnoticedRollbacks => world.damage_the_notary(),
+            37 if world.faults == Faults::UnnoticedRollbacks => {
+                if let Some(snapshot) = self.snapshots.choose(&mut world.random) {
+                    world.bring_back_the_notary(snapshot.notary.clone());
+                }
+            }
             _ => {}
         }
         Ok(())
@@ -160,6 +170,7 @@ impl Run {
                 }
                 (2, Some(Snapshot { disks, .. })) => {
                     disk = disks[replica].clone();
+                    disk.old_place = None;
                     disk.record = disk.record.restored(disk.blocks.len() as u64);
                 }
                 (4.., Some(Snapshot { disks, .. })) if may_roll_back => {
@@ -192,6 +203,18 @@ impl Run {
         world.notary.0.delayed.take();
         (world.claimed, world.notarized) = before.known;
         world.settle().map(drop)
+    }
+
+    /// Every snapshot so far then names the old place.
+    fn move_the_notary(&mut self) -> Checked {
+        let (before, old_place) = (Snapshot::of(&mut self.world), self.world.former.len());
+        self.snapshots.push(before);
+        let is_unmounted = self.world.random.random();
+        if self.world.move_the_notary(is_unmounted)? {
+            let disks = self.snapshots.iter_mut().flat_map(|it| &mut it.disks);
+            disks.for_each(|it| _ = it.old_place.get_or_insert(old_place));
+        }
+        Ok(())
     }
 
     /// Or only its tips. Folders from before there was one would take the empty notary for new.
@@ -301,4 +324,5 @@ fails_without! {
     a_resume_needs_the_ids_of_terms: TermIds, UnnoticedRollbacks, "a resume has dropped a payment";
     a_resume_must_reset_the_voters: NewVoters, LostDisks, "a wait never ends";
     a_loss_must_be_recorded_first: Recording, LostDisks, "a loss is not recorded";
+    a_former_notary_must_be_retired: Retiring, UnnoticedRollbacks, "a rollback is served";
 }

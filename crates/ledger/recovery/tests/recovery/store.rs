@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
 };
 
@@ -16,8 +16,12 @@ pub struct Store {
     pub is_unmounted: Cell<bool>,
     /// It says that it has taken each write, and keeps none.
     pub drops_writes: Cell<bool>,
-    pub location: &'static str,
+    pub location: String,
     pub calls: Cell<u64>,
+    pub keeps_versions: bool,
+    /// If so, their names, and how many of those listings have walked past.
+    pub deleted: RefCell<BTreeSet<String>>,
+    pub passed: Cell<usize>,
     /// Every call from this one on fails.
     pub fails_from: Cell<Option<u64>>,
     /// Writes that have failed, and may yet arrive.
@@ -63,20 +67,34 @@ impl Objects for Store {
         Ok(self.objects.borrow().get(name).cloned())
     }
 
-    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+    fn list(&self, folder: &str, after: Option<&str>) -> io::Result<Vec<String>> {
         self.call()?;
         let (objects, prefix) = (self.objects.borrow(), format!("{folder}/"));
+        let (start, deleted) = (
+            format!("{prefix}{}", after.unwrap_or("")),
+            self.deleted.borrow(),
+        );
+        let passed = deleted
+            .range(start..)
+            .take_while(|it| it.starts_with(&prefix));
+        self.passed.set(self.passed.get() + passed.count());
         let names = objects.keys().filter_map(|it| it.strip_prefix(&prefix));
-        Ok(names.map(str::to_owned).collect())
+        Ok(names
+            .filter(|it| Some(*it) > after)
+            .map(str::to_owned)
+            .collect())
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
         self.call()?;
         self.objects.borrow_mut().remove(name);
+        if self.keeps_versions {
+            self.deleted.borrow_mut().insert(name.to_owned());
+        }
         Ok(())
     }
 
     fn location(&self) -> &str {
-        self.location
+        &self.location
     }
 }

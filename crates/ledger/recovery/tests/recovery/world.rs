@@ -58,6 +58,8 @@ impl Default for Members {
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
     pub charter: Members,
+    /// Its settings name this one of the [`former`](World::former) places.
+    pub old_place: Option<usize>,
     pub record: Record,
     pub has_log: bool,
     pub is_damaged: bool,
@@ -81,6 +83,8 @@ pub struct Process {
     pub gate: Gate,
     /// The last that it has read.
     pub tip: Option<Tip>,
+    /// It is on its way from a slow store.
+    pub late_reading: Option<Result<Option<Head>, String>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -102,6 +106,8 @@ pub struct World {
     /// With its chain and term.
     pub leader: Option<(usize, u64, u64)>,
     pub notary: Notary<Store>,
+    /// The places that it has moved from.
+    pub former: Vec<Notary<Store>>,
     /// The operator's.
     pub charter: Members,
     pub leaves: u32,
@@ -126,6 +132,7 @@ impl World {
             processes: Default::default(),
             leader: None,
             notary: Notary(Store::default()),
+            former: Vec::new(),
             charter: Members::default(),
             leaves: FIRST,
             resume: Resume::Idle,
@@ -170,6 +177,10 @@ impl World {
         Some(&self.processes[replica].as_ref()?.machine)
     }
 
+    pub fn notary_of(&self, replica: usize) -> &Notary<Store> {
+        (self.disks[replica].old_place).map_or(&self.notary, |it| &self.former[it])
+    }
+
     pub fn gate(&self, replica: usize) -> Gate {
         (self.processes[replica].as_ref()).map_or(Gate::LogClosed, |it| it.gate)
     }
@@ -196,11 +207,13 @@ impl World {
         if self.processes[replica].is_some() {
             return;
         }
+        let notary = self.notary_of(replica).0.location.clone();
         let disk = &mut self.disks[replica];
         if let Some(record) = disk.record.after_replacing() {
             *disk = Disk {
                 record,
                 charter: disk.charter,
+                old_place: disk.old_place,
                 ..Disk::default()
             };
         }
@@ -212,7 +225,7 @@ impl World {
                 false => Contents::Blocks,
             },
             has_usable_log: disk.has_log && !disk.is_damaged,
-            notary: "the store".to_owned(),
+            notary,
         };
         if self.lacks(Without::RememberingTheNotary) {
             found.record.notary = None;
@@ -222,6 +235,7 @@ impl World {
             machine,
             gate,
             tip: None,
+            late_reading: None,
         });
         if self.leaves >> replica & 1 == 1 || self.lacks(Without::Leave) {
             self.tell(replica, |it| it.handle_leave(Leave::Found));
@@ -330,7 +344,7 @@ impl World {
             chain: 0,
             tip: self.notarized.map(of_no_chain),
         }));
-        let reading = match self.notary.head().map_err(|it| it.to_string()) {
+        let reading = match self.notary_of(replica).head().map_err(|it| it.to_string()) {
             Ok(Some(_)) if self.lacks(Without::Notary) => blank,
             Err(_) if self.lacks(Without::WaitingForTheNotary) && self.notarized.is_some() => blank,
             reading => reading,
@@ -358,7 +372,7 @@ impl World {
             position,
             term: terms.get(position.0),
         };
-        let Ok(Visit { head, .. }) = self.notary.visit(chain) else {
+        let Ok(Visit { head, is_retired }) = self.notary_of(replica).visit(chain) else {
             return;
         };
         if !self.lacks(Without::Notary) && !self.lacks(Without::ComparingTheTip) {
@@ -367,10 +381,17 @@ impl World {
         }
         let may_write =
             |it: &Recovery| it.may_serve() && !head.tip.is_some_and(|tip| it.doubts(&tip.into()));
-        if self.machine(replica).is_some_and(may_write) && self.notary.add_tip(&tip).is_ok() {
-            (self.claimed, self.notarized) = (chain, Some(tip));
+        if self.machine(replica).is_some_and(may_write)
+            && self.notary_of(replica).add_tip(&tip).is_ok()
+        {
+            if self.disks[replica].old_place.is_none() {
+                (self.claimed, self.notarized) = (chain, Some(tip));
+            }
             self.tell(replica, |it| it.handle_written(tip));
-            _ = self.notary.prune(&tip);
+            if !is_retired {
+                self.retire_the_former(replica);
+            }
+            _ = self.notary_of(replica).prune(&tip);
         }
     }
 

@@ -60,6 +60,7 @@ impl Blocks {
             found,
             unread,
             newest: Some(id_of(&newest)),
+            account_root: Bytes::copy_from_slice(&newest.account_root.0),
             last_paid: Some(id_of(&self.last_paid(newest))),
             ..HeldBlocks::default()
         })

@@ -59,6 +59,14 @@ pub fn examine(
         ];
         record.chain = shown.into_iter().fold(record.chain, u64::max);
     }
+    let notary = &storage.notary.0;
+    if let Some(place) = record
+        .notary
+        .as_mut()
+        .filter(|it| notary.was_recorded_as(it))
+    {
+        place.clone_from(&notary.location);
+    }
     if stored.unwrap_or_default() != record {
         save(data, &record)?;
     }
@@ -75,7 +83,7 @@ pub fn examine(
         record,
         contents,
         has_usable_log: has_log && log == LogFault::None,
-        notary: storage.notary.0.location.clone(),
+        notary: notary.location.clone(),
     })
 }
 

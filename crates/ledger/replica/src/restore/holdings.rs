@@ -1,9 +1,12 @@
 //! Tells a resume of every block on this disk. A killed replica's last ones are only in its log.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
-use tally_api::pb::{GetBlocksRequest, HeldBlocks, ListedBlock};
+use tally_api::pb::{GetBlocksRequest, HeldBlocks, ListedBlock, StoredBackup};
 use tally_consensus::{Position, read_served};
 use tally_files::is_damage;
+use tally_history::{Backup, Settings, Store};
 use tally_ledger::{Ledger, View};
 use tally_proof::Verifier;
 use tally_protocol::Header;
@@ -29,9 +32,8 @@ struct Replayed {
 impl Restore {
     /// Blocks on the disk. It is exact only while the replica waits, with its log closed.
     pub(super) fn held_blocks(&self, asked: &GetBlocksRequest) -> Result<HeldBlocks> {
-        let running = self.driver.get().map(|it| it.tip.borrow().clone());
-        let tip = running.clone().or_else(|| self.first_tip.upgrade());
-        let tip = tip.context("it is starting: run this again")?;
+        let is_running = self.driver.get().is_some();
+        let tip = self.tip().context("it is starting: run this again")?;
         let Report {
             chain,
             contents,
@@ -42,7 +44,7 @@ impl Restore {
         let (replayed, is_damaged) = match self.replay_after(&tip, asked) {
             Ok(replayed) => (replayed, is_damaged),
             // The log may have been purged meanwhile.
-            Err(_) if running.is_some() => (Replayed::default(), is_damaged),
+            Err(_) if is_running => (Replayed::default(), is_damaged),
             Err(error) if is_damaged || error.downcast_ref().is_some_and(is_damage) => {
                 (Replayed::default(), true)
             }
@@ -68,6 +70,27 @@ impl Restore {
             listed,
             ..held.context("its newest block cannot be read")?
         })
+    }
+
+    /// The newest of each chain from `least_chain` on. Blocks on the store.
+    pub(super) fn stored_backups(&self, least_chain: u64) -> Result<Vec<StoredBackup>> {
+        let Some(store) = Store::of(&self.folder, &Settings::of(&self.folder)?)? else {
+            return Ok(Vec::new());
+        };
+        let all = Backup::all(&store).with_context(|| format!("cannot read {}", store.name()))?;
+        let newest = BTreeMap::from_iter(all.into_iter().map(|it| (it.chain, it)));
+        let describe = |(_, backup): (_, &Backup)| {
+            let header = backup.header(&store, self.folder.path()).ok();
+            StoredBackup {
+                chain: backup.chain,
+                height: backup.height,
+                account_root: header
+                    .into_iter()
+                    .flat_map(|it| it.account_root.0)
+                    .collect(),
+            }
+        };
+        Ok(newest.range(least_chain..).map(describe).collect())
     }
 
     fn replay_after(&self, tip: &Tip, asked: &GetBlocksRequest) -> Result<Replayed> {

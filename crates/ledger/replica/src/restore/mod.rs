@@ -5,10 +5,12 @@ mod blocks;
 mod data;
 mod holdings;
 mod markers;
+mod moving;
 mod notary;
 mod peers;
 mod service;
 mod tips;
+mod witnesses;
 
 use std::{
     sync::{Arc, OnceLock, Weak},
@@ -22,7 +24,7 @@ use tally_consensus::{Bodies, Consensus, Position, ReplicaSet};
 use tally_files::{create_folder, with_remote_reads};
 use tally_history::NotaryStore;
 use tally_node::{Chain, FirstStart, InternalServer, NodeFolder, NodeStatus, Role, status};
-use tally_protocol::PublicKey;
+use tally_protocol::{PublicKey, SignedAmendment};
 use tally_recovery::{Leave, Notary, Output, Phase, Problem, Recovery, Report, Sighting, Term};
 use tally_timing::{RESTART, SLOWEST_ANSWER};
 use tokio::{
@@ -37,6 +39,7 @@ use self::blocks::Blocks;
 pub use self::{
     data::{REPLACED, finish_replacing, mark_restored, read_record},
     tips::{LEADER_WRITES_EVERY, LONGEST_VISIT, VISIT_EVERY},
+    witnesses::WITNESSES,
 };
 use crate::{
     driver::Driver,
@@ -62,6 +65,8 @@ pub struct Restore {
     folder: NodeFolder,
     notary: Notary<NotaryStore>,
     health: Mutex<tips::Health>,
+    /// The amendments that witnesses have shown.
+    witnessed: Mutex<Vec<SignedAmendment>>,
     blocks: Blocks,
     /// The log's.
     bodies: Bodies,
@@ -121,6 +126,7 @@ impl Restore {
             folder: folder.clone(),
             notary: storage.notary.clone(),
             health: tips::Health::new().into(),
+            witnessed: Mutex::default(),
             blocks,
             bodies: storage.bodies.clone(),
             first_tip: Arc::downgrade(tip),
@@ -135,7 +141,9 @@ impl Restore {
 
         let stop = CancellationToken::new();
         let _stops_server = stop.drop_guard_ref();
-        let server = InternalServer::new(&folder.tls).service(restore.service(), CALLERS);
+        let server = InternalServer::new(&folder.tls)
+            .service(restore.service(), CALLERS)
+            .service(restore.witness_service(), WITNESSES);
         let meanwhile = TcpListener::from_std(listener.try_clone()?)?;
         let serve = async {
             // Most starts wait for less, and a peer that had connected would have to do so again.
@@ -213,6 +221,12 @@ impl Restore {
         timeout(SLOWEST_ANSWER, settled).await.unwrap_or(Ok(false))
     }
 
+    /// `None` between the end of the wait and the start of the driver.
+    fn tip(&self) -> Option<Arc<Tip>> {
+        let running = self.driver.get().map(|it| it.tip.borrow().clone());
+        running.or_else(|| self.first_tip.upgrade())
+    }
+
     /// Gives the machine the hashes that it wants.
     async fn compare_blocks(self: &Arc<Self>) -> Result<()> {
         let mut compared = None;
@@ -259,11 +273,12 @@ impl Restore {
         loop {
             let tip = tips.borrow_and_update().clone();
             let terms = Vec::from_iter(std::iter::from_fn(|| new_terms.try_recv().ok()));
+            // The voters must be at least as new.
+            let last = log.last().map(|it| (it.term, it.index));
             let (voters, is_caught_up) = (
                 log.status().borrow().possible_voters,
                 driver.ask(Replica::is_caught_up),
             );
-            let last = log.last().map(|it| (it.term, it.index));
             let (told, leader) = (tip.clone(), driver.clone());
             let wanted = self.tell(move |machine| {
                 (terms.into_iter())

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::Restore;
-use crate::links::Links;
+use crate::links::{self, Links};
 
 const READ_EVERY: Duration = HICCUP.saturating_mul(5);
 
@@ -55,10 +55,24 @@ impl Restore {
         let mut shown = self.shown.subscribe();
         loop {
             shown.wait_for(|it| it.would_begin).await?;
-            let reading = self.ask_notary(Notary::begin).await;
+            let reading = match self.meet_peers().await {
+                Ok(()) => self.ask_notary(Notary::begin).await,
+                Err(why) => Err(why),
+            };
             self.tell(|it| it.handle_founded(reading)).await?;
-            sleep(READ_EVERY).await;
+            sleep(HICCUP).await;
         }
+    }
+
+    /// Shows that every replica has the same notary, unless each is meant to have its own.
+    pub(super) async fn meet_peers(&self) -> Result<(), String> {
+        let me = self.folder.config.index;
+        let others = links::members(&self.folder).without(me);
+        self.ask_notary(move |notary| match notary.0.is_own {
+            true => Ok(()),
+            false => notary.meet(me, others.iter()),
+        })
+        .await
     }
 
     /// Otherwise one replica that cannot reach it would keep all the others waiting.

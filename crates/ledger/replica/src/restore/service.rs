@@ -6,9 +6,10 @@ use anyhow::{Error, Result, ensure};
 use tally_api::{
     adopt_charter,
     pb::{
-        AdoptStoreRequest, AdoptStoreResponse, BeginRequest, ClaimChainRequest, ClaimChainResponse,
-        Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss, NotarizedOrder, NotarizedOrders,
-        NotarizedRequest, NotaryHead, ReadNotaryRequest,
+        AdoptStoreRequest, AdoptStoreResponse, Amendments, BeginRequest, ClaimChainRequest,
+        ClaimChainResponse, Disk, GetBackupsRequest, GetBlocksRequest, GetDiskRequest, HeldBlocks,
+        Loss, MeetRequest, MeetResponse, NotarizedOrder, NotarizedOrders, NotarizedRequest,
+        NotaryHead, ReadNotaryRequest, StoredBackups, WitnessedRequest,
         restore_server::{self, RestoreServer},
     },
 };
@@ -88,6 +89,11 @@ impl restore_server::Restore for Service {
         respond(self.0.head().await)
     }
 
+    async fn meet(&self, request: Request<MeetRequest>) -> Served<MeetResponse> {
+        from_operator(request)?;
+        respond(self.0.meet_peers().await.map(|()| MeetResponse {}))
+    }
+
     async fn begin(&self, request: Request<BeginRequest>) -> Served<Disk> {
         from_operator(request)?;
         let leave = self.0.usable(Leave::Given);
@@ -99,6 +105,19 @@ impl restore_server::Restore for Service {
         let (asked, restore) = (from_operator(request)?, self.0.clone());
         let held = spawn_blocking(move || with_remote_reads(|| restore.held_blocks(&asked))).await;
         respond(held.map_err(Error::from).flatten())
+    }
+
+    async fn get_backups(&self, request: Request<GetBackupsRequest>) -> Served<StoredBackups> {
+        let (asked, restore) = (from_operator(request)?, self.0.clone());
+        let backups = spawn_blocking(move || restore.stored_backups(asked.least_chain)).await;
+        let backups = backups.map_err(Error::from).flatten();
+        respond(backups.map(|backups| StoredBackups { backups }))
+    }
+
+    async fn witnessed(&self, request: Request<WitnessedRequest>) -> Served<Amendments> {
+        from_operator(request)?;
+        let amendments = Vec::from_iter(self.0.witnessed().iter().map(|it| encode(it).into()));
+        Ok(Amendments { amendments }.into())
     }
 
     async fn announce(&self, request: Request<Loss>) -> Served<Disk> {
@@ -117,8 +136,7 @@ impl restore_server::Restore for Service {
     }
 
     async fn adopt_store(&self, request: Request<AdoptStoreRequest>) -> Served<AdoptStoreResponse> {
-        let adopted = self.0.adopt_store(from_operator(request)?.may_found).await;
-        respond(adopted.map(|()| AdoptStoreResponse {}))
+        respond(self.0.adopt_store(from_operator(request)?).await)
     }
 
     async fn notarized(&self, request: Request<NotarizedRequest>) -> Served<NotarizedOrders> {

@@ -4,14 +4,12 @@
 //! other calls leave no gap between them.
 
 use std::{
-    io,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Error, Result};
 use tally_consensus::Consensus;
-use tally_history::NotaryStore;
 use tally_node::metrics::{self, Gauge};
 use tally_recovery::{Problem, RETIRED, Tip, Visit};
 use tally_timing::RESTART;
@@ -37,10 +35,11 @@ const LONGEST_MOVE: Duration = RESTART.saturating_mul(30);
 pub struct Health {
     tips: Duty,
     visits: Duty,
-    retired_since: Option<Instant>,
+    /// When it is an alarm that the notary is retired.
+    retired_until: Option<Instant>,
     /// The last visit missed a tip that a peer had written.
     is_unshared: bool,
-    unretired: Option<String>,
+    pub unretired: Option<String>,
 }
 
 impl Health {
@@ -48,14 +47,14 @@ impl Health {
         Self {
             tips: Duty::within(LONGEST_GAP),
             visits: Duty::within(LONGEST_VISIT),
-            retired_since: None,
+            retired_until: None,
             is_unshared: false,
             unretired: None,
         }
     }
 
     pub fn problem(&self, now: Instant) -> Option<Problem> {
-        let is_left_behind = (self.retired_since).is_some_and(|it| now > it + LONGEST_MOVE);
+        let is_left_behind = self.retired_until.is_some_and(|it| now >= it);
         let failure = self.visits.fault(now).or_else(|| self.tips.fault(now));
         (failure.or_else(|| is_left_behind.then(|| RETIRED.to_owned())))
             .map(Problem::NotNotarized)
@@ -170,19 +169,24 @@ impl<'a> Writer<'a> {
         let Some((_, own)) = self.write().await? else {
             return Ok(false);
         };
+        // No step of a move takes a replica to a retired place.
+        let has_moved = restore.tell(|it| it.former_notary().is_some()).await?;
+        let patience = if has_moved {
+            Duration::ZERO
+        } else {
+            LONGEST_MOVE
+        };
         let found = head.tip.filter(|it| it.chain == own.chain);
         {
             let mut health = restore.health.lock();
             health.is_unshared = found.map_or(0, |it| it.height) < owed && !restore.notary.0.is_own;
-            health.retired_since =
-                is_retired.then(|| health.retired_since.unwrap_or_else(Instant::now));
+            let due = Instant::now() + patience;
+            health.retired_until = is_retired.then(|| health.retired_until.unwrap_or(due));
         }
         // To a replica with outdated settings, the former place is the one in use.
-        let retired = match is_retired {
-            true => Ok(()),
-            false => self.retire_the_former().await,
-        };
-        restore.health.lock().unretired = retired.err().map(|it| format!("{it:#}"));
+        if !is_retired {
+            restore.retire_the_former(false).await?;
+        }
         let pruned = restore.ask_notary(move |it| it.prune(&own)).await;
         pruned.map(|()| true).map_err(Error::msg)
     }
@@ -218,19 +222,6 @@ impl<'a> Writer<'a> {
         Ok(Some((at, tip)))
     }
 
-    async fn retire_the_former(&self) -> Result<()> {
-        let restore = self.restore;
-        let Some(place) = restore.tell(|it| it.former_notary()).await? else {
-            return Ok(());
-        };
-        let former = NotaryStore::former(&restore.folder, place.clone()).context(place.clone())?;
-        let retired = restore
-            .ask_notary(move |_| io::Result::Ok(former.retire()))
-            .await;
-        retired.map_err(Error::msg)?.context(place)?;
-        restore.tell(|it| it.handle_retired()).await
-    }
-
     /// Unless the replica does not serve, or its last block is of an earlier term.
     fn newest(&self) -> Option<Tip> {
         self.driver.serving_tip().ok()?;
@@ -247,37 +238,5 @@ impl<'a> Writer<'a> {
             position: (close.term, close.index),
             term: self.restore.shown.borrow().report.terms.get(close.term),
         })
-    }
-}
-
-impl Restore {
-    /// The operator says that the places in the settings are the right ones, whatever they lack.
-    pub(super) async fn adopt_store(self: &Arc<Self>, may_found: bool) -> Result<()> {
-        let shown = self.shown.borrow().clone();
-        // A replica that waits would take the old tips there for the network's newest.
-        ensure!(
-            shown.may_serve || !shown.report.knows_the_notary,
-            "it does not serve: `tally status` says why"
-        );
-        let adopted = self.ask_notary(move |notary| {
-            let was_readable = notary.head().is_ok();
-            if may_found || notary.0.is_own {
-                notary.adopt(shown.report.chain)?;
-            }
-            notary.head().map(|head| (head, was_readable))
-        });
-        let (head, was_readable) = adopted.await.map_err(Error::msg)?;
-        ensure!(
-            head.is_some(),
-            "it finds {} empty, and another replica does not: mount it, or correct its node.toml",
-            self.notary.0.name()
-        );
-        // After a move back to a retired place, the next visit has yet to retire the other.
-        if was_readable {
-            self.tell(|it| it.handle_retired()).await?;
-        }
-        let store = self.driver.get().and_then(|it| it.store.get()).cloned();
-        let data = self.folder.data_dir();
-        tokio::task::spawn_blocking(move || store.map_or(Ok(()), |it| it.adopt(&data))).await?
     }
 }

@@ -1,5 +1,6 @@
 //! Going on after a restore that lost blocks, and the record of revocations that makes that safe.
 
+mod backups;
 mod beginning;
 pub(crate) mod disks;
 mod key_sets;
@@ -19,6 +20,7 @@ use tally_recovery::{Head, Phase, Plan, Reports, named_by, plan, time_of_loss};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::sleep;
 
+use self::backups::Backups;
 pub(crate) use self::disks::restore_client;
 pub use self::disks::running_chain;
 use crate::{Operator, directives::upgrade_after, leaps::ResumesLeap, notary::Reading, retry};
@@ -37,6 +39,22 @@ struct Record {
     /// A resume has let the replicas go on, and has steps left that need them to serve.
     #[serde(default)]
     is_resuming: bool,
+}
+
+/// What the operator lets a resume go on without.
+#[derive(Clone, Copy, Default)]
+pub struct Waived {
+    /// And any sign of a loss.
+    pub notary: bool,
+    /// Those that are newer than the disks.
+    pub backups: bool,
+}
+
+impl Waived {
+    pub const FORCED: Self = Self {
+        notary: true,
+        backups: false,
+    };
 }
 
 pub struct Resumed {
@@ -72,14 +90,10 @@ impl Operator {
     }
 
     /// Has the replicas go on to a new chain, which records the loss, has every amendment that the
-    /// notary or this folder holds, and revokes `others`. Returns once they serve. Unless it
-    /// `is_forced`, they must be waiting for this, and the notary must answer.
-    pub async fn resume_after_loss(
-        &self,
-        others: &[PublicKey],
-        is_forced: bool,
-    ) -> Result<Resumed> {
-        let folder = self.folder();
+    /// notary, a witness or this folder holds, and revokes `others`. Returns once they serve. Unless
+    /// the notary is `waived`, they must be waiting for this, and it must answer.
+    pub async fn resume_after_loss(&self, others: &[PublicKey], waived: Waived) -> Result<Resumed> {
+        let (folder, is_forced) = (self.folder(), waived.notary);
         (self.authority()).context("a resume needs the operator's folder, so nothing was done")?;
         let disks = self.ask_every_replica().await?;
         for (replica, disk) in disks::describe_members(folder).await {
@@ -107,7 +121,15 @@ impl Operator {
         }
         // Disks that do not fit together are refused before any replica is stopped.
         let disks = self.ask_every_replica().await?;
-        plan(&disks::holdings(folder, &disks).await?)?;
+        let backups = match waived.backups {
+            true => None,
+            false => Some(Backups::of(folder, &disks, is_forced).await?),
+        };
+        let holdings = disks::holdings(folder, &disks).await?;
+        let first_plan = plan(&holdings)?;
+        (backups.iter()).try_for_each(|it| it.check_none_is_lost(first_plan, &holdings))?;
+        // The stop restarts the replicas, and a witness may be slow to call them again.
+        let witnessed = self.witnessed().await?;
         self.learn_from_gateways().await?;
         self.learn_from_notary(is_forced).await?;
 
@@ -122,7 +144,8 @@ impl Operator {
             first => Some(self.check_nobody_serves(first?.head).await?),
         };
         let head = notary.as_ref().and_then(|it| it.head);
-        let remembered = self.remembered(is_forced).await?;
+        let mut remembered = self.remembered(is_forced).await?;
+        (remembered.settled).extend([witnessed, self.witnessed().await?].concat());
         let holdings = disks::holdings(folder, &disks).await?;
         let Plan { replaced, height } = plan(&holdings).context("the replicas have stopped")?;
         let kept = || holdings.iter().filter(|it| replaced & 1 << it.replica == 0);

@@ -39,6 +39,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     };
     let saving = server.last_header.clone().keep_saving(folder.path().into());
     let _saving = AbortOnDropHandle::new(tokio::spawn(saving));
+    let _witness = AbortOnDropHandle::new(tokio::spawn(tally_node::witness::task(&folder)?));
     monitor::publish_status(server.shared.clone());
     let (ticket_key, shared) = (
         folder.keep_reading(NodeFolder::ticket_key)?,

@@ -127,7 +127,14 @@ async fn a_lost_restriction_yields_to_another_folders_later_lifting() {
         control(second.path(), ["permits", "off"]).await.success();
         replicas.pass_blocks(25).await;
 
-        let resume = ["backup", "resume", "--force", "--dir", text(&first)];
+        let resume = [
+            "backup",
+            "resume",
+            "--give-up-backups",
+            "--force",
+            "--dir",
+            text(&first),
+        ];
         run(resume).await.success();
         let rules = control(&first, ["show", "--json"]).await.json();
         assert_eq!(rules["ceiling"], 5);
@@ -173,7 +180,14 @@ async fn a_resume_undoes_nothing_that_another_folder_ordered_later_in_blocks_tha
     let (first, second) = (replicas.dir(), copy_of_operator(replicas.dir()));
     control(first, ["permits", "on"]).await.success();
     control(second.path(), ["permits", "off"]).await.success();
-    let resume = ["backup", "resume", "--force", "--dir", text(first)];
+    let resume = [
+        "backup",
+        "resume",
+        "--give-up-backups",
+        "--force",
+        "--dir",
+        text(first),
+    ];
     run(resume).await.success();
     let rules = control(first, ["show", "--json"]).await.json();
     assert_eq!(rules["requires_permits"], false);

@@ -8,9 +8,11 @@ mod foreign;
 mod gaps;
 mod logged;
 mod marks;
+mod moves;
 mod notary;
 mod notary_faults;
 mod outages;
+mod resumes;
 mod s3;
 mod saved;
 mod search;
@@ -189,7 +191,14 @@ impl Replicas {
             self.alarm_with(replica, "tally backup resume").await;
         }
         assert!(self.reader.tip().await.is_err());
-        let resumed = run(["backup", "resume", "--dir", text(self.dir())]).await;
+        let resumed = run([
+            "backup",
+            "resume",
+            "--give-up-backups",
+            "--dir",
+            text(self.dir()),
+        ])
+        .await;
         resumed.success();
     }
 

@@ -16,7 +16,14 @@ use crate::{
 
 impl Replicas {
     async fn try_resume(&self) -> Ran {
-        run(["backup", "resume", "--dir", text(self.dir())]).await
+        run([
+            "backup",
+            "resume",
+            "--give-up-backups",
+            "--dir",
+            text(self.dir()),
+        ])
+        .await
     }
 
     pub async fn wait_until_no_alarm(&self) {
@@ -233,7 +240,7 @@ async fn folders_from_before_the_first_start_begin_no_second_chain() {
         FirstStart::of(operator.folder()).grant(replica).unwrap();
     }
     (replicas.assert_start_and_serve_nobody("tally backup resume")).await;
-    assert!(!operator.begin_if_new().await.unwrap());
+    assert!(!operator.begin_if_new(true).await.unwrap());
 }
 
 #[tokio::test]

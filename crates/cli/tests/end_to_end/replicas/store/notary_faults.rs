@@ -12,7 +12,7 @@ use super::{
     settings,
 };
 use crate::{
-    harness::{copy_of_operator, eventually, text},
+    harness::{copy_folder, copy_of_operator, eventually, text},
     key_changes::register::tally,
     replicas::rollbacks::Snapshot,
 };
@@ -77,10 +77,15 @@ async fn a_lost_store_is_marked_and_filled_only_on_the_operators_word() {
 
 #[tokio::test]
 async fn replicas_that_do_not_share_their_notary_say_so() {
-    let mut settings = settings(Some("none"));
-    let store = settings["store"].as_table_mut().unwrap();
-    store.insert("notary".into(), "in-its-own-folder".into());
-    let replicas = Replicas::start_with(settings).await;
+    let replicas = Replicas::start_with(settings(Some("none"))).await;
+    replicas.notarize_the_tip().await;
+    replicas.kill_all();
+    for replica in ALL {
+        let own = replicas.folder_path(replica).join("its-own");
+        copy_folder(&replicas.dir().join("notary"), &own);
+    }
+    replicas.edit_store_settings(|it| _ = it.insert("notary".into(), "its-own".into()));
+    replicas.restart_all().await;
     let is_raised = async || {
         let reports = replicas.operator().reports().await.into_iter();
         reports

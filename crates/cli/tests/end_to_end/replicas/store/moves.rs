@@ -1,0 +1,185 @@
+//! Every way in which a notary leaves a place behind, and a first start beside the wrong one.
+
+use std::{fs, path::Path};
+
+use tally_cluster::{LocalCluster, NetworkSpec, Shape};
+use tally_history::{NotaryStore, Settings};
+use tally_node::Role;
+
+use super::{
+    ALL, Replicas, bucket::Bucket, notary_faults::mount, s3::replicas_with_store_at, settings,
+};
+use crate::{
+    harness::{Ran, TALLY, copy_folder, eventually, text, turn},
+    key_changes::register::tally,
+    replicas::faults::Faults,
+};
+
+impl Replicas {
+    async fn with_notary_at(place: &Path) -> Self {
+        let mut settings = settings(Some("none"));
+        let store = settings["store"].as_table_mut().unwrap();
+        store.insert("notary".into(), text(place).into());
+        let replicas = Self::start_with(settings).await;
+        replicas.notarize_the_tip().await;
+        // Every disk now records that place.
+        replicas.restart_all().await;
+        replicas
+    }
+
+    async fn set_in_turn(&self, setting: &str, value: &str) {
+        self.edit_store_settings(|it| _ = it.insert(setting.into(), value.into()));
+        for replica in ALL {
+            self.restart(replica).await.unwrap();
+        }
+    }
+
+    fn notary(&self) -> tally_recovery::Notary<NotaryStore> {
+        let folder = self.folder(ALL[0]).unwrap();
+        NotaryStore::open(&folder, &Settings::of(&folder).unwrap(), None).unwrap()
+    }
+}
+
+async fn wait_until_retired(notary: &tally_recovery::Notary<NotaryStore>) {
+    let is_retired = async || {
+        notary
+            .head()
+            .err()
+            .filter(|it| it.to_string().contains("has moved"))
+    };
+    eventually("the old place is retired", is_retired).await;
+}
+
+#[tokio::test]
+async fn a_former_notary_that_is_not_mounted_is_an_alarm_until_it_is_retired_or_gone() {
+    let volume = tempfile::tempdir().unwrap();
+    let [point, old, bare, new] = ["point", "old", "bare", "new"].map(|it| volume.path().join(it));
+    mount(&old, &point);
+    let replicas = Replicas::with_notary_at(&point).await;
+    let first = replicas.notary();
+    copy_folder(&old, &new);
+    mount(&bare, &point);
+    replicas.set_in_turn("notary", text(&new)).await;
+    replicas.adopt_store().await.fails_with("--former-is-gone");
+    for replica in ALL {
+        replicas.alarm_with(replica, "the former notary").await;
+    }
+    mount(&old, &point);
+    wait_until_retired(&first).await;
+    replicas.wait_until_no_alarm().await;
+
+    replicas.kill_all();
+    fs::rename(&new, volume.path().join("third")).unwrap();
+    let third = volume.path().join("third");
+    replicas.edit_store_settings(|it| it["notary"] = text(&third).into());
+    replicas.restart_all().await;
+    replicas.alarm_with(ALL[0], "the former notary").await;
+    let forgotten = tally(replicas.dir(), "backup adopt-store --former-is-gone");
+    forgotten.await.success();
+    replicas.wait_until_no_alarm().await;
+}
+
+#[tokio::test]
+async fn adopting_an_empty_place_retires_the_former_even_while_the_first_replica_is_down() {
+    let volume = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|it| volume.path().join(it));
+    let replicas = Replicas::with_notary_at(&old).await;
+    let first = replicas.notary();
+    replicas.set_in_turn("notary", text(&new)).await;
+    replicas.kill(ALL[0]);
+    let adopted = replicas.adopt_store().await;
+    adopted.fails_with("replica-0 does not answer");
+    wait_until_retired(&first).await;
+    replicas.notarize_the_tip().await;
+}
+
+#[tokio::test]
+async fn a_bucket_of_the_same_name_at_another_endpoint_is_another_place() {
+    let (old, new) = (Bucket::start().await, Bucket::start().await);
+    let replicas = replicas_with_store_at(old.address).await;
+    replicas.notarize_the_tip().await;
+    replicas.restart_all().await;
+    let first = replicas.notary();
+    let endpoint = format!("http://{}", new.address);
+    replicas.set_in_turn("endpoint", &endpoint).await;
+    replicas.adopt_store().await.success();
+    wait_until_retired(&first).await;
+    replicas.notarize_the_tip().await;
+}
+
+#[tokio::test]
+async fn a_network_that_was_made_days_ago_begins_only_on_the_operators_word() {
+    let (faults, _turn, dir) = (
+        Faults::new().await,
+        turn().await,
+        tempfile::tempdir().unwrap(),
+    );
+    let spec = NetworkSpec {
+        work_rounds: Some(1),
+        ..NetworkSpec::default()
+    };
+    let cluster = LocalCluster::create(TALLY.as_ref(), dir.path(), Shape::default(), spec).unwrap();
+    let operator = start_apart(&cluster);
+    let status_days_later = async |words: &[&str]| {
+        let mut status = tokio::process::Command::new(TALLY);
+        (status
+            .args(["status", "--dir", text(operator.path())])
+            .args(words))
+        .env("LD_PRELOAD", faults.library())
+        .env("DATE_OFF_BY", "200000");
+        Ran(status.output().await.unwrap())
+    };
+    (status_days_later(&["--wait", "120"]).await).fails_with("add --begin");
+    assert!(!dir.path().join("notary").exists());
+    (status_days_later(&["--wait", "120", "--begin"]).await).success();
+}
+
+/// Its replicas cannot find the operator's leave, as on machines of their own.
+fn start_apart(cluster: &LocalCluster) -> tempfile::TempDir {
+    let apart = tempfile::tempdir().unwrap();
+    copy_folder(cluster.dir(), apart.path());
+    fs::remove_dir_all(cluster.dir().join("operator/first-start")).unwrap();
+    (cluster.nodes().into_iter()).for_each(|node| cluster.start(node).unwrap());
+    apart
+}
+
+#[tokio::test]
+async fn no_network_begins_until_its_replicas_share_their_notary() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    let settings = toml::toml! { store = { notary = "mount-point" } };
+    let spec = NetworkSpec {
+        work_rounds: Some(1),
+        settings: vec![(Role::Replica, settings)],
+        ..NetworkSpec::default()
+    };
+    let [net, shared] = ["net", "shared"].map(|it| dir.path().join(it));
+    let cluster = LocalCluster::create(TALLY.as_ref(), &net, Shape::default(), spec).unwrap();
+    let operator = start_apart(&cluster);
+    let begun = tally(operator.path(), "status --wait 120").await;
+    begun.fails_with("do not share it");
+    for replica in ALL {
+        let point = cluster.folder_path(replica).join("mount-point");
+        fs::remove_dir_all(&point).unwrap();
+        mount(&shared, &point);
+    }
+    tally(operator.path(), "status --wait 120").await.success();
+}
+
+#[tokio::test]
+async fn a_move_back_to_a_retired_place_is_an_alarm_from_its_first_step() {
+    let volume = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|it| volume.path().join(it));
+    let replicas = Replicas::with_notary_at(&old).await;
+    copy_folder(&old, &new);
+    replicas.set_in_turn("notary", text(&new)).await;
+    replicas.adopt_store().await.success();
+    let second = replicas.notary();
+    replicas.edit_store_settings(|it| it["notary"] = text(&old).into());
+    for replica in ALL {
+        replicas.restart(replica).await.unwrap();
+        replicas.alarm_with(replica, "If it is moving back").await;
+    }
+    replicas.adopt_store().await.success();
+    wait_until_retired(&second).await;
+    replicas.wait_until_no_alarm().await;
+}

@@ -1,0 +1,79 @@
+//! The `Witness` service, by which gateways and dispatchers keep the register's amendments, and give
+//! back those that a loss of blocks has taken.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tally_api::pb::{
+    Comparison, Testimony,
+    witness_server::{Witness, WitnessServer},
+};
+use tally_node::{Role, witness::genuine};
+use tally_protocol::{Drafted, Register, SignedAmendment, decode, encode};
+use tally_register::Remembered;
+use tally_timing::{READING_LIFE, RESTART};
+use tokio::time::{sleep, timeout};
+use tonic::{Request, Response, Status};
+
+use super::Restore;
+
+pub const WITNESSES: &[Role] = &[Role::Gateway, Role::Dispatcher];
+
+pub struct Service(Arc<Restore>);
+
+impl Restore {
+    pub fn witness_service(self: &Arc<Self>) -> WitnessServer<Service> {
+        WitnessServer::new(Service(self.clone())).max_decoding_message_size(usize::MAX)
+    }
+
+    /// What witnesses have shown since the start, and the ledger lacks.
+    pub fn witnessed(&self) -> Vec<SignedAmendment> {
+        let mut witnessed = self.witnessed.lock();
+        if let Some(tip) = self.tip().filter(|_| !witnessed.is_empty()) {
+            *witnessed = Remembered::lacking(tip.view.register(), &witnessed);
+        }
+        witnessed.clone()
+    }
+
+    /// A revoked officer's thief could sign anything, and show it through a stolen gateway.
+    fn take_shown(&self, register: &Register, shown: impl Iterator<Item = SignedAmendment>) {
+        let shown = Vec::from_iter(shown);
+        let mut witnessed = self.witnessed.lock();
+        for amendment in Remembered::lacking(register, &shown) {
+            if !(amendment.officer).is_some_and(|it| register.is_revoked(&it.key))
+                && !witnessed.iter().any(|it| it.drafted == amendment.drafted)
+            {
+                witnessed.push(amendment);
+            }
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl Witness for Service {
+    async fn compare(&self, request: Request<Testimony>) -> Result<Response<Comparison>, Status> {
+        let (restore, Testimony { held, shown }) = (&self.0, request.into_inner());
+        let held = decode::<Vec<Drafted>>("stamps", &held);
+        let held = held.map_err(|it| Status::invalid_argument(it.to_string()))?;
+        let register = || {
+            let register = restore.tip().map(|it| it.view.register().clone());
+            register.ok_or_else(|| Status::unavailable("this replica is starting"))
+        };
+        let (first, mut wanted) = (register()?, BTreeSet::from_iter(held));
+        restore.take_shown(&first, genuine(restore.folder.genesis(), &shown));
+        let news = (first.history().iter()).filter(|it| !wanted.remove(&it.drafted));
+        let news = Vec::from_iter(news.map(|it| encode(it).into()));
+        (restore.witnessed().iter()).for_each(|it| _ = wanted.remove(&it.drafted));
+        // What has just been shown, and is still wanted, was refused.
+        if news.is_empty() && (wanted.is_empty() || !shown.is_empty()) {
+            match restore.driver.get().map(|it| it.tip.subscribe()) {
+                Some(mut tip) => {
+                    let amended = tip.wait_for(|it| !Arc::ptr_eq(it.view.register(), &first));
+                    _ = timeout(RESTART, amended).await;
+                }
+                None => sleep(READING_LIFE).await,
+            }
+        }
+        let wanted = encode(&Vec::from_iter(wanted)).into();
+        Ok(Comparison { news, wanted }.into())
+    }
+}

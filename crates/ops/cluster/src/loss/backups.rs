@@ -1,0 +1,64 @@
+//! Keeps a resume from giving up payments that a backup in the replicas' stores still holds.
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use tally_api::pb::{GetBackupsRequest, StoredBackup};
+use tally_node::NodeFolder;
+use tally_recovery::{Holdings, Plan, Reports};
+
+use super::disks;
+
+/// Each with a replica whose store has it.
+pub struct Backups(Vec<(u32, StoredBackup)>);
+
+impl Backups {
+    /// Ask before the disks are compared, since those of a running network get ahead of their backups.
+    /// If the resume `is_forced`, a store may be down.
+    pub async fn of(folder: &NodeFolder, disks: &Reports, is_forced: bool) -> Result<Self> {
+        let least_chain = disks.answers().map(|(_, it)| it.chain).max().unwrap_or(0);
+        let ask = async |replica| {
+            let request = GetBackupsRequest { least_chain };
+            let get = disks::call(folder, replica, async |mut it| {
+                it.get_backups(request).await
+            });
+            (replica, get.await)
+        };
+        let mut backups = Vec::new();
+        for (replica, answer) in join_all(disks.0.keys().copied().map(ask)).await {
+            if answer.is_err() && is_forced {
+                continue;
+            }
+            let stored = answer.context(
+                "a store may hold a backup that is newer than the disks, so nothing was done. Bring \
+                 it back, or add --give-up-backups",
+            )?;
+            backups.extend(stored.backups.into_iter().map(|it| (replica, it)));
+        }
+        Ok(Self(backups))
+    }
+
+    /// Every transaction raises a nonce, so a later backup with the same accounts has only empty blocks.
+    pub fn check_none_is_lost(&self, plan: Plan, disks: &[Holdings]) -> Result<()> {
+        let kept = disks
+            .iter()
+            .filter(|it| plan.replaced & 1 << it.replica == 0);
+        let kept = kept.max_by_key(|it| (it.chain, it.height()));
+        let holds_more = |backup: &StoredBackup| {
+            kept.is_none_or(|kept| {
+                (backup.chain, backup.height) > (kept.chain, kept.height())
+                    && backup.account_root != kept.blocks.account_root
+            })
+        };
+        let lost = self.0.iter().filter(|it| holds_more(&it.1));
+        if let Some((replica, backup)) = lost.max_by_key(|it| (it.1.chain, it.1.height)) {
+            let StoredBackup { chain, height, .. } = backup;
+            bail!(
+                "backup {height} of chain {chain} holds payments that the disks lack, so nothing was \
+                 done. Stop replica-{replica}, move its data away, run `tally backup restore --chain \
+                 {chain}` on its folder, start it, and run this again. To lose those payments for good, \
+                 add --give-up-backups"
+            );
+        }
+        Ok(())
+    }
+}
