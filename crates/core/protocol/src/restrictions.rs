@@ -37,6 +37,10 @@ impl Change {
         }
     }
 
+    pub fn sets_the_same_as(&self, other: &Self) -> bool {
+        self.subject().is_some() && self.subject() == other.subject()
+    }
+
     fn subject(&self) -> Option<Subject<'_>> {
         match self {
             Self::Control(Control::Freeze(it) | Control::Unfreeze(it)) => {
@@ -63,10 +67,8 @@ impl Change {
 impl Amendment {
     /// Whether this is later than a `change` that was `drafted` then, and sets the same thing.
     pub fn overrules(&self, change: &Change, drafted: Drafted) -> bool {
-        let own = change.subject();
         self.drafted > drafted
-            && own.is_some()
-            && self.changes.iter().any(|it| it.as_order().subject() == own)
+            && (self.changes.iter()).any(|it| it.as_order().sets_the_same_as(change))
     }
 }
 

@@ -8,7 +8,8 @@ use std::{
     time::Instant,
 };
 
-use object_store::{ObjectStore, local::LocalFileSystem, path, prefix::PrefixStore};
+use bytes::Bytes;
+use object_store::{ObjectStore, PutMode, local::LocalFileSystem, path, prefix::PrefixStore};
 use tally_files::naming;
 use tokio::{
     sync::{Mutex, OnceCell},
@@ -60,6 +61,24 @@ impl Folder {
         Ok(self.client.get_or_try_init(connect).await?.clone())
     }
 
+    /// Writes an object unless its name is taken. The client does that by a hard link, which SMB shares
+    /// and mounted buckets refuse. There it is written in place, and until then reads as damaged.
+    pub async fn create(&self, name: &path::Path, bytes: Bytes) -> anyhow::Result<()> {
+        let (client, mode) = (self.client().await?, PutMode::Create.into());
+        let error = match client.put_opts(name, bytes.clone().into(), mode).await {
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => return Ok(()),
+            Err(error) => anyhow::Error::from(error),
+        };
+        match error.root_cause().downcast_ref().map(io::Error::kind) {
+            Some(io::ErrorKind::PermissionDenied | io::ErrorKind::Unsupported) => {
+                let path = self.path.join(name.as_ref());
+                let write = move || create_in_place(&path, &bytes).map_err(|it| naming(&path, it));
+                Ok(spawn_blocking(write).await??)
+            }
+            _ => Err(error),
+        }
+    }
+
     /// The client's own listing leaves out an entry that it cannot read, and says nothing.
     pub async fn list(&self, below: &str) -> io::Result<Listing> {
         self.reach().await?;
@@ -89,6 +108,18 @@ fn client_of(folder: &Path) -> anyhow::Result<Arc<dyn ObjectStore>> {
     let below = path::Path::parse(below.ok_or(io::Error::other("its path is not UTF-8"))?)?;
     let client = LocalFileSystem::new_with_prefix(above)?.with_fsync(true);
     Ok(Arc::new(PrefixStore::new(client, below)))
+}
+
+fn create_in_place(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let folder = path.parent().unwrap_or(path);
+    fs::create_dir_all(folder)?;
+    let mut file = match fs::File::create_new(path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(()),
+        file => file?,
+    };
+    io::Write::write_all(&mut file, bytes)?;
+    file.sync_all()?;
+    tally_files::sync_folder(folder)
 }
 
 fn list(folder: &Path) -> io::Result<Listing> {

@@ -23,10 +23,11 @@ mod scrub;
 mod segment_list;
 mod segments;
 mod settings;
+mod skew;
 mod store;
 mod upload;
 
-pub use backups::{Backup, Manifest, SavedFile, open_sealed};
+pub use backups::{Backup, Manifest, SavedFile, digest, open_sealed};
 pub use keeper::{Host, Keeper};
 pub use marks::{MARK, MARK_COPY, forget_mark, read_mark, write_mark};
 pub use notary::NotaryStore;

@@ -16,7 +16,7 @@ use tally_files::SEGMENT_BYTES;
 use tally_node::{NodeFolder, files, names};
 use tally_timing::SLOWEST_ANSWER;
 
-use crate::{folder::Folder, marks::read_mark};
+use crate::{folder::Folder, marks::read_mark, skew::Signer};
 
 const DATA: &str = "data";
 const NO_STORE: &str = "none";
@@ -131,9 +131,16 @@ impl Settings {
         let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
         ensure!(!bucket.is_empty(), "{location} names no bucket");
         let keys = keys.map_or_else(|| Keys::parse(&files::read_text(&node.join(KEYS))?), Ok)?;
+        // Each call of the store has a limit of its own.
+        let options = ClientOptions::new().with_timeout_disabled();
         // With both keys given, the client looks for credentials nowhere else.
         let mut builder = AmazonS3Builder::new()
-            .with_client_options(ClientOptions::new().with_dns_resolver(Arc::new(Names)))
+            .with_client_options(options.with_dns_resolver(Arc::new(Names)))
+            .with_http_connector(Signer {
+                access_key_id: keys.access_key_id.clone(),
+                secret_access_key: keys.secret_access_key.clone(),
+                region: self.region.clone(),
+            })
             .with_bucket_name(bucket)
             .with_region(&self.region)
             // Some providers have no bulk delete, and a bucket with Object Lock demands a checksum.

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
@@ -17,8 +17,11 @@ use parking_lot::Mutex;
 use tally_files::{damaged, is_damage, unless_damaged};
 use tally_node::NodeFolder;
 use tally_protocol::NetworkId;
-use tally_timing::SLOWEST_ANSWER;
-use tokio::runtime::{Builder, Runtime};
+use tally_timing::{SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND};
+use tokio::{
+    runtime::{Builder, Runtime},
+    time::timeout,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -31,6 +34,8 @@ use crate::{
 
 /// A store that takes longer over a piece could not keep up with the peak either.
 pub const CALL_TIMEOUT: Duration = SLOWEST_ANSWER.saturating_mul(5);
+/// A download may take so long while its bytes keep coming.
+const SLOWEST_PIECE: Duration = Duration::from_secs(PIECE_BYTES / SLOWEST_BYTES_PER_SECOND);
 /// A list comes in many pages.
 const LIST_TIMEOUT: Duration = CALL_TIMEOUT.saturating_mul(12);
 /// On the replica's own disk, the store rests this many times as long as each write took.
@@ -180,15 +185,20 @@ impl Store {
 
     /// Writes an object unless its name is taken.
     pub(crate) fn create(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.call_on(name, async |client, path| {
+        let (kind, path) = (self.place.kind.clone(), self.path(name));
+        self.call(CALL_TIMEOUT, async move {
+            let client = match kind {
+                Kind::Folder(folder) => return folder.create(&path, bytes).await,
+                Kind::Bucket(client) => client,
+            };
             let mode = PutMode::Create.into();
-            match client.put_opts(&path, bytes.into(), mode).await {
+            Ok(match client.put_opts(&path, bytes.into(), mode).await {
                 // The client says so for S3's 409 too, which means that nothing was written.
                 Err(refusal @ object_store::Error::AlreadyExists { .. }) => {
                     found(client.head(&path).await)?.map(drop).ok_or(refusal)
                 }
                 written => written.map(drop),
-            }
+            }?)
         })
     }
 
@@ -212,9 +222,14 @@ impl Store {
         decode: impl Fn(Bytes) -> Option<T>,
     ) -> io::Result<Option<T>> {
         unless_damaged(|| {
-            let bytes = self.call_on(name, async |client, path| {
-                found(async { client.get(&path).await?.bytes().await }.await)
-            })?;
+            let bytes = match self.place.kind.clone() {
+                Kind::Bucket(client) => {
+                    self.call(SLOWEST_PIECE, download(client, self.path(name)))?
+                }
+                Kind::Folder(_) => self.call_on(name, async |client, path| {
+                    found(async { client.get(&path).await?.bytes().await }.await)
+                })?,
+            };
             bytes.and_then(&decode).ok_or_else(|| damaged(name))
         })
     }
@@ -304,7 +319,7 @@ impl Store {
         let (done, result) = mpsc::sync_channel(1);
         let runtime = self.runtime.as_ref().expect("it is taken only in drop");
         runtime.spawn(self.closed.clone().run_until_cancelled_owned(async move {
-            _ = done.send(tokio::time::timeout(limit, call).await);
+            _ = done.send(timeout(limit, call).await);
         }));
         match result.recv() {
             Ok(Ok(result)) => result.map_err(|error| {
@@ -319,6 +334,27 @@ impl Store {
             Err(_) => Err(io::Error::other("the replica is stopping")),
         }
     }
+}
+
+/// It fails once no byte has come for [`CALL_TIMEOUT`].
+async fn download(client: Arc<dyn ObjectStore>, path: Path) -> Result<Option<Bytes>> {
+    let silence = |_| anyhow!("no answer in {CALL_TIMEOUT:?}");
+    let Some(object) = found(
+        timeout(CALL_TIMEOUT, client.get(&path))
+            .await
+            .map_err(silence)?,
+    )?
+    else {
+        return Ok(None);
+    };
+    let (mut parts, mut bytes) = (object.into_stream(), Vec::new());
+    while let Some(part) = timeout(CALL_TIMEOUT, parts.try_next())
+        .await
+        .map_err(silence)??
+    {
+        bytes.extend_from_slice(&part);
+    }
+    Ok(Some(bytes.into()))
 }
 
 /// The client's own message stops short of the cause, such as a refused connection or certificate.

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tally_protocol::{
-    AccountId, Amendment, Change, Control, Drafted, Grant, PublicKey, Register, RegisteredKey,
-    SignedAmendment, encode,
+    AccountId, Amendment, Bond, Change, Control, Directive, Drafted, Grant, PublicKey, Register,
+    RegisteredKey, RegisteredNode, Rule, Rulebook, SignedAmendment, encode,
     testing::{TestNetwork, key},
 };
 use tally_register::{
@@ -32,6 +32,8 @@ enum Wish {
     /// The prover at this place among all, counted round.
     Dismiss(usize),
     Control(Control),
+    /// One of [`other_change`]'s kinds, and a random number for it.
+    Other(usize, u32),
 }
 
 enum Task {
@@ -55,6 +57,8 @@ struct Folder {
 
 struct World {
     random: StdRng,
+    /// Otherwise only keys and freezes, whose races are then more frequent.
+    draws_every_kind: bool,
     network: TestNetwork,
     now_ms: u64,
     chain: u64,
@@ -95,12 +99,64 @@ fn registration(name: String, grant: Grant, key: PublicKey) -> Change {
 fn is_restriction(amendment: &Amendment) -> bool {
     matches!(
         amendment.changes[..],
-        [Change::Dismiss(_) | Change::Control(Control::Freeze(_))]
+        [Change::Revoke(_) | Change::Dismiss(_) | Change::Control(Control::Freeze(_))]
     )
 }
 
+/// Whether it may be ordered while the notary is down, if the controls are such.
+fn may_be_urgent(amendment: &Amendment) -> bool {
+    is_restriction(amendment)
+        || matches!(
+            amendment.changes[..],
+            [Change::Charter(_)
+                | Change::LeastLeaps(_)
+                | Change::Control(Control::Ceiling(Some(_)) | Control::RequirePermits(true))]
+        )
+}
+
+const OTHER_KINDS: usize = 10;
+
+fn other_change(network: &TestNetwork, register: &Register, kind: usize, number: u32) -> Change {
+    let keys = &register.keys()[1..];
+    match kind {
+        0 => Change::LeastRelease(register.least_release() + 1),
+        1 => Change::LeastLeaps(number % 100),
+        2 => Change::RequireRegistration,
+        3 => Change::Revoke(keys[number as usize % keys.len()].key),
+        4 => Change::Control(Control::Ceiling(
+            (number > 1 << 30).then_some(number.into()),
+        )),
+        5 => Change::Control(Control::RequirePermits(number > 1 << 31)),
+        6 => Change::TicketKey(PublicKey([number as u8; 32])),
+        7 => Change::Node(RegisteredNode {
+            name: "gateway-0".into(),
+            host: number.to_string(),
+            zone: String::new(),
+            port: None,
+            metrics_port: 0,
+        }),
+        8 => {
+            let bond = Bond {
+                unit_ms: number.into(),
+                prompt_notes: 8,
+            };
+            Change::Rulebook(Rulebook {
+                serial: register.rulebook().unwrap().serial + 1,
+                rules: vec![Rule::LeapsEndNoWindow, Rule::Bond(bond)].into(),
+            })
+        }
+        _ => {
+            let mut next = network.genesis.first_charter();
+            next.serial = register.charter().map_or(next.serial, |it| it.serial) + 1;
+            let next = Directive::Charter(next.into());
+            let signed = next.sign(&network.genesis.network(), &network.authority);
+            Change::Charter(signed.to_charter().unwrap())
+        }
+    }
+}
+
 impl Wish {
-    fn draft(self, register: &Register) -> Change {
+    fn draft(self, network: &TestNetwork, register: &Register) -> Change {
         assert!(register.is_open(), "a command drafts before the resume");
         let count = register.keys().len();
         match self {
@@ -113,21 +169,25 @@ impl Wish {
                 Change::Dismiss(register.keys()[1 + place % (count - 1)].name.clone())
             }
             Self::Control(control) => Change::Control(control),
+            Self::Other(kind, number) => other_change(network, register, kind, number),
         }
     }
 }
 
 impl World {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, draws_every_kind: bool) -> Self {
         let (network, mut register) = (TestNetwork::default(), Register::default());
-        let opening = Amendment::opening(vec![
+        let mut opening = Amendment::opening(vec![
             registration("officer-0".into(), Grant::Officer, key(OFFICER).public()),
             registration("prover-0".into(), Grant::Prover, PublicKey([0; 32])),
         ]);
+        let earlier = Change::EarlierControl(Control::Freeze(ACCOUNTS[0]));
+        opening.changes.extend(draws_every_kind.then_some(earlier));
         let opening = opening.sign(&network.genesis.network(), &network.authority);
         register.amend(&network.genesis, &opening, 1).unwrap();
         let mut world = Self {
             random: StdRng::seed_from_u64(seed),
+            draws_every_kind,
             network,
             now_ms: 1_000_000,
             chain: 0,
@@ -198,12 +258,17 @@ impl World {
 
     fn start_command(&mut self, folder: usize) {
         let account = *ACCOUNTS.choose(&mut self.random).unwrap();
-        let (wish, signer) = match self.random.random_range(0..6) {
+        let kinds = 6 + OTHER_KINDS * usize::from(self.draws_every_kind);
+        let (wish, signer) = match self.random.random_range(0..kinds as i32) {
             0 => (Wish::Issue(PublicKey(self.random.random())), AUTHORITY),
             1 => (Wish::Dismiss(self.random.random_range(0..100)), AUTHORITY),
             2 => (Wish::Control(Control::Freeze(account)), AUTHORITY),
             3 => (Wish::Control(Control::Freeze(account)), OFFICER),
-            _ => (Wish::Control(Control::Unfreeze(account)), AUTHORITY),
+            4 | 5 => (Wish::Control(Control::Unfreeze(account)), AUTHORITY),
+            kind => (
+                Wish::Other(kind as usize - 6, self.random.random()),
+                AUTHORITY,
+            ),
         };
         let task = Task::Amend(self.clerk(signer).into(), wish);
         self.commands.push(Command {
@@ -297,7 +362,7 @@ impl World {
                     Step::Wait => {}
                     Step::Order(amendments) => command.to_order = amendments.into(),
                     Step::Draft => {
-                        let changes = vec![wish.draft(&snapshot.register)];
+                        let changes = vec![wish.draft(&self.network, &snapshot.register)];
                         command.to_order.push_back(clerk.draft(
                             &snapshot,
                             changes,
@@ -330,6 +395,10 @@ impl World {
 
     /// Orders some of what is lost, or else records the loss, after which the replicas serve.
     fn resume(&mut self, remembered: &Remembered) -> bool {
+        if let Some(charter) = remembered.newest_charter() {
+            let register = self.states.last_mut().unwrap();
+            register.change(&self.network.genesis, &Change::Charter(charter.clone()), 0);
+        }
         let lost = remembered.replay(
             &self.network.genesis,
             &self.network.authority,
@@ -399,7 +468,7 @@ impl World {
             }
             if !self.holds(Record::Proposed, &amendment) {
                 assert!(
-                    amendment.is_replay || is_restriction(&amendment),
+                    amendment.is_replay || may_be_urgent(&amendment),
                     "it passed the notary by"
                 );
                 self.seen
@@ -436,9 +505,9 @@ impl World {
 
     fn check_resumed(&mut self) {
         self.check_in_force(&(&self.durable | &self.owed_by_resume));
-        assert_eq!(
-            self.register().controls().ceiling,
-            None,
+        assert_ne!(
+            Control::Ceiling(self.register().controls().ceiling),
+            STOLEN_CEILING,
             "a thief's record is replayed"
         );
         if !self.refused.is_empty() {
@@ -451,10 +520,9 @@ impl World {
         let register = self.register();
         // One that was first taken as a replay is a resume's guess, which nobody was promised.
         for (place, amendment) in self.taken.iter().enumerate().filter(|it| !it.1.is_replay) {
-            let is_undone_by = |control| {
-                let mut later = self.taken[place..].iter().flat_map(|it| &it.changes);
-                later.any(|it| *it == Change::Control(control))
-            };
+            let later = || self.taken[place..].iter().flat_map(|it| &it.changes);
+            let is_undone_by = |control| later().any(|it| *it == Change::Control(control));
+            let controls = register.controls();
             let is_frozen = |account| register.controls().frozen.contains(account);
             for change in amendment
                 .changes
@@ -467,13 +535,39 @@ impl World {
                         register.is_dismissed(name)
                             && register.keys_of(name).all(|it| !register.admits(&it.key))
                     }
-                    Change::Control(Control::Freeze(it)) => {
+                    Change::Control(Control::Freeze(it)) | Change::EarlierControl(Control::Freeze(it)) => {
                         is_frozen(it) || is_undone_by(Control::Unfreeze(*it))
                     }
                     Change::Control(Control::Unfreeze(it)) => {
                         !is_frozen(it) || is_undone_by(Control::Freeze(*it))
                     }
-                    _ => true,
+                    Change::Control(Control::Ceiling(it)) => {
+                        controls.ceiling == *it || is_undone_by(Control::Ceiling(controls.ceiling))
+                    }
+                    Change::Control(Control::RequirePermits(it)) => {
+                        controls.requires_permits == *it || is_undone_by(Control::RequirePermits(!it))
+                    }
+                    Change::EarlierControl(_) => unreachable!("the opening has only a freeze"),
+                    Change::Revoke(key) => !register.admits(key),
+                    Change::RequireRegistration => register.requires_registration(),
+                    Change::LeastRelease(least) => register.least_release() >= *least,
+                    Change::LeastLeaps(least) => register.least_leaps() >= *least,
+                    // Only a resume brings one back. `lost_orders.rs` has those that end something.
+                    Change::Charter(it) => {
+                        !self.durable.contains(&amendment.drafted)
+                            || register.charter().is_some_and(|own| own.serial >= it.serial)
+                    }
+                    Change::TicketKey(_) => later().any(
+                        |it| matches!(it, Change::TicketKey(it) if register.ticket_key() == Some(*it)),
+                    ),
+                    Change::Node(_) => later().any(
+                        |it| matches!(it, Change::Node(it) if register.nodes().get(&it.name) == Some(it)),
+                    ),
+                    Change::Rulebook(own) => {
+                        let rules = &register.rulebook().unwrap().rules;
+                        *own == Rulebook::FIRST
+                            || later().any(|it| matches!(it, Change::Rulebook(it) if it.rules == *rules))
+                    }
                 };
                 assert!(holds, "\"{change}\" is undone");
             }
@@ -481,8 +575,8 @@ impl World {
     }
 }
 
-fn run(seed: u64) -> BTreeSet<&'static str> {
-    let mut world = World::new(seed);
+fn run(seed: u64, draws_every_kind: bool) -> BTreeSet<&'static str> {
+    let mut world = World::new(seed, draws_every_kind);
     for _ in 0..STEPS {
         world.disturb();
         world.advance();
@@ -499,9 +593,20 @@ fn run(seed: u64) -> BTreeSet<&'static str> {
 
 #[test]
 fn no_fault_undoes_a_notarized_amendment_or_revives_a_refused_one() {
+    search(false);
+}
+
+#[test]
+fn every_kind_of_change_holds_unless_a_later_one_overrules_it() {
+    search(true);
+}
+
+fn search(draws_every_kind: bool) {
     let seeds = std::env::var("TALLY_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
-    let run =
-        |seed| std::panic::catch_unwind(|| run(seed)).unwrap_or_else(|_| panic!("seed {seed}"));
+    let run = |seed| {
+        std::panic::catch_unwind(|| run(seed, draws_every_kind))
+            .unwrap_or_else(|_| panic!("seed {seed}"))
+    };
     let seen: BTreeSet<_> = (0..seeds).chain([RARE_SEED]).flat_map(run).collect();
     assert_eq!(seen.len(), 4, "the runs met only {seen:?}");
 }

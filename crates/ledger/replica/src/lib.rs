@@ -52,7 +52,7 @@ pub use feed::{Feed, summarize};
 pub use logged::LoggedBlocks;
 pub use machine::Tip;
 pub use reads::{Answers, Failure};
-pub use restore::{StartOver, mark_restored, read_record};
+pub use restore::{BEHIND, StartOver, mark_restored, read_record};
 pub use run::run;
 pub use service::accounts_page;
 pub use settings::Settings;

@@ -13,7 +13,7 @@ use tally_node::{ClientFile, NodeFolder, Role, files, funded};
 use tally_protocol::NetworkId;
 
 use crate::{
-    fetch::in_parallel,
+    fetch::{in_parallel, scratch_folder},
     restore::restore,
     save::megabytes,
     set_store::BucketArgs,
@@ -74,6 +74,8 @@ pub async fn run(args: Args) -> Result<()> {
     let source = args.source(genesis.network())?;
     files::create_private_dir(&args.dir)?;
     let mut found = source.choose(args.chain, None, args.backup, &args.dir)?;
+    // The store's replicas keep a backup only for minutes.
+    found.kept_pieces = Some(scratch_folder()?);
     let register = in_parallel(|| found.register(&genesis, &funded))
         .with_context(|| format!("cannot restore backup {found}"))?;
     // The drill's keys are made to follow this very backup.
@@ -92,6 +94,7 @@ pub async fn run(args: Args) -> Result<()> {
         ago(found.manifest.saved_ms),
     );
 
+    drop(found);
     drill.start_drill(&register).await?;
     println!("The drill served {:.0?} after it began.", began.elapsed());
     drill.stop_all().await?;

@@ -3,16 +3,17 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::Write,
+    io::{self, Write},
     path::Path,
 };
 
 use anyhow::{Context, Result, anyhow, bail};
+use bytes::Bytes;
 use rayon::prelude::*;
 use tally_history::{Backup, SavedFile, pieces_at_once, side_by_side};
 use tally_node::progress::{Job, Unit};
 use tally_protocol::Hash;
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 use crate::source::OpenBackup;
 
@@ -79,13 +80,8 @@ impl OpenBackup {
             File::create_new(path)
         };
         let mut file = to.map(create).transpose()?;
-        let read = |hash: &Hash| {
-            let name = self.manifest.piece_name(hash);
-            (self.manifest.piece(&self.store, hash)?)
-                .ok_or_else(|| tally_files::damaged(format!("{name} is damaged or gone")))
-        };
         for some in saved.pieces.chunks(pieces_at_once(saved.bytes)) {
-            for piece in side_by_side(some, read) {
+            for piece in side_by_side(some, |it| self.read_piece(it)) {
                 let piece = piece?;
                 file.iter_mut().try_for_each(|it| it.write_all(&piece))?;
                 on_read(piece.len() as u64);
@@ -96,6 +92,23 @@ impl OpenBackup {
             tally_files::sync_folder(folder)?;
         }
         Ok(())
+    }
+
+    fn read_piece(&self, hash: &Hash) -> io::Result<Bytes> {
+        let kept = self.kept_pieces.as_ref().map(TempDir::path);
+        if let Some(piece) = kept.and_then(|it| fs::read(it.join(hash.to_string())).ok()) {
+            return Ok(piece.into());
+        }
+        let name = self.manifest.piece_name(hash);
+        let piece = (self.manifest.piece(&self.store, hash)?)
+            .ok_or_else(|| tally_files::damaged(format!("{name} is damaged or gone")))?;
+        if let Some(folder) = kept {
+            // Two files may share a piece, and are read side by side.
+            let mut file = NamedTempFile::new_in(folder)?;
+            file.write_all(&piece)?;
+            file.persist(folder.join(hash.to_string()))?;
+        }
+        Ok(piece)
     }
 
     /// Returns `failure`, unless that came of the backup's deletion.
@@ -111,8 +124,37 @@ impl OpenBackup {
         match Backup::all(&self.store)?.into_iter().rfind(is_later) {
             None => bail!("the store has stopped showing it: try again"),
             Some(_) if self.is_pinned => bail!("its replica has deleted it, and keeps newer ones"),
-            Some(newest) => *self = Self::read(self.store.clone(), newest)?,
+            Some(newest) => {
+                let newest = Self::read(self.store.clone(), newest)?;
+                self.kept_pieces = std::mem::replace(self, newest).kept_pieces;
+            }
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_backup_whose_pieces_are_kept_is_fetched_again_after_its_deletion() {
+    use tally_history::{Manifest, Store, digest};
+
+    let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let (hash, [store, first, second]) = (digest(b"rows"), dirs.each_ref().map(TempDir::path));
+    let manifest = Manifest {
+        pieces_folder: "pieces".into(),
+        files: [("ledger".into(), SavedFile::new(4, vec![hash]))].into(),
+        ..Manifest::default()
+    };
+    fs::create_dir(store.join("pieces")).unwrap();
+    fs::write(store.join(manifest.piece_name(&hash)), b"rows").unwrap();
+    let name = Backup {
+        chain: 0,
+        height: 1,
+        replica: 0,
+    };
+    let mut backup = OpenBackup::new(Store::in_folder(store).unwrap(), name, manifest);
+    backup.kept_pieces = tempfile::tempdir().ok();
+    backup.fetch(first, |_| false).unwrap();
+    fs::remove_dir_all(store.join("pieces")).unwrap();
+    backup.fetch(second, |_| true).unwrap();
+    assert_eq!(fs::read(second.join("ledger")).unwrap(), b"rows");
 }

@@ -11,7 +11,7 @@ use tally_files::{BODIES, Bodies, LEDGER, RECOVERY, with_remote_reads};
 use tally_history::{Backup, Reader, Store};
 use tally_ledger::Checkpoints;
 use tally_recovery::Stage;
-use tally_replica::{LoggedBlocks, read_record};
+use tally_replica::{BEHIND, LoggedBlocks, read_record};
 
 use crate::{
     fetch::scratch_folder,
@@ -75,6 +75,11 @@ impl OpenBackup {
     pub fn was_held(&self, spare: &Path) -> Result<bool> {
         let record = self.read_log(spare, read_record)?;
         Ok(record.is_some_and(|it| matches!(it.stage, Stage::Diverged | Stage::Recording(_))))
+    }
+
+    /// Its replica was rolled back, and had yet to be resumed.
+    pub fn was_behind(&self) -> bool {
+        self.manifest.files.contains_key(BEHIND)
     }
 
     /// This one, unless one of `others`, whose names are lower, holds later blocks. It fails where

@@ -1,6 +1,12 @@
 //! Fills a replica's empty data folder from a backup, wholly or not at all.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, lchown},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use tally_files::{ARCHIVE, LEDGER};
@@ -9,6 +15,7 @@ use tally_ledger::Checkpoints;
 use tally_node::{NodeFolder, files};
 use tally_recovery::Stage;
 use tally_replica::{LOG, mark_restored};
+use walkdir::WalkDir;
 
 use crate::{
     source::OpenBackup,
@@ -18,6 +25,7 @@ use crate::{
 
 /// A file system makes it at the top of a mounted disk.
 pub const LOST_AND_FOUND: &str = "lost+found";
+const ROOT: u32 = 0;
 /// A restore has no time to read years of blocks. This finds the loss of any large part.
 const READING_TIME: Duration = Duration::from_secs(10);
 
@@ -64,10 +72,44 @@ pub fn restore(
     if filled.is_err() {
         empty()?;
     }
+    give_to_the_owner(folder, is_foreign)?;
     tally_files::sync_folder(&data)?;
     fs::remove_file(&unfinished)?;
     tally_files::sync_folder(&data)?;
     filled.with_context(|| format!("cannot restore backup {found}"))
+}
+
+/// Root may restore for the user that runs the replica. A foreign backup's blocks went to its store.
+fn give_to_the_owner(folder: &NodeFolder, is_foreign: bool) -> Result<()> {
+    let (owner, made) = (
+        fs::metadata(folder.path())?,
+        fs::metadata(folder.unfinished_restore())?,
+    );
+    if made.uid() != ROOT || owner.uid() == ROOT {
+        return Ok(());
+    }
+    let store = Settings::of(folder)?.location;
+    let store = folder
+        .path()
+        .join(store.as_deref().unwrap_or(NodeFolder::DEFAULT_STORE));
+    let objects = store.join(folder.genesis().network().to_string());
+    let objects = Some(objects).filter(|it| is_foreign && it.exists());
+    for entry in [folder.data_dir()]
+        .into_iter()
+        .chain(objects)
+        .flat_map(WalkDir::new)
+    {
+        // Running replicas may be deleting objects.
+        let Some(entry) = entry
+            .ok()
+            .filter(|it| it.metadata().is_ok_and(|it| it.uid() == ROOT))
+        else {
+            continue;
+        };
+        lchown(entry.path(), Some(owner.uid()), Some(owner.gid()))
+            .with_context(|| format!("cannot change the owner of {}", entry.path().display()))?;
+    }
+    Ok(())
 }
 
 fn fill(

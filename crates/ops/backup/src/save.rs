@@ -87,7 +87,7 @@ pub fn save(
     }
     let was_held = copied.was_held(dir)?;
     let keep = match checked {
-        Ok(_) if was_held => {
+        Ok(_) if was_held || copied.was_behind() => {
             eprintln!(
                 "The replica waits for `tally backup resume`, so no older backup is deleted."
             );

@@ -13,6 +13,7 @@ use tally_history::{Backup, Manifest, Settings, Store};
 use tally_node::{NodeFolder, files};
 use tally_protocol::NetworkId;
 use tally_timing::unix_time;
+use tempfile::TempDir;
 
 use crate::{first_format, order};
 
@@ -38,6 +39,8 @@ pub struct OpenBackup {
     number: u64,
     /// It was asked for by its number, so no later one will do.
     pub is_pinned: bool,
+    /// Holds each piece that has been read, so that it outlasts the backup's deletion.
+    pub kept_pieces: Option<TempDir>,
 }
 
 impl OpenBackup {
@@ -49,6 +52,7 @@ impl OpenBackup {
             chain: backup.chain,
             number: backup.height,
             is_pinned: false,
+            kept_pieces: None,
         }
     }
 
@@ -248,6 +252,7 @@ impl BackupSource {
             chain: 0,
             number,
             is_pinned: true,
+            kept_pieces: None,
         })
     }
 }

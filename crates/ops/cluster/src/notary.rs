@@ -18,7 +18,7 @@ use tonic::{Code, Status, transport::Channel};
 
 use crate::{
     Operator,
-    loss::{disks, restore_client},
+    loss::{Rival, disks, restore_client},
     retry,
 };
 
@@ -220,6 +220,7 @@ impl Reading {
         {
             Ok(_) => Ok(true),
             Err(status) if is_forced && status.code() == Code::ResourceExhausted => Ok(false),
+            Err(status) if status.code() == Code::Aborted => bail!(Rival),
             Err(status) => bail!("{}", status.message()),
         }
     }

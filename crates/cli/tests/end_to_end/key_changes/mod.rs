@@ -8,6 +8,7 @@ mod moves;
 mod reach;
 pub mod register;
 mod repeats;
+mod resumes;
 mod serials;
 mod two_copies;
 mod unfinished;

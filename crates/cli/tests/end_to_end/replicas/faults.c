@@ -5,6 +5,7 @@
  * FAIL_READS    Reads of files whose path contains this fail with errno FAIL_WITH, for as long as
  *               the file FAIL_WHILE exists.
  * FAIL_ONCE     If set, the first such failure removes that file.
+ * NO_LINKS_IN   No hard link can be made at a path that contains this.
  *
  * A process that executes another program always meets a closed socket just before.
  */
@@ -42,6 +43,11 @@ ssize_t read(int file, void *to, size_t length) {
 
 ssize_t pread64(int file, void *to, size_t length, off64_t at) {
     return fails(file) ? -1 : syscall(SYS_pread64, file, to, length, at);
+}
+
+int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
+    if (getenv("NO_LINKS_IN") && strstr(to, getenv("NO_LINKS_IN"))) return errno = EPERM, -1;
+    return syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
 }
 
 int execv(const char *program, char *const args[]) {

@@ -38,7 +38,7 @@ impl Faults {
         self.0.path().join("faults.so")
     }
 
-    fn command(&self, replicas: &Replicas, replica: Peer) -> Command {
+    pub fn command(&self, replicas: &Replicas, replica: Peer) -> Command {
         let mut tally = Command::new(TALLY);
         (tally
             .args(["replica", "--dir"])

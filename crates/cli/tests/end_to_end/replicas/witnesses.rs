@@ -76,9 +76,12 @@ async fn a_freeze_that_only_a_gateway_or_dispatcher_has_kept_holds_after_a_resum
             rules.filter(|it| !it.frozen.is_empty())
         };
         eventually("the freeze is back", is_listed).await;
-        let payment = thief.payment(&network.tip().await, &network.issuer(), 1);
-        let call = network.submit(&payment.intent);
-        let refusal = settle(network.reader.client(), call).await.unwrap_err();
-        assert_eq!(refusal.cause(), Cause::Frozen);
+        let is_stopped = async || {
+            let payment = thief.payment(&network.tip().await, &network.issuer(), 1);
+            let outcome = settle(network.reader.client(), network.submit(&payment.intent)).await;
+            let refusal = outcome.expect_err("the frozen account has an outcome");
+            (refusal.cause() == Cause::Frozen).then_some(())
+        };
+        eventually("the payment is stopped", is_stopped).await;
     }
 }

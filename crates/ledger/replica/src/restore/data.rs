@@ -17,6 +17,18 @@ use crate::{
 /// What the folder held until a resume went on without it, for an operator to look at.
 pub const REPLACED: &str = "replaced";
 
+/// An empty file, from when the replica finds that it was rolled back until it serves.
+pub const BEHIND: &str = "behind-the-notary";
+
+pub fn note_behind(data: &Path, is_behind: bool) -> Result<()> {
+    let path = data.join(BEHIND);
+    match (is_behind, is_there(&path)?) {
+        (true, false) => files::write_public(&path, []),
+        (false, true) => Ok(fs::remove_file(path)?),
+        _ => Ok(()),
+    }
+}
+
 /// `None` if the folder does not say which chain it is on. A record that is damaged reads as that of
 /// an empty folder, so the disk counts as lost.
 pub fn read_record(data: &Path) -> Result<Option<Record>> {

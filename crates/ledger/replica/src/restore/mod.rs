@@ -37,7 +37,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::blocks::Blocks;
 pub use self::{
-    data::{REPLACED, finish_replacing, mark_restored, read_record},
+    data::{BEHIND, REPLACED, finish_replacing, mark_restored, read_record},
     tips::{LEADER_WRITES_EVERY, LONGEST_VISIT, VISIT_EVERY},
     witnesses::WITNESSES,
 };
@@ -341,10 +341,15 @@ impl Restore {
             }
         }
         let may_serve = machine.may_serve();
+        let (report, problems) = (machine.report(), machine.problems());
+        let is_behind = report.phase == Phase::Behind && problems.contains(&Problem::NeedsResume);
+        if is_behind || may_serve && !self.shown.borrow().may_serve {
+            data::note_behind(&self.folder.data_dir(), is_behind)?;
+        }
         let before = self.shown.send_replace(Shown {
             step,
-            report: machine.report(),
-            problems: machine.problems(),
+            report,
+            problems,
             waiting_for: machine.waiting_for(),
             may_serve,
             would_begin: machine.would_begin(),

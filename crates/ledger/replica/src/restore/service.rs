@@ -16,7 +16,7 @@ use tally_api::{
 use tally_consensus::ReplicaSet;
 use tally_files::with_remote_reads;
 use tally_node::{Peer, Role};
-use tally_protocol::encode;
+use tally_protocol::{RELEASE, encode};
 use tally_recovery::{Leave, Notary};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::task::spawn_blocking;
@@ -37,6 +37,7 @@ impl Restore {
 
     fn describe(&self) -> Disk {
         let mut disk = Disk::from(&self.shown.borrow().report);
+        disk.release = RELEASE.into();
         if let Some(driver) = self.driver.get() {
             let header = &driver.tip.borrow().header;
             (disk.height, disk.version) = (header.height, header.version.into());

@@ -5,6 +5,7 @@ mod beginning;
 pub(crate) mod disks;
 mod key_sets;
 mod lost_charters;
+mod rivals;
 
 use std::collections::BTreeSet;
 
@@ -12,17 +13,21 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tally_api::{
     charter_bytes,
-    pb::{Disk, Loss, disk},
+    pb::{Disk, Loss},
 };
 use tally_node::Peer;
-use tally_protocol::{Directive, FIRST_VERSION, PublicKey};
+use tally_protocol::{
+    Change, Directive, FIRST_VERSION, Grant, PublicKey, RELEASE, Register, RegisteredKey,
+};
 use tally_recovery::{Head, Phase, Plan, Reports, named_by, plan, time_of_loss};
+use tally_register::lifts_lacking;
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::sleep;
 
 use self::backups::Backups;
 pub(crate) use self::disks::restore_client;
 pub use self::disks::running_chain;
+pub(crate) use self::rivals::Rival;
 use crate::{Operator, directives::upgrade_after, leaps::ResumesLeap, notary::Reading, retry};
 
 const RECORD: &str = "directives.json";
@@ -36,6 +41,9 @@ const SIGN_OF_LIFE: std::time::Duration = SLOWEST_ANSWER;
 struct Record {
     revoked: BTreeSet<PublicKey>,
     restored_ms: u64,
+    /// Names the last stop of the replicas that this folder has asked for.
+    #[serde(default)]
+    stopped_ms: u64,
     /// A resume has let the replicas go on, and has steps left that need them to serve.
     #[serde(default)]
     is_resuming: bool,
@@ -93,12 +101,29 @@ impl Operator {
     /// notary, a witness or this folder holds, and revokes `others`. Returns once they serve. Unless
     /// the notary is `waived`, they must be waiting for this, and it must answer.
     pub async fn resume_after_loss(&self, others: &[PublicKey], waived: Waived) -> Result<Resumed> {
+        let charter = self.keyring().keys();
+        let is_unstoppable = |key: &PublicKey| {
+            [self.genesis().authority(), charter.issuer].contains(key)
+                || charter.replica_keys.contains(key)
+        };
+        ensure!(
+            !others.iter().any(is_unstoppable),
+            "a key of genesis or the charter cannot be revoked, so nothing was done: see `tally \
+             credential replace`"
+        );
+        let resume = async || self.resume_once(others, waived).await;
+        let replaced = self.among_rivals(resume).await?;
+        self.finish_resume(others, replaced).await
+    }
+
+    /// Returns a bit for each replica whose disk it has replaced.
+    async fn resume_once(&self, others: &[PublicKey], waived: Waived) -> Result<u32> {
         let (folder, is_forced) = (self.folder(), waived.notary);
         (self.authority()).context("a resume needs the operator's folder, so nothing was done")?;
         let disks = self.ask_every_replica().await?;
         for (replica, disk) in disks::describe_members(folder).await {
             ensure!(
-                disk.is_none_or(|it| it.phase() != disk::Phase::Unspecified),
+                disk.is_none_or(|it| it.release >= RELEASE.into()),
                 "replica-{replica} runs an older program: restart it with this one first"
             );
         }
@@ -114,10 +139,7 @@ impl Operator {
                 "no replica is waiting after a loss of blocks, so nothing was done. If blocks are \
                  lost all the same, give --force"
             );
-            for key in others {
-                self.revoke(*key).await?;
-            }
-            return self.finish_resume(0).await;
+            return Ok(0);
         }
         // Disks that do not fit together are refused before any replica is stopped.
         let disks = self.ask_every_replica().await?;
@@ -138,6 +160,7 @@ impl Operator {
         let disks = self.ask_every_replica().await?;
         let stop = self.next_loss(&disks, None, others)?;
         let stopped_ms = stop.time_ms;
+        self.amend(|record| record.stopped_ms = stopped_ms)?;
         let disks = disks::stop(folder, stop).await?;
         let notary = match self.read_founded_notary().await {
             Err(_) if is_forced => None,
@@ -209,7 +232,7 @@ impl Operator {
             all.map(|it| self.sign(it)).collect()
         };
         self.order_signed("loss", START_TIMEOUT, needed).await?;
-        self.finish_resume(replaced).await
+        Ok(replaced)
     }
 
     /// Allows replicas that have just started a little time to find out.
@@ -229,7 +252,7 @@ impl Operator {
         sleep(SIGN_OF_LIFE).await;
         let again = self.read_founded_notary().await?;
         ensure!(
-            again.head == head,
+            again.head.map(|it| it.tip) == head.map(|it| it.tip),
             "another copy of this network is serving, and uses the same notary, so these replicas \
              stay stopped. Stop that copy, or give these a notary of their own, and run this again"
         );
@@ -241,15 +264,45 @@ impl Operator {
         Ok(self.read_file::<Record>(RECORD)?.is_resuming)
     }
 
-    async fn finish_resume(&self, replaced: u32) -> Result<Resumed> {
+    async fn finish_resume(&self, others: &[PublicKey], replaced: u32) -> Result<Resumed> {
         self.share_charter()?;
         self.write_client_file()?;
         // The notary lacks whatever this has ordered outside an amendment.
         self.import_if_upgraded().await?;
+        self.lift_again().await?;
+        for key in others {
+            self.revoke(*key).await?;
+        }
         self.amend(|record| record.is_resuming = false)?;
-        let revoked = self.known_register()?.revoked().clone();
+        let register = self.known_register()?;
+        let is_revoked_gateway =
+            |it: &RegisteredKey| it.grant == Grant::Gateway && others.contains(&it.key);
+        if register.keys().iter().any(is_revoked_gateway) {
+            self.write_client_file()?;
+            self.publish().await.context(
+                "the replicas serve again, but wallets have not been told of the revoked gateway: run \
+                 `tally credential publish`",
+            )?;
+        }
+        let revoked = register.revoked().clone();
         let replaced = named_by(replaced).map(Peer::replica).collect();
         Ok(Resumed { revoked, replaced })
+    }
+
+    /// A register's opening names only the controls that restrict, and once it has taken any control
+    /// it ignores the numbered ones. So this lifts again what a lost numbered control had lifted.
+    async fn lift_again(&self) -> Result<()> {
+        let mut numbered = self.read_key_record()?.controls;
+        if numbered.is_empty() || !self.has_register()? {
+            return Ok(());
+        }
+        numbered.sort_by_key(|it| it.0);
+        let numbered = Vec::from_iter(numbered.into_iter().map(|it| it.1));
+        let draft = |register: &Register| {
+            let lifts = lifts_lacking(register, &numbered);
+            Ok(lifts.into_iter().map(Change::Control).collect())
+        };
+        self.amend_register("control", draft).await.map(drop)
     }
 
     /// Later than any that the disks, the notary or this folder know of.

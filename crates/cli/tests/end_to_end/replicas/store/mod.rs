@@ -12,6 +12,7 @@ mod moves;
 mod notary;
 mod notary_faults;
 mod outages;
+mod restoring;
 mod resumes;
 mod s3;
 mod saved;

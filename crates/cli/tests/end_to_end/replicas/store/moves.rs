@@ -93,7 +93,7 @@ async fn adopting_an_empty_place_retires_the_former_even_while_the_first_replica
     replicas.notarize_the_tip().await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn a_bucket_of_the_same_name_at_another_endpoint_is_another_place() {
     let (old, new) = (Bucket::start().await, Bucket::start().await);
     let replicas = replicas_with_store_at(old.address).await;
