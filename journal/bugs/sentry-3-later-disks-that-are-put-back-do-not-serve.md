@@ -11,3 +11,5 @@
 **Cause (read, not confirmed).** Before the witness calls, the old disks elect a leader, who writes tips of a new term to the notary. Those contradict the true disks, which end as `Diverged`.
 
 **Suggested fix.** The stop is safe, since the short history could have held payments. Say in recovery.md that a resume is then needed, and let the alarm name this cause. A full fix would have to show that the other history holds no payment.
+
+**Looked at, and left.** The manual now says that a resume is needed, and that resume keeps every payment. To go on without one, the later disks would have to see that the other history holds no payment, and a tip has no account root to show that.

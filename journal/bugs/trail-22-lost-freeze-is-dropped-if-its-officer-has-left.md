@@ -11,3 +11,5 @@
 **Test.** None of its own.
 
 **Cost.** None.
+
+**Since.** Gateways and dispatchers now keep orders too, so a resume misses such a freeze only if they were all rolled back or away. We left the ledger's rule alone: it cannot tell a freeze from before the revocation from one that a thief has dated back.

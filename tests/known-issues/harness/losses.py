@@ -46,5 +46,12 @@ def restore(net: Network) -> None:
 
 
 def resume(net: Network, folder: Path) -> None:
-    until(lambda: tally("backup", "resume", "--give-up-backups", f"--dir={folder}", check=False).returncode == 0)
+    until(
+        lambda: (
+            tally(
+                "backup", "resume", "--give-up-backups", f"--dir={folder}", check=False
+            ).returncode
+            == 0
+        )
+    )
     net.ready()

@@ -236,7 +236,12 @@ class Net:
 
     def resume(self, *words, **how):
         need(
-            within(60, lambda: self.op("backup resume --give-up-backups", *words, check=False, **how).rc == 0),
+            within(
+                60,
+                lambda: (
+                    self.op("backup resume --give-up-backups", *words, check=False, **how).rc == 0
+                ),
+            ),
             "the resume failed",
         )
         need(

@@ -132,7 +132,10 @@ class Net:
                 f"--store={self.scratch}/saved",
             )
         self.start()
-        assert within(120, lambda: self.operate("backup resume --give-up-backups", check=False).returncode == 0)
+        assert within(
+            120,
+            lambda: self.operate("backup resume --give-up-backups", check=False).returncode == 0,
+        )
         self.ready()
 
     def wallet(self, name, money=0):

@@ -1,5 +1,6 @@
 """A replica was away, catches up by a checkpoint, and has yet to fetch the blocks between when
-the other two machines are lost. The steps of docs/recovery.md follow. A new wallet is then paid.
+the other two machines are lost. The steps of docs/recovery.md follow. They give up the hole, and
+a new wallet is then paid. The replicas must come to rest with no alarm.
 `--control` lets it fetch those blocks first. It needs root, to slow the links in a network
 namespace of its own."""
 
@@ -79,29 +80,22 @@ def case(net):
     say(
         "resume:",
         need(
-            within(60, lambda: (it := net.op("backup resume", check=False)).rc == 0 and it.text),
+            within(
+                60,
+                lambda: (
+                    (it := net.op("backup resume --give-up-old-blocks", check=False)).rc == 0
+                    and it.text
+                ),
+            ),
             "the resume failed",
         ),
     )
-    began, bo = time.monotonic(), net.wallet("bo")
+    bo = net.wallet("bo")
     time.sleep(5)
-    paid = ann.attempt("--timeout", 15, "pay", bo.address, 250)
-    seen = bo.attempt("--timeout", 15, "balance")
-    early, status = time.monotonic() - began, net.op("status", check=False)
-    if seen.rc and paid.rc == 0:
-        say(
-            "claim by receipt:",
-            bo.attempt(
-                "--timeout", 15, "claim", "--receipt", net.file(ann("receipt", paid["key"]).out)
-            ).text[:200],
-        )
-        say(f"{time.monotonic() - began:.0f} s on:", within(20, net.alarms))
-    say(paid.text[:300], "|", seen.text[:300], "|", status.text[:900])
-    return seen.get("unclaimed") != 250, (
-        f"the survivor lacked {lacks} old blocks; the save exited with {saved.rc}; after the "
-        f"resume a payment exited with {paid.rc}, "
-        f"its payee's balance with {seen.rc}, and status, {early:.0f} s on, with {status.rc}"
-    )
+    ann("pay", bo.address, 250)
+    need(bo("balance")["unclaimed"] == 250, "the payee does not see the payment")
+    alarms = within(45, net.alarms)
+    return bool(alarms), f"the survivor lacked {lacks} old blocks, and the alarms are {alarms}"
 
 
 main(case)

@@ -17,11 +17,12 @@ use parking_lot::Mutex;
 use smart_default::SmartDefault;
 use tally_files::{Bodies, BodyWriter};
 use tally_protocol::{
-    Block, BlockPath, CheckedHeader, Genesis, Hash, Header, JudgedEntry, ListTree, Tag,
+    Block, BlockPath, CheckedHeader, Genesis, Hash, Header, JudgedEntry, ListTree,
 };
 
 use crate::{
     NewBlock, ReadError, StoredBlock,
+    given_up::GivenUp,
     ids::{Candidates, IdStart, Ids},
     links::Passed,
     mailbox::{self, Mailbox},
@@ -63,6 +64,7 @@ pub struct Archive {
     restorer: Mutex<(BodyWriter, BodyWriter)>,
     pub(crate) fills: AtomicU64,
     pub(crate) passed: Passed,
+    pub(crate) given_up: GivenUp,
     jobs: SyncSender<Job>,
     _tidying: [Sender<()>; 2],
     /// Last, so that the threads have been told to stop when it is dropped.
@@ -115,6 +117,7 @@ impl Archive {
             restorer,
             fills: AtomicU64::new(0),
             passed: Passed::default(),
+            given_up: GivenUp::open(dir)?,
             jobs,
             _tidying: [tidying, tidying_ids],
             _threads: Joined(vec![writer, tidier, ids_tidier]),
@@ -243,16 +246,6 @@ impl Archive {
     /// The height of the block that holds the note at `position`, which must be in the chain.
     pub fn height_of(&self, position: u64) -> Result<u64, ReadError> {
         self.shared.store.height_of(position)
-    }
-
-    /// The first `limit` of these positions, all in the chain, that hold a note with the tag.
-    pub fn find_notes(
-        &self,
-        tag: Tag,
-        positions: Range<u64>,
-        limit: usize,
-    ) -> Result<Vec<u64>, ReadError> {
-        self.shared.mailbox.find(tag, positions, limit)
     }
 
     /// Where to look for a block's hash, a transaction's id or a note's commitment.

@@ -11,6 +11,7 @@ mod chain;
 mod copy;
 mod damage;
 mod files;
+mod given_up;
 mod ids;
 mod index;
 mod links;

@@ -102,12 +102,14 @@ pub fn read_run(block: &StoredBlock) -> io::Result<Run<Row>> {
 }
 
 impl Mailbox {
-    /// The first `limit` of these positions that hold a note with the tag.
+    /// The first `limit` of these positions that hold a note with the tag. It passes only the gaps
+    /// that are `given_up`.
     pub fn find(
         &self,
         tag: Tag,
         positions: Range<u64>,
         limit: usize,
+        given_up: &RangeSet<u64>,
     ) -> Result<Vec<u64>, ReadError> {
         let runs = self.runs();
         let skipped = runs.partition_point(|run| run.extent.positions.end <= positions.start);
@@ -117,7 +119,16 @@ impl Mailbox {
         let (mut found, mut next) = (Vec::new(), positions.start);
         let end = Row::new(tag, positions.end);
         for run in &runs[skipped..] {
-            if next >= positions.end || found.len() >= limit || run.extent.positions.start > next {
+            let start = run.extent.positions.start;
+            if start > next
+                && (given_up
+                    .gaps(&(next_height..run.extent.heights.start))
+                    .next())
+                .is_none()
+            {
+                next = start;
+            }
+            if next >= positions.end || found.len() >= limit || start > next {
                 break;
             }
             let mut search = || {

@@ -18,7 +18,7 @@ mod wire;
 
 pub use machine::{Found, Leave, Output, Recovery};
 pub use notary::{Head, Notary, Objects, RETIRED, Tip, Visit};
-pub use plan::{Holdings, Misfit, Plan, disputed_heights, plan};
+pub use plan::{Holdings, Misfit, Plan, disputed_heights, holes, plan};
 pub use problem::Problem;
 pub use record::{Decision, Origin, Record, Stage};
 pub use reports::{Contents, Phase, Report, Reports, named_by, time_of_loss};

@@ -232,7 +232,7 @@ impl<S: Objects> Notary<S> {
         let Some(floor) = old.first().filter(|_| names.contains(&own.name())) else {
             return Ok(());
         };
-        (old.iter()).try_for_each(|it| self.0.delete(&format!("{TIPS}/{it}")))?;
+        (old.iter().rev()).try_for_each(|it| self.0.delete(&format!("{TIPS}/{it}")))?;
         if claims.floors.first().and_then(|it| Tip::step_of(it)) >= Tip::step_of(floor) {
             return Ok(());
         }

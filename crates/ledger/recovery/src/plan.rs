@@ -4,8 +4,9 @@
 //! a resume keeps the disks of one, and replaces the others. It does that only if they hold no
 //! transaction that those lack.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
+use rangemap::RangeSet;
 use tally_api::pb::{BlockId, HeldBlocks, ListedBlock};
 use tally_protocol::LIFETIME_BLOCKS;
 
@@ -60,6 +61,20 @@ pub fn plan(disks: &[Holdings]) -> Result<Plan, Misfit> {
     let found = sources.into_iter().find_map(going_on_from);
     (found.or(disks.is_empty().then(Plan::default)))
         .ok_or_else(|| Misfit(disks.iter().map(Holdings::describe).collect()))
+}
+
+/// The old blocks that every disk lacks. One of a disk that is replaced can still be salvaged.
+pub fn holes(disks: &[Holdings]) -> Vec<Range<u64>> {
+    let held = |disk: &Holdings| {
+        let mut held = RangeSet::from_iter(Some(0..disk.height() + 1));
+        let awaited = disk.blocks.awaited.iter().filter(|it| it.start < it.end);
+        awaited.for_each(|it| held.remove(it.start..it.end));
+        held
+    };
+    let end = disks.iter().map(|it| it.height() + 1).max().unwrap_or(0);
+    RangeSet::from_iter(disks.iter().flat_map(held))
+        .gaps(&(0..end))
+        .collect()
 }
 
 /// Where one disk has its last payments, and another has a different block. Also the later ones at

@@ -14,4 +14,4 @@ mod replay;
 
 pub use charters::Undone;
 pub use clerk::{Clerk, Snapshot, Step};
-pub use replay::{Remembered, lifts_lacking};
+pub use replay::{Remembered, last_lifts};

@@ -178,25 +178,18 @@ impl Remembered {
     }
 }
 
-/// Those of a folder's `numbered` controls, oldest first, that lift what `register` still forbids,
-/// unless a later one or any amendment has set the same thing.
-pub fn lifts_lacking(register: &Register, numbered: &[Control]) -> Vec<Control> {
-    let in_force = register.controls();
+/// Those of a folder's `numbered` controls, oldest first, that lift a restriction, unless a later one
+/// or any amendment has set the same thing.
+pub fn last_lifts(register: &Register, numbered: &[Control]) -> Vec<Control> {
     let amended = register.history().iter().flat_map(|it| &it.changes);
     let amended = Vec::from_iter(amended.map(Change::as_order));
-    let is_lacking = |(place, lift): &(usize, Control)| {
+    let is_last = |(place, lift): &(usize, Control)| {
         let later = numbered[place + 1..].iter().copied().map(Change::Control);
         let is_rival = |it: Change| it.sets_the_same_as(&Change::Control(*lift));
-        let is_forbidden = match lift {
-            Control::Unfreeze(account) => in_force.frozen.contains(account),
-            Control::Ceiling(None) => in_force.ceiling.is_some(),
-            Control::RequirePermits(false) => in_force.requires_permits,
-            Control::Freeze(_) | Control::Ceiling(Some(_)) | Control::RequirePermits(true) => false,
-        };
-        is_forbidden && !later.chain(amended.iter().cloned()).any(is_rival)
+        !lift.restricts() && !later.chain(amended.iter().cloned()).any(is_rival)
     };
     let all = numbered.iter().copied().enumerate();
-    all.filter(is_lacking).map(|it| it.1).collect()
+    all.filter(is_last).map(|it| it.1).collect()
 }
 
 fn charters_of(amendment: &Amendment) -> impl Iterator<Item = &SignedCharter> {

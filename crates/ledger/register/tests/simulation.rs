@@ -554,7 +554,7 @@ impl World {
                     Change::LeastLeaps(least) => register.least_leaps() >= *least,
                     // Only a resume brings one back. `lost_orders.rs` has those that end something.
                     Change::Charter(it) => {
-                        !self.durable.contains(&amendment.drafted)
+                        !self.holds(Record::Settled, amendment)
                             || register.charter().is_some_and(|own| own.serial >= it.serial)
                     }
                     Change::TicketKey(_) => later().any(

@@ -125,9 +125,11 @@ impl Registrar {
         if self.proposed.lock().contains(&amendment.revision()) {
             return Ok(());
         }
-        // A resume orders only what was confirmed before, and a forced one has no notary.
-        let may_pass =
-            self.restore.is_recording() || cannot_wait(&amendment, self.register().controls());
+        // A resume orders only what was confirmed before, and a forced one has no notary. The same
+        // holds for what a witness shows too late for the resume.
+        let may_pass = self.restore.is_recording()
+            || (self.restore.witnessed().iter()).any(|it| it.drafted == amendment.drafted)
+            || cannot_wait(&amendment, self.register().controls());
         let registrar = self.clone();
         let written = spawn_blocking(move || {
             write(&registrar.notary, Record::Proposed, &amendment)?;

@@ -1,4 +1,4 @@
-//! A gateway's or dispatcher's copy of the register's amendments, by which it is a witness of orders.
+//! A gateway's or dispatcher's copy of the register's revocations and controls, by which it is a witness of orders.
 //!
 //! A freeze or a revocation is taken even while the notary is down, so a loss of blocks could take its
 //! only record. A witness compares its copy with every replica's register, and each gives the other

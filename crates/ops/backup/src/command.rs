@@ -106,6 +106,9 @@ enum Command {
         /// Lose the payments that only a backup in the replicas' stores holds.
         #[arg(long)]
         give_up_backups: bool,
+        /// Go on without old blocks that no disk has, and lose the unclaimed payments that need them.
+        #[arg(long)]
+        give_up_old_blocks: bool,
     },
 }
 
@@ -215,11 +218,13 @@ pub async fn run(args: Args) -> Result<()> {
             also_revoke,
             force,
             give_up_backups,
+            give_up_old_blocks,
         } => {
             let (operator, _turn) = Operator::open_in_turn(&dir)?;
             let waived = Waived {
                 notary: force,
                 backups: give_up_backups,
+                old_blocks: give_up_old_blocks,
             };
             let resumed = operator.resume_after_loss(&also_revoke, waived).await?;
             for replica in resumed.replaced {

@@ -16,7 +16,7 @@ pub fn accounts_in(bytes: &[u8]) -> impl Iterator<Item = AccountId> {
     bytes.as_chunks().0.iter().copied().map(AccountId)
 }
 
-fn holds(rules: &Rules, control: Control) -> bool {
+pub(crate) fn holds(rules: &Rules, control: Control) -> bool {
     match control {
         Control::Freeze(account) => accounts_in(&rules.frozen).any(|it| it == account),
         Control::Unfreeze(account) => !holds(rules, Control::Freeze(account)),

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use super::{
     copies::{credential, issue},
-    register::{lose, tally},
+    register::{lose, lose_unwitnessed, tally},
 };
 use crate::harness::{Network, TALLY, copy_of_operator, eventually, text};
 
@@ -27,7 +27,11 @@ fn bring_back_the_notary(network: &Network) {
 
 /// Gives the `orders` from the network's own folder, and loses their blocks while the notary is down.
 /// Returns a copy of the folder that has not seen them.
-async fn lose_with_the_notary_down(network: &Network, orders: &[&str]) -> TempDir {
+async fn lose_with_the_notary_down(
+    network: &Network,
+    orders: &[&str],
+    restarts_witnesses: bool,
+) -> TempDir {
     let old = copy_of_operator(network.dir());
     let give = async || {
         for order in orders {
@@ -44,7 +48,10 @@ async fn lose_with_the_notary_down(network: &Network, orders: &[&str]) -> TempDi
         eventually("the notary has them", is_notarized).await;
         cut_off_the_notary(network);
     };
-    lose(network, give).await;
+    match restarts_witnesses {
+        true => lose_unwitnessed(network, give).await,
+        false => lose(network, give).await,
+    }
     old
 }
 
@@ -66,7 +73,7 @@ async fn lose_a_change_of_issuer(network: &Network) -> TempDir {
         .into_iter()
         .filter(|it| it.role != Role::Replica))
     .for_each(|it| network.kill(it));
-    let old = lose_with_the_notary_down(network, &["credential replace issuer"]).await;
+    let old = lose_with_the_notary_down(network, &["credential replace issuer"], false).await;
     for replica in network.nodes_of(Role::Replica) {
         network.kill(replica);
         _ = fs::remove_file(network.folder_path(replica).join("charter.json"));
@@ -120,7 +127,8 @@ async fn a_lost_order_that_waits_for_the_notary_holds_up_no_freeze_revocation_or
     tally(network.dir(), &format!("control freeze {thawed}"))
         .await
         .success();
-    let old = lose_with_the_notary_down(&network, &[&format!("control unfreeze {thawed}")]).await;
+    let old =
+        lose_with_the_notary_down(&network, &[&format!("control unfreeze {thawed}")], true).await;
     tally(old.path(), "backup resume --force").await.success();
     for command in [
         &format!("control freeze {frozen}"),
@@ -138,7 +146,8 @@ async fn an_account_whose_freeze_the_leader_has_put_back_cannot_pay() {
     let network = Network::start().await;
     let thief = network.account();
     let old =
-        lose_with_the_notary_down(&network, &[&format!("control freeze {}", thief.id())]).await;
+        lose_with_the_notary_down(&network, &[&format!("control freeze {}", thief.id())], true)
+            .await;
     tally(old.path(), "backup resume --force").await.success();
     bring_back_the_notary(&network);
     let is_listed = async || {
@@ -167,7 +176,7 @@ async fn an_account_whose_freeze_the_leader_has_put_back_cannot_pay() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dispatcher_that_runs_through_a_loss_of_orders_takes_a_new_prover() {
     let network = Network::start().await;
-    let old = lose_with_the_notary_down(&network, &["control permits off"; 6]).await;
+    let old = lose_with_the_notary_down(&network, &["control permits off"; 6], false).await;
     let new = old.path().join("new");
     let issue = format!("credential {} --out {}", issue("prover"), text(&new));
     for command in ["backup resume --force", "backup adopt-store", &issue] {

@@ -67,6 +67,28 @@ pub async fn lose(network: &Network, lost: impl AsyncFnOnce()) {
     replicas.iter().for_each(|it| network.start(*it).unwrap());
 }
 
+/// Restarts the gateways and dispatchers without their copies of the orders.
+fn silence_the_witnesses(network: &Network) {
+    for node in [Role::Gateway, Role::Dispatcher]
+        .into_iter()
+        .flat_map(|it| network.nodes_of(it))
+    {
+        network.kill(node);
+        _ = fs::remove_file(network.folder_path(node).join(tally_node::witness::FILE));
+        network.start(node).unwrap();
+    }
+}
+
+/// The same as [`lose`], and no witness has kept an order.
+pub async fn lose_unwitnessed(network: &Network, lost: impl AsyncFnOnce()) {
+    let lost_and_forgotten = async || {
+        lost().await;
+        (network.nodes_of(Role::Replica).iter()).for_each(|it| network.kill(*it));
+        silence_the_witnesses(network);
+    };
+    lose(network, lost_and_forgotten).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn two_copies_that_issue_at_once_give_two_names_and_either_revokes_both() {
     let (network, copy) = copy_that_missed(&[]).await;
@@ -236,7 +258,7 @@ async fn a_revocation_that_a_resume_without_the_notary_missed_raises_an_alarm_un
         fs::rename(&notary, &aside).unwrap();
         fs::write(&notary, "no folder").unwrap();
     };
-    lose(&network, revoke).await;
+    lose_unwitnessed(&network, revoke).await;
     tally(old.path(), "backup resume --force").await.success();
     fs::remove_file(&notary).unwrap();
     fs::rename(&aside, &notary).unwrap();
@@ -269,7 +291,7 @@ async fn restrictions_that_a_resume_without_the_notary_missed_come_back_with_the
         fs::rename(&notary, &aside).unwrap();
         fs::write(&notary, "no folder").unwrap();
     };
-    lose(&network, restrict).await;
+    lose_unwitnessed(&network, restrict).await;
     tally(old.path(), "backup resume --force").await.success();
     fs::remove_file(&notary).unwrap();
     fs::rename(&aside, &notary).unwrap();

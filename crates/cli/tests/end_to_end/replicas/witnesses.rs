@@ -2,10 +2,11 @@
 
 use tally_api::Cause;
 use tally_node::{Role, witness};
+use tally_protocol::Outcome;
 
 use super::{ALL, rollbacks::Snapshot};
 use crate::{
-    harness::{Network, copy_of_operator, eventually, settle},
+    harness::{Network, copy_of_operator, eventually},
     key_changes::register::tally,
 };
 
@@ -78,9 +79,11 @@ async fn a_freeze_that_only_a_gateway_or_dispatcher_has_kept_holds_after_a_resum
         eventually("the freeze is back", is_listed).await;
         let is_stopped = async || {
             let payment = thief.payment(&network.tip().await, &network.issuer(), 1);
-            let outcome = settle(network.reader.client(), network.submit(&payment.intent)).await;
-            let refusal = outcome.expect_err("the frozen account has an outcome");
-            (refusal.cause() == Cause::Frozen).then_some(())
+            let call = network.submit(&payment.intent).at_least(0);
+            match network.reader.client().ask(call).await {
+                Ok(Outcome::Committed(_)) => panic!("the frozen account has paid"),
+                answer => answer.err().filter(|it| it.cause() == Cause::Frozen),
+            }
         };
         eventually("the payment is stopped", is_stopped).await;
     }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod faults;
+mod given_up;
 mod ids;
 mod model;
 mod trimmed;

@@ -2,8 +2,9 @@
 
 use std::sync::{Arc, Weak};
 
+use anyhow::{Context, Result};
 use bytes::Bytes;
-use tally_api::pb::{BlockId, HeldBlocks, ListedBlock};
+use tally_api::pb::{BlockId, Heights, HeldBlocks, ListedBlock};
 use tally_archive::{Archive, StoredBlock};
 use tally_protocol::{Hash, Header};
 
@@ -56,7 +57,12 @@ impl Blocks {
                 None => unread.extend(self.unread(height)),
             }
         }
+        let awaited = self.archive.upgrade()?.awaited(self.checkpoint.height + 1);
         Some(HeldBlocks {
+            awaited: Vec::from_iter(awaited.iter().map(|it| Heights {
+                start: it.start,
+                end: it.end,
+            })),
             found,
             unread,
             newest: Some(id_of(&newest)),
@@ -64,6 +70,11 @@ impl Blocks {
             last_paid: Some(id_of(&self.last_paid(newest))),
             ..HeldBlocks::default()
         })
+    }
+
+    pub fn give_up(&self, blocks: &[Heights]) -> Result<()> {
+        let archive = self.archive.upgrade().context("it is stopping")?;
+        Ok(archive.give_up(blocks.iter().map(|it| it.start..it.end))?)
     }
 
     /// `None` unless the archive has it.

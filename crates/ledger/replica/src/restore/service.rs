@@ -7,9 +7,10 @@ use tally_api::{
     adopt_charter,
     pb::{
         AdoptStoreRequest, AdoptStoreResponse, Amendments, BeginRequest, ClaimChainRequest,
-        ClaimChainResponse, Disk, GetBackupsRequest, GetBlocksRequest, GetDiskRequest, HeldBlocks,
-        Loss, MeetRequest, MeetResponse, NotarizedOrder, NotarizedOrders, NotarizedRequest,
-        NotaryHead, ReadNotaryRequest, StoredBackups, WitnessedRequest,
+        ClaimChainResponse, Disk, GetBackupsRequest, GetBlocksRequest, GetDiskRequest,
+        GiveUpRequest, GiveUpResponse, HeldBlocks, Loss, MeetRequest, MeetResponse, NotarizedOrder,
+        NotarizedOrders, NotarizedRequest, NotaryHead, ReadNotaryRequest, StoredBackups,
+        WitnessedRequest,
         restore_server::{self, RestoreServer},
     },
 };
@@ -113,6 +114,12 @@ impl restore_server::Restore for Service {
         let backups = spawn_blocking(move || restore.stored_backups(asked.least_chain)).await;
         let backups = backups.map_err(Error::from).flatten();
         respond(backups.map(|backups| StoredBackups { backups }))
+    }
+
+    async fn give_up(&self, request: Request<GiveUpRequest>) -> Served<GiveUpResponse> {
+        let (asked, blocks) = (from_operator(request)?, self.0.blocks.clone());
+        let given_up = spawn_blocking(move || blocks.give_up(&asked.blocks)).await;
+        respond((given_up.map_err(Error::from).flatten()).map(|()| GiveUpResponse {}))
     }
 
     async fn witnessed(&self, request: Request<WitnessedRequest>) -> Served<Amendments> {

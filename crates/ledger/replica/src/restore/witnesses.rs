@@ -8,7 +8,7 @@ use tally_api::pb::{
     witness_server::{Witness, WitnessServer},
 };
 use tally_node::{Role, witness::genuine};
-use tally_protocol::{Drafted, Register, SignedAmendment, decode, encode};
+use tally_protocol::{Change, Drafted, Register, SignedAmendment, decode, encode};
 use tally_register::Remembered;
 use tally_timing::{READING_LIFE, RESTART};
 use tokio::time::{sleep, timeout};
@@ -48,6 +48,18 @@ impl Restore {
     }
 }
 
+/// Those that forbid something, and the lifts that go with them. Most amendments only register keys, and
+/// the first may do so by the million.
+fn is_worth_keeping(amendment: &SignedAmendment) -> bool {
+    let is_guard = |change: &Change| {
+        matches!(
+            change,
+            Change::Revoke(_) | Change::Dismiss(_) | Change::Control(_) | Change::LeastRelease(_)
+        )
+    };
+    amendment.expects.number > 0 && amendment.changes.iter().any(is_guard)
+}
+
 #[tonic::async_trait]
 impl Witness for Service {
     async fn compare(&self, request: Request<Testimony>) -> Result<Response<Comparison>, Status> {
@@ -60,7 +72,8 @@ impl Witness for Service {
         };
         let (first, mut wanted) = (register()?, BTreeSet::from_iter(held));
         restore.take_shown(&first, genuine(restore.folder.genesis(), &shown));
-        let news = (first.history().iter()).filter(|it| !wanted.remove(&it.drafted));
+        let news = (first.history().iter())
+            .filter(|it| !wanted.remove(&it.drafted) && is_worth_keeping(it));
         let news = Vec::from_iter(news.map(|it| encode(it).into()));
         (restore.witnessed().iter()).for_each(|it| _ = wanted.remove(&it.drafted));
         // What has just been shown, and is still wanted, was refused.

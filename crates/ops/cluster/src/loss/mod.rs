@@ -5,9 +5,10 @@ mod beginning;
 pub(crate) mod disks;
 mod key_sets;
 mod lost_charters;
+mod old_blocks;
 mod rivals;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ use tally_protocol::{
     Change, Directive, FIRST_VERSION, Grant, PublicKey, RELEASE, Register, RegisteredKey,
 };
 use tally_recovery::{Head, Phase, Plan, Reports, named_by, plan, time_of_loss};
-use tally_register::lifts_lacking;
+use tally_register::last_lifts;
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::sleep;
 
@@ -28,7 +29,10 @@ use self::backups::Backups;
 pub(crate) use self::disks::restore_client;
 pub use self::disks::running_chain;
 pub(crate) use self::rivals::Rival;
-use crate::{Operator, directives::upgrade_after, leaps::ResumesLeap, notary::Reading, retry};
+use crate::{
+    Operator, controls::holds, directives::upgrade_after, leaps::ResumesLeap, notary::Reading,
+    retry,
+};
 
 const RECORD: &str = "directives.json";
 /// Outlasts the loading of a large checkpoint, the replay of the log after it, and an election.
@@ -47,6 +51,9 @@ struct Record {
     /// A resume has let the replicas go on, and has steps left that need them to serve.
     #[serde(default)]
     is_resuming: bool,
+    /// The old blocks that it gives up.
+    #[serde(default)]
+    given_up: Vec<Range<u64>>,
 }
 
 /// What the operator lets a resume go on without.
@@ -56,12 +63,15 @@ pub struct Waived {
     pub notary: bool,
     /// Those that are newer than the disks.
     pub backups: bool,
+    /// Those that no disk has.
+    pub old_blocks: bool,
 }
 
 impl Waived {
     pub const FORCED: Self = Self {
         notary: true,
         backups: false,
+        old_blocks: false,
     };
 }
 
@@ -150,6 +160,7 @@ impl Operator {
         let holdings = disks::holdings(folder, &disks).await?;
         let first_plan = plan(&holdings)?;
         (backups.iter()).try_for_each(|it| it.check_none_is_lost(first_plan, &holdings))?;
+        let given_up = old_blocks::lost(&holdings, waived.old_blocks)?;
         // The stop restarts the replicas, and a witness may be slow to call them again.
         let witnessed = self.witnessed().await?;
         self.learn_from_gateways().await?;
@@ -163,7 +174,11 @@ impl Operator {
         self.amend(|record| record.stopped_ms = stopped_ms)?;
         let disks = disks::stop(folder, stop).await?;
         let notary = match self.read_founded_notary().await {
-            Err(_) if is_forced => None,
+            Err(_) if is_forced => {
+                // The witnesses call again meanwhile.
+                sleep(SIGN_OF_LIFE).await;
+                None
+            }
             first => Some(self.check_nobody_serves(first?.head).await?),
         };
         let head = notary.as_ref().and_then(|it| it.head);
@@ -184,7 +199,7 @@ impl Operator {
             loss.is_forced = !(notary.claim(loss.time_ms, is_forced).await)
                 .context("the replicas have stopped, so run this again")?;
         }
-        self.amend(|record| record.is_resuming = true)?;
+        self.amend(|record| (record.is_resuming, record.given_up) = (true, given_up))?;
         disks::announce(folder, &loss).await?;
 
         let (time_ms, revoked) = (loss.time_ms, self.recorded_as_revoked()?);
@@ -265,15 +280,16 @@ impl Operator {
     }
 
     async fn finish_resume(&self, others: &[PublicKey], replaced: u32) -> Result<Resumed> {
+        old_blocks::give_up(self.folder(), &self.read_file::<Record>(RECORD)?.given_up).await?;
         self.share_charter()?;
         self.write_client_file()?;
+        self.lift_again().await?;
         // The notary lacks whatever this has ordered outside an amendment.
         self.import_if_upgraded().await?;
-        self.lift_again().await?;
         for key in others {
             self.revoke(*key).await?;
         }
-        self.amend(|record| record.is_resuming = false)?;
+        self.amend(|record| (record.is_resuming, record.given_up) = Default::default())?;
         let register = self.known_register()?;
         let is_revoked_gateway =
             |it: &RegisteredKey| it.grant == Grant::Gateway && others.contains(&it.key);
@@ -298,9 +314,12 @@ impl Operator {
         }
         numbered.sort_by_key(|it| it.0);
         let numbered = Vec::from_iter(numbered.into_iter().map(|it| it.1));
+        // The register that a command sees is made of amendments alone.
+        let rules = self.rules(&[]).await?;
         let draft = |register: &Register| {
-            let lifts = lifts_lacking(register, &numbered);
-            Ok(lifts.into_iter().map(Change::Control).collect())
+            let lifts = last_lifts(register, &numbered).into_iter();
+            let lacking = lifts.filter(|it| !holds(&rules, *it));
+            Ok(lacking.map(Change::Control).collect())
         };
         self.amend_register("control", draft).await.map(drop)
     }

@@ -334,7 +334,14 @@ async fn disks_of_a_history_that_was_given_up_serve_nobody_without_their_archive
         fs::remove_file(replicas.data(replica).join("recovery")).unwrap();
     }
     (replicas.assert_start_and_serve_nobody("it lacks that block")).await;
-    replicas.force_resume().await;
+    let resume = [
+        "backup",
+        "resume",
+        "--force",
+        "--give-up-old-blocks",
+        "--dir",
+    ];
+    (run(resume.into_iter().chain([text(replicas.dir())])).await).success();
     replicas.pay(1).await;
 }
 

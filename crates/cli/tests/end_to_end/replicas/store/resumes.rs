@@ -34,3 +34,18 @@ async fn a_resume_gives_up_no_payment_that_a_backup_in_the_store_holds() {
         .success();
     replicas.assert_all_keep(&paid).await;
 }
+
+#[tokio::test]
+async fn a_payment_is_found_after_a_resume_that_was_told_to_give_up_old_blocks() {
+    let replicas = Replicas::start_with(settings(Some("none"))).await;
+    replicas.pay(1).await;
+    replicas.pass_blocks(40).await;
+    replicas.delete_archives();
+    replicas.restart_all().await;
+    let refused = tally(replicas.dir(), "backup resume --force").await;
+    refused.fails_with("no disk has blocks 1 to");
+    let resume = "backup resume --force --give-up-old-blocks";
+    tally(replicas.dir(), resume).await.success();
+    replicas.restart_all().await;
+    replicas.assert_all_keep(&[replicas.pay(1).await]).await;
+}
