@@ -23,6 +23,9 @@ Each call of a gateway to a replica's roster says how long ago its newest block 
 The first fix stopped at the first part, since the second would make the ledger's clock trust gateways. A thief with one gateway could then end every reclaim window and recovery delay, or keep a deadline open.
 [Dates alone](../leaps.md) cannot be trusted either. But the two fail for unrelated reasons, so each checks the other, and a disagreement still leaps. A thief gains at most 2 s, unless the leader's date is wrong as well.
 
+At first a gateway reported any block. A test of leaps then once saw no leap. By reading, a gateway that had restarted too took the old tip for new, and the date agreed since the outage was short.
+With a date that resumes where it stopped, that would have left out an outage of any length. A gateway now reports only once it has seen the chain move for 2 s.
+
 ## What no design can remove
 
 If the gateways' machines restart too, as under `tally up`, no clock has run through the outage. Take two histories: an outage of 5 s, and one of an hour after which the dates come back 3,595 s slow.

@@ -14,7 +14,7 @@ use tally_gateway_machine::{
     limits::{ROSTER_PERIOD, TICK},
 };
 use tally_node::{NodeFolder, Peer, Role, Tls, threads};
-use tally_timing::SLOWEST_ANSWER;
+use tally_timing::{SLOWEST_ANSWER, STALL};
 use tokio::{
     sync::{Semaphore, broadcast, watch},
     task::JoinSet,
@@ -43,6 +43,7 @@ pub(crate) struct Peers {
     /// Those that node.toml lists are dialled as it says, whatever a roster does.
     listed: Vec<RosterEntry>,
     links: BTreeMap<u32, Outgoing>,
+    first_block: Option<(u64, Instant)>,
     last_block: watch::Sender<Option<(u64, Instant)>>,
     _asking: JoinSet<()>,
 }
@@ -88,14 +89,19 @@ impl Peers {
             zone: config.zone.clone(),
             listed,
             links: BTreeMap::new(),
+            first_block: None,
             last_block,
             _asking: asking,
         })
     }
 
-    /// A stream may begin with a block that came long ago.
-    pub fn block_came(&self, now: Instant, clock_ms: u64) {
-        if self.last_block.borrow().is_none_or(|it| it.0 < clock_ms) {
+    /// A stream may begin with blocks that were closed long ago. So a block's age is known only once the
+    /// chain has been seen to move for a while, by its clock and by this machine's.
+    pub fn block_came(&mut self, now: Instant, clock_ms: u64) {
+        let (first_ms, first_came) = *self.first_block.get_or_insert((clock_ms, now));
+        let has_moved = now >= first_came + STALL
+            && u128::from(clock_ms.saturating_sub(first_ms)) >= STALL.as_millis();
+        if has_moved && self.last_block.borrow().is_none_or(|it| it.0 < clock_ms) {
             self.last_block.send_replace(Some((clock_ms, now)));
         }
     }
