@@ -458,6 +458,9 @@ fn a_payee_with_no_address_is_refused_though_a_name_or_memo_holds_a_word_for_a_t
         ("Ann,@1,9,\nSubtotal,,9,\nCho,@2,50,\nSoma,,50,", 5),
         ("Ann,@1,50,May\nCho,@2,50,May\nTotal Fitness,,100,May", 4),
         ("Ann,@1,50,\nCho,@2,50,\nTotal Fitness,,100,", 4),
+        ("Ann,@1,50,\nTotal 24,,50,", 3),
+        ("Ann,@1,50,\nSoma Gross,,50,", 3),
+        ("1001,@1,50,May\n1002,,50,Total due", 3),
         (",@1,50,Bonus\n,Soma,50,Bonus\n,@2,50,Bonus", 3),
     ] {
         let read = sheet(&format!("name,address,amount,memo\n{rows}"));
@@ -474,13 +477,15 @@ fn a_label_that_could_be_a_name_counts_if_another_total_agrees() {
     let file = |total: &str| {
         format!("dept,name,address,amount,memo\nSales,Ann,@1,500,\nOps,Bo,@2,700,\n{total}")
     };
-    for plain in [
-        ",Total payroll,,1200,two employees",
-        ",Sum of amount,,1200,",
-    ] {
+    for plain in [",Total payroll,,1200,80", ",Sum of amount,,1200,"] {
         assert_eq!(sheet(&file(plain)).map(|it| it.len()), Ok(2), "{plain}");
     }
-    for doubtful in ["All,Total,,1200,", ",Total May,,1200,", ",,Soma,1200,"] {
+    for doubtful in [
+        "All,Total,,1200,",
+        "Total due,Cy Smith,,1200,",
+        ",Total May,,1200,",
+        ",,Soma,1200,",
+    ] {
         let read = |total| {
             let text = fill(&file(doubtful));
             read_sheet(text.as_bytes(), "utf-8", total, &NETWORK).map(|it| it.len())

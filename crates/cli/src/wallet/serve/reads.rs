@@ -91,7 +91,7 @@ pub async fn payment(
             let key = Key::new(&key)?;
             let wanted = key.clone();
             let find = move |book: &Book| match (book.entry_of_key(&key)?, book.fate(&key)?) {
-                (None, Some(Fate::Failed(why))) => Err(Error::Failed(key, why)),
+                (None, Some(Fate::Failed(why))) => Err(book.failure(&key, why)?),
                 (entry, _) => Ok(entry),
             };
             match (api.read(find).await?, &api.pair) {

@@ -5,7 +5,7 @@ use super::{
     expiry::VoidTime,
     orders::{Orders, Pending, Stage, Voiding},
 };
-use crate::{Failure, Key};
+use crate::{Failure, Key, PaymentRequest};
 
 impl Wallet {
     /// Promises that no other device is given this one's keys. An order then fails with no
@@ -59,7 +59,8 @@ impl Wallet {
             {
                 it.stage = Stage::Doomed(Failure::Cancelled);
             }
-            (it.voiding, it.awaits_own_void) = (voiding, true);
+            // A withdrawal has no new tries, so any device's void will do.
+            (it.voiding, it.awaits_own_void) = (voiding, !PaymentRequest::is_withdrawal_key(key));
             it.void_time = VoidTime::AtOnce;
         });
         work.orders.stop(key, Limit::Cancelled);

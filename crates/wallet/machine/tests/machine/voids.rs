@@ -374,3 +374,16 @@ fn a_void_does_not_overtake_a_payment_that_was_accepted_before_a_restart() {
         assert!(is_paid && phone.outcome("other").is_some());
     }
 }
+
+#[test]
+fn a_request_that_two_devices_withdraw_is_voided_once() {
+    let mut world = World::new();
+    let (mut front, mut back) = (world.device(0), world.restore(0));
+    let key = tally_wallet_machine::PaymentRequest::withdrawal_key("tea");
+    for device in [&mut front, &mut back] {
+        device.void(&key, Failure::Cancelled);
+        device.cancel(&key);
+        world.finish(&mut [device]);
+    }
+    assert_eq!(back.progress().state.unwrap().nonce, 1);
+}

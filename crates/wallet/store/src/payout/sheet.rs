@@ -322,11 +322,10 @@ impl<'a, F: Format> Columns<'a, F> {
         self.check_shape(cells)?;
         let amount = || parse_amount(cells.get(self.amount)).map_err(|why| why.to_string());
         let is_alone = (0..cells.len()).all(|at| at == self.amount || cells.get(at).is_empty());
-        let texts = (cells.iter().enumerate()).filter(|it| {
-            it.0 != self.amount && it.1.contains(char::is_alphabetic) && !is_a_payments(it)
-        });
+        let others = (cells.iter().enumerate())
+            .filter(|it| it.0 != self.amount && !it.1.is_empty() && !is_a_payments(it));
         if !cells.iter().any(F::names_a_party)
-            && let Some(label) = Label::of_row(cells.get(self.party), texts.map(|it| it.1))
+            && let Some(label) = Label::of_row(cells.get(self.party), others.map(|it| it.1))
         {
             amount().map(|it| Line::Total(label, it))
         } else if is_alone {

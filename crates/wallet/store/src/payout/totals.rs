@@ -57,21 +57,28 @@ pub(super) enum Label {
 impl Label {
     fn of_cell(cell: &str) -> Option<Self> {
         let cell = cell.to_lowercase();
-        let words = cell.split(|it: char| !it.is_alphabetic());
+        let words = cell.split(|it: char| !it.is_alphanumeric());
         let words = Vec::from_iter(words.filter(|it| !it.is_empty()));
         let is_known = |it| LABELS.contains(it) || QUALIFIERS.contains(it);
-        let is_name = matches!(words[..], [only] if NAMES.contains(&only));
-        let label = match words.iter().all(is_known) && !is_name {
+        let is_plain = |it: &&str| *it == "of" || (LABELS.contains(it) && !NAMES.contains(it));
+        let label = match words.iter().all(is_known) && words.iter().any(is_plain) {
             true => Self::Plain,
             false => Self::Doubtful,
         };
         words.iter().any(|it| LABELS.contains(it)).then_some(label)
     }
 
-    /// `party` stands where an address would. `texts` are the row's that no payment has in their column.
-    pub fn of_row<'a>(party: &str, mut texts: impl Iterator<Item = &'a str>) -> Option<Self> {
-        let first = Self::of_cell(party).or(texts.next().and_then(Self::of_cell));
-        first.or(texts.find_map(Self::of_cell).and(Some(Self::Doubtful)))
+    /// `party` stands where an address would. `cells` are the row's others, without its amount and those
+    /// that a payment has in their column. Numbers after a label may be other columns' totals.
+    pub fn of_row<'a>(party: &str, cells: impl Iterator<Item = &'a str>) -> Option<Self> {
+        Self::of_cell(party).or_else(|| {
+            let cells = Vec::from_iter(cells);
+            let (first, rest) = cells.split_first()?;
+            match rest.iter().any(|it| it.contains(char::is_alphabetic)) {
+                true => (cells.iter().find_map(|it| Self::of_cell(it))).and(Some(Self::Doubtful)),
+                false => Self::of_cell(first),
+            }
+        })
     }
 }
 

@@ -158,8 +158,10 @@ impl Driver {
                 .or_else(|| self.ending(key, fate)?.err())
                 .or_else(|| self.why_dead(key, action));
         }
-        if let Some(why) = dead.filter(|_| !new.is_empty()) {
-            return Err(refused(why));
+        match dead {
+            Some(unknown @ Error::Unknown(..)) => return Err(unknown),
+            Some(why) if !new.is_empty() => return Err(refused(why)),
+            _ => {}
         }
         self.check_one_transaction(&unfinished, new.len())?;
         if !new.is_empty() {

@@ -384,7 +384,7 @@ impl Driver {
     pub(super) fn ending(&self, key: &Key, fate: Option<Fate>) -> Option<Result<Commit, Error>> {
         match fate? {
             Fate::Committed(commit) => Some(self.store.book().repeat(key, *commit)),
-            Fate::Failed(why) => Some(Err(Error::Failed(key.clone(), why))),
+            Fate::Failed(why) => Some(self.store.book().failure(key, why).and_then(Err)),
             Fate::Pending { .. } => None,
         }
     }

@@ -212,7 +212,7 @@ impl Driver {
         if made.is_none()
             && let Some(Fate::Failed(why)) = book.fate(&key)?.filter(|_| !refund.again)
         {
-            return Err(Error::Failed(key, why));
+            return Err(book.failure(&key, why)?);
         }
         // Until it is claimed, its sender might get the refund and then take the payment back too.
         let sale = book.refundable(&refund.note)?;

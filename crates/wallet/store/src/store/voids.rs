@@ -85,6 +85,18 @@ impl Book {
         Ok(self.voided_at(key)?.is_some())
     }
 
+    /// The answer for a key whose fate is that failure. A cancel that the ledger has yet to take has ended
+    /// no order of another device.
+    pub fn failure(&self, key: &Key, why: Failure) -> Result<Error, Error> {
+        let sql = "SELECT 1 FROM voided WHERE key = ? AND owed = ? AND clock_ms = 0";
+        let is_under_way =
+            why == Failure::Voided && self.exists(sql, params![key.as_str(), CANCEL])?;
+        Ok(match is_under_way {
+            true => Error::Unknown(key.clone(), "its cancel has not committed yet".to_owned()),
+            false => Error::Failed(key.clone(), why),
+        })
+    }
+
     /// The chain clock at the last void of `key`. It is 0 if an earlier release read that.
     pub(crate) fn voided_at(&self, key: &Key) -> Result<Option<u64>, Error> {
         let sql = "SELECT (SELECT clock_ms FROM voided WHERE key = ?)";

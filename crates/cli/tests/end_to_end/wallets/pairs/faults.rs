@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use tally_node::Role;
 use tally_protocol::{Hash, SigningKey};
-use tally_wallet::{OpenWallet, Options, PaymentRequest};
+use tally_wallet::{Book, OpenWallet, Options, PaymentRequest};
 
 use super::{Pair, Person, Server, Town};
 use crate::harness::{TALLY, eventually};
@@ -247,5 +247,31 @@ async fn no_request_is_withdrawn_beside_a_partner_of_0_5_0() {
         let withdrawn = server.ask("POST /v1/requests/withdrawals", json!({"id": "tea"}));
         assert_eq!(withdrawn.await.0, status);
         copies["led_at"] = json!(0);
+    }
+}
+
+#[tokio::test]
+async fn a_key_is_not_called_failed_while_its_cancel_waits_for_the_pool() {
+    let (town, issuer) = Town::start().await;
+    let pair = Pair::new(&town, town.funded(&issuer, "shop", 10).await).await;
+    let server = Server::of(pair.spawn(0)).await;
+    server.until_role_is("alone").await;
+    for role in [Role::Scaler, Role::Prover] {
+        let nodes = town.network.nodes_of(role);
+        nodes.iter().for_each(|it| town.network.pause(*it).unwrap());
+    }
+    let look = async {
+        let is_saved = || {
+            Book::open(&pair.devices[0].file)
+                .unwrap()
+                .fate(&"rent".parse().unwrap())
+                .unwrap()
+        };
+        eventually("the cancel is saved", async || is_saved()).await;
+        server.ask("GET /v1/payments?key=rent", json!({})).await.1
+    };
+    tokio::select! {
+        answer = server.ask("POST /v1/cancellations", json!({"key": "rent"})) => panic!("{answer:?}"),
+        found = look => assert_eq!(found["status"], "unknown"),
     }
 }
