@@ -149,3 +149,22 @@ fn a_large_block_that_slows_whoever_sends_it_is_begun_only_twice() {
         world.run(10);
     }
 }
+
+#[test]
+fn reads_leave_a_mirror_the_room_to_catch_up_and_then_go_back_to_it() {
+    let (mut world, mut load) = (on_a_link(2_000_000), Load::default());
+    world.gateway.set_mirrors(world.now, &[FIRST_MIRROR]);
+    world.replicas[FIRST_MIRROR].stuck_at = Some(world.ledger.height());
+    load.offer(&mut world, [200, 6000], 3000);
+    // Its blocks come over the same link, and not while that is full.
+    for _ in 0..800 {
+        let (is_full, height) = (
+            world.link.delay(world.now) >= 50 * MS,
+            world.ledger.height(),
+        );
+        let stuck_at = &mut world.replicas[FIRST_MIRROR].stuck_at;
+        *stuck_at = is_full.then(|| stuck_at.unwrap_or(height));
+        load.offer(&mut world, [200, 6000], 10);
+    }
+    assert!(world.figures().reads < 100, "{}", world.figures().reads);
+}
