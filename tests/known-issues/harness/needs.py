@@ -20,7 +20,6 @@ PROBES = {
     "user namespaces": "unshare --map-root-user --mount mount -t tmpfs none /run",
     "time namespaces": "unshare --time --boottime=1 --fork true",
     "links": apart("ip link add hub type bridge; ip link add near type veth peer name far"),
-    "tun devices": apart("ip tuntap add near mode tun"),
     "nftables": apart(
         "nft 'table ip t { chain c { type filter hook output priority 0; meta skgid 1 drop; }; }'"
     ),

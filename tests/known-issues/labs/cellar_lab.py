@@ -28,7 +28,6 @@ class Lab(Network):
     def make(
         self,
         *options,
-        mirrors=0,
         replicas=3,
         gateways=1,
         dispatchers=1,
@@ -41,7 +40,6 @@ class Lab(Network):
             "gateway": gateways,
             "dispatcher": dispatchers,
             "prover": 1,
-            "mirror": mirrors,
         }
         hosts = [f"--{role}s={','.join([HOST] * n)}" for role, n in counts.items() if n]
         self.operate(
@@ -103,22 +101,6 @@ class Lab(Network):
 
     async def be_ready(self):
         await asyncio.to_thread(self.ready)
-
-    def supervise(self):
-        """Restarts whatever exits, as the manual's supervisor does. Gives the list of exits."""
-        exits = []
-
-        async def watch():
-            while True:
-                await asyncio.sleep(0.5)
-                for node, child in list(self.running.items()):
-                    if child.poll() is not None:
-                        exits.append((node, child.returncode, self.log(node).splitlines()[-1:]))
-                        say("exit:", str(exits[-1])[:500])
-                        self.start(node)
-
-        self.background(watch())
-        return exits
 
     def background(self, work):
         task = asyncio.create_task(work)
