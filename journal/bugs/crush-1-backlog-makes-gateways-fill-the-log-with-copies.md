@@ -16,3 +16,6 @@ and numbering the batches would still leave the copies on the followers' links.
 **Test.** `a_backlog_crosses_a_narrow_link_once`, on a link of a fixed rate in virtual time, and `a_batch_that_the_leader_has_taken_is_not_sent_again_while_its_probes_are_late`.
 
 **Cost.** A gateway whose link to the leader alone is cut turns to a follower after about 0.5 s, where it took 0.2 s. A busy stream gets up to ten more grants a second. A leader or relaying follower of 0.5.0 reports nothing as taken.
+
+**Not confirmed on real processes.** The first case reached no verdict in four runs with the fix, since its generator was late on a crowded machine. In the three with one leader, the log got about as many transactions as were batched,
+and the backlog was gone within 10 s. An election still has every unstored batch sent again.

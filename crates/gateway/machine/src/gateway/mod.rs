@@ -352,7 +352,8 @@ impl<C: Caller> Gateway<C> {
     fn pressure(&self, now: Instant) -> Pressure {
         let blocks = (self.chain.as_ref()).map_or(Duration::ZERO, |it| it.overdue(now) + it.lag);
         Pressure {
-            log_is_late: blocks.max(self.jobs.admission.unstored_for(now)) >= LATE_LOG,
+            log_is_late: blocks.max(self.jobs.admission.unstored_for(now)) >= LATE_LOG
+                || self.replicas.any_is_behind(),
             probes_are_late: self.replicas.most_delay() >= LATE_PROBE,
         }
     }

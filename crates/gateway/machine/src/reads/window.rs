@@ -10,7 +10,7 @@ use crate::limits::{LEAST_READ_WINDOW, READ_WINDOW};
 /// What a tick has shown.
 #[derive(Clone, Copy)]
 pub(crate) struct Pressure {
-    /// Batches are slow to be stored, or blocks to come.
+    /// Batches are slow to be stored, or blocks to come, here or at a replica or mirror.
     pub log_is_late: bool,
     /// Some replica that answers does so late.
     pub probes_are_late: bool,

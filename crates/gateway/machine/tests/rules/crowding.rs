@@ -168,3 +168,21 @@ fn reads_leave_a_mirror_the_room_to_catch_up_and_then_go_back_to_it() {
     }
     assert!(world.figures().reads < 100, "{}", world.figures().reads);
 }
+
+#[test]
+fn reads_keep_the_link_from_filling_while_a_mirror_or_a_follower_is_behind() {
+    for behind in [FIRST_MIRROR, 2] {
+        let (mut world, mut load) = (on_a_link(2_000_000), Load::default());
+        if behind == FIRST_MIRROR {
+            world.gateway.set_mirrors(world.now, &[FIRST_MIRROR]);
+        }
+        world.replicas[behind].stuck_at = Some(world.ledger.height());
+        load.offer(&mut world, [200, 6000], 4000);
+        let is_full = |_: &u32| {
+            load.offer(&mut world, [200, 6000], 10);
+            world.link.delay(world.now) >= 50 * MS
+        };
+        let full_percent = (0..2000).filter(is_full).count() / 20;
+        assert!(full_percent < 20, "{behind}: {full_percent}%");
+    }
+}
