@@ -477,7 +477,7 @@ fn a_label_that_could_be_a_name_counts_if_another_total_agrees() {
     let file = |total: &str| {
         format!("dept,name,address,amount,memo\nSales,Ann,@1,500,\nOps,Bo,@2,700,\n{total}")
     };
-    for plain in [",Total payroll,,1200,80", ",Sum of amount,,1200,"] {
+    for plain in [",Total payroll,,1200,\"80\"", ",Sum of amount,,1200,"] {
         assert_eq!(sheet(&file(plain)).map(|it| it.len()), Ok(2), "{plain}");
     }
     for doubtful in [
