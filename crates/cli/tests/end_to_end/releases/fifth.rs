@@ -91,11 +91,26 @@ impl Release {
                 ("shop", self.wallet("shop", &[report]).await),
             ];
             for (name, now) in read {
+                let holds = self.printed(&format!("{name}-holds"));
                 let name = format!("{name}-{report}");
                 let mut then = self.printed(&name);
                 // A balance names the block that it was read at, and what can be spent heeds the daily cap.
                 if let Some(balance) = then.as_object_mut() {
                     balance.retain(|name, _| name != "height" && name != "spendable");
+                }
+                // A capture has the id, the memo and the payer that the release listed for its hold.
+                for (index, row) in then.as_array_mut().into_iter().flatten().enumerate() {
+                    if row["kind"] == "captured" {
+                        let is_its = |it: &&Value| {
+                            it["note"] == now[index]["note"] && it["captured"] == row["amount"]
+                        };
+                        let hold = holds.as_array().unwrap().iter().find(is_its).unwrap();
+                        for (field, of_hold) in
+                            [("note", "note"), ("memo", "memo"), ("address", "payer")]
+                        {
+                            row[field] = hold[of_hold].clone();
+                        }
+                    }
                 }
                 assert_still_says(&now, &then, &name);
             }
