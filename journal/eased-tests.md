@@ -95,9 +95,9 @@ Each round also gives new seeds to the recovery machine, and to the storms with 
 The soak's filter `test(random_faults)` had come to match four tests of the pool, which read `TALLY_SEEDS` as a count and not as a range. It now names the log's package.
 The test with a real mount is in neither, since it needs a privilege.
 
-The first run of new seeds, 32,000 from 4096000, found three failures in the simulation of `tally-recovery`. Each repeats alone, with `TALLY_SEEDS=N..N+1`. None is traced, so the fault may be the recovery machine's or its simulation's.
+The first run of new seeds, 32,000 from 4096000, found three failures in the simulation of `tally-recovery`. Each repeats alone at ee61b4b1, with `TALLY_SEEDS=N..N+1`. All three were the recovery machine's fault, and are fixed. No check of the simulation changed.
 
-| Test | Seeds | Failure |
-|---|---|---|
-| `rollbacks_leave_one_history` | 4098370, 4125943 | "a chain has two histories" |
-| `no_rollback_of_a_notarized_block_is_served` | 4102561 | "a resume has dropped a payment" |
+| Test | Seeds | Failure | Cause |
+|---|---|---|---|
+| `rollbacks_leave_one_history` | 4098370, 4125943 | "a chain has two histories" | [seeds-1](bugs/seeds-1-disks-from-before-the-first-block-begin-a-second-history.md) |
+| `no_rollback_of_a_notarized_block_is_served` | 4102561 | "a resume has dropped a payment" | [seeds-2](bugs/seeds-2-a-rebuilt-disk-keeps-the-terms-of-its-lost-history.md) |

@@ -117,6 +117,9 @@ impl Recovery {
             // A backup names the notary of whoever made it, which a drill must never retire.
             found.record.notary.take_if(|it| *it != found.notary);
         }
+        if found.contents == Contents::Nothing {
+            found.record.terms = Terms::default();
+        }
         Self {
             me,
             record: found.record,
@@ -168,12 +171,13 @@ impl Recovery {
         if self.phase() == Phase::Running {
             self.learn_terms();
         }
-        // Only the leader can tell a block that is lost from one that is yet to arrive.
+        // Only the leader can tell a block that is lost from one that is yet to arrive. A peer that
+        // shares an earlier term may have parted since.
         let own = self.record.terms.get(self.term).map(|it| it.id);
-        let shares_the_term =
-            |it: &Report| it.terms.get(self.term).is_some_and(|it| Some(it.id) == own);
+        let shares_the_term = |it: &Report| it.terms.last().is_some_and(|it| Some(it.id) == own);
         if self.sightings.lowest().is_some()
-            && (self.peers).any(|it| it.phase == Phase::Excluded && shares_the_term(it))
+            && self.is_caught_up()
+            && (self.peers).any(|it| it.has_diverged() && shares_the_term(it))
         {
             self.diverge();
         }
@@ -534,7 +538,9 @@ impl Recovery {
             Stage::Member | Stage::Recording(_) if self.record.origin == Origin::Lost => {
                 let fits =
                     |chain: &u64| self.contents == Contents::Nothing || self.record.chain == *chain;
-                if let Some(chain) = all.chain_to_join().filter(fits) {
+                if let Some(chain) = all.chain_to_join().filter(fits)
+                    && (self.contents != Contents::Damaged || self.verdict() != Verdict::Diverged)
+                {
                     self.join_as_minority(chain);
                 }
             }
@@ -558,6 +564,10 @@ impl Recovery {
 
     fn join_as_minority(&mut self, chain: u64) {
         (self.record.chain, self.record.origin) = (chain, Origin::CatchingUp);
+        if self.contents == Contents::Damaged {
+            // The checkpoint that it gets may be of another history.
+            self.record.terms = Terms::default();
+        }
         self.save();
         if self.contents == Contents::Damaged {
             self.outputs.push_back(Output::SetLogAside);
@@ -585,9 +595,11 @@ impl Recovery {
             (tip.and_then(|it| it.term)).is_some_and(|it| terms.contradicts(&it))
                 || (self.running_peers()).any(|it| terms.contradicts_any(&it.terms))
         };
+        // Even with no block, a disk that was kept has seen the notary's founding.
+        let has_begun = self.contents != Contents::Nothing || self.record.origin == Origin::Kept;
         let is_emptied = self.head().is_none_or(|it| it.tip.is_none())
             && self.peers.any(|it| it.knows_the_notary)
-            || self.head().is_none() && self.contents != Contents::Nothing;
+            || self.head().is_none() && has_begun;
         match &self.reading {
             _ if self.newest_chain() > *chain && self.has_chain() => {
                 Verdict::Superseded(self.newest_chain())

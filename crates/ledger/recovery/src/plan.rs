@@ -51,7 +51,11 @@ pub fn plan(disks: &[Holdings]) -> Result<Plan, Misfit> {
     let mut sources: Vec<_> = disks.iter().filter(may_lead).collect();
     sources.sort_by_key(|it| Reverse((it.chain, it.height(), it.blocks.last_term)));
     let going_on_from = |source: &Holdings| {
-        let mut others = disks.iter().filter(|it| !source.goes_on_from(it));
+        // A disk that has taken another history's checkpoint may still list the terms of its own.
+        let alike = Vec::from_iter(disks.iter().filter(|it| source.goes_on_from(it)));
+        let is_refuted =
+            |disk: &Holdings| (alike.iter()).any(|it| it.holds(&disk.blocks.newest) == Some(false));
+        let mut others = (disks.iter()).filter(|it| !source.goes_on_from(it) || is_refuted(it));
         let replaced = others.try_fold(0, |replaced, it| {
             (source.holds_payments_of(it)).then_some(replaced | 1 << it.replica)
         })?;
@@ -232,6 +236,29 @@ mod tests {
         for other in [Vec::new(), term(8, 500), term(7, 4)] {
             assert_eq!(beside_one_with(other), None);
         }
+    }
+
+    #[test]
+    fn terms_do_not_outweigh_a_block_that_another_disk_of_that_history_holds() {
+        let longer = |replica, term_id| {
+            let mut disk = disk(replica, 0, &[2]);
+            let newest = BlockId {
+                height: 500,
+                hash: vec![9; 32].into(),
+            };
+            disk.blocks.found.push(newest.clone());
+            disk.blocks.newest = Some(newest);
+            disk.blocks.last_paid = disk.blocks.newest.clone();
+            disk.blocks.terms = Vec::from(&Terms(vec![Term::starting_with(1, 5, [term_id; 32])]));
+            disk
+        };
+        // It was once of the shorter's history, and has yet to fetch block 5 of the other.
+        let mut rebuilt = longer(2, 7);
+        rebuilt.blocks.found.remove(0);
+        let mut shorter = disk(0, 0, &[1]);
+        shorter.blocks.terms = rebuilt.blocks.terms.clone();
+        assert_eq!(replaced(&[longer(1, 8), rebuilt.clone()]), Some(0));
+        assert_eq!(replaced(&[shorter, longer(1, 8), rebuilt]), None);
     }
 
     #[test]

@@ -72,6 +72,11 @@ impl Report {
         }
     }
 
+    /// Whether it is excluded for its blocks, and not for word of a later chain.
+    pub(crate) fn has_diverged(&self) -> bool {
+        self.phase == Phase::Excluded && self.claimed_chain <= self.chain
+    }
+
     /// Whether it has kept its disk, and takes part in consensus with it.
     fn is_sound(&self) -> bool {
         self.is_kept

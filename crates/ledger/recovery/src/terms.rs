@@ -48,6 +48,10 @@ impl Terms {
         self.0.iter().copied().find(|it| it.number == number)
     }
 
+    pub(crate) fn last(&self) -> Option<Term> {
+        self.0.last().copied()
+    }
+
     pub fn contradicts(&self, term: &Term) -> bool {
         self.0.iter().any(|it| it.contradicts(term))
     }

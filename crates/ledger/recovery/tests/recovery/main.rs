@@ -1,4 +1,5 @@
 mod consensus;
+mod histories;
 mod machine;
 mod mishaps;
 mod notary;
