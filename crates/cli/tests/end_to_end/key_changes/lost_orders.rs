@@ -176,7 +176,17 @@ async fn an_account_whose_freeze_the_leader_has_put_back_cannot_pay() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dispatcher_that_runs_through_a_loss_of_orders_takes_a_new_prover() {
     let network = Network::start().await;
-    let old = lose_with_the_notary_down(&network, &["control permits off"; 6], false).await;
+    // No witness keeps these, so the ledger's count of orders falls.
+    let out = tempfile::tempdir().unwrap();
+    let orders = [0, 1, 2, 3, 4, 5].map(|it| {
+        format!(
+            "credential {} --out {}/{it}",
+            issue("prover"),
+            text(out.path())
+        )
+    });
+    let old =
+        lose_with_the_notary_down(&network, &orders.each_ref().map(String::as_str), false).await;
     let new = old.path().join("new");
     let issue = format!("credential {} --out {}", issue("prover"), text(&new));
     for command in ["backup resume --force", "backup adopt-store", &issue] {

@@ -266,7 +266,7 @@ fn a_hold_ends_when_two_gateways_are_lost_with_its_job_and_stay_down() {
     network.accept(&payment);
     network.stopped = vec![0, 1];
     // Until then either may return with the payment in its journal.
-    network.run(tally_gateway_machine::limits::CLAIMS_WAIT.as_millis() as u64);
+    network.run(30_000);
     assert!(claim_commits(&mut network, 2, &payment[0]));
 }
 

@@ -88,8 +88,9 @@ struct Tally {
     refusals: usize,
 }
 
-fn run(seed: u64, tally: &mut Tally) {
+fn run(seed: u64, release: u16, tally: &mut Tally) {
     let (mut world, rng) = (World::seeded(seed), &mut ChaCha8Rng::seed_from_u64(seed));
+    world.chain.least_release = release;
     let (owner, kit) = world.open_shop();
     let [till, clerk, partner] = [TILL, CLERK, PARTNER].map(|it| world.join(&kit, it));
     let mut devices = [owner, till, clerk, partner, world.device(CUSTOMER)];
@@ -271,7 +272,10 @@ fn run_all(seeds: std::ops::Range<u64>) {
     let mut tally = Tally::default();
     for seed in seeds {
         println!("seed {seed}");
-        run(seed, &mut tally);
+        // A first policy has version 2 only once provers of 0.5.0 are shut out.
+        for release in [5, 6] {
+            run(seed, release, &mut tally);
+        }
     }
     println!("{tally:?}");
     assert!(

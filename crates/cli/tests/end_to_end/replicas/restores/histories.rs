@@ -106,9 +106,7 @@ async fn empty_disks_with_no_leave_go_on_at_a_resume() {
         alarm_with(&cluster, replica, "tally backup resume").await;
     }
     let dir = text(&net);
-    run(["backup", "resume", "--give-up-backups", "--dir", dir])
-        .await
-        .success();
+    run(["backup", "resume", "--dir", dir]).await.success();
     let status = run(["status", "--dir", dir, "--wait", "120"]).await;
     status.success();
 }
@@ -353,7 +351,7 @@ async fn a_replica_whose_program_has_left_the_disk_goes_through_a_resume() {
     let dir = text(replicas.dir());
     tokio::select! {
         ended = running.wait() => panic!("it has ended: {ended:?}"),
-        resumed = run(["backup", "resume", "--give-up-backups", "--force", "--dir", dir]) => drop(resumed.success()),
+        resumed = run(["backup", "resume", "--force", "--dir", dir]) => drop(resumed.success()),
     }
     replicas.assert_keeps(ALL[0], &paid).await;
 }
@@ -363,16 +361,9 @@ async fn a_loss_that_no_replica_has_noticed_is_recorded_if_the_operator_says_so(
     let mut replicas = Replicas::start().await;
     let paid = [replicas.pay(1).await];
     resume(&replicas).await.fails_with("give --force");
-    run([
-        "backup",
-        "resume",
-        "--give-up-backups",
-        "--force",
-        "--dir",
-        text(replicas.dir()),
-    ])
-    .await
-    .success();
+    run(["backup", "resume", "--force", "--dir", text(replicas.dir())])
+        .await
+        .success();
     replicas.forget_heights();
     replicas.wait_ready(&ALL).await.unwrap();
     assert!(replicas.tip().await.restored_ms > 0);

@@ -180,14 +180,7 @@ async fn a_resume_undoes_nothing_that_another_folder_ordered_later_in_blocks_tha
     let (first, second) = (replicas.dir(), copy_of_operator(replicas.dir()));
     control(first, ["permits", "on"]).await.success();
     control(second.path(), ["permits", "off"]).await.success();
-    let resume = [
-        "backup",
-        "resume",
-        "--give-up-backups",
-        "--force",
-        "--dir",
-        text(first),
-    ];
+    let resume = ["backup", "resume", "--force", "--dir", text(first)];
     run(resume).await.success();
     let rules = control(first, ["show", "--json"]).await.json();
     assert_eq!(rules["requires_permits"], false);

@@ -26,7 +26,9 @@ async fn a_resume_over_old_blocks_that_nobody_has_raises_an_alarm() {
         fs::remove_dir_all(replicas.data(replica).join("archive")).unwrap();
         replicas.start_node(replica);
     }
-    replicas.force_resume().await;
+    let waive = ["--force", "--give-up-backups", "--give-up-old-blocks"];
+    let resume = ["backup", "resume", "--dir", text(replicas.dir())];
+    run(resume.into_iter().chain(waive)).await.success();
     for replica in ALL {
         replicas.alarm_with(replica, "old blocks").await;
     }
