@@ -1,4 +1,4 @@
-# caveat-2: A loss of blocks gave removed keys their power back (open in part)
+# caveat-2: A loss of blocks gave removed keys their power back (open)
 
 **Found by** a model that tested the manual's caveats.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A wallet made only its voids and claims again.
 
-**Fix.** When it starts over, a wallet saves the policy, the recovery and the rotation as it last saw them. Once it has read the chain again, it orders what is missing, one step at a time:
+**An attempt, fe2ae320, which was undone.** When it starts over, a wallet saves the policy, the recovery and the rotation as it last saw them. Once it has read the chain again, it orders what is missing, one step at a time:
 
 | Lost | What it orders | Only if |
 |---|---|---|
@@ -18,11 +18,18 @@ The rotation needs no phrase, since the file holds both generations. Its label i
 
 **Why not order the lost policy again.** That was the first plan. But a device may have seen only the first of two lost policies, which added the clerk that the second removed. Or a thief may have set the lost one. Taking power away is safe in both cases.
 
-**Still open.**
+**Why it was undone.** Its tests passed, and the script found the product right. A model that tested it afresh then found five bugs in ten minutes, each twice and with a control:
 
-- A thief who is quicker than the owner's device. Only a resume that holds such accounts could stop that, and it would need a public mark on every change of keys, kept outside the lost blocks.
-- A threshold, a lost first policy, a hand-over and an heir's last step need their people again. Putting those back would give someone a power, or needs keys that the device lacks.
+| | Rank | What happened |
+|---|---|---|
+| walnut-1 | 1 | A redone policy that a freeze had left unfinished later overwrote the owner's newer one. A removed clerk got its key back, and emptied the account |
+| walnut-2 | 1 | A partner's device removed an owner who had only rotated |
+| walnut-3 | 1 | On a frozen account the redone veto waited behind a redone removal, and the heir took the account at the thaw |
+| walnut-4 | 1 | One device's redo counted as a newer policy, so another never redid its own removal |
+| walnut-5 | 3 | A phone redid a removal that the owner had undone on her laptop |
 
-**Tests.** `a_removed_key_a_vetoed_heir_and_a_stolen_phone_stay_out_after_a_loss_of_blocks` in [safeguards.rs](../../crates/cli/tests/end_to_end/wallets/safeguards.rs), and [the wallet's rules](../../crates/wallet/machine/tests/machine/safeguards.rs).
+The first two harm accounts that the old bug left alone, and the attempt never stopped a thief who was quicker than the owner's device. So "taking power away is safe" was a wrong guess.
 
-**Cost.** Up to three transactions after a loss. A partner whose own rotation was lost is taken out of the policy, since the old key may be stolen. After a second loss, a rotation that was made again can be restored only by 0.6.0.
+**What a next attempt needs.** An order for a policy must be bound to the policy that it was made from. A rotation must be told apart from a removal, and a redo from an owner's own change. Only a resume that holds such accounts could stop a quick thief, and that needs a public mark on every change of keys, kept outside the lost blocks.
+
+**Test.** A case among [the known issues](../../docs/known-issues.md).

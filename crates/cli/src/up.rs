@@ -91,6 +91,10 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Giving up lost blocks cannot be undone, so it waits for the operator to order that.
 async fn start(cluster: &LocalCluster, dir: &Path) -> Result<()> {
+    // Until a new network has begun, its replicas' alarms name a resume too.
+    if tally_node::FirstStart::of(cluster.operator().folder()).is_granted(Peer::replica(0)) {
+        return cluster.start_all().await;
+    }
     let waiting = async || {
         let reports = cluster.operator().reports().await.into_iter();
         let mut alarms = reports.filter_map(|it| it.status.alarm);

@@ -136,7 +136,10 @@ class Lab:
         self.start(*self.listed)
         until(
             lambda: (
-                self.run("backup", "resume", f"--dir={self.dir}/net", check=False).returncode == 0
+                self.run(
+                    "backup", "resume", "--give-up-backups", f"--dir={self.dir}/net", check=False
+                ).returncode
+                == 0
             )
         )
         self.run("status", f"--dir={self.dir}/net", "--wait=90")

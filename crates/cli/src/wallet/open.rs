@@ -275,16 +275,6 @@ pub async fn report_loss(open: &OpenWallet) -> Option<Loss> {
             "If only a claim or a reclaim was lost, the other party can take that money. The wallet claims it again. A reclaim is yours to repeat."
         );
     }
-    if lost.iter().any(|it| {
-        matches!(
-            it.kind,
-            tally_wallet::Kind::Governed | tally_wallet::Kind::Rotated
-        )
-    }) {
-        eprintln!(
-            "A governing device removes keys, vetoes and rotates again by itself. Check `policy show` for the rest."
-        );
-    }
     let name = |what: &str, keys: &[Key]| {
         if !keys.is_empty() {
             let first = &keys[..keys.len().min(NAMED)];

@@ -42,7 +42,7 @@ fn is_genuine(genesis: &Genesis, amendment: &SignedAmendment) -> bool {
 /// The task never ends. Nothing waits for it, and a file that is damaged or cannot be written only
 /// witnesses less.
 pub fn task(folder: &NodeFolder) -> Result<impl Future<Output = ()> + use<>> {
-    let replicas = (folder.tls).channels(Role::Replica, &folder.config.replicas)?;
+    let replicas = (folder.tls).channels(Role::Replica, &folder.replica_places())?;
     let (genesis, path) = (folder.genesis().clone(), folder.path().join(FILE));
     Ok(async move {
         let (of, from) = (genesis.clone(), path.clone());

@@ -168,7 +168,10 @@ async fn restore(network: &Network, members: &[u32], store: &Path) {
 
 async fn restore_and_resume(network: &Network, members: &[u32], store: &Path) {
     restore(network, members, store).await;
-    let resume = tokio::time::timeout(PATIENCE, network.tally(&["backup", "resume"]));
+    let resume = tokio::time::timeout(
+        PATIENCE,
+        network.tally(&["backup", "resume", "--give-up-backups"]),
+    );
     resume.await.expect("the resume ends").success();
     settles_on(network, members).await;
 }
@@ -670,4 +673,22 @@ async fn a_resume_that_stops_once_the_replicas_serve_is_finished_by_its_repeat()
         (network.tally(&["backup", "resume"]).await).fails_with("no replica is waiting");
     };
     assert_replaced_keys_end_at_the_tip(resume).await;
+}
+
+#[tokio::test]
+async fn a_gateway_witnesses_the_orders_that_only_added_replicas_have() {
+    let network = Network::start().await;
+    add(&network, &[3, 4], &[0, 1, 2, 3, 4]).await;
+    remove(&network, &[0, 1]).await;
+    each(&[0, 1, 2]).for_each(|it| network.kill(it));
+    let thief = network.account().id();
+    let freeze = ["control", "freeze", &thief.to_string()];
+    network.tally(&freeze).await.success();
+    let gateway = network.nodes_of(tally_node::Role::Gateway)[0];
+    let file = network.folder_path(gateway).join(tally_node::witness::FILE);
+    let is_saved = async || {
+        let saved = std::fs::read(&file).ok()?;
+        saved.windows(32).find(|it| *it == thief.0).map(drop)
+    };
+    eventually("the gateway has saved the order", is_saved).await;
 }

@@ -38,7 +38,10 @@ async fn a_rollback_that_took_the_notary_along_is_shown_by_one_gateway_or_dispat
             };
             eventually("the replica waits for a resume", has_stopped).await;
         }
-        network.tally(&["backup", "resume"]).await.success();
+        network
+            .tally(&["backup", "resume", "--give-up-backups"])
+            .await
+            .success();
         network.wait_ready(&[witness]).await.unwrap();
     }
 }

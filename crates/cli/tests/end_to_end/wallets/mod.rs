@@ -32,7 +32,6 @@ mod random;
 mod refunds;
 mod resumed;
 mod rulebooks;
-mod safeguards;
 mod served_jobs;
 mod serving;
 mod slow_links;

@@ -3,7 +3,6 @@
 mod kit;
 mod proposal;
 mod recovery;
-mod safeguards;
 mod succession;
 mod text;
 
@@ -13,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{Policy, PolicyError, Power, Role, SignerKey};
 use tally_protocol::TierCertificate;
 
-pub(crate) use self::{kit::split_annex, safeguards::Safeguards, succession::UNCHANGED};
+pub(crate) use self::{kit::split_annex, succession::UNCHANGED};
 pub use self::{
     kit::{KeyBox, Kit},
     proposal::{Approvals, PROPOSAL_LIFE_MS, Proposed},

@@ -224,46 +224,8 @@ impl Keys {
     /// Holds that generation, as if its rotation had committed.
     pub(crate) fn take_up(&mut self, rotation: &Key) -> Generation {
         let generation = *self.prepared(rotation).expect("it was drawn");
-        let held = &mut self.later_mut().generations;
-        let place = held
-            .iter()
-            .position(|it| *it == generation)
-            .unwrap_or_else(|| {
-                held.push(generation);
-                held.len() - 1
-            });
-        (self.original_generations() + place) as Generation
-    }
-
-    /// The order by which this device's phrase brought in `key`.
-    pub(crate) fn own_rotation_to(&self, key: &PublicKey) -> Option<&Key> {
-        Some(
-            &self
-                .later()
-                .owners
-                .iter()
-                .find(|it| it.public == *key)?
-                .rotation,
-        )
-    }
-
-    /// Lets a lost rotation lead to the same `generation` again, with no seed. Says whether it can.
-    pub(crate) fn prepare_again(
-        &mut self,
-        rotation: &Key,
-        generation: Generation,
-        epoch: Epoch,
-    ) -> bool {
-        let Held::Whole(&generation) = self.held(generation) else {
-            return false;
-        };
-        let rotation = rotation.clone();
-        self.later_mut().prepared.push(Prepared {
-            rotation,
-            epoch,
-            generation,
-        });
-        true
+        self.later_mut().generations.push(generation);
+        self.newest()
     }
 
     fn last_drawn(&self, rotation: &Key) -> Option<&Prepared> {
@@ -317,12 +279,11 @@ impl Keys {
     ) -> Option<Generation> {
         let later = self.later();
         let prepared = later.prepared.iter().map(|it| it.generation);
-        // A lost rotation that is made again keeps its label. A resume by 0.4.0 made no leap, so one from
-        // before it could still commit.
+        // A resume by 0.4.0 made no leap, so a rotation from before it could still commit.
         let roots = later
             .lent
             .iter()
-            .flat_map(|seed| (0..=epoch.0).rev().map(|it| Epoch(it).root(seed)));
+            .flat_map(|seed| [epoch, Epoch(0)].map(|it| it.root(seed)));
         let roots = Zeroizing::new(Vec::from_iter(roots));
         let found = prepared
             .chain(later.others(Generation::MAX, &roots))

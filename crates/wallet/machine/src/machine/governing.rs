@@ -135,21 +135,6 @@ impl Wallet {
         })
     }
 
-    /// What a loss of blocks has undone of the steps that shut a thief out, as orders to give one by one.
-    pub fn lost_safeguards(&self) -> Vec<Action> {
-        (self.core.succession()).lost_safeguards(&self.core.progress, &self.core.own_keys())
-    }
-
-    /// Gives the key under which to order the lost rotation. Order it with no poll in between.
-    pub fn prepare_lost_rotation(&mut self) -> Option<Key> {
-        let (key, generation) = self.core.succession().lost_rotation()?.clone();
-        let epoch = self.core.progress.epoch();
-        self.core
-            .keys
-            .prepare_again(&key, generation, epoch)
-            .then_some(key)
-    }
-
     /// Refuses a device of a ruled account that has at most a till's power.
     pub fn check_may_pay(&self) -> Result<(), Forbidden> {
         self.core.may_pay().then_some(()).ok_or(Forbidden::NoPower)

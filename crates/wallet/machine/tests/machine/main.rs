@@ -19,7 +19,6 @@ mod pool;
 mod preconditions;
 mod proving;
 mod random;
-mod safeguards;
 mod server;
 mod store;
 mod succession;

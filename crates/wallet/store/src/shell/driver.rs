@@ -69,7 +69,6 @@ pub(super) struct Driver {
     /// The orders that a loss of blocks has withdrawn, of which the user has not been told.
     pub withdrawn_by_loss: Vec<Key>,
     pub owed_voids: OwedVoids,
-    pub tried_safeguards: super::safeguards::TriedSafeguards,
     pub expecting: Expecting,
     /// With the time at which it began.
     pub last_cross_check: Option<(Time, AbortHandle)>,
@@ -137,7 +136,6 @@ impl Driver {
             until_written: Vec::new(),
             withdrawn_by_loss: Vec::new(),
             owed_voids: OwedVoids::default(),
-            tried_safeguards: Default::default(),
             outputs: Outputs::default(),
             inputs,
             queue: VecDeque::new(),

@@ -61,7 +61,6 @@ impl OpenWallet {
     /// are made again. An open wallet makes them unasked, so this is for one that is about to close.
     pub async fn make_good(&self, loss: Option<Loss>) -> Result<(), Error> {
         let has_lost = loss.is_some();
-        let safeguarded = self.outlast_safeguards().await;
         let voids = self.with(|driver| {
             driver.resume_owed_voids()?;
             let mut keys = mem::take(&mut driver.owed_voids.begun);
@@ -78,7 +77,7 @@ impl OpenWallet {
             let claim = |it: &mut Driver| it.claim_again().map(|()| Wanted::Received);
             self.consume(claim).await?;
         }
-        safeguarded
+        Ok(())
     }
 }
 

@@ -29,7 +29,6 @@ mod pulse;
 mod recovery;
 mod refunds;
 mod requests;
-mod safeguards;
 mod saving;
 mod signer;
 mod supply;

@@ -27,13 +27,6 @@ impl Driver {
 
     fn answer(&mut self, now: Time, event: Event) -> Result<(), Error> {
         let account = self.wallet.account();
-        let has_read = match &event {
-            Event::Settled(settled) => settled.own,
-            other => matches!(other, Event::Reread | Event::Synced),
-        };
-        if has_read && !self.wallet.lost_safeguards().is_empty() {
-            self.soon(|it| _ = it.restore_a_safeguard());
-        }
         match event {
             Event::Settled(settled) => self.waiters.end_orders(&settled, |done| {
                 let commit = Commit::new(self.handles.headers.genesis(), &settled, done);
@@ -43,7 +36,6 @@ impl Driver {
                 }
             }),
             Event::Failed { key, failure } => {
-                self.tried_safeguards.hear_of_failure(&key, failure);
                 let error = match failure {
                     Failure::KeyReused => OrderError::KeyReused(key.clone()).into(),
                     Failure::Forbidden(why) => OrderError::Forbidden(why).into(),
@@ -87,7 +79,7 @@ impl Driver {
             Event::Submitted { .. } => self.waiters.stall.queued(now, Duration::ZERO),
             Event::NeedsSignature(request) => self.ask_signer(request),
             Event::BlocksLost { .. } => {
-                (self.outputs.control, self.tried_safeguards) = Default::default();
+                self.outputs.control = Default::default();
                 self.waiters.blocks_lost();
             }
             // A caller who still waits gives its order again.
