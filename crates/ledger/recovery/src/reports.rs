@@ -149,11 +149,14 @@ impl Reports {
     pub fn need_resume(&self) -> bool {
         let chain = self.newest_chain();
         let is_lost = |it: &Report| !it.is_kept || it.chain != chain || it.phase == Phase::Excluded;
+        let is_at_its_gate = |it: &Report| matches!(it.phase, Phase::Rejoining | Phase::Behind);
+        let is_stuck = self.is_in_every_majority(is_lost)
+            || self.any(is_lost) && self.all(|it| is_lost(it) || is_at_its_gate(it));
         self.any(|it| it.resume_ms() >= Some(chain))
             || self.voters().is_in_every_majority(is_lost)
             || self.were_rolled_back()
             // Logs from before a removal wait for voters that are gone.
-            || self.is_in_every_majority(is_lost) && self.chain_to_join().is_none()
+            || is_stuck && self.chain_to_join().is_none()
             || self.all(|it| is_lost(it) || it.phase == Phase::Behind)
     }
 

@@ -106,3 +106,18 @@ fn a_log_that_has_missed_a_removal_holds_up_no_empty_disk() {
     let ends = [Some((1, 95)), Some((2, 89)), Some((2, 91)), None];
     assert_eq!(ends.map(admits), [true, true, false, false]);
 }
+
+#[test]
+fn a_disk_that_only_removed_voters_could_admit_needs_a_resume() {
+    let needs_resume = |one, others, voters| {
+        reports([kept(others, voters), one, kept(others, voters)]).need_resume()
+    };
+    for lost in [empty(), kept(Phase::Excluded, 0b11111)] {
+        assert!(needs_resume(lost.clone(), Phase::Rejoining, 0b11111));
+        assert!(!needs_resume(lost.clone(), Phase::Rejoining, 0b111));
+        // The removal is under way, or they have yet to open their logs.
+        assert!(!needs_resume(lost.clone(), Phase::Running, 0b11111));
+        assert!(!needs_resume(lost, Phase::Waiting, 0));
+    }
+    assert!(!needs_resume(None, Phase::Rejoining, 0b11111));
+}
