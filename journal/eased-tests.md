@@ -101,3 +101,16 @@ The first run of new seeds, 32,000 from 4096000, found three failures in the sim
 |---|---|---|---|
 | `rollbacks_leave_one_history` | 4098370, 4125943 | "a chain has two histories" | [seeds-1](bugs/seeds-1-disks-from-before-the-first-block-begin-a-second-history.md) |
 | `no_rollback_of_a_notarized_block_is_served` | 4102561 | "a resume has dropped a payment" | [seeds-2](bugs/seeds-2-a-rebuilt-disk-keeps-the-terms-of-its-lost-history.md) |
+
+The same seeds, after the simulation had gained four kinds of step, found two more failures. 4106171 was the machine's fault too ([seeds-4](bugs/seeds-4-the-alarm-asks-for-a-resume-that-is-refused.md)).
+
+4113047 of `rollbacks_leave_one_history`, "two histories meet", was the checker's. That run rolls back only blocks that the notary has had, but it judged this by the blocks that were *served*.
+Block 9 was committed, and a kill kept it from being served. A rollback took every copy, the network made another block 9, and a later snapshot brought the first one back. No replica, notary or client had anything by which to notice that rollback.
+
+| Option | Why not |
+|---|---|
+| Leave out such rollbacks | It eases the workload |
+| Let histories meet at any block that was never served | It would excuse a gate that lost such a block |
+| Let them meet only at an unserved block whose last copies a rollback took | Chosen. The faults and draws are the same, served blocks are checked as before, and the run must still heal |
+
+Only a run in which that has happened may heal by a forced resume, as runs with unnoticed rollbacks do.

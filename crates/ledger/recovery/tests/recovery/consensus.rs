@@ -163,8 +163,11 @@ impl World {
         let (theirs, own) = (self.disks[from].blocks.clone(), &self.disks[to].blocks);
         let common = theirs.iter().zip(own).take_while(|(a, b)| a == b).count();
         if common < own.len() {
+            let mut rivals = own.get(common).into_iter().chain(theirs.get(common));
+            let has_returned = rivals.any(|it| self.vanished.contains(&it.id));
+            self.has_forked |= has_returned;
             return require(
-                self.faults == Faults::UnnoticedRollbacks,
+                self.faults == Faults::UnnoticedRollbacks || has_returned,
                 "two histories meet",
             )
             .map(|()| false);

@@ -276,7 +276,7 @@ impl World {
             } else if let Some(replica) = excluded.filter(|it| !emptied.contains(it)) {
                 emptied.push(replica);
                 self.swap_disk(replica, Disk::default());
-            } else if self.faults == Faults::UnnoticedRollbacks {
+            } else if self.faults == Faults::UnnoticedRollbacks || self.has_forked {
                 // Two histories have met in consensus, or an emptied disk has taken the wrong one.
                 self.begin_resume(true);
             }

@@ -153,6 +153,7 @@ impl Run {
             world.random.random_range(0..8),
             self.snapshots.choose(&mut world.random),
         );
+        let unserved = world.unserved();
         for victim in world
             .members()
             .into_iter()
@@ -184,6 +185,9 @@ impl Run {
                 world.read_notary(victim);
                 world.ask_peers(victim);
             }
+        }
+        if may_roll_back && kind >= 4 && snapshot.is_some() {
+            world.vanished.extend(&unserved - &world.unserved());
         }
     }
 

@@ -119,6 +119,11 @@ pub struct World {
     pub notarized: Option<Tip>,
     /// The payments that the last resume was shown, until any disk is touched.
     pub compared: BTreeSet<u64>,
+    /// Blocks that were never served, and that a rollback took from the last disks that had them.
+    /// Nothing can notice that, so one that a snapshot brings back may find another in its place.
+    pub vanished: BTreeSet<u64>,
+    /// One of them has.
+    pub has_forked: bool,
 }
 
 impl World {
@@ -140,6 +145,8 @@ impl World {
             claimed: 0,
             notarized: None,
             compared: BTreeSet::new(),
+            vanished: BTreeSet::new(),
+            has_forked: false,
         }
     }
 
@@ -194,6 +201,14 @@ impl World {
         self.kill(replica);
         self.disks[replica] = disk;
         self.compared.clear();
+    }
+
+    /// The ids of the blocks that some disk holds, and that no chain has served.
+    pub fn unserved(&self) -> BTreeSet<u64> {
+        let held = self.disks.iter().flat_map(|it| &it.blocks);
+        let mut ids = BTreeSet::from_iter(held.map(|it| it.id));
+        (self.served.values().flatten()).for_each(|it| _ = ids.remove(&it.id));
+        ids
     }
 
     /// Each checkpoint keeps its own block.
