@@ -69,6 +69,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [A till's answers rest on facts](true-tills.md)
 - [An account's devices take turns](taking-turns.md)
 - [A shop's pair of servers](shop-pairs.md)
+- [Withdrawals on the ledger](withdrawals-on-the-ledger.md)
 - [Closed periods, payers, withdrawals and controls](shop-books.md)
 - [What old wallet files do not say](uncertain-rows.md)
 - [Why large payouts and claims were far from their floor](wallet-pipeline.md)
@@ -133,6 +134,8 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Key agreements and signatures, eight at a time](curve-in-lanes.md)
 - [A gateway that is short of cores](short-of-cores.md)
 - ["Accepted" rests on evidence, and never on time](accepted-on-evidence.md)
+- [A window on reads](read-window.md)
+- [The lines share the pool](lines-share-the-pool.md)
 
 ## The pool
 
@@ -251,6 +254,8 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Tests that changed between 675d7b9a and 616ae2d6](changed-tests-5.md)
 - [Tests that changed after 844fb97e](changed-tests-6.md)
 - [Tests that changed after 8614a585](changed-tests-7.md)
+- [Tests that changed after 07ea9217](changed-tests-8.md)
+- [The verdicts on tests that were eased before 0.5.0](eased-tests.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.md)
 - [Fresh tests of the fixes](fresh-tests/README.md)
   - [A fresh test of the fixes under "Accepted"](fresh-tests/accepted.md)
