@@ -19,6 +19,9 @@ use crate::{
     placed::Slot,
 };
 
+/// The number of a hold from an earlier run, which the present one cannot void.
+const EARLIER_RUN: u64 = u64::MAX;
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Grip {
     /// A rival's that may be a stranger's. Nothing else is called accepted, and nothing yields.
@@ -31,7 +34,6 @@ pub(super) struct Hold {
     pub peer: u32,
     pub intent: u64,
     pub grip: Grip,
-    /// The highest of all if it is from an earlier run.
     number: u64,
     ends: Instant,
     /// When another gateway held the same intent while this one's was silent.
@@ -83,11 +85,24 @@ impl Holds {
         (holds.into_iter().flatten()).filter(|it| it.intent == told.intent)
     }
 
-    /// A peer has restarted. Its holds last until its standby has had time to announce them as its own.
-    pub fn orphan(&mut self, now: Instant, peer: u32, told: &Announcements) {
-        for hold in (self.by_slot.values_mut().flatten()).filter(|it| it.peer == peer) {
-            let left = ORPHANED_HOLD * u32::from(told.upholds(now, hold));
-            (hold.ends, hold.number) = (hold.ends.min(now + left), u64::MAX);
+    fn of(&mut self, peer: u32) -> impl Iterator<Item = &mut Hold> {
+        (self.by_slot.values_mut().flatten()).filter(move |it| it.peer == peer)
+    }
+
+    /// A peer has restarted. Its holds stay in force, since its journal may have their jobs.
+    pub fn carry_over(&mut self, now: Instant, peer: u32, told: &Announcements) {
+        for hold in self.of(peer) {
+            if !told.upholds(now, hold) {
+                hold.ends = hold.ends.min(now);
+            }
+            hold.number = EARLIER_RUN;
+        }
+    }
+
+    /// It has named its journal's jobs. The rest last until its standby has had time to announce them.
+    pub fn orphan(&mut self, now: Instant, peer: u32) {
+        for hold in self.of(peer).filter(|it| it.number == EARLIER_RUN) {
+            hold.ends = hold.ends.min(now + ORPHANED_HOLD);
         }
     }
 

@@ -4,7 +4,7 @@
 //! the pool are taken, so nothing is promised by a gateway that cannot name them. A job is journaled
 //! only once every running gateway has its hold, so one that has heard a peer out can name them all.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tally_api::pb::Promised;
 
@@ -30,9 +30,28 @@ impl Peer {
         self.announcements.upholds(now, hold) && hold.taken_over <= self.heard_at
     }
 
+    fn unknown_since(&self) -> Option<Instant> {
+        match self.journal {
+            Journal::Unknown(since) => self.doubted.max(Some(since)),
+            _ => self.doubted,
+        }
+    }
+
+    fn is_unknown_for_less_than(&self, time: Duration, now: Instant) -> bool {
+        self.unknown_since().is_some_and(|it| now < it + time) && !self.is_revoked
+    }
+
     fn has_unknown_journal(&self, now: Instant) -> bool {
-        matches!(self.journal, Journal::Unknown(since) if now < since + LONGEST_JOB)
-            && !self.is_revoked
+        self.is_unknown_for_less_than(LONGEST_JOB, now)
+    }
+
+    /// Call it before `heard_at` is set. A peer whose journal is unknown gets its full time to name it
+    /// when it first returns, and no more for restarting again.
+    pub(super) fn note_restart(&mut self, now: Instant) {
+        self.has_earlier_holds = true;
+        if self.heard_at < self.unknown_since() {
+            self.journal = Journal::Unknown(now);
+        }
     }
 }
 
@@ -43,10 +62,7 @@ impl Peers {
 
     /// Whether a claim is to wait, since a gateway may soon be back with a payment for its nonce.
     pub fn may_bring_rival(&self, now: Instant, slot: &Slot, intent: u64) -> bool {
-        let is_unknown = |it: &Peer| {
-            matches!(it.journal, Journal::Unknown(since) if now < since + CLAIMS_WAIT)
-                && !it.is_revoked
-        };
+        let is_unknown = |it: &Peer| it.is_unknown_for_less_than(CLAIMS_WAIT, now);
         let is_awaited = |hold: &Hold| {
             let peer = &self.all[&hold.peer];
             (hold.intent != intent && hold.grip == Grip::Firm)
@@ -74,23 +90,23 @@ impl Peers {
     }
 
     /// Call it with each bulletin, once that is the peer's `word`.
-    pub(super) fn learn_of_journals(&mut self, now: Instant, from: u32, is_new_run: bool) {
+    pub(super) fn learn_of_journals(&mut self, now: Instant, from: u32) {
         let peer = self.all.get_mut(&from).expect("it has just spoken");
         let word = peer.word.as_ref().expect("it has just spoken");
-        peer.journal = match peer.journal {
-            _ if !word.is_recovering && peer.announcements.are_whole() => Journal::Named,
-            // It promises nothing new until this gateway has what it missed.
-            Journal::Named if !is_new_run => Journal::Named,
-            Journal::Unknown(since) if !is_new_run => Journal::Unknown(since),
-            _ => Journal::Unknown(now),
-        };
+        if !word.is_recovering && peer.announcements.are_whole() {
+            (peer.journal, peer.doubted) = (Journal::Named, None);
+            if std::mem::take(&mut peer.has_earlier_holds) {
+                self.holds.orphan(now, from);
+            }
+        } else if peer.journal == Journal::Settled {
+            // In this run or a new one, it promises nothing until this gateway has the hold.
+            peer.journal = Journal::Named;
+        }
         // Word that was meant for an earlier run may be older than that run's last promises.
         for index in (peer.answer(self.run)).map_or(Vec::new(), |it| it.settled.clone()) {
-            if let Some(gone) = self.all.get_mut(&index).filter(|it| it.has_vanished) {
-                gone.journal = match gone.journal {
-                    Journal::Unknown(_) => Journal::Settled,
-                    known => known,
-                };
+            let is_unknown = |it: &&mut Peer| it.has_vanished && it.unknown_since().is_some();
+            if let Some(gone) = self.all.get_mut(&index).filter(is_unknown) {
+                (gone.journal, gone.doubted) = (Journal::Settled, None);
             }
         }
     }
@@ -110,24 +126,47 @@ impl Peers {
                 peer.journal = Journal::Settled;
             }
         }
+        for index in self.settled_here() {
+            if self.had_no_standby(now, index) {
+                self.all.entry(index).and_modify(|it| it.doubted = None);
+            }
+        }
+    }
+
+    /// Whether no other gateway can have stood by for this peer while this one was left out. A promise
+    /// takes a standby, so every other one must say so: two that are away may have gone on together.
+    fn had_no_standby(&self, now: Instant, index: u32) -> bool {
+        let gone = &self.all[&index];
+        let says_so = |it: &Peer| {
+            it.heard_at > gone.doubted
+                && (it.answer(self.run)).is_some_and(|word| word.settled_here.contains(&index))
+        };
+        (gone.has_vanished && self.touch.holds(now) && self.are_all_known(now))
+            && (self.all.iter()).all(|(other, it)| *other == index || says_so(it))
     }
 
     /// The others may have made promises without this gateway.
     pub(super) fn doubt_journals(&mut self, now: Instant) {
-        (self.all.values_mut()).for_each(|it| it.journal = Journal::Unknown(now));
+        (self.all.values_mut()).for_each(|it| it.doubted = Some(now));
     }
 
     /// Nobody can have promised anything before this gateway started.
     pub(super) fn presume_empty_journals(&mut self) {
         for peer in self.all.values_mut().filter(|it| it.heard_at.is_none()) {
-            peer.journal = Journal::Settled;
+            (peer.journal, peer.doubted) = (Journal::Settled, None);
         }
     }
 
     /// A gateway that is out of touch may have missed a peer's return.
     pub(super) fn settled(&self, now: Instant) -> Vec<u32> {
-        let is_settled = |it: &Peer| it.journal == Journal::Settled && self.touch.holds(now);
-        let settled = self.all.iter().filter(|(_, it)| is_settled(it));
+        let mut settled = self.settled_here();
+        settled.retain(|it| self.all[it].doubted.is_none() && self.touch.holds(now));
+        settled
+    }
+
+    /// The peers that have no open job but those that they may have promised without this gateway.
+    pub(super) fn settled_here(&self) -> Vec<u32> {
+        let settled = (self.all.iter()).filter(|(_, it)| it.journal == Journal::Settled);
         settled.map(|(index, _)| *index).collect()
     }
 }

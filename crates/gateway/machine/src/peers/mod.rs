@@ -53,6 +53,10 @@ struct Peer {
     /// It has been found gone, and its strays are reckoned with.
     has_vanished: bool,
     journal: Journal,
+    /// When this gateway found that it had been left out, so that `journal` may have missed promises.
+    doubted: Option<Instant>,
+    /// It has restarted, and has not named its journal's jobs yet.
+    has_earlier_holds: bool,
     /// Its last bulletin, without the copies. Absent while it is silent.
     word: Option<Bulletin>,
     heard_at: Option<Instant>,
@@ -239,6 +243,8 @@ impl Peers {
             is_revoked: false,
             has_vanished: false,
             journal: Journal::Unknown(now),
+            doubted: None,
+            has_earlier_holds: false,
             word: None,
             heard_at: None,
             called_at: None,
@@ -275,7 +281,7 @@ impl Peers {
         if is_new_run {
             (incoming.run, incoming.received, incoming.lost) = (word.run, 0, 0);
             incoming.dormant.orphan_all();
-            self.holds.orphan(now, from, &peer.announcements);
+            self.holds.carry_over(now, from, &peer.announcements);
             peer.announcements.start_run();
             self.strays.may_have_left(now);
         }
@@ -300,6 +306,9 @@ impl Peers {
             peer.announcements.hear_answer(&word);
             peer.announcements.reach(self.height);
         }
+        if is_new_run {
+            peer.note_restart(now);
+        }
         (peer.heard_at, peer.has_vanished) = (Some(now), false);
         peer.silence.end();
         if word.state() != State::Stuck {
@@ -307,7 +316,7 @@ impl Peers {
         }
         let (received, lost) = (word.received, word.lost);
         peer.word = Some(word);
-        self.learn_of_journals(now, from, is_new_run);
+        self.learn_of_journals(now, from);
         let peer = self.all.get_mut(&from).expect("it was just found");
         // A later copy may rest on a lost ancestor, so none counts.
         if !peer.keeps_copies(self.run) || lost > peer.outgoing.void {
@@ -617,7 +626,7 @@ impl Peers {
         let is_due = |it: &Peer| it.next_bulletin <= now || !it.outgoing.unsent.is_empty();
         let to = *self.all.iter().find(|(_, it)| is_due(it))?.0;
         let is_full = self.dormant_bytes() >= DORMANT_BYTES;
-        let settled = self.settled(now);
+        let (settled, settled_here) = (self.settled(now), self.settled_here());
         let peer = self.all.get_mut(&to)?;
         let (mut copies, mut bytes) = (Vec::new(), 0);
         while bytes < BULLETIN_BYTES
@@ -641,6 +650,7 @@ impl Peers {
             is_full,
             height: Some(self.height),
             settled,
+            settled_here,
             ..Bulletin::default()
         };
         peer.announcements

@@ -1,5 +1,6 @@
 //! The gateway's rules, in virtual time, against a small model of the ledger and the pool.
 
+mod absences;
 mod bounds;
 mod chains;
 mod chaos;
