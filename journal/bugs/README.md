@@ -29,7 +29,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - apps-11: [A restored app refunded a payment twice](apps-11-restored-app-refunds-twice.md)
 - apps-12: [A payout with `--again` overrode a later cancel](apps-12-again-payout-overrides-a-later-cancel.md)
 - archive-1: [A replica waits for ever for proofs that no peer has kept](archive-1-replay-waits-for-lost-proofs.md)
-- assay-1: [An old wallet's veto waits behind a payment that new provers refuse (open)](assay-1-old-wallets-veto-waits-behind-a-payment-that-new-provers-refuse.md)
+- assay-1: [An old wallet's veto waited behind a payment that new provers refused](assay-1-old-wallets-veto-waits-behind-a-payment-that-new-provers-refuse.md)
 - assay-2: [An heir who has rotated as a member cannot recover the account (open)](assay-2-heir-who-has-rotated-as-a-member-cannot-recover.md)
 - assay-3: [The upgrade's first step stops old wallets' claims](assay-3-first-step-of-the-upgrade-stops-old-wallets-claims.md)
 - assay-4: [Updated files of 0.5.0 still have policy-3 and policy-16 (open)](assay-4-updated-files-still-have-policy-3-and-policy-16.md)
@@ -62,6 +62,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - basket-5: [A half-written file of 71001ba can hide a revocable payment](basket-5-half-written-file-of-71001ba.md)
 - basket-6: [A payroll's memo could name a request](basket-6-payout-memo-names-a-request.md)
 - batch-1: [A long batch was paid out of its order](batch-1-long-batch-is-paid-out-of-order.md)
+- beacon-1: [An accepted payment lost to an earlier rival that a returning gateway had kept](beacon-1-accepted-payment-loses-to-an-earlier-rival-that-a-returning-gateway-kept.md)
+- beacon-2: [A claim took an accepted payment's nonce when gateways restarted seconds apart](beacon-2-claim-takes-an-accepted-payments-nonce-when-gateways-restart-a-few-seconds-apart.md)
 - bench-1: [The benchmark's generator was late after an outage, beside idle cores](bench-1-generator-is-late-after-an-outage.md)
 - bolt-1: [On a slow link, each sync waits for a marked note's block](bolt-1-sync-waits-for-a-marked-notes-block.md)
 - books-1: [After a closing, the repeat of a committed refund says "nothing was refunded", and the manual's next step pays it twice](books-1-repeated-refund-is-refused-after-a-closing.md)
@@ -87,17 +89,42 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
 - cancel-2: [A cancel was answered before its mark was in the ledger](cancel-2-cancel-answers-before-its-mark.md)
 - cancel-3: [A payout called a row cancelled that another device could pay](cancel-3-payout-calls-an-unvoided-row-cancelled.md)
+- caveat-1: [A guardian took a frozen account, although its owner vetoed in time](caveat-1-guardian-takes-a-frozen-account-that-tried-to-veto.md)
+- caveat-2: [A loss of blocks gave removed keys their power back (open)](caveat-2-lost-blocks-give-a-removed-key-its-power-back.md)
 - caveat-3: [A rollback that 0.4.0 noticed is now served, and the same money is spent twice](caveat-3-rollback-is-served-though-running-nodes-saw-later-blocks.md)
 - caveat-4: [Snapshots from before the upgrade serve their old history, and go on when the notary is back](caveat-4-snapshots-from-before-the-upgrade-serve-their-old-history.md)
 - caveat-5: [Two tills give opposite answers about one payment, and `expired` turns into `paid`](caveat-5-two-tills-give-opposite-answers-about-one-request.md)
+- caveat-6: [A new base tier ended a payment that was accepted](caveat-6-new-tier-ends-an-accepted-payment.md)
 - caveat-9: [A revoked officer's certificate still lifted an account's caps](caveat-9-revoked-officer-lifts-caps-and-fees.md)
+- caveat-11: [A test payment from a drill moves real money, long after its give-up time](caveat-11-payment-from-a-drill-commits-in-production-after-its-give-up-time.md)
+- caveat-12: [A till's key refunded a sale that the owner had refunded](caveat-12-till-refunds-a-sale-that-the-owner-has-refunded.md)
+- caveat-13: [A role sent twice its daily amount within one day](caveat-13-role-sends-twice-its-daily-amount-in-one-day.md)
 - caveat-14: [An accepted payment lost to the claim of a gateway that died in a stall](caveat-14-accepted-payment-loses-to-the-claim-of-a-lost-gateway.md)
+- caveat-15: [A wallet of 0.4.0 pays a cancelled key after the replicas' machines restart (no fix but the update)](caveat-15-wallet-of-0.4.0-pays-a-cancelled-key-after-a-leap.md)
+- caveat-16: [A resume undoes a freeze and a revocation, and the revoked prover proves again](caveat-16-resume-undoes-a-freeze-and-a-revocation-that-running-nodes-hold.md)
 - caveat-17: [Junk notes hid a payment to a lost rotation's address for good](caveat-17-junk-notes-hide-a-payment-to-a-lost-rotation-for-good.md)
+- caveat-18: [A wrongly sealed payment commits, and its payee sees nothing (open)](caveat-18-wrongly-sealed-payment-commits-and-its-request-reads-expired.md)
 - caveat-19: [`receipt verify` called a lost payment valid](caveat-19-receipt-verify-passes-a-payment-that-the-ledger-has-lost.md)
 - caveat-20: [A short restart of every replica's machine dropped an accepted payment](caveat-20-accepted-payment-is-dropped-by-a-reboot-of-seconds.md)
+- caveat-21: [A first charge that a cancel spoiled waited out its give-up time, and then said `overdraft`](caveat-21-first-charge-that-a-cancel-spoils-gets-no-answer.md)
+- caveat-22: [Two resumes at once can both fail, and nobody is served](caveat-22-two-resumes-at-once-both-fail.md)
+- caveat-23: [Dates that are 20 minutes off keep a restarted network down, if its notary is on S3](caveat-23-dates-20-minutes-off-keep-a-network-with-a-notary-on-s3-down.md)
+- caveat-24: [After `replicas add`, two keys of five forge a receipt, and `status` says that all is well](caveat-24-two-keys-of-five-forge-a-receipt-after-replicas-add.md)
+- caveat-25: [After a resume with a hole in the old blocks, new wallets never see their payments](caveat-25-resume-from-a-replica-that-lacks-old-blocks-strands-new-payments.md)
+- caveat-27: [One lost call from the owner's phone stopped a till's claims for 15 s](caveat-27-phone-that-loses-a-race-and-leaves-stops-a-tills-claims.md)
+- caveat-28: [A notary's tip that no replica can check keeps a sound network down](caveat-28-notarys-tip-that-no-replica-can-check-stops-the-network.md)
+- caveat-30: [After a leap, a hold was captured past the expiry that the payer's wallet listed](caveat-30-hold-is-captured-after-its-listed-expiry.md)
 - caveat-32: [A parted pair gives opposite verdicts on one payment, and `paid` later turns into `withdrawn`](caveat-32-parted-pair-gives-opposite-verdicts-and-one-changes.md)
+- caveat-33: [While the notary is down, a rolling restart can stop the whole network](caveat-33-rolling-restart-stops-the-network-while-the-notary-is-down.md)
+- cellar-1: [A silent store stopped reads that needed no store](cellar-1-silent-store-stops-reads-that-need-no-store.md)
 - cellar-2: [After every archive was lost, no new block had a path, so nothing was proved](cellar-2-archive-2-lost-archives-stop-every-payment.md)
+- cellar-3: [A restart left a hole in a mirror's mailbox index](cellar-3-restart-leaves-a-mirrors-mailbox-index-with-a-hole.md)
+- cellar-4: [A checkpoint with more files than a replica may open could not be sent](cellar-4-checkpoint-of-many-eras-cannot-be-sent.md)
+- cellar-5: [A mirror with an old disk fetched checkpoints without end](cellar-5-old-mirror-fetches-checkpoints-without-end.md)
 - cellar-6: [At about 131,000 registered keys every dispatcher went deaf](cellar-6-many-device-keys-stop-every-dispatcher.md)
+- cellar-7: [A wallet with many old notes could not claim them from a healthy store](cellar-7-old-notes-in-a-healthy-store-cannot-be-claimed.md)
+- cellar-8: [A replica never heard that a mirror found its checkpoint damaged](cellar-8-replica-never-hears-that-a-mirror-found-its-checkpoint-damaged.md)
+- cellar-9: [A new mirror forgot every block that it had fetched](cellar-9-new-mirror-forgets-every-block-that-it-fetched.md)
 - chain-1: [A control that meets a rollback erases the folder's freezes](chain-1-order-after-a-rollback-erases-the-freezes.md)
 - chain-2: [A resume from a second folder lifts a freeze that the backup holds](chain-2-resume-from-a-second-folder-undoes-a-kept-freeze.md)
 - chain-3: [A cut-off `credential replace pool` can never be finished](chain-3-cut-off-pool-key-change-cannot-be-repeated.md)
@@ -112,8 +139,17 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - changes-2: [`wallet balance` never ends if every answer fails its check](changes-2-balance-hangs-on-answers-that-fail.md)
 - charge-1: [Mandates that were made together stopped every payment](charge-1-mandates-made-together-stop-every-payment.md)
 - charge-2: [One mandate that was about to expire made a whole run expire](charge-2-one-expiring-hold-makes-a-whole-run-expire.md)
+- charge-3: [A capture on another device reaches no webhook, no `watch` and no `/v1/incoming`](charge-3-capture-on-another-device-reaches-no-webhook-or-watch.md)
 - charge-4: [Captures that alternated with payments stalled the wallet](charge-4-captures-mixed-with-payments-stall-the-wallet.md)
+- charge-5: [`mandate collect`, run again two minutes after a crash, voided every row that was left](charge-5-collect-run-again-after-a-crash-charges-nothing.md)
+- charge-6: [`claim` said that it claimed 0 of an expired hold](charge-6-claim-says-0-for-an-expired-hold-that-it-claims.md)
 - charge-7: [Just after its update from 0.4.0, a wallet denied mandates and money that it had](charge-7-updated-wallet-denies-mandates-and-change-that-it-has.md)
+- charge-8: [A charge was refused as `key_reused` because the same command had committed on another device](charge-8-same-charge-on-two-devices-is-refused-as-key-reused.md)
+- charge-9: [A hold that was made as an outage ended was shorter by the whole outage, and could commit expired](charge-9-hold-made-as-an-outage-ends-is-born-expired.md)
+- charge-10: [A till could keep the account's owner from cancelling a mandate](charge-10-till-keeps-the-owner-from-cancelling-a-mandate.md)
+- charge-11: [After `hold` had answered, its money was in no field of the balance](charge-11-new-hold-is-in-no-field-of-the-balance.md)
+- charge-12: [`mandate collect` exited with 4 although a repeat charged the rows that it left](charge-12-collect-exits-4-though-a-repeat-charges-the-rest.md)
+- charge-13: [A capture that was lost with its block could not be found by its payment id](charge-13-lost-capture-cannot-be-found-by-its-payment-id.md)
 - charge-14: [A released hold keeps a period from closing, and the webhook is blamed](charge-14-released-hold-keeps-a-period-from-closing.md)
 - charge-15: [Charges over a cap were refused one at a time, and stopped payments](charge-15-charges-over-a-cap-are-refused-one-at-a-time-and-stop-payments.md)
 - check-1: [An accepted job loses its nonce to an earlier rival that a peer holds unchecked](check-1-accepted-loses-to-an-unchecked-rival.md)
@@ -138,6 +174,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - client-13: [A restored wallet called 1 a full payment of 900](client-13-restored-wallet-passes-an-underpayment.md)
 - client-14: [`--on-device` sent witnesses to the pool in silence](client-14-on-device-sends-witnesses-silently.md)
 - client-15: [A history cursor from before a loss of blocks skipped payments that survived](client-15-history-cursor-across-a-loss.md)
+- cobalt-1: [Witnesses never call added replicas, and a resume undoes a freeze](cobalt-1-witnesses-never-call-added-replicas.md)
+- cobalt-3: [A witnessed freeze is dropped with no alarm if its officer has been revoked (open)](cobalt-3-witnessed-freeze-of-a-revoked-officer-is-dropped-with-no-alarm.md)
 - coda-1: [A gateway with no backlog promises while another's is moving](coda-1-a-gateway-with-no-backlog-still-promises.md)
 - core-1: [One flipped bit in the leader's checkpoint kept every other replica from being rebuilt](core-1-damaged-checkpoint-is-sent.md)
 - core-2: [One replica's wrong date, and then a restart, set the chain clock wrong for good](core-2-one-wrong-date-moves-the-chain-clock.md)
@@ -152,6 +190,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - crane-1: [After a cut-off resume, a survivor that has lost its announcement is refused](crane-1-resume-refuses-the-survivor-after-a-cut.md)
 - crane-2: [`backup save --store s3://...` writes a local folder](crane-2-save-to-a-bucket-writes-a-local-folder.md)
 - crane-3: [A resume sets aside the only disks that have an old block](crane-3-resume-sets-aside-the-only-old-blocks.md)
+- crush-1: [After a backlog, gateways filled the log with copies of their batches](crush-1-backlog-makes-gateways-fill-the-log-with-copies.md)
+- crush-2: [Three seconds without mirrors stopped payments for good](crush-2-three-seconds-without-mirrors-stop-payments.md)
 - crush-5: [A journal that had filled its disk never freed it](crush-5-journal-that-fills-its-disk-is-never-emptied.md)
 - crush-6: [Gateways fetched a large block again and again](crush-6-gateways-fetch-a-large-block-again-and-again.md)
 - drill-1: [A rollback to before a resume is served while the leader waits for the date](drill-1-rollback-before-a-resume-is-served.md)
@@ -161,6 +201,14 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - drill-5: [An upgrade just after an old resume splits the replicas into two chains](drill-5-upgrade-just-after-an-old-resume.md)
 - drill-6: [`replicas move` is refused while the others wait for that replica (open)](drill-6-move-is-refused-at-the-gate.md)
 - drill-7: [No witness was heard after a rollback to before a change of replicas' keys](drill-7-witness-is-deaf-across-a-change-of-keys.md)
+- ember-1: [Adopt-store leaves the old notary live, and a rollback is served](ember-1-adopt-store-leaves-the-old-notary-live-and-a-rollback-is-served.md)
+- ember-2: [Moving the store back leaves the wrong notary live](ember-2-moving-the-store-back-leaves-the-wrong-notary-live.md)
+- ember-3: [A move to another S3 server retires nothing](ember-3-move-to-another-s3-server-retires-nothing.md)
+- ember-4: [A renewal from an older copy undoes a move of the store or of a replica](ember-4-renewal-from-an-older-copy-undoes-a-move.md)
+- ember-5: [A resume of snapshots from before the upgrade stops every replica, and hangs](ember-5-resume-of-snapshots-from-before-the-upgrade-kills-every-replica-and-hangs.md)
+- ember-6: [A revoke that was cut off reads `revoked`, and a resume undoes it](ember-6-revoke-that-was-cut-off-reads-revoked-and-a-resume-undoes-it.md)
+- ember-7: [Status passes beside a dispatcher that is shut out](ember-7-status-passes-beside-a-dispatcher-that-is-shut-out.md)
+- ember-8: [Publish fails in the copy that made the lost charter](ember-8-publish-fails-in-the-copy-that-made-the-lost-charter.md)
 - ferry-1: [Later long chains passed accepted payments](ferry-1-later-chains-pass-accepted-payments.md)
 - ferry-2: [One wrong date of the operator's, long put right, ends reclaim windows early at a later reboot](ferry-2-one-wrong-date-of-the-operator-is-kept.md)
 - ferry-3: [A payment whose patience was raised was promised on an old quote](ferry-3-raised-patience-is-promised-on-an-old-quote.md)
@@ -168,11 +216,17 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - field-1: [One signature that hangs stops a shop's claims and payments until it restarts, and `/health` stays 200](field-1-one-hung-signature-stops-a-shop-for-good.md)
 - field-2: [A server whose HSM is down claims nothing, but answers `/health` with 200 and keeps the lead](field-2-health-is-200-while-the-hsm-is-down-and-nothing-is-claimed.md)
 - field-3: [`tally status` never passes under the Helm chart](field-3-status-never-passes-under-the-helm-chart.md)
+- field-4: [The notary cannot write to a shared folder that has no hard links](field-4-notary-cannot-write-to-a-shared-folder-without-hard-links.md)
 - field-5: [The notary takes S3's 409 for a finished write, so no alarm comes and a rollback is served](field-5-notary-takes-a-409-for-a-write-and-a-rollback-is-served.md)
+- field-6: [A restore by root succeeds, and leaves a replica that cannot start under the systemd unit](field-6-restore-as-root-leaves-a-replica-that-cannot-start.md)
 - field-7: [Webhooks carry no `User-Agent`, so a common firewall rule refuses them all](field-7-webhooks-have-no-user-agent.md)
+- field-8: [After some days on a versioned bucket the notary cannot be read, and restarted replicas serve nobody](field-8-days-on-a-versioned-bucket-make-the-notary-unreadable.md)
+- field-9: [A restore fails over a steady but slow link, and a large ledger needs over 50 Mbit/s](field-9-restore-over-a-slow-link-never-succeeds.md)
 - file-1: [Version 6 of the wallet file was changed in place](file-1-version-6-changed-in-place.md)
 - finale-1: [Naming most replicas splits the chain if they have gone back to 447d41e](finale-1-named-replicas-that-went-back.md)
 - finale-2: [Removing two named replicas of 447d41e out of five stopped sound ones](finale-2-removing-named-replicas-stops-sound-ones.md)
+- flow-1: [A payment was accepted while a sent ancestor had a rival](flow-1-sent-child-forgets-its-parents-rival.md)
+- flow-2: [A standby kept the descendants of a job that had lost](flow-2-standby-keeps-the-descendants-of-a-lost-job.md)
 - gateway-1: [Any account holder could abort a quiet gateway](gateway-1-late-jobs-abort-the-gateway.md)
 - gateway-2: [A longer patience was accepted and ignored](gateway-2-longer-patience-is-accepted-and-ignored.md)
 - gateway-3: [An accepted child was dropped while a control held its parent](gateway-3-accepted-child-dropped-under-a-control.md)
@@ -191,20 +245,40 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - grocer-3: [`pay_request` made a new try under the link's key, not the caller's](grocer-3-pay-request-still-drops-the-key.md)
 - grocer-4: [After the update, reads wait for an old cancel's mark while the provers are down](grocer-4-reads-wait-for-old-marks.md)
 - H13: [Gateways said `accepted` for 20 s with no block](H13-accepted-with-no-block.md)
+- harbor-1: [Halfway through a pair's upgrade, a confirmed withdrawal is unknown to the partner](harbor-1-old-partner-never-learns-of-a-withdrawal.md)
+- harbor-2: [A loss of blocks undoes a confirmed withdrawal in the file that made it](harbor-2-loss-of-blocks-undoes-a-withdrawal.md)
+- harbor-3: [The repeat after a 503 confirms a later expiry that the pair then drops](harbor-3-repeat-confirms-an-expiry-that-the-partner-lacks.md)
+- harbor-4: [A closed payment whose claim is lost is not in `lost_payments`](harbor-4-lost-claim-of-a-closed-payment-is-not-counted.md)
+- harbor-5: [A payroll leaves out a payee with no address whose memo is `Total due`](harbor-5-payroll-drops-a-payee-whose-memo-is-total-due.md)
+- harbor-6: [A file that read a withdrawal under 0.5.0 dates it by its last void](harbor-6-second-void-moves-a-withdrawal-in-a-file-of-0.5.0.md)
+- harbor-7: [The two servers of a pair disagree on `lost_payments`, if only one had read and closed the period (open)](harbor-7-pair-disagrees-on-lost-payments-of-a-closed-period.md)
+- harbor-8: [On a pair, a key reads `failed` while its cancel waits, and the payment then commits](harbor-8-key-reads-failed-while-its-cancel-waits.md)
 - history-1: [Catching up from a peer's checkpoint spoilt the trees of spent notes](history-1-twin-checkpoint-file.md)
 - history-2: [A rolling restart during a backlog dropped accepted payments](history-2-rolling-restart-drops-accepted.md)
 - inputs-1: [A search for inputs that make a server panic](inputs-1-search-for-panics.md)
 - jolt-1: [An accepted payment lost to a claim that its gateway had taken back](jolt-1-accepted-payment-loses-to-a-claim-that-its-gateway-took-back.md)
 - jolt-2: [A payment was accepted though its nonce was already taken](jolt-2-payment-is-accepted-though-its-nonce-is-already-taken.md)
+- jolt-3: [A leader whose link dropped large packets kept the lead](jolt-3-leader-whose-link-drops-large-packets-stops-every-payment.md)
 - jolt-4: [A gateway that only its mirror fed kept its wallets, and answered none of their reads](jolt-4-gateway-that-only-a-mirror-feeds-keeps-its-wallets-and-serves-none.md)
+- jolt-5: [A prover was slow to find the dispatcher that was left](jolt-5-prover-is-slow-to-find-the-dispatcher-that-is-left.md)
 - jolt-6: [A prover stayed in a cell that no gateway used](jolt-6-prover-stays-in-a-cell-that-no-gateway-uses.md)
+- keeper-1: [`payout --again` committed long after its give-up time](keeper-1-payout-again-commits-long-after-its-give-up-time.md)
+- keeper-2: [`pay-list` paid twice under a name with a trailing space, or on its own advice](keeper-2-pay-list-pays-twice-under-a-name-with-a-trailing-space-or-on-its-own-advice.md)
+- keeper-3: [A payment that waited for a place in `serve` committed long after its give-up time](keeper-3-payment-that-waits-for-a-place-in-serve-commits-after-its-give-up-time.md)
+- keeper-4: [A returning partner closes a request whose payment was lost](keeper-4-returning-partner-closes-a-request-whose-payment-was-lost.md)
+- keeper-5: [A closed request stays paid after its payer took the money back](keeper-5-closed-request-stays-paid-after-its-payer-took-the-money-back.md)
+- keeper-6: [`cancel` beside `serve` exited with 3 though nothing was saved, and the wallet then paid](keeper-6-cancel-beside-serve-exits-3-with-nothing-saved-and-the-wallet-pays.md)
+- keeper-7: [`policy set` committed long after its give-up time](keeper-7-policy-set-commits-long-after-its-give-up-time.md)
+- keeper-8: [A pair confirms a later expiry as its link fails, and then drops it](keeper-8-pair-drops-a-later-expiry-that-it-confirmed.md)
+- keeper-9: [One capture over the balance cap stopped a busy shop's payments for its whole give-up time](keeper-9-capture-over-the-cap-stops-a-busy-shops-payments.md)
+- keeper-10: [An issuer that kept being paid never built a mint](keeper-10-busy-issuer-cannot-mint.md)
 - keys-1: [Two copies of the operator's folder disagree on certificates](keys-1-certificates-across-two-folders.md)
 - keys-3: [A repeated `credential issue` hands out a revoked key](keys-3-issue-hands-out-a-revoked-folder.md)
 - keys-4: [A restart late in a change of a replica's keys names a dead end](keys-4-late-restart-names-a-dead-end.md)
 - keys-5: [An old unfreeze overtakes a later freeze](keys-5-old-unfreeze-overtakes-a-freeze.md)
-- lantern-1: [After a rollback, a plain resume gives up payments that whole backups in the replicas' own store hold (open)](lantern-1-resume-gives-up-payments-that-the-stores-backups-hold.md)
+- lantern-1: [After a rollback, a plain resume gives up payments that whole backups in the replicas' own store hold](lantern-1-resume-gives-up-payments-that-the-stores-backups-hold.md)
 - lantern-2: [Two moves at once shut out most replicas](lantern-2-two-moves-at-once-shut-out-most-replicas.md)
-- lantern-3: [`backup resume --also-revoke` of a stolen gateway tells no wallet, and `tally status` keeps failing (open)](lantern-3-also-revoke-leaves-wallets-with-the-stolen-gateway.md)
+- lantern-3: [`backup resume --also-revoke` of a stolen gateway tells no wallet, and `tally status` keeps failing](lantern-3-also-revoke-leaves-wallets-with-the-stolen-gateway.md)
 - lantern-4: [A gateway that started while it was cut off kept its callers](lantern-4-gateway-that-starts-cut-off-fails-audit-and-find.md)
 - lantern-5: [A removal takes the only replicas that have the old blocks](lantern-5-remove-takes-the-only-replicas-that-have-the-old-blocks.md)
 - last-1: [A control from a second folder makes the resume drop a freeze](last-1-second-folder-makes-a-resume-drop-a-freeze.md)
@@ -237,9 +311,11 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - load-3: [`GetOutcome` called a phone's own proof accepted](load-3-own-proof-is-called-accepted.md)
 - load-4: [A phone that can prove is never sent away from a dead pool](load-4-phone-is-never-told-to-prove.md)
 - locks-1: [`--finish`, `renew` and `replace ticket` refuse wrongly, or miss a node](locks-1-finish-and-renew-refuse-or-miss.md)
-- market-1: [A pool that is down for 10 s fails a shop's `/health`, which blames a sound signer (open)](market-1-slow-pool-fails-health-and-blames-a-sound-signer.md)
-- market-2: [A payroll still silently leaves out a payee whose name looks like a total (open)](market-2-payroll-still-drops-a-payee-called-total-fitness.md)
-- market-3: [Rows of totals that 0.5.0 accepted are now refused, even with a matching `--total` (open)](market-3-rows-of-totals-that-0.5.0-took-are-refused.md)
+- mailbox-1: [A wallet's only gateway can hide a note from it (open)](mailbox-1-only-gateway-hides-a-note.md)
+- maple-1: [A backup is ruined by the crashed file's journal if only requests were made since (open)](maple-1-backup-is-ruined-by-the-journal-if-only-requests-were-made-since.md)
+- market-1: [A pool that is down for 10 s fails a shop's `/health`, which blames a sound signer](market-1-slow-pool-fails-health-and-blames-a-sound-signer.md)
+- market-2: [A payroll still silently leaves out a payee whose name looks like a total](market-2-payroll-still-drops-a-payee-called-total-fitness.md)
+- market-3: [Rows of totals that 0.5.0 accepted are now refused, even with a matching `--total`](market-3-rows-of-totals-that-0.5.0-took-are-refused.md)
 - merchant-1: [A refund outlived the loss of its payment](merchant-1-refund-after-loss.md)
 - merchant-2: [A paid row that moved up was paid again](merchant-2-payout-moved-row-paid-twice.md)
 - merchant-3: [`notices` missed an address that was listed while it was cut off](merchant-3-notices-miss-new-address.md)
@@ -285,6 +361,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - operator-13: [A running scaler never learns a new charter](operator-13-scaler-never-learns-a-charter.md)
 - operator-14: [Gateways that 447d41e issued or revoked are never published](operator-14-gateways-changed-under-447d41e-are-never-published.md)
 - operator-15: [A replaced dispatcher keeps its links](operator-15-replaced-dispatcher-keeps-its-links.md)
+- outage-1: [A payment that is accepted just as an outage begins can expire in it](outage-1-payment-accepted-as-an-outage-begins-expires-in-it.md)
 - payer-1: [After the upgrade, a cut-off payout's rows were called cancelled](payer-1-upgrade-cancels-withdrawn-rows.md)
 - payer-2: [A payroll was refused for a month in its memo](payer-2-month-in-the-memo.md)
 - peak-1: [A claim that falls due gives the whole pool to the chain below it](peak-1-due-claim-lets-its-chain-starve-payments.md)
@@ -298,6 +375,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - phone-5: [The cancel of another key dropped an accepted payment](phone-5-cancel-drops-an-accepted-payment.md)
 - phone-6: [A void got no time for the pool's quote](phone-6-cancel-ignores-the-quote.md)
 - pocket-1: [A cancel that answered `unknown` never ended, and each command voided the key again](pocket-1-cancel-never-ends-and-each-command-voids-the-key-again.md)
+- pocket-2: [A sound backup was ruined by the journal of the upgraded or restored file that it replaced](pocket-2-backup-is-ruined-by-the-journal-of-the-file-that-it-replaces.md)
 - pocket-3: [A list, a dated request or a new try committed long after its give-up time](pocket-3-payment-commits-long-after-its-give-up-time.md)
 - pocket-4: [A payment whose key reads as a record's extension could never fail](pocket-4-key-that-reads-as-an-extension-never-fails.md)
 - pocket-5: [After a small step of the date, `balance` voided an accepted payment](pocket-5-balance-after-a-small-clock-step-voids-an-accepted-payment.md)
@@ -311,7 +389,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - pocket-13: [A listening phone missed a resume, and the next payment](pocket-13-listener-misses-a-resume-and-the-next-payment.md)
 - policy-1: [A till that joins with the owner's phrase gets the governing key](policy-1-till-joins-with-the-owners-key.md)
 - policy-2: [The governing key's payment is no veto](policy-2-governing-keys-payment-is-no-veto.md)
-- policy-3: [A proposal that was ended pays when the earlier policy returns (open in part)](policy-3-ended-proposal-pays-when-the-policy-returns.md)
+- policy-3: [A proposal that was ended paid when the earlier policy returned](policy-3-ended-proposal-pays-when-the-policy-returns.md)
 - policy-4: [A payment within `spendable` was refused while a larger note waited](policy-4-spendable-money-is-refused-under-a-balance-cap.md)
 - policy-5: [One note over the cap stopped a server's claims and reclaims](policy-5-one-large-note-stops-a-servers-claims-and-reclaims.md)
 - policy-6: [Under a balance cap, a cancel left a new account unable to claim](policy-6-a-cancel-locks-a-new-account-under-a-balance-cap.md)
@@ -321,16 +399,22 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - policy-11: [A ruled account paid one key at every repeat, and then called it failed](policy-11-ruled-account-pays-one-key-again-and-calls-it-failed.md)
 - policy-12: [A busy till keeps the owner from paying, vetoing or removing it](policy-12-busy-till-keeps-the-owner-from-paying-vetoing-or-removing-it.md)
 - policy-13: [`claim` left a revocable payment that fitted under the cap](policy-13-claim-leaves-payments-that-fit-under-the-cap.md)
+- policy-14: [A payout's check of the funds ignored the tier's fee, so it paid part of a payroll](policy-14-payout-ignores-the-fee-and-pays-part-of-a-payroll.md)
+- policy-15: [Fees that were charged for one collector were paid to the next](policy-15-fees-go-to-the-wrong-collector.md)
 - policy-16: [After a veto, `recover finish` says "The account is yours"](policy-16-finish-says-the-account-is-yours-after-a-veto.md)
+- policy-17: [A payment was `declined` though the signer never saw it](policy-17-payment-is-declined-that-the-signer-never-saw.md)
 - policy-18: [After 97 rotations by two governors no policy can be set](policy-18-after-97-rotations-no-policy-can-be-set.md)
 - policy-19: [`propose` paid again under a key that differs only in capitals](policy-19-propose-pays-a-key-that-differs-only-in-capitals.md)
 - porter-1: [Any account could make money from nothing](porter-1-any-account-makes-money-from-nothing.md)
+- porter-2: [Accepted payments expired when one cell lost provers](porter-2-accepted-payments-expire-when-one-cell-loses-provers.md)
 - porter-3: [The scaler never moved a lost zone's part, if the provider dropped its nodes from the list](porter-3-scaler-never-moves-a-lost-zones-part.md)
+- porter-4: [A stall sent a cell's accepted payments away without its provers](porter-4-dead-dispatchers-jobs-and-provers-go-different-ways.md)
 - porter-5: [A journal that had filled its disk never freed it](porter-5-full-journal-never-frees-its-own-room.md)
 - porter-6: [The journal revived a dropped claim, which beat an accepted payment](porter-6-journal-revives-a-dropped-claim-which-beats-an-accepted-payment.md)
 - porter-7: [Jobs that had ended filled a standby](porter-7-ended-jobs-fill-the-standby-and-nobody-hears-accepted.md)
 - porter-8: [Provers keep a lost rulebook after a resume, and every payment stops while `status` passes](porter-8-provers-keep-a-lost-rulebook-and-every-payment-stops.md)
 - porter-9: [A revoked gateway of another zone stopped every `accepted`](porter-9-revoked-gateway-of-another-zone-stops-every-accepted.md)
+- porter-10: [An idle dispatcher's share kept provers from the longer queue](porter-10-idle-dispatchers-share-keeps-provers-from-the-longer-queue.md)
 - promise-2: [The Helm chart kept accepted payments in memory](promise-2-chart-keeps-accepted-payments-in-memory.md)
 - promise-3: [An uneven loss of provers expired accepted payments](promise-3-an-uneven-loss-of-provers.md)
 - purse-1: [`cancel` missed a new try that waited before it was dated](purse-1-cancel-misses-a-try-that-waits-first.md)
@@ -342,7 +426,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - purse-6: [A later call took a list's money between its two rounds](purse-6-list-loses-its-money-between-rounds.md)
 - python-1: [Comparing a record with None raised AttributeError](python-1-record-compared-with-none.md)
 - quarry-1: [A payment was accepted after its deadline, as a stall ended](quarry-1-payment-is-accepted-after-its-deadline-as-a-stall-ends.md)
-- quarry-2: [A damaged era is not mended from sound peers that keep more eras in memory (open)](quarry-2-damaged-era-is-never-mended-from-peers-with-more-resident-eras.md)
+- quarry-2: [A damaged era is not mended from sound peers that keep more eras in memory](quarry-2-damaged-era-is-never-mended-from-peers-with-more-resident-eras.md)
 - queue-1: [Accepted claims that fall due starve accepted payments](queue-1-due-claims-starve-accepted-payments.md)
 - queue-2: [A job that was held in the pool hears "accepted" before its quote](queue-2-held-child-is-accepted-before-its-quote.md)
 - record-1: [After all replicas stopped at the peak, outcomes came late and gateways were overloaded twice](record-1-outcomes-come-late-after-an-outage.md)
@@ -360,6 +444,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - record-13: [Four answers that broke the gateway's own rules](record-13-accepted-and-refused-untruly.md)
 - record-14: [Replacing the TLS authority failed a second of reads](record-14-new-tls-authority-fails-reads.md)
 - region-1: [A returning dispatcher takes every prover](region-1-a-returning-dispatcher-takes-every-prover.md)
+- relapse-1: [With a short time-out, a phone whose larger requests were lost never tried a session](relapse-1-short-timeout-keeps-a-phone-from-ever-trying-a-session.md)
+- relapse-2: [An idle pool did not accept most of a chain with one deadline](relapse-2-chain-with-one-deadline-is-not-accepted.md)
 - relic-1: [A move beside a waiting replica of 71001ba makes two majorities](relic-1-early-move-beside-an-old-replica.md)
 - relic-2: [The repeats of two early moves shut both newcomers out](relic-2-repeats-of-two-early-moves.md)
 - relic-3: [Another copy of the operator's folder takes an early move for a loss](relic-3-early-move-is-called-a-loss.md)
@@ -379,6 +465,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - rescue-2: [One damaged order at the notary hides all the others with no alarm, and a resume undoes a freeze](rescue-2-one-damaged-order-silences-the-notary-and-a-freeze-is-undone.md)
 - rescue-3: [Orders that come back to a refilled notary are never read, so a freeze stays undone with no alarm](rescue-3-orders-that-return-to-a-refilled-notary-are-never-read.md)
 - rescue-4: [Dispatchers keep the lost chain's register after a resume, refuse new provers, and payments stop](rescue-4-dispatchers-keep-the-lost-register-and-payments-stop.md)
+- rescue-5: [A replica that missed a removal makes an emptied one wait for the removed replicas, and nobody is served](rescue-5-an-emptied-replica-waits-for-removed-replicas-for-ever.md)
 - rescue-6: [With a slow store the leader writes no tip for many seconds, with no alarm, and money is spent twice](rescue-6-a-slow-notary-misses-many-seconds-and-money-is-spent-twice.md)
 - rescue-7: [A bare mount point passes for the notary, so a rollback is served and money is spent twice](rescue-7-a-bare-mount-point-passes-for-the-notary-and-money-is-spent-twice.md)
 - rescue-8: [After a move of the store, the old one still passes for the notary and hides a rollback](rescue-8-after-a-move-of-the-store-its-old-notary-hides-a-rollback.md)
@@ -386,6 +473,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - rescue-10: [Restored replicas adopt a bare mount point, then refuse the real store, and a freeze stays undone](rescue-10-restored-replicas-adopt-a-bare-mount-point-and-a-freeze-stays-undone.md)
 - rescue-11: [If the store is lost, replicas never fill the notary again and take no new store](rescue-11-a-lost-store-is-never-replaced-and-the-notary-never-refilled.md)
 - rescue-12: [A lost base tier comes back over a newer one, at an unrelated command](rescue-12-an-older-lost-tier-overrules-a-newer-one.md)
+- rescue-13: [A drill from the running replicas' store fails if its restores outlast seven backups](rescue-13-a-drill-from-a-live-store-fails-once-its-backup-is-pruned.md)
 - rescue-14: [A freeze or ceiling that the leader puts back is shown as in force, but stops nothing](rescue-14-a-reinstated-freeze-is-listed-but-not-enforced.md)
 - return-1: [A returning dispatcher promises new payments before its backlog has come](return-1-a-returning-dispatcher-promises-before-its-backlog-comes.md)
 - revive-1: [Rolled-back replicas serve while the leader waits for the operator's date](revive-1-rollback-served-during-the-wait-for-the-date.md)
@@ -402,7 +490,10 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - rollout-8: [An old copy puts a stolen zone key back](rollout-8-old-copy-puts-a-stolen-zone-key-back.md)
 - rollout-9: [A renewal from a second copy stops payments](rollout-9-renewal-from-a-second-copy-stops-payments-and-status-passes.md)
 - rollout-10: [The upgrade finished beside an older gateway, which later stopped serving](rollout-10-upgrade-finishes-beside-a-gateway-of-0.4.0.md)
+- rollout-11: [`revoke device-0` revokes another account's device without asking](rollout-11-repeated-revoke-takes-another-accounts-device.md)
 - rollout-12: [A failed issue leaves a dispatcher that nothing removes](rollout-12-failed-issue-leaves-a-dispatcher-that-nothing-removes.md)
+- rollout-13: [After a leap, 0.4.0's `reclaim KEY` fails, though the changelog said that it works (no fix but the update)](rollout-13-reclaim-by-key-of-0.4.0-fails-after-a-leap.md)
+- rollout-14: [A resume freezes again an account that was unfrozen before the upgrade](rollout-14-resume-freezes-again-what-0.4.0-unfroze.md)
 - rollout-15: [While the notary is down, a folder that remembers a lost issue can freeze and revoke nothing](rollout-15-freeze-waits-for-the-notary-behind-a-lost-issue.md)
 - rollout-16: [`backup resume --force` never finishes if the lost blocks issued a key](rollout-16-forced-resume-hangs-on-a-lost-issue.md)
 - seal-1: [A copy of the operator's folder that missed a change of keys](seal-1-a-copy-that-missed-a-change.md)
@@ -410,10 +501,14 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - seal-6: [The operator's wrong date locks wallets out, or expires certificates](seal-6-operators-wrong-date.md)
 - seal-7: [`--finish` passes over nodes whose status port is silent](seal-7-finish-passes-over-a-silent-node.md)
 - seal-8: [What a move left behind, and another network's status page](seal-8-what-a-move-left-behind.md)
-- sentry-1: [An old notary that is unmounted counts as retired, with no alarm, and a rollback is served (open)](sentry-1-old-notary-that-is-unmounted-is-never-retired-and-a-rollback-is-served.md)
+- seeds-1: [Disks from just before the first block began a second history beside an unmounted notary](seeds-1-disks-from-before-the-first-block-begin-a-second-history.md)
+- seeds-2: [A rebuilt disk kept the terms of its lost history, and a resume dropped a payment](seeds-2-a-rebuilt-disk-keeps-the-terms-of-its-lost-history.md)
+- seeds-3: [One excluded replica took sound ones along](seeds-3-one-excluded-replica-takes-sound-ones-along.md)
+- seeds-4: [After a rollback to before a removal, the alarm asked for a resume that was refused](seeds-4-the-alarm-asks-for-a-resume-that-is-refused.md)
+- sentry-1: [An old notary that is unmounted counts as retired, with no alarm, and a rollback is served](sentry-1-old-notary-that-is-unmounted-is-never-retired-and-a-rollback-is-served.md)
 - sentry-2: [One start with an old node.toml retires the live notary](sentry-2-one-start-with-an-old-node-toml-retires-the-live-notary.md)
 - sentry-3: [After a gateway shows a rollback, the later disks do not go on (open)](sentry-3-later-disks-that-are-put-back-do-not-serve.md)
-- sentry-4: [A lost store cannot be replaced while replica-0 is down (open)](sentry-4-lost-store-cannot-be-replaced-while-replica-0-is-down.md)
+- sentry-4: [A lost store cannot be replaced while replica-0 is down](sentry-4-lost-store-cannot-be-replaced-while-replica-0-is-down.md)
 - serial-1: [The new checks on changes of keys refuse too much, or too little](serial-1-checks-on-keys-refuse-too-much-or-too-little.md)
 - serial-6: [Two copies of the operator's folder outbid each other until both time out](serial-6-two-copies-starve-each-other.md)
 - served-1: [A drill's gateway that is long gone makes production declare a loss](served-1-stray-gateway-holds-production-later.md)
@@ -453,12 +548,12 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - surge-7: [Later jobs passed accepted chains that had moved](surge-7-later-jobs-pass-chains-that-have-moved.md)
 - surge-8: [Long chains were promised more than their share could prove](surge-8-long-chains-are-promised-too-much.md)
 - teller-1: [A keyless `pay --again` that was cut off and run again paid twice](teller-1-repeat-of-a-cut-off-again-pays-twice.md)
-- teller-2: [After a change of rulebook, a device that proves for itself waits for the pool, even if the pool is down (open)](teller-2-new-rulebook-stops-a-device-from-proving.md)
-- teller-3: [One pause during a proof makes a running wallet stop proving on the device (open)](teller-3-one-pause-in-a-proof-ends-proving-on-the-device.md)
+- teller-2: [After a change of rulebook, a device that proves for itself waited for the pool](teller-2-new-rulebook-stops-a-device-from-proving.md)
+- teller-3: [One pause during a proof made a running wallet stop proving on the device](teller-3-one-pause-in-a-proof-ends-proving-on-the-device.md)
 - teller-4: [`withdraw-request` says that a request has been paid, and the payer then takes the money back](teller-4-withdrawal-says-paid-for-a-payment-that-its-payer-takes-back.md)
 - teller-5: [A payout whose name differs only in capitals pays a cancelled row](teller-5-payout-under-other-capitals-pays-a-cancelled-row.md)
-- teller-6: [Repeating `tier add` restarts every role's daily count (open)](teller-6-repeated-tier-add-restarts-every-roles-daily-count.md)
-- teller-7: [The wallet's next run silently drops an unfinished approved payment, or a till's refund (open)](teller-7-restart-drops-an-approved-payment-or-a-tills-refund.md)
+- teller-6: [Repeating `tier add` restarted every role's daily count](teller-6-repeated-tier-add-restarts-every-roles-daily-count.md)
+- teller-7: [The wallet's next run silently dropped an unfinished approved payment, or a till's refund](teller-7-restart-drops-an-approved-payment-or-a-tills-refund.md)
 - teller-8: [A row that is cancelled under a key that was cancelled before is paid once it moves](teller-8-second-cancel-under-a-rows-key-is-bound-to-nothing.md)
 - tests-1: [A moment's lag had a change of replicas refused](tests-1-a-moments-lag-refuses-a-change.md)
 - tests-2: [The links' tests failed when the machine paused](tests-2-links-tests-depend-on-the-machine.md)
@@ -466,6 +561,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - tests-4: [The test of a limping leader failed if an election came first](tests-4-an-election-outruns-the-hand-over.md)
 - tests-5: [A restore listed block 0 as held by an archive that had no block](tests-5-restore-lists-a-block-that-it-lacks.md)
 - tests-6: [A replica ended in a resume if its program's file had been replaced](tests-6-replica-ends-once-its-program-is-replaced.md)
+- theft-1: [A thief who rotates first keeps a plain account (open)](theft-1-thief-who-rotates-first-keeps-the-account.md)
 - tide-1: [Twins-2 still showed if the claim just below the payment had no quote](tide-1-payment-on-an-unquoted-claim-is-accepted.md)
 - tide-2: [A standby dropped a dead gateway's accepted job when another gateway came back](tide-2-standby-puts-back-a-last-copy.md)
 - tide-3: [A burst of short chains was promised more than the pool could prove](tide-3-short-chains-are-promised-too-much.md)
@@ -482,6 +578,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - trail-1: [A policy that is set behind a rotation gives the stolen key the account back](trail-1-policy-set-behind-a-rotation-gives-the-stolen-key-the-account-back.md)
 - trail-2: [A restarted gateway's claims beat payments that another had accepted](trail-2-restarted-gateway-accepts-a-payment-that-its-own-claim-beats.md)
 - trail-3: [A restarted gateway stopped with the last copy of accepted payments](trail-3-restarted-gateway-stops-with-the-last-copy-of-accepted-payments.md)
+- trail-4: [Payments that were accepted while a gateway was away expired when it returned](trail-4-payments-accepted-while-a-gateway-is-away-expire-when-it-returns.md)
 - trail-5: [A killed leader returns and pays what the survivor denied and could not cancel](trail-5-returning-leader-pays-what-the-survivor-denied-and-could-not-cancel.md)
 - trail-6: [An expired request turns `open` or `paid` when a killed leader returns](trail-6-late-payment-settles-an-expired-request-when-the-old-leader-returns.md)
 - trail-7: [One block with a wrong date makes every later closing repeat its rows](trail-7-wrong-date-of-one-block-repeats-rows-in-every-later-closing.md)
@@ -505,11 +602,14 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - trail-25: [A repeated veto read as a veto](trail-25-repeated-veto-says-no-recovery-is-pending-and-the-heir-takes-the-account.md)
 - trail-26: [After a closing, `arrivals` refuses the cursors that it gives out](trail-26-closing-makes-arrivals-refuse-the-cursors-that-it-gives-out.md)
 - trail-27: [A webhook that was turned off blocks every later closing](trail-27-webhook-that-was-turned-off-blocks-every-closing.md)
+- trail-28: [Saving a rolled-back replica that waits for a resume deletes older backups](trail-28-save-of-a-replica-that-waits-for-a-resume-deletes-older-backups.md)
 - trail-29: [A replica that dies just after `replicas add` can be neither removed nor moved](trail-29-replica-that-dies-just-after-replicas-add-can-be-neither-removed-nor-moved.md)
 - trail-30: [A slow notary refuses every unfreeze, and raises no alarm](trail-30-slow-notary-refuses-every-unfreeze-and-raises-no-alarm.md)
+- turns-1: [A payment waited over 3 s before it was even built](turns-1-payment-waits-seconds-to-be-built.md)
 - twins-1: [A job hears `accepted` while its own gateway holds the rival that beats it](twins-1-accepted-beside-a-later-unchecked-rival.md)
 - twins-2: [A payment on many claims hears `accepted` before the pool has spaced them out](twins-2-payment-on-claims-is-accepted-before-their-quotes.md)
 - twins-3: [Accepted twins are charged apart again after their dispatcher is killed](twins-3-twins-part-again-when-their-dispatcher-dies.md)
+- up-1: [On a slow machine, `tally up` asks a new network for a resume](up-1-slow-first-start-asks-for-a-resume.md)
 - vault-1: [An unreadable sector in `data/chain` keeps a replica from starting](vault-1-unreadable-chain-label-crash-loop.md)
 - vault-2: [A save of an emptied replica deletes the only backup](vault-2-save-of-an-emptied-replica-prunes-the-backup.md)
 - vault-3: [Damage in `data/store-segments` ends a replica's backups](vault-3-damaged-list-of-segments.md)

@@ -14,6 +14,8 @@ What was tried against each fix on real processes, and what held. Each find has 
 - [The notary, drills, the register and the clock](notary-and-register.md)
 - On 8614a585: [the core](quarry.md), [the clients](teller.md) and [the operator's tools](lantern.md)
 - The fixes after it: [money, keys and the upgrade](assay.md), [shops](market.md), and [the notary and "accepted"](sentry.md)
+- Before the next fixes: [the core](beacon.md), [wallets and shops](keeper.md), and [the operator's tools](ember.md)
+- Those fixes: [shops](harbor.md), [the kernel and policies](walnut.md), [resumes](cobalt.md), [wallets](maple.md), and [gateways and the pool](juniper.md)
 
 Earlier tests of fixes recorded only their finds. These tables were begun when an audit could not tell, for 120 of 146 bugs, whether anybody had tried to break the fix.
 
