@@ -53,6 +53,10 @@ Only the last of these old tests was wrong.
 | The register's search, the business simulations | The old runs keep their draws. New kinds of change run apart |
 | The kernel's vectors, the wallet's `store.rs` | The old vectors stand, and flipped bits give the same versions |
 
+## Read by the lead
+
+The recovery search's check that two histories never meet failed on seed 4113047. A rollback had taken every copy of a block that was never served or notarized, and a snapshot brought it back. fe0d6d6c excuses a meeting only at such a block. The lead, a model that had not written it, read the change and agrees: nothing could have noticed that block, and no user saw it.
+
 ## Changed afterwards, and not checked by another
 
 - `a_resume_over_old_blocks…` says `--give-up-old-blocks`. `a_second_resume_from_a_newer_backup…`, the witnesses' test of a rollback and the shop's known-issue lab say `--give-up-backups`. Each means to lose what it waives.

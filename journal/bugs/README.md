@@ -175,6 +175,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - client-14: [`--on-device` sent witnesses to the pool in silence](client-14-on-device-sends-witnesses-silently.md)
 - client-15: [A history cursor from before a loss of blocks skipped payments that survived](client-15-history-cursor-across-a-loss.md)
 - cobalt-1: [Witnesses never call added replicas, and a resume undoes a freeze](cobalt-1-witnesses-never-call-added-replicas.md)
+- cobalt-2: [A rollback in the middle of a move of the store is served for a moment (open)](cobalt-2-rollback-in-the-middle-of-a-move-of-the-store-is-served.md)
 - cobalt-3: [A witnessed freeze is dropped with no alarm if its officer has been revoked (open)](cobalt-3-witnessed-freeze-of-a-revoked-officer-is-dropped-with-no-alarm.md)
 - coda-1: [A gateway with no backlog promises while another's is moving](coda-1-a-gateway-with-no-backlog-still-promises.md)
 - core-1: [One flipped bit in the leader's checkpoint kept every other replica from being rebuilt](core-1-damaged-checkpoint-is-sent.md)
@@ -262,6 +263,10 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - jolt-4: [A gateway that only its mirror fed kept its wallets, and answered none of their reads](jolt-4-gateway-that-only-a-mirror-feeds-keeps-its-wallets-and-serves-none.md)
 - jolt-5: [A prover was slow to find the dispatcher that was left](jolt-5-prover-is-slow-to-find-the-dispatcher-that-is-left.md)
 - jolt-6: [A prover stayed in a cell that no gateway used](jolt-6-prover-stays-in-a-cell-that-no-gateway-uses.md)
+- juniper-1: [One gateway that restarted without the replicas stopped claims and `accepted` everywhere](juniper-1-one-gateway-that-restarts-without-the-replicas-stops-claims-and-accepted-everywhere.md)
+- juniper-2: [A short cut while a gateway was stopped ended `accepted` for an hour](juniper-2-short-cut-while-a-gateway-is-stopped-ends-accepted-for-an-hour.md)
+- juniper-3: [A claim beat a payment that an added gateway had accepted](juniper-3-claim-beats-a-payment-that-an-added-gateway-accepted.md)
+- juniper-4: [The clock leapt past accepted payments when the gateways reconnected seconds late](juniper-4-clock-leaps-past-accepted-payments-if-gateways-reconnect-seconds-late.md)
 - keeper-1: [`payout --again` committed long after its give-up time](keeper-1-payout-again-commits-long-after-its-give-up-time.md)
 - keeper-2: [`pay-list` paid twice under a name with a trailing space, or on its own advice](keeper-2-pay-list-pays-twice-under-a-name-with-a-trailing-space-or-on-its-own-advice.md)
 - keeper-3: [A payment that waited for a place in `serve` committed long after its give-up time](keeper-3-payment-that-waits-for-a-place-in-serve-commits-after-its-give-up-time.md)
@@ -632,5 +637,10 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - wallet-13: [Overlapping lists counted the same money](wallet-13-overlapping-pay-many-partial.md)
 - wallet-14: [A listener was not told that a payer had taken a note back](wallet-14-listener-misses-changes.md)
 - wallet-15: [A lost reclaim was not named](wallet-15-lost-reclaim-is-not-named.md)
+- walnut-1: [A stale redo overwrites the owner's newer policy, and gives a removed key its power back](walnut-1-stale-redo-gives-a-removed-key-its-power-back.md)
+- walnut-2: [After a loss, a partner's device shuts out an owner whom nobody had removed](walnut-2-partners-device-shuts-out-an-owner-who-had-rotated.md)
+- walnut-3: [A frozen account does not veto again if a removal was lost too, and the vetoed heir takes it](walnut-3-frozen-account-does-not-veto-again-behind-a-removal.md)
+- walnut-4: [One device's redo counts as a newer policy, so another device never removes its key again](walnut-4-one-devices-redo-stops-anothers-removal.md)
+- walnut-5: [A device redoes a removal that its owner had since undone](walnut-5-device-redoes-a-removal-that-its-owner-had-undone.md)
 - warden-1: [`--finish` after a cut-off first step, and stolen nodes that lie](warden-1-finish-and-stolen-nodes.md)
 - watch-1: [A watcher passed over a note that came before its rotation](watch-1-note-before-its-rotation.md)

@@ -5,8 +5,8 @@ A model that had written none of the code tested the fixes to gateways and the p
 ## Finds
 | | Rank | 0.5.0 | Shown | |
 |---|---|---|---|---|
-| juniper-3 | 1 | yes | 2 of 2 | A claim beats a payment that a gateway added by `credential issue` accepted, after only 10 s away |
-| juniper-4 | 1 | yes | 2 of 2 | The clock leaps past all accepted payments if running gateways reach rebooted replicas 3 s late |
+| juniper-3 | 1 | yes | 3 of 3 | A claim beats a payment that a gateway added by `credential issue` accepted, after only 10 s away |
+| juniper-4 | 1 | yes | 3 of 3 | The clock leaps past all accepted payments if running gateways reach rebooted replicas 3 s late |
 | juniper-1 | 2 | no | 2 of 2 (one in each mode) | One gateway that restarts without the replicas stops `accepted` everywhere, and claims for 30 s after each restart |
 | juniper-2 | 3 | no | 1 run | With one gateway stopped, a 12 s cut ends `accepted` (45 s watched), and claims for 30 s |
 
