@@ -154,3 +154,47 @@ async fn an_outage_that_nobody_measured_puts_off_the_listed_expiry() {
     let left_ms = made.note.unwrap().hold().unwrap().expires_ms - tip.clock().measured_ms();
     assert!(after.abs_diff(tip.time_ms + left_ms) < 2000);
 }
+
+#[tokio::test]
+async fn a_run_that_an_outage_keeps_from_its_period_charges_no_later_one() {
+    let (town, issuer) = Town::start().await;
+    let member = town.funded(&issuer, "member", 1000).await;
+    let (old, new) = (
+        town.funded(&issuer, "old gym", 1).await,
+        town.person("new gym").await,
+    );
+    // The first gives up. The second has never had money, and outwaits its period.
+    for (gym, give_up) in [(&old, "--give-up=1"), (&new, "--give-up=30")] {
+        let to = &*gym.address;
+        let terms = ["--every=5s", "--periods=100", "--key", &to[..32]];
+        let create = [&["mandate", "create", to, "2"], &terms[..]].concat();
+        let made = member.json(&create).await;
+        let id = made["hold"].as_str().unwrap();
+        let rows = town.write("may.csv", format!("mandate,amount\n{id},2\n"));
+        let collect = ["mandate", "collect", &rows, "--key=may", "--json"];
+        let count = async |status: &str| {
+            let periods = gym.json(&["holds", id]).await;
+            let periods = periods.as_array().unwrap().iter();
+            periods.filter(|it| it["status"] == status).count()
+        };
+        town.stop_proving();
+        gym.run(&[&[give_up], &collect[..]].concat()).await;
+        let expired = count("expired").await;
+        let has_ended = async || (count("expired").await > expired).then_some(());
+        eventually("the period ends", has_ended).await;
+        town.drop_jobs().await;
+        town.start_proving().await;
+
+        let ran = gym.run(&collect).await;
+        let repeat: Value = serde_json::from_str(&ran.stdout()).unwrap();
+        let code = ran.0.status.code();
+        assert_eq!(
+            json!([
+                code,
+                repeat["uncharged"][0]["code"],
+                count("captured").await
+            ]),
+            json!([4, "hold_expired", 0])
+        );
+    }
+}

@@ -1,6 +1,6 @@
 //! Capturing holds, charging mandates, and giving either back. [`Action::Hold`] makes one.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, mem};
 
 use tally_protocol::Hash;
 use tally_timing::{HICCUP, SLOWEST_ANSWER};
@@ -182,9 +182,12 @@ impl OpenWallet {
                 .await?;
             let mut outcomes = vec![Err(Error::Closed); charges.len()];
             let mut left = Vec::from_iter(0..charges.len());
+            let mut may_move = terms.retry_failed;
             while !left.is_empty() {
                 let round = Vec::from_iter(left.iter().map(|it| charges[*it].clone()));
-                let placed = self.place_charges(round, prepared).await;
+                let placed = self
+                    .place_charges(round, prepared, mem::take(&mut may_move))
+                    .await;
                 let placed = placed.unwrap_or_else(|error| {
                     Vec::from_iter(left.iter().map(|_| Err(error.clone())))
                 });
@@ -219,6 +222,7 @@ impl OpenWallet {
         &self,
         charges: Vec<Charge>,
         prepared: Prepared,
+        may_move: bool,
     ) -> Result<Vec<PlacedCharge>, Error> {
         self.catch_up().await?;
         let find = move |book: &Book| {
@@ -255,7 +259,7 @@ impl OpenWallet {
             Err(Error::Unreachable(why)) => Some(why),
             Err(error) => return Err(error),
         };
-        self.with(move |driver| driver.place_charges(charges, prepared, unreached))
+        self.with(move |driver| driver.place_charges(charges, prepared, may_move, unreached))
             .await
     }
 
@@ -355,13 +359,20 @@ impl Driver {
         &mut self,
         charges: Vec<Charge>,
         prepared: Prepared,
+        may_move: bool,
         unreached: Option<String>,
     ) -> Result<Vec<PlacedCharge>, Error> {
         let (mut plans, mut orders) = (Vec::new(), Vec::new());
         let snapshot = self.store.book().whole_snapshot()?;
         let (reader, mut seen) = (self.store.book().hold_reader()?, HashMap::new());
         for charge in charges {
-            let plan = self.plan_charge(&reader, &charge, prepared.terms, unreached.as_deref());
+            let plan = self.plan_charge(
+                &reader,
+                &charge,
+                prepared.terms,
+                may_move,
+                unreached.as_deref(),
+            );
             let plan =
                 plan.and_then(
                     |it| match *seen.entry(charge.key.clone()).or_insert(it) == it {
@@ -384,11 +395,13 @@ impl Driver {
     }
 
     /// A key stays with the period that it was first given for, so a late repeat charges no later one.
+    /// Only the first plan of a new try `may_move` it.
     fn plan_charge(
         &self,
         reader: &HoldReader,
         charge: &Charge,
         terms: Terms,
+        may_move: bool,
         unreached: Option<&str>,
     ) -> Result<Capture, Error> {
         let &Charge {
@@ -421,7 +434,12 @@ impl Driver {
         if let Some(why) = unreached {
             return Err(Error::Unreachable(why.to_owned()));
         }
-        let periods = reader.periods(&hold)?;
+        let mut periods = reader.periods(&hold)?;
+        let dropped = self.store.book().dropped_try(key)?.filter(|_| !may_move);
+        let first = dropped.as_ref().and_then(Action::capture);
+        if let Some(first) = first.filter(|it| it.hold == hold) {
+            periods.retain(|it| it.position == first.position);
+        }
         let &HoldEntry {
             position,
             amount: most,

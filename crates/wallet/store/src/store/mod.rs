@@ -279,7 +279,11 @@ impl Store {
                         put_list(&db, &order.key, open.list)?;
                     }
                 }
-                Change::Failed(order, Failure::Unfunded) => forget_order(&db, &order.key)?,
+                // A charge's key stays with its period.
+                Change::Failed(order, Failure::Unfunded) => match order.action.capture() {
+                    Some(_) => dropped::drop_order(&self.book, order)?,
+                    None => forget_order(&db, &order.key)?,
+                },
                 Change::Failed(order, why)
                     if matches!(why, Failure::Withdrawn | Failure::Forbidden(_))
                         || (*why != Failure::Cancelled
