@@ -172,13 +172,25 @@ impl Wallet {
         }
     }
 
-    /// Call it as the order under `key` is given or loaded, with no poll in between.
+    /// Call it as the order under `key` is given, with no poll in between. A sale is not saved, so
+    /// show it again after a restart.
     pub fn show(&mut self, key: Key, evidence: Evidence) {
         let work = self.work.get_or_insert_default();
         (work.account.governing.evidence).retain(|key, _| work.orders.get(key).is_some());
+        if !matches!(evidence, Evidence::Sale(_)) {
+            work.saves
+                .push_back(Change::Evidence(key.clone(), evidence.clone()));
+        }
         work.account.governing.evidence.insert(key, evidence);
-        work.saves
-            .push_back(Change::Evidence(work.account.governing.evidence.clone()));
+    }
+
+    /// Takes back a [`Change::Evidence`] after a restart, unless its order has ended.
+    pub fn show_saved(&mut self, key: Key, evidence: Evidence) {
+        if let Some(work) = &mut self.work
+            && work.orders.get(&key).is_some()
+        {
+            work.account.governing.evidence.insert(key, evidence);
+        }
     }
 
     /// `None` for a plain account.

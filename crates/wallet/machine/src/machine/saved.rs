@@ -1,6 +1,6 @@
 //! What a wallet keeps across restarts.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{AccountState, Rules};
@@ -225,8 +225,8 @@ pub enum Change {
     Failed(Order, Failure),
     /// Replaces [`Saved::cancels`].
     Cancels(Vec<SentCancel>),
-    /// Replaces the last. After a restart, [`show`](super::Wallet::show) it for each order that is unfinished.
-    Evidence(BTreeMap<Key, Evidence>),
+    /// For the order under this key, until it ends. A restart gives it to [`show_saved`](super::Wallet::show_saved).
+    Evidence(Key, Evidence),
     /// Ends its orders and consumes its notes, those that are yet to be found too.
     Settled(Arc<Settled>),
     Note(Arc<HeldNote>),

@@ -28,6 +28,8 @@ pub struct Store {
     pub voided: BTreeSet<Key>,
     /// Paid in blocks that the chain has lost.
     pub lost: BTreeSet<Key>,
+    /// The size of each save of evidence, as text.
+    pub evidence_sizes: Vec<usize>,
 }
 
 impl Store {
@@ -50,6 +52,7 @@ impl Store {
             paid: BTreeSet::new(),
             voided: BTreeSet::new(),
             lost: BTreeSet::new(),
+            evidence_sizes: Vec::new(),
         };
         saved
             .orders
@@ -95,7 +98,8 @@ impl Store {
             Change::Note(held)
                 if held.note.amount == 0 || self.consumed.contains(&held.position) => {}
             Change::Note(held) if self.changed.contains(&held.position) => {}
-            Change::HoldExpired(_) | Change::Evidence(_) => {}
+            Change::HoldExpired(_) => {}
+            Change::Evidence(..) => self.evidence_sizes.push(format!("{change:?}").len()),
             Change::Note(held) => _ = self.notes.insert(held.position, held),
             Change::NoteLost(position) => _ = self.notes.remove(&position),
             Change::StartOver => {

@@ -160,3 +160,26 @@ fn a_tier_gives_version_2_only_to_an_account_that_no_device_has_used() {
     }
     assert_eq!([&used, &unused].map(is_version_2), [false, true]);
 }
+
+#[test]
+fn evidence_is_saved_once_and_a_sale_not_at_all() {
+    let mut world = World::new();
+    let (mut customer, mut shop) = (world.device(1), world.device(0));
+    world.pay(&mut customer, "sale", shop.address(), 30);
+    shop.sync();
+    world.finish(&mut [&mut shop]);
+    let held = shop.notes().next().unwrap().clone();
+    let (note, position) = (held.note.clone(), held.position);
+    let sale = Evidence::Sale(Sale { note, position }.into());
+    shop.network = Box::new(|_| crate::world::Fate::Swallow);
+    for (name, evidence) in [("owner", sale), ("till", world.evidence_of_sale(&held))] {
+        for number in 0..10 {
+            let name = format!("{name}-{number}");
+            shop.show(key(&name), evidence.clone());
+            world.tap(&mut shop, &name, customer.address(), 1);
+            world.exchange(&mut shop);
+        }
+    }
+    let sizes = &shop.store.evidence_sizes;
+    assert_eq!(*sizes, [sizes[0]; 10]);
+}

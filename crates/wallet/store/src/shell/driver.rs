@@ -101,11 +101,6 @@ impl Driver {
         if let Some(name) = store.book().unfinished_payout()? {
             wallet.resume_payout(&name);
         }
-        for (key, evidence) in store.evidence()? {
-            if wallet.pending(&key).is_some() {
-                wallet.show(key, evidence);
-            }
-        }
         wallet.pass_over_jump(store.clock_doubt);
         wallet.stay_awake();
         wallet.set_missing_notes(!store.has_read_passed_over()?);
@@ -141,6 +136,10 @@ impl Driver {
             queue: VecDeque::new(),
         };
         driver.show_sales_again()?;
+        // After those, since a till needs its proof and not only the sale.
+        for (key, evidence) in driver.store.book().evidence()? {
+            driver.wallet.show_saved(key, evidence);
+        }
         driver.make_good()?;
         Ok(driver)
     }

@@ -8,6 +8,7 @@ mod counts;
 mod create;
 mod cursors;
 mod dropped;
+mod evidence;
 pub mod forks;
 mod history;
 mod holds;
@@ -253,11 +254,6 @@ impl Store {
         })
     }
 
-    /// The approvals, or the proof of a sale, that orders were last saved with.
-    pub(crate) fn evidence(&self) -> Result<Vec<(Key, crate::Evidence)>, Error> {
-        Ok(self.book.optional_setting("evidence")?.unwrap_or_default())
-    }
-
     /// Makes all the changes durable, or none.
     pub fn apply(&mut self, changes: &[Change]) -> Result<(), Error> {
         let db = Transaction::new_unchecked(&self.book.connection, TransactionBehavior::Immediate)?;
@@ -294,8 +290,9 @@ impl Store {
                 Change::Failed(order, why) => {
                     put_open_order(&db, &order.key, &order.action, Fate::Failed(*why))?;
                     put_list(&db, &order.key, None)?;
+                    evidence::forget(&db, &order.key)?;
                 }
-                Change::Evidence(shown) => put(&db, "evidence", shown)?,
+                Change::Evidence(key, shown) => evidence::keep(&db, key, shown)?,
                 Change::Cancels(sent) => put(&db, voids::SENT_CANCELS, sent)?,
                 Change::Settled(settled) => {
                     let cancels = self.book.possible_cancels(settled)?;
@@ -325,6 +322,9 @@ impl Store {
                 }
                 Change::NoteLost(position) => close_note(&db, *position)?,
             }
+        }
+        if changes.iter().any(|it| matches!(it, Change::Evidence(..))) {
+            evidence::forget_unused(&db)?;
         }
         self.note_judged()?;
         for request in &self.new_requests {
