@@ -126,7 +126,15 @@ pub async fn request(
     State(api): Shared,
     Parameters(WhichRequest { id }): Parameters<WhichRequest>,
 ) -> JsonResult {
-    Ok(Json(status_json(&api.wallet, &id).await?))
+    let mut found = status_json(&api.wallet, &id).await?;
+    // The pair may yet drop a later expiry, so its link is not given out.
+    if let Some(pair) = &api.pair
+        && let Some(first) = api.wallet.unextended_request(&id).await?
+        && pair.check_is_not_parted().await.is_err()
+    {
+        (found["uri"], found["expires"]) = (first.to_string().into(), first.expires.into());
+    }
+    Ok(Json(found))
 }
 
 #[derive(Deserialize)]

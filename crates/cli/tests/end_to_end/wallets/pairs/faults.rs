@@ -227,6 +227,11 @@ async fn a_later_expiry_that_the_partner_may_lack_is_not_confirmed_by_a_repeat()
 
     let server = Server::of(pair.spawn(0)).await;
     server.until_role_is("alone").await;
+    let found = server.ok("GET /v1/requests?id=tea", json!({})).await;
+    assert_eq!(
+        json!([found["uri"], found["expires"]]),
+        json!([link, first.expires])
+    );
     let tea = json!({"amount": 250, "id": "tea", "expires_in": 1500});
     assert_eq!(server.link(tea).await, link);
 }

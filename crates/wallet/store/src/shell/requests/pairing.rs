@@ -6,7 +6,10 @@ use tally_kernel::Forbidden;
 use tally_timing::{SLOWEST_ANSWER, unix_time};
 use tokio::time::timeout;
 
-use crate::{Book, Copied, Error, Key, LostPayments, OpenWallet, RequestChanges, RequestTerms};
+use crate::{
+    Book, Copied, Error, Key, LostPayments, OpenWallet, PaymentRequest, RequestChanges,
+    RequestTerms,
+};
 
 impl OpenWallet {
     /// Fails while this device has no role that may claim, and while notes wait that it has failed to
@@ -74,6 +77,13 @@ impl OpenWallet {
     pub async fn set_extending(&self, id: &str, from: Option<RequestTerms>) -> Result<(), Error> {
         let id = id.to_owned();
         self.with(move |driver| driver.store.set_extending(id, from))
+            .await
+    }
+
+    /// The request as the partner is known to have it, if this file has given it a later expiry since.
+    pub async fn unextended_request(&self, id: &str) -> Result<Option<PaymentRequest>, Error> {
+        let id = id.to_owned();
+        self.with(move |driver| driver.store.unextended_request(&id))
             .await
     }
 

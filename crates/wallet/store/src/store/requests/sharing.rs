@@ -11,9 +11,9 @@ use rusqlite::{Transaction, TransactionBehavior};
 use serde::{Deserialize, Serialize};
 use tally_protocol::Hash;
 
-use super::merging::SharedRequest;
+use super::{merging::SharedRequest, stamped};
 use crate::{
-    Book, Error, HeldNote, RequestTerms, Store,
+    Book, Error, HeldNote, PaymentRequest, RequestTerms, Store,
     store::{lost::MovedOut, rows::column, write::put},
 };
 
@@ -203,6 +203,18 @@ impl Store {
             newest_ms if newest_ms > known => put(&book.connection, JUDGED_TO, &newest_ms),
             _ => Ok(()),
         }
+    }
+
+    /// The request with its [`Book::shared_terms`], if the file has others.
+    pub(crate) fn unextended_request(&self, id: &str) -> Result<Option<PaymentRequest>, Error> {
+        let (Some(expires), Some(own)) = (
+            self.book.extending()?.remove(id),
+            self.book.made_request(id)?,
+        ) else {
+            return Ok(None);
+        };
+        let keys = Some((&self.keys, self.mark.progress.generation));
+        Ok((own.expires != expires).then(|| stamped(&PaymentRequest { expires, ..own }, keys)))
     }
 
     pub(crate) fn set_extending(
