@@ -318,6 +318,11 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - locks-1: [`--finish`, `renew` and `replace ticket` refuse wrongly, or miss a node](locks-1-finish-and-renew-refuse-or-miss.md)
 - mailbox-1: [A wallet's only gateway can hide a note from it (open)](mailbox-1-only-gateway-hides-a-note.md)
 - maple-1: [A backup is ruined by the crashed file's journal if only requests were made since (open)](maple-1-backup-is-ruined-by-the-journal-if-only-requests-were-made-since.md)
+- maple-2: [A late repeat of a run charged the next period, and that period's own run was refused](maple-2-late-repeat-of-a-run-charges-the-next-period.md)
+- maple-3: [Unfinished refunds took memory and writes by the square of their number](maple-3-unfinished-refunds-take-gigabytes-at-the-next-start.md)
+- maple-4: [A hold that is shorter than the way to a block makes the payments behind it fail (open)](maple-4-short-hold-on-a-slow-link-makes-the-payments-behind-it-fail.md)
+- maple-5: [After a lost withdrawal, a pair's two servers judge a payment differently (open)](maple-5-after-a-lost-withdrawal-two-devices-judge-a-payment-differently.md)
+- maple-6: [A look-up gave the link of a later expiry that the pair then dropped](maple-6-look-up-gives-the-link-of-a-later-expiry-that-the-pair-drops.md)
 - market-1: [A pool that is down for 10 s fails a shop's `/health`, which blames a sound signer](market-1-slow-pool-fails-health-and-blames-a-sound-signer.md)
 - market-2: [A payroll still silently leaves out a payee whose name looks like a total](market-2-payroll-still-drops-a-payee-called-total-fitness.md)
 - market-3: [Rows of totals that 0.5.0 accepted are now refused, even with a matching `--total`](market-3-rows-of-totals-that-0.5.0-took-are-refused.md)
