@@ -16,8 +16,8 @@ use tally_api::{
 use tally_client::Client;
 use tally_kernel::SealingSecret;
 use tally_node::{Peer, serve_public, testing::loopback_listener};
-use tally_timing::RETRY_PAUSE;
-use tally_wallet::{OpenWallet, Options, PaymentProof};
+use tally_timing::{RETRY_PAUSE, SLOWEST_ANSWER};
+use tally_wallet::{Book, Fate, OpenWallet, Options, PaymentProof, hold_id};
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
@@ -366,6 +366,40 @@ async fn every_device_prints_a_wrongly_sealed_note_that_was_claimed_without_mark
     for field in ["cursor", "amount", "note", "height", "time_ms"] {
         assert_eq!(own[field], other[field], "{field}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_whose_position_is_unread_is_waited_for_and_never_called_absent() {
+    let (town, issuer) = Town::start().await;
+    let guest = town.funded(&issuer, "guest", 1000).await;
+    let Fronts { liar, other, .. } = &Fronts::serve(&town, &guest).await;
+    let omit = |omits| [liar, other].map(|it| it.omits.store(omits, Relaxed));
+    let hold = ["hold", &issuer.address, "50", "--expires-in=1h", "--key=k"];
+    let look_up = async |made: &serde_json::Value| {
+        let id = made["hold"].as_str().unwrap();
+        guest.run(&["holds", "--offline", "--json", id]).await
+    };
+    omit(true);
+    let (made, ()) = tokio::join!(guest.json(&hold), async {
+        let has_committed = async || {
+            let funds = guest.json(&["balance", "--offline"]).await;
+            (funds["held"] == 50).then_some(())
+        };
+        eventually("the hold commits", has_committed).await;
+        let book = Book::open(&guest.file).unwrap();
+        let Some(Fate::Committed(made)) = book.fate(&"k".parse().unwrap()).unwrap() else {
+            panic!("the hold has committed");
+        };
+        let unread = look_up(&json!({"hold": hold_id(&made.note.unwrap())})).await;
+        assert!(
+            unread.stdout().contains("unavailable"),
+            "{}",
+            unread.stdout()
+        );
+        sleep(SLOWEST_ANSWER + RETRY_PAUSE).await;
+        omit(false);
+    });
+    assert_eq!(look_up(&made).await.json()[0]["status"], "open");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,8 +3,8 @@
 use std::{collections::HashMap, mem};
 
 use tally_protocol::Hash;
-use tally_timing::{HICCUP, SLOWEST_ANSWER};
-use tokio::time::{sleep, timeout};
+use tally_timing::HICCUP;
+use tokio::time::sleep;
 
 use super::{OpenWallet, Placed, Prepared, Terms, call, driver::Driver};
 use crate::{
@@ -105,11 +105,12 @@ impl OpenWallet {
     ) -> Result<Vec<HoldEntry>, Error> {
         self.sync().await?;
         let page = move |book: &Book| book.holds(id.as_ref(), after, limit);
-        let mut entries = self.read(page).await?;
-        if id.is_some() && entries.is_empty() {
+        let mut entries = self.read(page).await;
+        if id.is_some() && !entries.as_ref().is_ok_and(|it| !it.is_empty()) {
             self.sync_up_to_now().await?;
-            entries = self.read(page).await?;
+            entries = self.read(page).await;
         }
+        let entries = entries?;
         let doubtful = Vec::from_iter(
             entries
                 .iter()
@@ -140,8 +141,8 @@ impl OpenWallet {
         position().await.map(|_| page)
     }
 
-    /// The file lists a hold once it knows its position, which takes a read after the receipt. That
-    /// answer is not worth a long wait.
+    /// The file lists a hold once it knows its position, which takes a read after the receipt. The
+    /// hold has committed even if that read gets no answer.
     pub(super) async fn locate_holds(&self, nonce: u64) {
         let is_unlocated =
             move |book: &Book| Ok(book.progress()?.unlocated.iter().any(|it| it.1 == nonce));
@@ -149,8 +150,9 @@ impl OpenWallet {
             while matches!(self.read(is_unlocated).await, Ok(true)) {
                 sleep(HICCUP / 8).await;
             }
+            Ok(())
         };
-        _ = timeout(SLOWEST_ANSWER + self.client().round_trip(), located).await;
+        _ = self.patiently(located).await;
     }
 
     async fn look_up_holds(&self, positions: Vec<u64>) -> Result<(), Error> {

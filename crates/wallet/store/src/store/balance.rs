@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
+use tally_kernel::Note;
 use tally_protocol::{AccountId, ChainTime, Keyring};
 
 use super::{Book, Fate, Store, holds::HoldEnd, write::put};
@@ -115,7 +116,7 @@ impl Balance {
                 sums.reclaimable = sums.reclaimable.saturating_add(note.amount);
             }
         }
-        for action in book.unlocated_orders(progress)? {
+        for (action, _) in book.unlocated_orders(progress)? {
             let sum = match &action {
                 Action::Hold(it) if matches!(it.schedule, Schedule::Firm(_)) => &mut sums.held,
                 Action::Hold(_) => &mut sums.mandated,
@@ -176,7 +177,11 @@ impl Book {
     }
 
     /// The committed orders whose notes the file does not hold yet, since a receipt gives no position.
-    fn unlocated_orders(&self, progress: &Progress) -> Result<Vec<Action>, Error> {
+    /// Each has its first note.
+    pub(super) fn unlocated_orders(
+        &self,
+        progress: &Progress,
+    ) -> Result<Vec<(Action, Option<Note>)>, Error> {
         let nonces = Vec::from_iter(progress.unlocated.iter().map(|(_, nonce)| *nonce));
         let mut actions = Vec::new();
         if let Some(first) = nonces.iter().min() {
@@ -184,7 +189,9 @@ impl Book {
                 let Fate::Committed(commit) = &order.fate else {
                     return None;
                 };
-                actions.extend(nonces.contains(&commit.nonce).then(|| order.action.clone()));
+                if nonces.contains(&commit.nonce) {
+                    actions.push((order.action.clone(), commit.note.clone()));
+                }
                 (commit.nonce < *first).then_some(())
             })?;
         }

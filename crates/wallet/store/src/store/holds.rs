@@ -188,7 +188,8 @@ impl HoldReader<'_> {
 
 impl Book {
     /// Up to `limit`, oldest first: of all holds or of the one with that `id`, and from the first or
-    /// `after` an entry's position.
+    /// `after` an entry's position. The id of a hold that this device has made, and has yet to find in
+    /// its block, gives [`Error::NotRead`].
     pub fn holds(
         &self,
         id: Option<&Hash>,
@@ -205,10 +206,15 @@ impl Book {
         );
 
         let page = "position >= ? ORDER BY position LIMIT ?";
-        match id {
-            Some(id) => reader.entries(&format!("id = ? AND {page}"), params![id.0, first, limit]),
-            None => reader.entries(page, [first, limit]),
+        let Some(id) = id else {
+            return reader.entries(page, [first, limit]);
+        };
+        let unlocated = self.unlocated_orders(&self.progress()?)?;
+        let mut notes = unlocated.iter().filter_map(|(_, note)| note.as_ref());
+        if notes.any(|it| hold_id(it) == Some(*id)) {
+            return Err(Error::NotRead);
         }
+        reader.entries(&format!("id = ? AND {page}"), params![id.0, first, limit])
     }
 
     /// The position of the entry that gave `cursor`, unless a loss of blocks has taken that.
