@@ -126,6 +126,11 @@ pub fn print_balance(wallet: &WalletArgs, balance: Balance) -> Result<()> {
     if let Some(height) = balance.statements_void_after {
         text += &format!("\n{}", void_statements(height));
     }
+    if let Some(count) = balance.unsearched_notes {
+        text += &format!(
+            "\nNotes that may hold more: {count}. Run `restore` again on this file, to finish its search"
+        );
+    }
     wallet.print(&balance, text)
 }
 

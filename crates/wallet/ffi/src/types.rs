@@ -195,6 +195,9 @@ pub struct Balance {
     /// What its tier will charge on `unclaimed`.
     #[uniffi(default = 0)]
     pub fees: u64,
+    /// Only if `restore` was cut off. Call it again, since one of these may be a payment.
+    #[uniffi(default = None)]
+    pub unsearched_notes: Option<u64>,
 }
 
 #[derive(uniffi::Record)]

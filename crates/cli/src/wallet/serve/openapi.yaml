@@ -898,6 +898,7 @@ components:
         held: {type: integer, format: int64, description: In holds that it has given and that have not ended}
         mandated: {type: integer, format: int64, description: The same for mandates}
         statements_void_after: {type: integer, format: int64, description: "Only if blocks of a closed period were lost. In statements saved before that, the rows after this height are void"}
+        unsearched_notes: {type: integer, format: int64, description: "Only if `restore` was cut off. Run it again, since one of these may be a payment"}
     Incoming:
       type: object
       required: [cursor, amount, memo, return_address, height, time_ms, position, note, request, requested_amount, underpaid, late, duplicate_of, unreadable, hold]

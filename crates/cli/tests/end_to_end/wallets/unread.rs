@@ -1,8 +1,10 @@
 //! After a loss of blocks, what a wallet has not read does not count as absent.
 
+use std::{future::poll_fn, task::Poll};
+
 use tally_kernel::{Address, SealingSecret};
 use tally_protocol::Namespace;
-use tally_wallet::{Error, Keys, OpenWallet, Options, Seed};
+use tally_wallet::{Book, Error, Keys, OpenWallet, Options, Seed};
 
 use super::Town;
 
@@ -112,9 +114,24 @@ async fn junk_does_not_hide_a_payment_to_an_address_that_only_the_phrase_reaches
         .await;
 
     let file = town.path("phone");
-    let phone = OpenWallet::restore(&file, &network, &seed, Options::default());
-    assert_eq!(
-        phone.await.unwrap().balance().await.unwrap().unclaimed,
-        5000
+    let restore = async |seed| OpenWallet::restore(&file, &network, seed, Options::default()).await;
+    // The file is there before the search begins, and a call that is dropped gets no further.
+    let mut first = Box::pin(restore(&seed));
+    poll_fn(|context| match first.as_mut().poll(context) {
+        _ if file.exists() => Poll::Ready(()),
+        Poll::Ready(ended) => panic!("there is no file: {:?}", ended.err()),
+        Poll::Pending => Poll::Pending,
+    })
+    .await;
+    drop(first);
+    let cut_off = Book::open(&file).unwrap().balance().unwrap();
+    assert!(
+        cut_off.unclaimed == 0 && cut_off.unsearched_notes.is_some(),
+        "{cut_off:?}"
     );
+    let another = Seed::from_bytes([8; 32]);
+    assert!(matches!(restore(&another).await, Err(Error::Exists(_))));
+    let whole = restore(&seed).await.unwrap().balance().await.unwrap();
+    assert_eq!((whole.unclaimed, whole.unsearched_notes), (5000, None));
+    assert!(matches!(restore(&seed).await, Err(Error::Exists(_))));
 }

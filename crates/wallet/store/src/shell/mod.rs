@@ -112,7 +112,8 @@ impl OpenWallet {
         Ok(keys.address())
     }
 
-    /// Makes the file of an existing account, with its balance, history and notes.
+    /// Makes the file of an existing account, with its balance, history and notes. If that is cut off
+    /// once the file is there, a repeat finishes it: see [`Balance::unsearched_notes`].
     pub async fn restore(
         path: &Path,
         network: &ClientFile,
@@ -130,6 +131,11 @@ impl OpenWallet {
         seed: Option<&Seed>,
         options: Options,
     ) -> Result<Self, Error> {
+        let unfinished = Book::of_unfinished_restore(path, options.passphrase());
+        let known = unfinished.map(|it| it.network()).transpose()?;
+        if seed.is_some() && known.is_some_and(|it| *it.keyring == *network.keyring) {
+            return Self::finish_restore(path, seed, options).await;
+        }
         // Only a finished file knows which generation of keys the account is at.
         let mut file = Unpublished::create(path, network, keys, options.passphrase())?;
         let lent = file.lend_keys()?;
@@ -139,11 +145,14 @@ impl OpenWallet {
         };
         let wallet = Self::open(&file.path(), meanwhile).await?;
         let synced = wallet.sync_with(seed.cloned()).await;
-        let unsearched = wallet
-            .with(|it| Ok(it.wallet.notes_that_await_the_seed()))
+        let noted = wallet
+            .with(|it| {
+                it.store
+                    .await_the_phrase(&it.wallet.notes_that_await_the_seed())
+            })
             .await;
         wallet.close().await;
-        let unsearched = synced.and(unsearched)?;
+        synced.and(noted)?;
         // One time in 16, the first half of a phrase is a phrase too, of an empty account.
         if seed.is_some_and(Seed::is_from_short_phrase)
             && Book::unlock(&file.path(), Some(&lent))?.is_unused()?
@@ -153,11 +162,7 @@ impl OpenWallet {
         }
         // A flood of junk can make the rest long, so the file is there first.
         file.publish()?;
-        let wallet = Self::open(path, options).await?;
-        if let Some(seed) = seed {
-            wallet.try_seed_on(seed, &unsearched).await?;
-        }
-        Ok(wallet)
+        Self::finish_restore(path, seed, options).await
     }
 
     pub async fn open(path: &Path, options: Options) -> Result<Self, Error> {

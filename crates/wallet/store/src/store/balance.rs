@@ -52,6 +52,10 @@ pub struct Balance {
     pub held: u64,
     /// The same for mandates, which it can cancel.
     pub mandated: u64,
+    /// Unreadable notes that a restore was cut off from searching. Any of them may be a payment to the
+    /// address of a lost rotation, which only a repeat of the restore can find.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unsearched_notes: Option<u64>,
     /// What its tier will charge on `unclaimed`.
     #[serde(skip)]
     pub fees: u64,
@@ -75,6 +79,8 @@ impl Balance {
             lost_payments: book.count_lost()?,
             statements_void_after: book.statements_void_after()?,
             stopped_by: book.stop()?,
+            unsearched_notes: Some(book.notes_that_await_the_phrase()?.len() as u64)
+                .filter(|it| *it > 0),
             ..Self::default()
         };
         let now_ms = ChainTime::from(progress.seen_clock_ms).measured_ms();

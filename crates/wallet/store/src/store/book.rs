@@ -109,8 +109,17 @@ impl Book {
         Self::connect(path, Some(Self::layer_of(path, passphrase)?))
     }
 
+    fn header_at(path: &Path) -> Result<codec::Header, Error> {
+        pages::header(&Self::as_it_stands(path, None)?.connection)
+    }
+
+    /// It needs no passphrase, and changes nothing.
+    pub(super) fn version_at(path: &Path) -> Result<u32, Error> {
+        Ok(codec::version(&Self::header_at(path)?))
+    }
+
     fn layer_of(path: &Path, passphrase: Option<&Passphrase>) -> Result<Arc<Layer>, Error> {
-        let header = pages::header(&Self::as_it_stands(path, None)?.connection)?;
+        let header = Self::header_at(path)?;
         let cipher = codec::key_id(&header).map(|id| Cipher::named(id, passphrase));
         Ok(Layer::new(cipher.transpose()?.flatten()))
     }

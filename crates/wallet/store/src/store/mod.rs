@@ -26,6 +26,7 @@ mod rows;
 mod statement;
 mod succession;
 mod told;
+mod unsearched;
 mod unverified;
 mod vault;
 mod voids;

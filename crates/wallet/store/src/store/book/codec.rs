@@ -35,6 +35,10 @@ pub fn key_id(header: &Header) -> Option<&KeyId> {
     header[KEY_ID].try_into().ok().filter(|_| is_wallet)
 }
 
+pub fn version(header: &Header) -> u32 {
+    u32::from_be_bytes(*header[USER_VERSION..].first_chunk().expect("it is a field"))
+}
+
 pub(in crate::store) enum Codec {
     /// Writes checksums and checks them.
     Checking,
