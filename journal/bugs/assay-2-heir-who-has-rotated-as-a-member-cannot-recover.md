@@ -1,21 +1,13 @@
-# assay-2: An heir who has rotated as a member cannot recover the account (open)
+# assay-2: an heir who had rotated as a member could not recover the account
 
-**Found by** a model that tested the fixes to the kernel and to keys, and the upgrade. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the fixes to the kernel and to keys.
 
-**Rank** 3. By reading, a new phrase and new approvals get round it, but no message says so. **0.5.0 has it:** yes, with another wrong answer. Seen on fa8aa0c0.
+**How it showed.** With her guardian's approval, `recover start` said that the file which it had just made belonged to another account. 0.5.0 said that she was vetoed.
 
-**Promise.** PO14 and PO15. The journal of policy-16 keeps an heir whom the policy names as "a use that works".
+**Cause.** The heir is always the phrase's first member key, and her rotation had replaced that.
 
-**Steps.**
-1. Two partners govern, with a guardian. Ann joins, runs `rotate` once, and sets the threshold to 2.
-2. Her partner loses phone and phrase. Ann runs `recover request` with her phrase, and the guardian approves.
-3. She runs `recover start` with a new file.
+**Fix.** That key must not inherit: it would become the only governor, and a stolen device may hold it, as in trail-1. So `recover request` refuses it before any guardian is asked, and `start` does if the rotation came in between. Both say to make a phrase with `member new`, which works.
 
-**Expected** a pending recovery. **Got** exit 1, "the wallet file belongs to another account or network", about the file that this command has just made. 2 of 2 runs. Without her rotation, start and finish work.
-0.5.0 answers "no recovery by this key is pending: it was vetoed or replaced", though nobody vetoed.
+**Weighed.** Her rotated key could be the heir. But the guardian must hear the heir's key from her in person, and `member key` cannot know that one.
 
-**Cause** (read). There are two, both in wallet/store/src/shell/recovery.rs.
-- New in 1e286690: `Wallet::own_keys` leaves out replaced keys, and `claim_account` compares its first with the request's heir. That is always the phrase's first member key, which her rotation replaced.
-- As in 0.5.0: `own_recovery` compares the heir with `own_key`, which is the rotated key that the policy names.
-
-**Suggested fix.** Do not just let it through: `inherited_by` would make the replaced key the only governor, and a stolen device may hold it (trail-1). Refuse at `recover request`, or at least at `start`, with "a rotation has replaced this phrase's key: use `member new`".
+**Test.** `a_member_who_has_rotated_is_told_to_inherit_with_a_new_phrase`, in [heirs.rs](../../crates/cli/tests/end_to_end/wallets/heirs.rs). It failed without the fix. The first script takes any refusal for the bug, so it cannot judge this fix.

@@ -8,7 +8,7 @@ use tally_protocol::{
     Tiers,
 };
 
-use crate::Operator;
+use crate::{Operator, directives::READ_TIMEOUT};
 
 const UNOPENED: &str = "the network has no rulebook yet: finish `tally upgrade` first";
 
@@ -101,7 +101,18 @@ impl Operator {
             key.public() == self.genesis().authority() || tiers.officers.contains(&key.public()),
             "this officer's certificates do not count: the operator must run `tally tier officers`"
         );
-        let tip = self.reader()?.tip().await?;
+        // Its date must be later than that of any certificate issued before this call.
+        let reader = self.reader()?;
+        let (present, _) = reader.current_account(account).await?;
+        let later = async || {
+            let tip = reader.tip().await?;
+            ensure!(
+                tip.time_ms > present.time_ms,
+                "no block with a later date has come"
+            );
+            Ok(tip)
+        };
+        let tip = self.keep_trying(READ_TIMEOUT, later).await?;
         let grant = TierGrant {
             account,
             tier,

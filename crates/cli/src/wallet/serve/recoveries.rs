@@ -1,6 +1,7 @@
 //! A recovery's steps, for a server that is a guardian or an heir. No phrase travels in a call.
 
 use std::{
+    mem,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -17,7 +18,7 @@ use serde_json::{Value, json};
 use tally_kernel::SignerKey;
 use tally_node::{ClientFile, files::beside};
 use tally_wallet::{
-    Book, Error, Kit, OpenWallet, Options, RecoveryRequest, Seed, approve_recovery,
+    Book, DocumentError, Error, Kit, OpenWallet, Options, RecoveryRequest, Seed, approve_recovery,
     request_recovery,
 };
 use tokio::sync::Mutex;
@@ -66,8 +67,21 @@ impl Api {
         self.wallet.read(Book::network).await
     }
 
-    fn inherited_file(&self, kit: &Kit) -> PathBuf {
-        beside(&self.wallet_file, &format!("-recovered-{}", kit.account))
+    /// The newest file that it has made for the account, and the name for another. A file that a rotation
+    /// has shut out is kept, since it may have been used.
+    fn inherited_files(&self, kit: &Kit) -> (Option<PathBuf>, PathBuf) {
+        let first = beside(&self.wallet_file, &format!("-recovered-{}", kit.account));
+        let (mut newest, mut next) = (None, first.clone());
+        for number in 2.. {
+            if !next.exists() {
+                break;
+            }
+            newest = Some(mem::replace(
+                &mut next,
+                beside(&first, &format!("-{number}")),
+            ));
+        }
+        (newest, next)
     }
 }
 
@@ -117,22 +131,33 @@ async fn start(
     let (heir, network) = (api.member()?, api.network().await?);
     let copies: Result<_, _> = given.approved.iter().map(|it| it.parse()).collect();
     let (kit, request) = (given.kit.parse()?, RecoveryRequest::merged(copies?)?);
-    let (file, options) = (api.inherited_file(&kit), heir.options.clone());
     let _alone = heir.inheriting.lock().await;
-    let (open, pending) =
-        OpenWallet::start_recovery(&file, &network, (&kit, &request), &heir.seed, options).await?;
+    let (newest, next) = api.inherited_files(&kit);
+    let start_in = |file| {
+        OpenWallet::start_recovery(
+            file,
+            &network,
+            (&kit, &request),
+            &heir.seed,
+            heir.options.clone(),
+        )
+    };
+    let (open, pending) = match start_in(newest.as_ref().unwrap_or(&next)).await {
+        Err(Error::Document(DocumentError::OutdatedFile)) => start_in(&next).await?,
+        started => started?,
+    };
     open.close().await;
     let answer = json!({"status": "pending", "recovery": pending});
     Ok((StatusCode::ACCEPTED, Json(answer)))
 }
 
 async fn finish(State(api): Shared, Body(GivenKit { kit }): Body<GivenKit>) -> JsonResult {
-    let (heir, file) = (api.member()?, api.inherited_file(&kit.parse()?));
+    let heir = api.member()?;
     let _alone = heir.inheriting.lock().await;
-    if !file.exists() {
+    let Some(file) = api.inherited_files(&kit.parse()?).0 else {
         let why = "this server has started no recovery of that account";
         return Err(ErrorReport::new("not_found", why));
-    }
+    };
     let open = OpenWallet::open(&file, heir.options.clone()).await?;
     let kit = open.finish_recovery(&heir.seed).await;
     open.close().await;

@@ -20,7 +20,7 @@ impl Town {
     }
 
     /// With the key that policies name for it.
-    async fn member_server(&self, name: &str) -> (Server, Value) {
+    pub(super) async fn member_server(&self, name: &str) -> (Server, Value) {
         let person = self.person(name).await;
         let phrase = self.write(&format!("{name}.phrase"), &person.phrase);
         let server = Server::start_with(&person, &["--member-phrase-file", &phrase]).await;

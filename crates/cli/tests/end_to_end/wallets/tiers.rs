@@ -118,11 +118,12 @@ async fn revoking_an_officer_ends_its_certificates() {
     tier(network.dir(), &base).await.success();
     tier(network.dir(), &["officers"]).await.success();
     let free = tier(officer, &["issue", &ann.address, "free"]).await;
-    ann.json(&["tier", "add", &town.write("certificate", free.stdout())])
-        .await;
+    let add = ["tier", "add", &town.write("certificate", free.stdout())];
+    ann.json(&add).await;
     ann.pay(&issuer, 101, &[]).await;
 
     (network.tally(&["credential", "revoke", "officer-0"]).await).success();
+    assert_eq!(ann.refusal_code(&add).await, "forbidden");
     let more = ["pay", &issuer.address, "102"];
     assert_eq!(ann.refusal_code(&more).await, "over_limit");
 
@@ -135,4 +136,17 @@ async fn revoking_an_officer_ends_its_certificates() {
             .then_some(())
     };
     crate::harness::eventually("the status names it", is_named).await;
+}
+
+#[tokio::test]
+async fn each_certificate_is_later_than_the_one_before() {
+    let (town, _) = Town::start().await;
+    tier(town.network.dir(), &["base"]).await.success();
+    let (operator, mut dates) = (town.network.operator(), Vec::new());
+    let account = operator.keyring().issuer_account();
+    for _ in 0..8 {
+        let issued = operator.issue_tier(account, Default::default(), 1).await;
+        dates.push(issued.unwrap().grant.issued_ms);
+    }
+    assert!(dates.is_sorted_by(|a, b| a < b), "{dates:?}");
 }

@@ -172,6 +172,13 @@ impl KeyBox {
         self.open(network, &self.contents.members, (seed, origin))
     }
 
+    /// Whether it names a key that a rotation by the member with `seed` brought in.
+    pub fn follows_a_rotation_by(&self, seed: &Seed) -> bool {
+        let (account, slots) = (self.intent.account(), self.contents.members.iter());
+        let mut rotated = slots.filter(|it| it.rotation.is_some());
+        rotated.any(|it| it.open((seed, Origin::Member), &account).is_some())
+    }
+
     pub(super) fn open(
         &self,
         network: &NetworkId,

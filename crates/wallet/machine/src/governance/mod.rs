@@ -133,6 +133,12 @@ pub enum DocumentError {
     NoGuardian,
     #[error("the request was made with another phrase")]
     OtherHeir,
+    #[error(
+        "a rotation has replaced this phrase's key, and a stolen device may hold it: make the heir's phrase with `member new`"
+    )]
+    ReplacedHeir,
+    #[error("the heir's wallet file is from before the account's keys were rotated: use a new one")]
+    OutdatedFile,
     #[error("no guardian has approved a request that was made from this kit")]
     Unapproved,
     #[error("these are approvals of different requests")]

@@ -296,7 +296,13 @@ impl Step<'_> {
         let (chain, orders) = (&mut self.work.chain, &self.work.orders);
         let newest = chain.last_serial();
         let is_repeat = serial > *chain.pool_refused.get_or_insert(newest);
-        let hopeless = (chain.get(serial)).filter(|_| is_repeat && cause == Cause::BadWitness);
+        // Version 2 comes only once every older prover is shut out.
+        let may_be_too_new = |it: &&Attempt| {
+            let ruled = it.signed.witness.ruled.as_ref();
+            !ruled.is_some_and(|it| it.leaves_version_2())
+        };
+        let hopeless = (chain.get(serial).filter(may_be_too_new))
+            .filter(|_| is_repeat && cause == Cause::BadWitness);
         let is_of_a_new_kind = |key: &&Key| {
             matches!(
                 orders.get(key).map(|it| &it.order.action),

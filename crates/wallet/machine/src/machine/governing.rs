@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{
-    AccountState, CheckedRecord, Forbidden, Power, Recovery, Refund, Rules, Sale, SignerKey,
+    AccountState, CheckedRecord, Forbidden, Policy, Power, Recovery, Refund, Rules, Sale, SignerKey,
 };
 use tally_protocol::{Header, NetworkId, Nullifier};
 
 use super::{CallId, Change, Core, Event, Settled, Wallet, chain::Goal, work::Step};
 use crate::{
-    Action, Approvals, DocumentError, Key, Kit, PROPOSAL_LIFE_MS, Progress, Proposed, Succession,
-    Time, governance::UNCHANGED,
+    Action, Approvals, DocumentError, Generation, Governance, Key, Kit, PROPOSAL_LIFE_MS,
+    PolicyTerms, Progress, Proposed, RecoveryRequest, Succession, Time, governance::UNCHANGED,
 };
 
 /// What the kernel must be shown before this device's role may carry out an order.
@@ -109,6 +109,16 @@ impl Core {
         self.succession = (succession != UNCHANGED).then(|| succession.into());
     }
 
+    /// An heir takes the account by a rotation, or by a policy alone if the account has used them all.
+    pub fn last_step_of_recovery(&self, policy: &Policy, heir: SignerKey) -> Action {
+        match self.keys.newest() < Generation::MAX {
+            true => Action::Rotate,
+            false => Action::Govern(Governance::SetPolicy(
+                PolicyTerms::of(policy).inherited_by(heir).into(),
+            )),
+        }
+    }
+
     /// A rotation has replaced it. A signer's key was in no wallet's file, so it can always return.
     pub fn is_retired(&self, key: &SignerKey) -> bool {
         self.keys.outside_key() != Some(*key) && self.succession().would_return(key, &self.progress)
@@ -125,6 +135,26 @@ impl Wallet {
     pub fn own_keys(&self) -> Vec<SignerKey> {
         let own = self.core.own_keys().into_iter();
         own.filter(|it| !self.core.is_retired(it)).collect()
+    }
+
+    /// Refuses a request whose heir is not the first key of this device's phrase, or has been replaced by a rotation.
+    pub fn check_is_heir(&self, request: &RecoveryRequest) -> Result<(), DocumentError> {
+        let heir = request.heir.into();
+        if self.account() != request.account || self.core.held_keys().first() != Some(&heir) {
+            Err(DocumentError::Foreign("wallet file"))
+        } else if self.core.is_retired(&heir) {
+            Err(DocumentError::ReplacedHeir)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The order by which this device takes the account, if it is the heir of the pending recovery.
+    pub fn last_step_of_recovery(&self) -> Option<Action> {
+        let rules = self.rules()?;
+        let heir = rules.counters.recovery?.heir;
+        (self.own_keys().contains(&heir))
+            .then(|| self.core.last_step_of_recovery(&rules.policy, heir))
     }
 
     /// Whether this device's key has taken the account by its last recovery, and governs it still.
@@ -151,6 +181,36 @@ impl Wallet {
         self.refusal_of_claim(
             entry.amount() * u64::from(entry.is_free() && entry.is_income_of(&self.account())),
         )
+    }
+
+    /// Forgets that the signer has declined a claim or a void, since a caller now asks for one.
+    pub fn ask_signer_again(&mut self) {
+        if let Some(work) = &mut self.work
+            && let claims = &mut work.account.governing.claims
+            && let Claims::Forbidden {
+                why: Forbidden::Declined,
+                ..
+            } = claims
+        {
+            *claims = Claims::Allowed;
+        }
+    }
+
+    /// The keys of the stopped orders whose void the policy or the tier does not allow now, and why not.
+    pub fn forbidden_voids(&self) -> Option<(Vec<Key>, Forbidden)> {
+        let work = self.work.as_ref()?;
+        match work.account.governing.claims {
+            Claims::Forbidden {
+                nonce,
+                why,
+                covers_voids: true,
+                ..
+            } if nonce == self.core.nonce() && bars_claims(why, true) => {
+                let stopped = work.orders.to_void().filter(|it| it.was_stopped());
+                Some((stopped.map(|it| it.order.key.clone()).collect(), why))
+            }
+            _ => None,
+        }
     }
 
     fn refusal_of_claim(&self, income: u64) -> Option<Forbidden> {
@@ -207,6 +267,21 @@ impl Wallet {
     ) -> Result<Proposed, DocumentError> {
         let rules = self.rules().ok_or(DocumentError::NotProposable)?;
         Ok(Proposed::new(&self.core.keys, rules, order, expiry, era))
+    }
+
+    /// Whether a role that this device cannot complete could carry `proposed` out, on some day.
+    pub fn others_could_carry(&self, proposed: &Proposed) -> bool {
+        let (own, action) = (self.core.own_keys(), &proposed.action);
+        let roles = self.rules().into_iter().flat_map(|it| &it.policy.roles);
+        let mut able = roles.filter(|it| {
+            let has_power =
+                it.power == Power::Govern || (it.power == Power::Pay && action.payment().is_some());
+            has_power && it.daily_amount.is_none_or(|most| action.cost() <= most)
+        });
+        able.any(|role| {
+            let signed = proposed.approvals.within(role, None).signatures.len();
+            signed < role.threshold.into() || !role.keys.iter().any(|it| own.contains(it))
+        })
     }
 
     /// Signs with each key that the device holds and the policy names, and gives the proposal's stamp.

@@ -41,6 +41,7 @@ impl Wallet {
     /// nonce. The order ends as `Committed` if such an attempt wins.
     pub fn cancel(&mut self, key: &Key) -> bool {
         self.core.forget_cancels_of(key);
+        self.ask_signer_again();
         self.resume_cancel(key)
     }
 

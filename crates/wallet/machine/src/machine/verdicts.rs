@@ -133,6 +133,12 @@ impl Work {
 
 impl Step<'_> {
     pub fn doom(&mut self, key: &Key, failure: Failure) {
+        // A device that could not have carried the order out leaves its key good for one that can.
+        if failure == Failure::Overdraft
+            && let Some(why) = self.refusal_by_policy(key)
+        {
+            return self.work.refuse(self.core, key, Failure::Forbidden(why));
+        }
         // A run that stops is run again, so it voids no key.
         let capture = self
             .work

@@ -308,7 +308,10 @@ fn an_overdraft_is_refused_if_the_role_has_no_transaction_left_to_void_it() {
     let mut world = World::new();
     let ((mut owner, kit), mut terms) = (world.open_shop(), shop());
     terms.roles.remove(3);
-    terms.roles[2].daily_transactions = Some(1);
+    (
+        terms.roles[2].daily_transactions,
+        terms.roles[2].daily_amount,
+    ) = (Some(1), None);
     world.try_order(&mut owner, "count", set(terms)).unwrap();
     let mut clerk = world.join(&kit, CLERK);
     world.try_pay(&mut clerk, "pens", 1).unwrap();

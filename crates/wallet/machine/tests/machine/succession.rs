@@ -5,8 +5,8 @@ use rand_chacha::ChaCha8Rng;
 use tally_kernel::{Forbidden, Power, Role, SignerKey};
 use tally_protocol::SigningKey;
 use tally_wallet_machine::{
-    Action, DocumentError, Event, Evidence, Governance, Kit, Origin, PROPOSAL_LIFE_MS, Payment,
-    PolicyTerms, Proposed, Saved, Succession, Wallet,
+    Action, DocumentError, Event, Evidence, Generation, Governance, Kit, Origin, PROPOSAL_LIFE_MS,
+    Payment, PolicyTerms, Proposed, Saved, Succession, Wallet,
 };
 
 use crate::{
@@ -225,6 +225,28 @@ fn provers_refuse_an_ended_proposal_when_its_policy_is_set_again() {
     partner.show(old.key, Evidence::Approvals(old.approvals));
     let paid = world.try_order(&mut partner, "van", old.action);
     assert_eq!(paid, forbidden(Forbidden::NeedsApproval));
+}
+
+#[test]
+fn an_heir_takes_an_account_that_has_used_all_its_rotations() {
+    let mut world = World::new();
+    let (mut lost, kit) = world.open_shop();
+    for number in 0..Generation::MAX {
+        world.try_rotate(&mut lost, 0, &number.to_string()).unwrap();
+    }
+    let mut heir = world.start_recovery(&kit);
+    let step = heir.last_step_of_recovery().unwrap();
+    let early = world.try_order(&mut heir, "early", step.clone());
+    assert_eq!(early, forbidden(Forbidden::RecoveryTooSoon));
+    world.pass(2 * DELAY);
+    world.try_order(&mut heir, "finish", step).unwrap();
+    assert!(heir.has_inherited());
+    let mut tablet = world.join(&kit, HEIR);
+    world.try_pay(&mut tablet, "rent", 1).unwrap();
+    assert_eq!(
+        world.try_pay(&mut lost, "theft", 1),
+        forbidden(Forbidden::NoPower)
+    );
 }
 
 #[test]

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use tally_api::{Cause, Refusal};
 use tally_kernel::{DAY_MS, Forbidden, Power, Role, Sale};
 use tally_wallet_machine::{Action, Evidence, Governance, Payment, PolicyTerms};
 
 use crate::{
     chain::OPENING_BALANCE,
     policies::{CLERK, CLERKS_LIMIT, PARTNER, TILL, forbidden, member, set, shop},
-    world::{Device, World, key},
+    world::{Device, Fate, World, key},
 };
 
 const UPGRADE: Action = Action::Govern(Governance::Upgrade);
@@ -182,4 +183,16 @@ fn evidence_is_saved_once_and_a_sale_not_at_all() {
     }
     let sizes = &shop.store.evidence_sizes;
     assert_eq!(*sizes, [sizes[0]; 10]);
+}
+
+/// As in a stall across midnight, when the wallet's day is ahead of the newest block's.
+#[test]
+fn no_refusal_of_version_2_is_blamed_on_old_provers() {
+    let mut world = World::new();
+    let (mut owner, _) = world.open_shop();
+    assert!(is_version_2(&owner));
+    owner.spoil_attempts(3, || {
+        Fate::refuse(Refusal::new(Cause::BadWitness, Forbidden::WrongDay))
+    });
+    world.try_order(&mut owner, "again", set(shop())).unwrap();
 }

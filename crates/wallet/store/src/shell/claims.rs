@@ -131,6 +131,7 @@ impl OpenWallet {
         let (answer, claimed) = oneshot::channel();
         self.with(move |driver| {
             driver.wallet.check_can_sign()?;
+            driver.wallet.ask_signer_again();
             let (since, wanted) = (driver.wallet.next_call(), start(driver)?);
             driver.waiters.wait_for_notes(wanted, since, answer);
             Ok(())

@@ -377,6 +377,15 @@ impl Driver {
         let silence = self.handles.client.silence();
         let is_sending = self.handles.client.links().iter().any(Link::is_sending);
         self.waiters.stall.look(now, is_sending);
+        if let Some((keys, why)) = self.wallet.forbidden_voids() {
+            let why = format!(
+                "{why}. This device voids the key as soon as it may, and one with another role can do so now"
+            );
+            for key in keys {
+                self.waiters
+                    .end(&key.clone(), Err(Error::Unknown(key, why.clone())));
+            }
+        }
         let blockage = self.blockage(now);
         self.waiters
             .lose_patience(now, self.patience, silence, blockage);

@@ -182,12 +182,20 @@ impl OpenWallet {
         let evidence = Evidence::Approvals(proposed.approvals.clone());
         match self.order_with(terms, evidence, stamp, (key, action)).await {
             Err(Error::Refused(OrderError::Forbidden(
-                Forbidden::NeedsApproval
+                why @ (Forbidden::NeedsApproval
                 | Forbidden::NoPower
                 | Forbidden::NoRefund
                 | Forbidden::RoleAmount
-                | Forbidden::RoleTransactions,
-            ))) => Ok(Approved::NeedsApproval(proposed.into())),
+                | Forbidden::RoleTransactions),
+            ))) => {
+                let pass_on = move |it: &mut Driver| match why {
+                    _ if it.wallet.others_could_carry(&proposed) => Ok(proposed.into()),
+                    Forbidden::RoleTransactions => Err(OrderError::from(why).into()),
+                    // Some role governs, so only a daily amount can be in the way.
+                    _ => Err(OrderError::from(Forbidden::RoleAmount).into()),
+                };
+                self.with(pass_on).await.map(Approved::NeedsApproval)
+            }
             outcome => Ok(Approved::Committed(outcome?.into())),
         }
     }

@@ -10,7 +10,7 @@ use tally_protocol::CheckedHeader;
 use super::{OpenWallet, Options, connect, key_boxes, live::unreachable};
 use crate::{
     Action, DocumentError, Error, Evidence, Governance, Key, Kit, OrderError, PendingRecovery,
-    PolicyStatus, RecoveryRequest, Seed,
+    RecoveryRequest, Seed,
 };
 
 /// The guardians' approvals must be gathered and used within this time.
@@ -40,6 +40,9 @@ pub async fn request_recovery(
         None::<()>
     };
     key_boxes::search(network, kit, patience, gather).await?;
+    if boxes.iter().any(|it| it.follows_a_rotation_by(heir)) {
+        return Err(DocumentError::ReplacedHeir.into());
+    }
     let tip = read_tip(network, patience).await?;
     let proposal = Proposal {
         id: rand::random(),
@@ -88,7 +91,16 @@ impl OpenWallet {
         options: Options,
     ) -> Result<(Self, PendingRecovery), Error> {
         request.check_made_by(kit, heir)?;
-        let wallet = match path.exists() {
+        let is_old = path.exists();
+        let blame_a_rotation = |error| match error {
+            Error::LockedOut if is_old => DocumentError::OutdatedFile.into(),
+            Error::LockedOut => Error::Setup(
+                "the account's keys were rotated after this request was made: make a new one"
+                    .to_owned(),
+            ),
+            other => other,
+        };
+        let wallet = match is_old {
             true => Self::open(path, options).await,
             false => {
                 let open = |it| request.keys(&it, heir);
@@ -108,11 +120,10 @@ impl OpenWallet {
     }
 
     async fn claim_account(&self, request: &RecoveryRequest) -> Result<PendingRecovery, Error> {
-        let own = self.with(|it| Ok((it.wallet.account(), it.wallet.own_keys().first().copied())));
-        if own.await? != (request.account, Some(request.heir.into())) {
-            return Err(DocumentError::Foreign("wallet file").into());
-        }
-        if let Some(pending) = self.policy().await?.own_recovery() {
+        let asked = request.clone();
+        self.with(move |it| Ok(it.wallet.check_is_heir(&asked)?))
+            .await?;
+        if let Some(pending) = self.own_recovery().await? {
             return Ok(pending);
         }
         let (stamp, evidence) = (
@@ -123,15 +134,29 @@ impl OpenWallet {
         let order = (Key::random(), Action::Govern(Governance::StartRecovery));
         self.order_with(Default::default(), evidence, stamp, order)
             .await?;
-        self.policy().await?.own_recovery().ok_or(Error::Vetoed)
+        self.own_recovery().await?.ok_or(Error::Vetoed)
+    }
+
+    async fn own_recovery(&self) -> Result<Option<PendingRecovery>, Error> {
+        let pending = self.policy().await?.recovery;
+        let own = self.with(|it| Ok(it.wallet.own_keys())).await?;
+        Ok(pending.filter(|it| own.iter().any(|key| key.to_string() == it.heir)))
     }
 
     /// Takes the account, once the delay has passed, and shuts out every other device. It is safe to
     /// repeat. Keep the kit that it gives: the heir's phrase finds the account only with that.
     pub async fn finish_recovery(&self, heir: &Seed) -> Result<Kit, Error> {
         self.sync_with(Some(heir.clone())).await?;
-        if self.policy().await?.own_recovery().is_some() {
-            match self.rotate(heir).await {
+        self.sync_up_to_now().await?;
+        if let Some(step) = self
+            .with(|it| Ok(it.wallet.last_step_of_recovery()))
+            .await?
+        {
+            let outcome = match step {
+                Action::Rotate => self.rotate(heir).await,
+                step => self.order_on(Default::default(), Key::random(), step).await,
+            };
+            match outcome {
                 Ok(_) | Err(Error::Refused(OrderError::Forbidden(Forbidden::NoPower))) => {}
                 Err(error) => return Err(error),
             }
@@ -141,20 +166,5 @@ impl OpenWallet {
             true => self.kit().await,
             false => Err(Error::Vetoed),
         }
-    }
-}
-
-fn blame_a_rotation(error: Error) -> Error {
-    let why = "the account's keys were rotated after this request was made: make a new one, and use a new wallet file";
-    match error {
-        Error::LockedOut => Error::Setup(why.to_owned()),
-        other => other,
-    }
-}
-
-impl PolicyStatus {
-    fn own_recovery(self) -> Option<PendingRecovery> {
-        self.recovery
-            .filter(|it| Some(&it.heir) == self.own_key.as_ref())
     }
 }

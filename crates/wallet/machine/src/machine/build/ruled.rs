@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use rand::{SeedableRng, rngs::StdRng};
 use tally_kernel::{
     Actor, Draft, Forbidden, KernelError, Policy, Power, Recovery, Ruled, Rules, Sale, SignerKey,
     UnsignedIntent, Upgrade,
@@ -12,8 +13,8 @@ use tally_protocol::ChainTime;
 
 use super::{FIRST_ATTEMPT, Plan};
 use crate::{
-    Action, Evidence, Governance, Kit, Order, PolicyTerms,
-    machine::{chain::Goal, clock::to_ms, work::Step},
+    Action, Evidence, Failure, Governance, Key, Kit, Order, PolicyTerms,
+    machine::{chain::Goal, clock::to_ms, orders::Stage, work::Step},
     record::{Envelope, Record},
 };
 
@@ -65,14 +66,33 @@ impl Step<'_> {
                 && self.core.progress.is_past_release_5)
     }
 
+    /// Why the order under `key` would be refused with any money. The kernel judges the policy first.
+    pub fn refusal_by_policy(&self, key: &Key) -> Option<Forbidden> {
+        let (pending, _) = self.work.orders.get(key).zip(self.rules_to_build_on())?;
+        if let Stage::Doomed(Failure::Forbidden(why)) = pending.stage {
+            return Some(why);
+        }
+        let last = self.work.chain.attempts.back();
+        let state = (last.map(|it| it.signed.witness.new)).or(self.core.progress.state)?;
+        let mut plan = Plan::new(Goal::Orders, None, self.deadline_of(pending));
+        plan.orders.push(pending.order.clone());
+        // The draft is thrown away.
+        match self.sign(state, &plan, &mut StdRng::seed_from_u64(0)) {
+            Err(KernelError::Forbidden(why)) => Some(why),
+            _ => None,
+        }
+    }
+
     /// Before an order gives the account a first policy of version 1, the wallet looks whether it must.
+    /// It also looks whose certificates count, since the kernel takes the present one unchecked.
     pub(super) fn waits_to_choose_a_version(&mut self, plan: &Plan) -> bool {
         let is_first = plan.governance().is_some() && self.rules_to_build_on().is_none();
         let pending = plan
             .only_order()
             .and_then(|it| self.work.orders.get(&it.key));
         let since = pending.map(|it| it.since);
-        (is_first && !self.core.progress.is_past_release_5)
+        let adds_tier = matches!(plan.governance(), Some(Governance::AddTier(_)));
+        (adds_tier || (is_first && !self.core.progress.is_past_release_5))
             && since.is_some_and(|it| !self.knows_rules_as_of(it))
     }
 
@@ -148,6 +168,13 @@ impl Step<'_> {
                 draft.deadline =
                     (draft.deadline).min(ruled.keep_to_the_day(self.chain_now().into()));
             }
+            if let Some(Governance::AddTier(_)) = plan.governance() {
+                let terms = ruled.policy.as_ref().zip(draft.tiers.as_ref());
+                let in_force = terms.and_then(|(policy, tiers)| {
+                    policy.certificate_on(self.genesis(), tiers, &draft.account, ruled.day)
+                });
+                in_force.ok_or(Forbidden::BadCertificate)?;
+            }
             let key_box = (ruled.policy.as_ref()).map(|it| self.key_box(plan, it, envelope));
             draft.ruled = Some(ruled);
             let annex = [&sealed[..], &key_box.unwrap_or_default()].concat();
@@ -185,7 +212,7 @@ impl Step<'_> {
         let roles = (0..).zip(&rules.policy.roles);
         if plan.governance() == Some(&Governance::StartRecovery) {
             let recovery = Recovery {
-                heir: *own.first().ok_or(Forbidden::NoPower)?,
+                heir: *self.core.held_keys().first().ok_or(Forbidden::NoPower)?,
                 ready_ms: (ChainTime::from(draft.deadline).measured_ms())
                     .saturating_add(rules.policy.recovery_delay_ms),
             };
@@ -194,9 +221,11 @@ impl Step<'_> {
                 .then(|| roles.map(claimant).collect())
                 .ok_or(Forbidden::RecoveryPending);
         }
-        if let Some(recovery) =
-            pending.filter(|it| plan.goal == Goal::Rotation && own.contains(&it.heir))
-        {
+        let inherits = |it: &Recovery| {
+            let last_step = self.core.last_step_of_recovery(&rules.policy, it.heir);
+            own.contains(&it.heir) && plan.only_order().is_some_and(|it| it.action == last_step)
+        };
+        if let Some(recovery) = pending.filter(inherits) {
             let heir = vec![(Actor::Heir, recovery.heir)];
             return (!is_waiting)
                 .then_some(heir)

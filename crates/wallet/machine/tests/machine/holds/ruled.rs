@@ -8,7 +8,7 @@ use super::{MINUTE, capture, hold, holds_of};
 use crate::{
     chain::OPENING_BALANCE,
     policies::{TILL, set, shop},
-    world::{Device, GIVE_UP, World},
+    world::{Device, GIVE_UP, World, key},
 };
 
 impl World {
@@ -91,6 +91,20 @@ fn the_shops_expired_hold_does_not_stop_its_till_from_claiming() {
     let mut till = world.join(&kit, TILL);
     assert_eq!(world.balance_after_claim(&mut till), OPENING_BALANCE + 25);
     assert_eq!(world.balance_after_claim(&mut owner), OPENING_BALANCE + 30);
+}
+
+#[test]
+fn a_cancel_asks_the_signer_again_though_it_has_just_declined_a_void() {
+    let mut world = World::new();
+    let ((_, mut device), to) = (world.shop_with_signer(Power::Pay), world.keys(1).address());
+    world.tap(&mut device, "k", to, 7);
+    world.run(3, &mut [&mut device]);
+    let cancelled = Some(Err(Failure::Cancelled));
+    for (signs, outcome) in [(false, None), (true, cancelled)] {
+        assert!(device.cancel(&key("k")));
+        world.answer_signer(&mut device, signs);
+        assert_eq!(device.outcome("k"), outcome);
+    }
 }
 
 #[test]
