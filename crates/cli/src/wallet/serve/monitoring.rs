@@ -11,6 +11,7 @@ use axum::{
 };
 use serde_json::json;
 use tally_node::metrics::{counter, counter_with, histogram, render, show};
+use tally_timing::{SLOWEST_ANSWER, SLOWEST_ROUND_TRIP};
 use tally_wallet::{Commit, Error, Event};
 use tokio::{
     sync::broadcast::{Receiver, error::RecvError},
@@ -23,6 +24,8 @@ use crate::wallet::errors::ErrorReport;
 const READ_ACCOUNT_EVERY: Duration = Duration::from_millis(750);
 /// Longer than any ordinary write or signature. What takes longer counts as hung.
 const WORK_WITHIN: Duration = Duration::from_secs(10);
+/// A well server may have to connect first, and on the slowest link.
+const LEDGER_WITHIN: Duration = SLOWEST_ANSWER.saturating_add(SLOWEST_ROUND_TRIP.saturating_mul(2));
 
 impl Api {
     async fn check_signs(&self) -> Result<(), ErrorReport> {
@@ -38,12 +41,12 @@ impl Api {
 
     /// The file has just been used, the ledger has just answered, and this device can sign its
     /// claims. Gives the ledger's height.
-    async fn check_works(&self) -> Result<u64, ErrorReport> {
+    async fn check_works(&self, ledger_within: Duration) -> Result<u64, ErrorReport> {
         let unavailable = |why| ErrorReport::new("unavailable", why);
         let check = async {
             let address = self.wallet.address().await;
             address.map_err(|why| ErrorReport::new(why.code(), "the wallet has stopped"))?;
-            let height = self.wallet.read_control().await;
+            let height = self.wallet.read_control(ledger_within).await;
             let height = height.map_err(|_| unavailable("the network does not answer"))?;
             self.check_signs().await.map(|()| height)
         };
@@ -54,7 +57,7 @@ impl Api {
 
 /// The server works, and the ledger does not refuse the account. It needs no token, so it shows no money.
 pub async fn health(State(api): Shared) -> JsonResult {
-    let height = api.check_works().await?;
+    let height = api.check_works(LEDGER_WITHIN).await?;
     api.wallet.check_can_claim().await?;
     let mut answer = json!({"status": "ok", "height": height});
     if let Some(pair) = &api.pair {
@@ -65,9 +68,14 @@ pub async fn health(State(api): Shared) -> JsonResult {
 
 /// Learns of a freeze while nobody calls, and keeps a request from waiting for that read.
 pub async fn watch_account(api: Arc<Api>) {
+    // A pair changes places cheaply, so it does not wait for a slow link.
+    let ledger_within = match api.pair {
+        Some(_) => SLOWEST_ANSWER,
+        None => LEDGER_WITHIN,
+    };
     let mut has_caught_up = false;
     loop {
-        let works = api.check_works().await.is_ok();
+        let works = api.check_works(ledger_within).await.is_ok();
         if let Some(pair) = &api.pair {
             has_caught_up = has_caught_up || api.wallet.sync().await.is_ok();
             pair.set_works(works && has_caught_up);

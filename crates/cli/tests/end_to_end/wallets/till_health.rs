@@ -1,9 +1,12 @@
-//! A till's server fails its health check before a customer pays what it could not claim.
+//! A till's server fails its health check before a customer pays what it could not claim, and not
+//! for a link that is only slow.
 
 use serde_json::json;
+use tally_node::testing::{Conditions, Proxy};
+use tally_timing::SLOWEST_ROUND_TRIP;
 
 use super::{Town, serving::Server};
-use crate::harness::eventually;
+use crate::harness::{eventually, text};
 
 #[tokio::test]
 async fn a_till_is_unhealthy_once_its_count_is_used_up_or_its_key_is_removed() {
@@ -34,4 +37,22 @@ async fn a_till_is_unhealthy_once_its_count_is_used_up_or_its_key_is_removed() {
         shop.json(&["policy", "set", &file, &key]).await;
         until_health_is(status).await;
     }
+}
+
+#[tokio::test]
+async fn a_till_is_healthy_on_the_slowest_link() {
+    let (town, _) = Town::start().await;
+    let (shop, mut network) = (town.person("shop").await, town.network.client_file());
+    let slowest = Conditions {
+        round_trip: SLOWEST_ROUND_TRIP,
+        ..Conditions::default()
+    };
+    let link = Proxy::to(&network.gateways[0], slowest);
+    network.gateways = vec![link.address.clone()];
+    let file = town.path("slow.json");
+    network.write(&file).unwrap();
+    shop.json(&["network", text(&file)]).await;
+    let server = Server::start(&shop).await;
+    let is_healthy = async || (server.ask("GET /health", json!({})).await.0 == 200).then_some(());
+    eventually("it is healthy", is_healthy).await;
 }

@@ -13,6 +13,8 @@ use crate::{Error, Stop, Time};
 
 /// An answer this recent is not asked for again.
 const FRESH_FOR: Duration = Duration::from_secs(1);
+/// A request can be made with no network, so it waits only briefly for one.
+const REQUEST_WAITS: Duration = SLOWEST_ANSWER;
 
 /// The newest answer of this run.
 #[derive(Default)]
@@ -43,12 +45,13 @@ fn stop_in(answer: &AccountAnswer) -> Option<Stop> {
     }
 }
 
-/// It waits only briefly, so that a request can be made with no network.
-async fn read_account(ledger: &CheckedReader, account: AccountId) -> Option<AccountAnswer> {
-    timeout(SLOWEST_ANSWER, ledger.ask(Call::Account(account)))
-        .await
-        .ok()?
-        .ok()
+async fn read_account(
+    ledger: &CheckedReader,
+    account: AccountId,
+    within: Duration,
+) -> Option<AccountAnswer> {
+    let answer = timeout(within, ledger.ask(Call::Account(account)));
+    answer.await.ok()?.ok()
 }
 
 fn refuse(stop: Option<Stop>) -> Result<(), Error> {
@@ -58,7 +61,7 @@ fn refuse(stop: Option<Stop>) -> Result<(), Error> {
 /// Fails if the ledger says that a control stops `account`. It passes if the ledger does not answer.
 pub async fn check_not_stopped(ledger: &CheckedReader, account: AccountId) -> Result<(), Error> {
     refuse(
-        read_account(ledger, account)
+        read_account(ledger, account, REQUEST_WAITS)
             .await
             .as_ref()
             .and_then(stop_in),
@@ -67,12 +70,12 @@ pub async fn check_not_stopped(ledger: &CheckedReader, account: AccountId) -> Re
 
 impl OpenWallet {
     /// Asks the ledger whether a control stops the account. Gives the height of its answer.
-    pub async fn read_control(&self) -> Result<u64, Error> {
+    pub async fn read_control(&self, within: Duration) -> Result<u64, Error> {
         let account = self.with(|driver| {
             driver.outputs.control.asked_at = Some(driver.now());
             Ok(driver.wallet.account())
         });
-        let answer = read_account(&self.ledger(), account.await?).await;
+        let answer = read_account(&self.ledger(), account.await?, within).await;
         let answer =
             answer.ok_or_else(|| Error::Unreachable("no gateway shows the account".to_owned()))?;
         self.with(move |driver| {
@@ -98,7 +101,7 @@ impl OpenWallet {
         if let Some(stop) = fresh.await? {
             return refuse(stop);
         }
-        _ = self.read_control().await;
+        _ = self.read_control(REQUEST_WAITS).await;
         refuse(self.with(|driver| Ok(driver.store.stop)).await?)
     }
 }
