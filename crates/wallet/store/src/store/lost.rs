@@ -28,6 +28,7 @@ pub(super) const TABLES: &str = "
 pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
     let (db, account) = (&book.connection, book.address()?.account);
     closed::await_return(book)?;
+    book.doubt_withdrawals()?;
     for held in book.bodies::<HeldNote>("SELECT body FROM notes", [])? {
         if held.note.amount > 0
             && (held.note.recipient == account || book.has_consumed(held.position)?)

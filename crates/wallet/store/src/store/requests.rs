@@ -40,7 +40,7 @@ pub struct Requested {
     pub payments: Vec<Incoming>,
     /// An unclaimed note meets its terms.
     awaits_claim: bool,
-    /// By this file or its partner, and not on the ledger.
+    /// By a date in this file, whatever the ledger has.
     is_withdrawn_here: bool,
     /// The chain clock at its withdrawal on the ledger.
     pub(crate) withdrawal_clock_ms: Option<u64>,

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use tally_node::Role;
 use tally_protocol::{Hash, SigningKey};
-use tally_wallet::{Book, OpenWallet, Options, PaymentRequest};
+use tally_wallet::{Book, OpenWallet, Options, PaymentRequest, RequestSender};
 
 use super::{Pair, Person, Server, Town};
 use crate::harness::{TALLY, eventually};
@@ -279,4 +279,22 @@ async fn a_key_is_not_called_failed_while_its_cancel_waits_for_the_pool() {
         answer = server.ask("POST /v1/cancellations", json!({"key": "rent"})) => panic!("{answer:?}"),
         found = look => assert_eq!(found["status"], "unknown"),
     }
+}
+
+#[tokio::test]
+async fn a_partner_of_0_5_0_is_sent_the_withdrawals_that_it_missed() {
+    let (town, issuer) = Town::start().await;
+    let pair = Pair::new(&town, town.funded(&issuer, "shop", 10).await).await;
+    let server = Server::of(pair.spawn(0)).await;
+    let link = server.link(json!({"amount": 250, "id": "tea"})).await;
+    let tea = json!({"id": "tea"});
+    server.ok("POST /v1/requests/withdrawals", tea).await;
+    issuer.pay_link(&link).await;
+    let paid_ms = server.request_with("tea", 1).await["payments"][0]["time_ms"].as_u64();
+
+    // That release reads no void, and goes by the date that comes with a request.
+    let book = Book::open(&pair.devices[0].file).unwrap();
+    let sent = json!(RequestSender::default().poll_changes(&book, 9).unwrap());
+    let withdrawn_ms = sent["requests"][0]["withdrawn_ms"].as_u64();
+    assert!(withdrawn_ms.is_some() && withdrawn_ms < paid_ms, "{sent}");
 }

@@ -149,3 +149,56 @@ async fn a_lost_payment_that_only_the_follower_had_posted_is_taken_back() {
     let history = second.ok("GET /v1/history", json!({})).await;
     assert!(history.to_string().contains(r#""lost""#), "{history}");
 }
+
+#[tokio::test]
+async fn both_servers_give_one_verdict_on_the_payment_of_a_lost_withdrawal() {
+    let (town, issuer) = Town::start().await;
+    let pair = Pair::new(&town, town.funded(&issuer, "shop", 10).await).await;
+    let [leader, follower] = pair.start().await;
+    let mut links = Vec::new();
+    for id in ["tea", "bun", "jam"] {
+        links.push(leader.link(json!({"amount": 250, "id": id})).await);
+    }
+    town.back_up().await;
+    let (withdrawer, absent) = (pair.index_of(&leader), pair.index_of(&follower));
+    follower.kill().await;
+    for id in ["tea", "bun"] {
+        leader
+            .ok("POST /v1/requests/withdrawals", json!({"id": id}))
+            .await;
+    }
+    leader.kill().await;
+    // Its file only reads this one.
+    let third = town.restore("third", &pair.devices[0]).await;
+    third.json(&["request", "250", "--id=jam"]).await;
+    third.json(&["withdraw-request", "jam"]).await;
+    pair.devices[usize::from(withdrawer)]
+        .json(&["request-status", "jam"])
+        .await;
+    town.lose_every_disk().await;
+
+    // The server that knows of no withdrawal judges one payment before the other returns.
+    issuer.pay_link(&links[0]).await;
+    let first = Server::of(pair.spawn(absent)).await;
+    assert_eq!(first.request_with("tea", 1).await["status"], "paid");
+    first.kill().await;
+    issuer.pay_link(&links[1]).await;
+    issuer.pay_link(&links[2]).await;
+    let second = Server::of(pair.spawn(withdrawer)).await;
+    second.until_role_is("alone").await;
+    for id in ["bun", "jam"] {
+        assert_eq!(second.request_with(id, 1).await["status"], "withdrawn");
+    }
+    let first = pair.rejoin(absent).await;
+    let story = async |server: &Server| {
+        [
+            server.request_with("tea", 1).await,
+            server.request_with("bun", 1).await,
+            server.request_with("jam", 1).await,
+        ]
+    };
+    let told = story(&second).await;
+    second.kill().await;
+    assert_eq!(story(&first).await, told);
+    assert_eq!([&told[1]["status"], &told[2]["status"]], ["withdrawn"; 2]);
+}
