@@ -372,10 +372,7 @@ impl Book {
         if self.value::<u64>("SELECT count(*) FROM requests WHERE id = ?", [id])? != 1 {
             return Ok(false);
         }
-        let settles = |it: Requested| {
-            it.settled_by == Some(payment) && it.status_at(0) != RequestStatus::Conflict
-        };
-        if !self.requested(id)?.is_some_and(settles) {
+        if !self.is_paid_by(id, payment)? {
             return Ok(false);
         }
         let db = &self.connection;
@@ -389,6 +386,12 @@ impl Book {
         run(db, "DELETE FROM requests WHERE id = ?", [id])?;
         run(db, "DELETE FROM made_requests WHERE id = ?", [id])?;
         Ok(true)
+    }
+
+    fn is_paid_by(&self, id: &str, payment: Hash) -> Result<bool, Error> {
+        Ok(self.requested(id)?.is_some_and(|it| {
+            it.settled_by == Some(payment) && it.status_at(0) != RequestStatus::Conflict
+        }))
     }
 
     /// The chain has been read again. A closed request whose payment was lost must not read as paid,

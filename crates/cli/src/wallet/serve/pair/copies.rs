@@ -1,6 +1,9 @@
 //! Each server sends the other its requests, and a change is confirmed only once that has answered.
 
-use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+use std::{
+    sync::atomic::Ordering::SeqCst,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use axum::{Json, extract::State};
@@ -19,6 +22,8 @@ use crate::wallet::serve::{
 const REQUESTS_A_CALL: usize = 512;
 /// The partner writes them to its file, which may be busy with a long write of its own.
 pub(super) const COPY_WITHIN: Duration = SILENCE.saturating_mul(4);
+/// It takes a write, so no sale waits for it.
+const NOTE_AGREED_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub struct Copies {
@@ -77,6 +82,7 @@ impl Pair {
     pub(super) async fn send_requests(&self, wallet: &OpenWallet) -> Result<()> {
         let (mut sender, mut changed) = (RequestSender::default(), self.changed.subscribe());
         let (mut limit, mut has_told) = (REQUESTS_A_CALL, false);
+        let mut noted_at = Instant::now();
         loop {
             let (count, changes);
             count = *changed.borrow_and_update();
@@ -113,6 +119,10 @@ impl Pair {
             sender.handle_answer(changes, answer);
             if is_done {
                 self.shared.send_replace(count);
+                if noted_at.elapsed() > NOTE_AGREED_EVERY {
+                    wallet.note_agreed(copies.changes).await?;
+                    noted_at = Instant::now();
+                }
                 _ = timeout(CALL_EVERY, changed.changed()).await;
             }
         }

@@ -67,6 +67,12 @@ impl OpenWallet {
             .await
     }
 
+    /// Saves that the other file has taken these changes, and so all before them.
+    pub async fn note_agreed(&self, changes: RequestChanges) -> Result<(), Error> {
+        self.with(move |driver| driver.store.note_agreed(&changes))
+            .await
+    }
+
     /// Says that the payments which the wallet reads until then are judged by its requests.
     pub async fn set_answers_until(&self, until: Instant) -> Result<(), Error> {
         self.with(move |driver| driver.store.set_answers_until(Some(until)))

@@ -119,6 +119,9 @@ impl Server {
         self.store.take_back_refused(&answer).unwrap();
         let is_done = changes.were_the_last(&answer);
         self.sender.handle_answer(&changes, answer);
+        if is_done {
+            self.store.note_agreed(&changes).unwrap();
+        }
         is_done
     }
 
@@ -448,8 +451,8 @@ impl Shop {
 
 #[test]
 fn no_final_answer_of_a_pair_changes_and_each_row_is_in_one_statement() {
-    // Each of the others closes a period on a file that is stale, restored or about to lose blocks.
-    for seed in (0..40).chain([66, 280, 311, 567]) {
+    // Each of the others closes a period or leads on a file that is stale, restored or about to lose blocks.
+    for seed in (0..40).chain([66, 280, 311, 567, 791, 832]) {
         println!("seed {seed}");
         let mut shop = Shop::new(seed);
         for _ in 0..100 {

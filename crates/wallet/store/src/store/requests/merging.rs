@@ -2,7 +2,8 @@
 //!
 //! The file that has answered callers more lately prevails, and the other takes its changes as they
 //! are. The other's may never have been confirmed, so they count as made now, and are checked so.
-//! But the first verdict on a payment stands, even if the file that prevails is an old one.
+//! But the first verdict on a payment stands, even if the file that prevails is an old one, and so does
+//! a later expiry that both servers once had.
 
 use serde::{Deserialize, Serialize};
 use tally_protocol::Hash;
@@ -14,6 +15,9 @@ use crate::{Book, Error, HeldNote, PaymentRequest, store::write::run};
 pub(super) struct SharedRequest {
     pub uri: String,
     pub withdrawn_ms: Option<u64>,
+    /// The sender's partner has taken this form before, so a file that lacks it is an old one.
+    #[serde(default)]
+    pub was_agreed: bool,
 }
 
 /// All that a file holds of a request apart from the ledger.
@@ -39,6 +43,7 @@ impl From<Form> for SharedRequest {
         Self {
             uri: form.request.to_string(),
             withdrawn_ms: form.withdrawn_ms,
+            was_agreed: false,
         }
     }
 }
@@ -98,7 +103,7 @@ impl Book {
         if disputed.is_some_and(|it| it.clock_ms <= judged_to_ms) {
             self.put_form(&id, &wanted)?;
         } else if wanted.request != own.request
-            && !own.request.terms().has_expired_by(now_ms)
+            && (shared.was_agreed || !own.request.terms().has_expired_by(now_ms))
             && passes(self.check_request(&wanted.request))?
         {
             self.replace_request(&wanted.request)?;
@@ -121,7 +126,7 @@ impl Book {
         let (Some(own), Some(held)) = (self.form(id)?, self.payment_under(id, settled_by)?) else {
             return self.put_closed(id, settled_by).map(|()| None);
         };
-        match self.requested(id)?.and_then(|it| it.settled_by) == Some(settled_by) {
+        match self.is_paid_by(id, settled_by)? {
             true => Ok(None),
             false if held.clock_ms <= judged_to_ms => {
                 self.put_closed(id, settled_by).map(|()| None)

@@ -19,6 +19,8 @@ use crate::{
 
 const COPIED: &str = "requests_copied";
 const JUDGED_TO: &str = "judged_to";
+/// The partner has taken the requests up to this row.
+const AGREED_ROW: &str = "agreed_request_row";
 const LED_AT: &str = "led_at";
 /// The requests whose extension the partner may lack, each with the expiry that it has.
 const EXTENDING: &str = "extending";
@@ -126,12 +128,14 @@ impl RequestSender {
             "SELECT made.rowid, body, time_ms FROM made_requests made LEFT JOIN withdrawn_requests USING (id)
             WHERE made.rowid > ? ORDER BY made.rowid LIMIT ?",
         )?;
+        let agreed_row: i64 = book.optional_setting(AGREED_ROW)?.unwrap_or_default();
         let mut rows = query.query((to.row, limit - closed.len()))?;
         while let Some(row) = rows.next()? {
             to.row = row.get(0)?;
             requests.push(SharedRequest {
                 uri: column(row, 1)?,
                 withdrawn_ms: row.get(2)?,
+                was_agreed: to.row <= agreed_row,
             });
         }
         Ok(RequestChanges {
@@ -228,6 +232,14 @@ impl Store {
             None => extending.remove(&id),
         };
         put(&self.book.connection, EXTENDING, &extending)
+    }
+
+    /// The partner has taken these, and this file has taken back what that refused.
+    pub(crate) fn note_agreed(&mut self, changes: &RequestChanges) -> Result<(), Error> {
+        match self.book.optional_setting(AGREED_ROW)?.unwrap_or(0) < changes.to.row {
+            true => put(&self.book.connection, AGREED_ROW, &changes.to.row),
+            false => Ok(()),
+        }
     }
 
     pub(crate) fn set_led_at(&mut self, time_ms: u64) -> Result<(), Error> {
