@@ -20,13 +20,13 @@ impl Person {
     }
 
     /// A date after all that has committed, which a block has passed.
-    async fn end_of_period(&self) -> u64 {
+    pub(super) async fn end_of_period(&self) -> u64 {
         let end = self.newest_date().await + 1000;
         let has_passed = async || (self.newest_date().await > end).then_some(end);
         eventually("the period ends", has_passed).await
     }
 
-    async fn close(&self, to_ms: u64, name: &str) -> Ran {
+    pub(super) async fn close(&self, to_ms: u64, name: &str) -> Ran {
         let out = format!("--out={}", self.file.with_file_name(name).display());
         self.run(&["close-period", "--to", &utc(to_ms), &out]).await
     }

@@ -43,14 +43,13 @@ impl Pair {
     async fn send_each_loss(&self, wallet: &OpenWallet) -> Result<()> {
         let (account, mut cursor) = (self.account, LostCursor::default());
         loop {
-            let after = cursor.clone();
-            let read = wallet.read(move |book| book.lost_payments(after, PAYMENTS_A_CALL));
+            let read = wallet.read(move |book| book.lost_payments(cursor, PAYMENTS_A_CALL));
             let (page, next) = read.await?;
-            if next == cursor {
-                return Ok(());
-            }
             let losses = Losses { account, page };
             self.call::<()>("losses", &losses, COPY_WITHIN).await?;
+            if losses.page.is_last() {
+                return Ok(());
+            }
             cursor = next;
         }
     }

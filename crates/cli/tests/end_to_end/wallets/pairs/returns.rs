@@ -202,3 +202,38 @@ async fn both_servers_give_one_verdict_on_the_payment_of_a_lost_withdrawal() {
     assert_eq!(story(&first).await, told);
     assert_eq!([&told[1]["status"], &told[2]["status"]], ["withdrawn"; 2]);
 }
+
+#[tokio::test]
+async fn both_servers_know_of_a_lost_sale_that_only_one_had_read_and_closed() {
+    let (town, issuer) = Town::start().await;
+    let pair = Pair::new(&town, town.funded(&issuer, "shop", 10).await).await;
+    let servers = pair.start().await;
+    let link = servers[0].link(json!({"amount": 250, "id": "tea"})).await;
+    for server in servers {
+        server.kill().await;
+    }
+    town.back_up().await;
+    let closer = &pair.devices[0];
+    _ = fs::remove_file(format!("{}-webhook-cursor", closer.file.display()));
+    issuer.pay_link(&link).await;
+    closer.json(&["claim"]).await;
+    let end = closer.end_of_period().await;
+    closer.close(end, "may.csv").await.success();
+    town.lose_every_disk().await;
+    let void_after = closer.json(&["balance"]).await["statements_void_after"].take();
+    assert!(void_after.is_u64());
+
+    let other = Server::of(pair.spawn(1)).await;
+    other.until_role_is("alone").await;
+    let returned = pair.rejoin(0).await;
+    let is_counted = async || {
+        let funds = other.ok("GET /v1/balance", json!({})).await;
+        (funds["lost_payments"] == 1).then_some(funds)
+    };
+    let funds = eventually("the other counts it", is_counted).await;
+    assert_eq!(funds["statements_void_after"], void_after);
+    other.kill().await;
+    assert_eq!(returned.request_with("tea", 0).await["status"], "open");
+    let funds = returned.ok("GET /v1/balance", json!({})).await;
+    assert_eq!(funds["lost_payments"], 1);
+}

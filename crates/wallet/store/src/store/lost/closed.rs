@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 use tally_protocol::AccountId;
 
 use crate::{
@@ -20,7 +21,7 @@ const MOVED_OUT: &str = "moved_out";
 const LOST_UNNAMED: &str = "lost_unnamed";
 
 /// So many payments, in blocks whose chain clock is after the first time and up to the second.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 struct Unnamed {
     count: u64,
     after_ms: u64,
@@ -131,6 +132,52 @@ pub(super) fn name(book: &Book, held: &HeldNote) -> Result<(), Error> {
     };
     counted.count -= 1;
     put(&book.connection, LOST_UNNAMED, &lost)
+}
+
+/// What a file tells another of the lost payments that it cannot name.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct LostCount {
+    unnamed: Unnamed,
+    named: u64,
+}
+
+impl LostCount {
+    pub fn of(book: &Book) -> Result<Self, Error> {
+        let join = |one: Unnamed, other: Unnamed| Unnamed {
+            count: one.count + other.count,
+            after_ms: one.after_ms.min(other.after_ms),
+            last_ms: one.last_ms.max(other.last_ms),
+        };
+        Ok(Self {
+            unnamed: unnamed(book)?.into_iter().reduce(join).unwrap_or_default(),
+            named: count_named(book)?,
+        })
+    }
+
+    /// The file has taken the payments that the sender names, so any more that it names are among these.
+    pub fn add_to(&self, book: &Book) -> Result<(), Error> {
+        let own = Self::of(book)?;
+        let known = own.unnamed.count + own.named.saturating_sub(self.named);
+        let count = self.unnamed.count.saturating_sub(known);
+        if count == 0 {
+            return Ok(());
+        }
+        let mut lost = unnamed(book)?;
+        lost.push(Unnamed {
+            count,
+            ..self.unnamed
+        });
+        put(&book.connection, LOST_UNNAMED, &lost)
+    }
+}
+
+/// Without those of which only the claim was lost.
+fn count_named(book: &Book) -> Result<u64, Error> {
+    let mut count = 0;
+    for held in book.bodies::<HeldNote>("SELECT body FROM lost_notes", [])? {
+        count += u64::from(!book.has_note(&held)?);
+    }
+    Ok(count)
 }
 
 fn unnamed(book: &Book) -> Result<Vec<Unnamed>, Error> {

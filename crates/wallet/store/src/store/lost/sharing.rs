@@ -4,7 +4,10 @@
 use rusqlite::{Transaction, TransactionBehavior, params};
 use serde::{Deserialize, Serialize};
 
-use super::{PAID_SINCE, closed};
+use super::{
+    PAID_SINCE,
+    closed::{self, LostCount},
+};
 use crate::{
     Book, Error, HeldNote, Store, StoredOrder,
     store::{rows::pack, write::run},
@@ -17,6 +20,15 @@ pub struct LostPayments {
     restored_ms: u64,
     orders: Vec<String>,
     notes: Vec<String>,
+    /// On the last page, which names none.
+    count: Option<LostCount>,
+    statements_void_after: Option<u64>,
+}
+
+impl LostPayments {
+    pub fn is_last(&self) -> bool {
+        self.count.is_some()
+    }
 }
 
 /// A place among the lost payments: the last key, and the last payment id.
@@ -34,7 +46,7 @@ fn read<T: borsh::BorshDeserialize>(digits: &str) -> Result<T, Error> {
 }
 
 impl Book {
-    /// Up to `limit` of each kind, and the place after them. That stays where it is after the last.
+    /// Up to `limit` of each kind, and the place after them.
     pub fn lost_payments(
         &self,
         LostCursor(key, id): LostCursor,
@@ -55,6 +67,10 @@ impl Book {
             restored_ms: self.progress()?.restored_ms,
             orders: orders.iter().map(write).collect(),
             notes: Vec::new(),
+            count: (orders.is_empty() && notes.is_empty())
+                .then(|| LostCount::of(self))
+                .transpose()?,
+            statements_void_after: self.statements_void_after()?,
         };
         for held in notes {
             // Of one that is still there, only a claim was lost, which each file sees for itself.
@@ -65,7 +81,7 @@ impl Book {
         Ok((page, next))
     }
 
-    fn has_note(&self, held: &HeldNote) -> Result<bool, Error> {
+    pub(super) fn has_note(&self, held: &HeldNote) -> Result<bool, Error> {
         let sql = "SELECT body FROM notes WHERE position = ?";
         let found = self.body::<HeldNote>(sql, [held.position])?;
         Ok(found.is_some_and(|it| it.commitment == held.commitment))
@@ -93,6 +109,12 @@ impl Store {
                 run(&write, sql, params![held.commitment.0, pack(&held)])?;
                 closed::name(book, &held)?;
             }
+        }
+        if let Some(count) = &page.count {
+            count.add_to(book)?;
+        }
+        if let Some(height) = page.statements_void_after {
+            book.hear_of_void_statements(height)?;
         }
         Ok(write.commit()?)
     }

@@ -132,11 +132,12 @@ impl Server {
     fn learn_losses_of(&mut self, other: &Self) {
         let mut cursor = crate::LostCursor::default();
         loop {
-            let (page, next) = other.store.book.lost_payments(cursor.clone(), 3).unwrap();
-            if std::mem::replace(&mut cursor, next) == cursor {
+            let (page, next) = other.store.book.lost_payments(cursor, 3).unwrap();
+            self.store.copy_lost_payments(&page).unwrap();
+            if page.is_last() {
                 break;
             }
-            self.store.copy_lost_payments(&page).unwrap();
+            cursor = next;
         }
         assert_eq!(self.count_lost(), other.count_lost());
     }
@@ -387,6 +388,8 @@ impl Shop {
             let settled_by = found.and_then(|it| it.settled_by);
             assert!(settled_by.is_none_or(|note| paid.iter().any(|it| it.note == note)));
         }
+        self.leader.learn_losses_of(&self.follower);
+        self.follower.learn_losses_of(&self.leader);
         assert_eq!(self.leader.count_lost(), self.never_closed.count_lost());
         assert_eq!(self.follower.count_lost(), self.never_closed.count_lost());
         self.answers.clear();

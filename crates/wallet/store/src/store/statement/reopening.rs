@@ -103,4 +103,12 @@ impl Book {
     pub fn statements_void_after(&self) -> Result<Option<u64>, Error> {
         self.optional_setting(VOID_AFTER)
     }
+
+    /// From another file of the account. What this one has found for itself stands.
+    pub(in crate::store) fn hear_of_void_statements(&self, after: u64) -> Result<(), Error> {
+        match self.statements_void_after()? {
+            Some(_) => Ok(()),
+            None => put(&self.connection, VOID_AFTER, &after),
+        }
+    }
 }
