@@ -148,16 +148,18 @@ async fn a_cursor_holds_on_every_device_of_its_account_and_on_no_other() {
     let shop = town.funded(&issuer, "shop", 5).await;
     let other = town.funded(&issuer, "other", 5).await;
     let cursor = shop.json(&["watch", "--once"]).await["cursor"].to_string();
-    let (_, refusal) = other
-        .refusal(&["watch", "--once", "--cursor", &cursor])
-        .await;
-    assert_eq!(refusal["code"], "unknown_cursor");
+    // Release 0.4.0 gives 1024 for any account's first payment.
+    for cursor in [&cursor, "1024"] {
+        let (_, refusal) = other
+            .refusal(&["watch", "--once", "--cursor", cursor])
+            .await;
+        assert_eq!(refusal["code"], "unknown_cursor");
+    }
 
     issuer.pay(&shop, 7, &[]).await;
     let restored = town.restore("restored", &shop).await;
-    // Release 0.4.0 gives 1024 for an account's first payment.
-    for (device, cursor) in [(&shop, &*cursor), (&restored, &cursor), (&restored, "1024")] {
-        let next = device.json(&["watch", "--once", "--cursor", cursor]).await;
+    for device in [&shop, &restored] {
+        let next = device.json(&["watch", "--once", "--cursor", &cursor]).await;
         assert_eq!(next["amount"], 7);
     }
     town.network.finish().await;

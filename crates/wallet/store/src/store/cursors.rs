@@ -14,18 +14,25 @@ use crate::{Error, Settled, Writer};
 
 /// The setting that holds the first place whose cursor is bound to the account.
 const BOUND_FROM: &str = "bound_from";
+/// The setting that is there once a release before 0.5.0 has claimed a note.
+const HAS_BARE: &str = "has_bare_cursors";
 /// Above the places of 2^34 transactions, and low enough that every cursor stays below 2^53, for JavaScript.
 const LEAST_OFFSET: u64 = 1 << 44;
+const PLACES_A_SECOND: u64 = 1 << 21;
 
 /// The place of the first note that a transaction consumes. A restore that lost blocks moves all
 /// later ones up, so that no cursor ever names two payments.
 pub(super) fn first_place(nonce: u64, block: &Header) -> u64 {
-    ((block.restored_ms / 1000) << 21) + nonce * MAX_NOTES as u64
+    (block.restored_ms / 1000) * PLACES_A_SECOND + nonce * MAX_NOTES as u64
 }
 
 pub(super) fn note_claim(book: &Book, settled: &Settled) -> Result<(), Error> {
-    let binds = settled.writer == Writer::Current && !settled.consumed.is_empty();
-    if binds && book.optional_setting::<u64>(BOUND_FROM)?.is_none() {
+    if settled.consumed.is_empty() {
+        return Ok(());
+    }
+    if settled.writer == Writer::Earlier {
+        put(&book.connection, HAS_BARE, &true)?;
+    } else if book.optional_setting::<u64>(BOUND_FROM)?.is_none() {
         let place = first_place(settled.intent.nonce(), settled.receipt.header());
         put(&book.connection, BOUND_FROM, &place)?;
     }
@@ -68,15 +75,23 @@ impl Book {
         })
     }
 
-    /// It takes either form, since a device of 0.4.0 gives bare places for every payment. A cursor that
-    /// the account does not have would silently skip payments, or hide lost ones.
+    /// A device of 0.4.0 gives bare places for every payment. An account that shows no sign of one has
+    /// none of its own: a later release made its first transaction, and every claim.
+    fn takes_bare(&self, cursor: u64, Cursors { bound_from, .. }: Cursors) -> Result<bool, Error> {
+        Ok(cursor < bound_from
+            || bound_from % PLACES_A_SECOND != MAX_NOTES as u64
+            || self.optional_setting::<bool>(HAS_BARE)?.is_some())
+    }
+
+    /// A cursor that the account does not have would silently skip payments, or hide lost ones.
     pub(crate) fn place_of(&self, cursor: u64) -> Result<u64, Error> {
         let (cursors, closed) = (self.cursors()?, self.closed()?.place);
         let last_up_to = |place: u64| {
             let sql = "SELECT coalesce(max(cursor), 0) FROM consumed WHERE cursor <= ?";
             self.value::<u64>(sql, [i64::try_from(place).unwrap_or(i64::MAX)])
         };
-        for place in [cursor.checked_sub(cursors.offset), Some(cursor)]
+        let bare = self.takes_bare(cursor, cursors)?.then_some(cursor);
+        for place in [cursor.checked_sub(cursors.offset), bare]
             .into_iter()
             .flatten()
         {

@@ -7,6 +7,7 @@ use std::{
     collections::{HashMap, HashSet},
     fs,
     path::PathBuf,
+    sync::Arc,
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -16,6 +17,7 @@ use self::ledger::Ledger;
 use super::tests::network;
 use crate::{
     Change, Error, Keys, Movement, PaymentRequest, RequestSender, RequestStatus, Seed, Store,
+    Writer,
 };
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -462,5 +464,30 @@ fn no_final_answer_of_a_pair_changes_and_each_row_is_in_one_statement() {
             shop.step();
             shop.check();
         }
+    }
+}
+
+#[test]
+fn bare_cursors_hold_only_for_an_account_on_which_release_0_4_0_has_claimed() {
+    for earlier in [None, Some(0), Some(1), Some(2)] {
+        let (mut ledger, mut server) = (Ledger::new(keys().account()), Server::start(None));
+        for claim in 0..3 {
+            ledger.pay(5, String::new());
+            ledger.claim(0);
+            if let Some(Change::Settled(it)) = ledger.blocks.last_mut()
+                && earlier == Some(claim)
+            {
+                Arc::get_mut(it).unwrap().writer = Writer::Earlier;
+            }
+        }
+        server.read(&ledger);
+        let left = [0, 1024, 2048, 3072].map(|it| server.store.book.incoming(it, 9).ok());
+        let expected = [
+            Some(3),
+            earlier.and(Some(2)),
+            earlier.and(Some(1)),
+            earlier.and(Some(0)),
+        ];
+        assert_eq!(left.map(|it| Some(it?.len())), expected, "{earlier:?}");
     }
 }
