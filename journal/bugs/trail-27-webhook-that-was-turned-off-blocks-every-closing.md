@@ -6,7 +6,7 @@
 
 **Cause.** The cursor's file was taken for a webhook.
 
-**Fix.** A server goes by its own options. With no server, the message names the file to delete.
+**Fix.** The message names the file to delete. At first a server went by its own options instead, which [let a later webhook skip payments](closing-1-closing-passes-a-stopped-webhook-or-repeats-rows.md).
 
 **Test.** `a_closing_waits_only_for_payments_that_a_webhook_lacks_and_writes_no_row_twice`.
 

@@ -10,14 +10,14 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tally_client::CheckedReader;
 use tally_node::files::{beside, folder_of};
-use tally_wallet::{Book, Closing, Error};
+use tally_wallet::{Book, Closing, Error, webhook_cursor};
 use tempfile::NamedTempFile;
 
 use super::{
     errors::ErrorReport,
     history::{parse_period, write_statement},
     open::WalletArgs,
-    serve::{Server, WEBHOOK_CURSOR, read_cursor},
+    serve::Server,
 };
 
 #[derive(clap::Args)]
@@ -47,7 +47,14 @@ pub async fn run(wallet: &WalletArgs, Args { to, out }: Args) -> Result<()> {
     wallet.sync().await?;
     let draft = beside(&out, &format!(".closing-{to_ms}"));
     let rows = match book.period(to_ms) {
-        Err(Error::PeriodClosed { .. }) if draft.exists() => None,
+        Err(Error::PeriodClosed { .. }) if draft.exists() => {
+            ensure!(
+                book.has_period_ending(to_ms)?,
+                "a later closing has taken in this period, so its statement has these rows. {} is left from a closing that stopped, and is no statement of a period",
+                draft.display()
+            );
+            None
+        }
         period => Some(write_draft(wallet, &book, period?.last_height, &draft).await?),
     };
     let closing = match close(wallet, to_ms, rows).await {
@@ -96,19 +103,6 @@ async fn close(wallet: &WalletArgs, to_ms: u64, rows: Option<u64>) -> Result<Clo
             server.call("closings", Some(period)).await?,
         )?);
     }
-    let file = beside(&wallet.path, WEBHOOK_CURSOR);
-    let delivered = file.exists().then(|| read_cursor(&file)).transpose()?;
-    let close = async |open: &tally_wallet::OpenWallet| match open
-        .close_period(to_ms, rows, delivered)
-        .await
-    {
-        Err(Error::Setup(why)) if delivered.is_some() => {
-            anyhow::bail!(
-                "{why}. If you no longer have a webhook, delete {}",
-                file.display()
-            )
-        }
-        closing => Ok(closing?),
-    };
-    wallet.with(close).await
+    let delivered = webhook_cursor(&wallet.path)?;
+    (wallet.with(async |open| Ok(open.close_period(to_ms, rows, delivered).await?))).await
 }

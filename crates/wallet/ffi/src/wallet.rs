@@ -450,7 +450,9 @@ impl Wallet {
     /// With `rows`, it refuses unless the period has as many as were saved.
     #[uniffi::method(default(rows = None))]
     fn close_period(&self, to_ms: u64, rows: Option<u64>) -> Result<Closing> {
-        Ok(wait(self.0.get()?.close_period(to_ms, rows, None))?.into())
+        let open = self.0.get()?;
+        let delivered = tally_wallet::webhook_cursor(&wait(open.file())?)?;
+        Ok(wait(open.close_period(to_ms, rows, delivered))?.into())
     }
 
     /// All of it, oldest first.

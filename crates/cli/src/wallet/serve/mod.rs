@@ -26,12 +26,13 @@ use axum::{
 use serde_json::json;
 use tally_node::files::beside;
 use tally_timing::RETRY_PAUSE;
-use tally_wallet::{Error, OpenWallet, OrderError};
+use tally_wallet::{Error, OpenWallet, OrderError, WEBHOOK_CURSOR};
 use tokio::{
     sync::{Semaphore, mpsc},
     time::sleep,
 };
 
+pub use self::finding::Server;
 use self::{
     access::{Tokens, read_secret},
     connections::{Bounded, Place},
@@ -39,7 +40,6 @@ use self::{
     recoveries::Member,
     webhooks::Webhook,
 };
-pub use self::{finding::Server, webhooks::read_cursor};
 use super::{
     errors::ErrorReport,
     open::{WalletArgs, report_loss},
@@ -48,8 +48,6 @@ use super::{
 use crate::process::shutdown_token;
 
 const OPENAPI: &str = include_str!("openapi.yaml");
-/// Added to the name of the wallet's file.
-pub const WEBHOOK_CURSOR: &str = "-webhook-cursor";
 /// Room for a batch of the greatest length.
 const MAX_BODY_BYTES: usize = 8 << 20;
 
@@ -91,8 +89,7 @@ struct Api {
     pair: Option<Pair>,
     member: Option<Member>,
     wallet_file: PathBuf,
-    /// Its file, if the server has a webhook.
-    webhook_cursor: Option<PathBuf>,
+    has_webhook: bool,
     rewinds: mpsc::Sender<webhooks::AskedRewind>,
 }
 
@@ -136,7 +133,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let (rewinds, asked_rewinds) = mpsc::channel(1);
     let api = Arc::new(Api {
         wallet: open,
-        webhook_cursor: webhook.is_some().then(|| file(None, WEBHOOK_CURSOR)),
+        has_webhook: webhook.is_some(),
         wallet_file: wallet.path.clone(),
         rewinds,
         places: Semaphore::new(orders::MAX_UNDER_WAY),

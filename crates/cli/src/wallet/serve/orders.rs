@@ -8,14 +8,15 @@ use futures::future::join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tally_timing::unix_time;
-use tally_wallet::{Action, Error, Key, Payment, PaymentRequest, Refund, RequestStatus, Terms};
+use tally_wallet::{
+    Action, Error, Key, Payment, PaymentRequest, Refund, RequestStatus, Terms, webhook_cursor,
+};
 
 use super::{
     Api, Shared,
     answers::{Body, JsonResult},
     monitoring::count_order,
     places::in_places,
-    read_cursor,
     reads::WhichRequest,
 };
 use crate::wallet::{
@@ -271,7 +272,7 @@ pub async fn close_period(
     State(api): Shared,
     Body(Period { to_ms, rows }): Body<Period>,
 ) -> JsonResult<tally_wallet::Closing> {
-    let delivered = api.webhook_cursor.as_deref().map(read_cursor).transpose()?;
+    let delivered = webhook_cursor(&api.wallet_file)?.or(api.has_webhook.then_some(0));
     Ok(Json(api.wallet.close_period(to_ms, rows, delivered).await?))
 }
 

@@ -32,7 +32,7 @@ use tokio::{
 use self::place::Place;
 pub use self::{
     following::{AskedRewind, hear_rewind},
-    place::{Delivered, read_cursor},
+    place::Delivered,
 };
 use super::{Api, access::read_or_make};
 use crate::wallet::watch::next_change;

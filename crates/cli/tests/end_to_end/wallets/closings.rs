@@ -98,15 +98,22 @@ async fn a_closing_waits_only_for_payments_that_a_webhook_lacks_and_writes_no_ro
     eventually("the period is closed", closes).await;
     assert_eq!(fs::read_to_string(town.path("may.csv")).unwrap(), whole);
 
-    // Its cursor stays behind while the webhook is off, and is then in a closed period.
+    // A webhook that is turned off counts until its cursor is deleted.
     server.kill().await;
     issuer.pay(&shop, 5, &[]).await;
     shop.json(&["claim"]).await;
     let server = Server::start(&shop).await;
-    shop.close(shop.end_of_period().await, "june.csv")
+    let (end, cursor) = (shop.end_of_period().await, town.path("shop-webhook-cursor"));
+    shop.close(end, "june.csv")
         .await
-        .success();
+        .fails_with("-webhook-cursor");
+    let behind = fs::read(&cursor).unwrap();
+    fs::remove_file(&cursor).unwrap();
+    shop.close(end, "june.csv").await.success();
+
+    // A cursor in a closed period stops no server.
     server.kill().await;
+    fs::write(cursor, behind).unwrap();
     issuer.pay(&shop, 7, &[]).await;
     let _server = Server::start_with(&shop, &["--webhook", &url]).await;
     while receiver.next().await.1["payments"][0]["amount"] != 7 {}
@@ -168,4 +175,29 @@ async fn a_closed_request_is_not_paid_once_its_claim_is_lost_and_its_payer_has_t
     let found = shop.json(&["request-status", "tea"]).await;
     assert_eq!(found["status"], "paid");
     assert_eq!(found["payments"][0]["duplicate_of"], json!(null));
+}
+
+#[tokio::test]
+async fn a_closing_that_was_cut_off_gives_no_rows_that_a_later_one_has() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 250).await;
+    let may = shop.end_of_period().await;
+    // What a closing leaves if it is cut off before its period ends.
+    let rows = shop.run(&["history", "--csv"]).await.success();
+    town.write(&format!("may.csv.closing-{may}"), &rows);
+    let june = shop.end_of_period().await;
+    shop.close(june, "june.csv").await.success();
+    assert_eq!(fs::read_to_string(town.path("june.csv")).unwrap(), rows);
+    shop.close(may, "may.csv")
+        .await
+        .fails_with("a later closing");
+    assert!(!town.path("may.csv").exists());
+
+    // And if it is cut off afterwards.
+    let draft = town.path(&format!("june.csv.closing-{june}"));
+    fs::rename(town.path("june.csv"), draft).unwrap();
+    let july = shop.end_of_period().await;
+    shop.close(july, "july.csv").await.success();
+    shop.close(june, "june.csv").await.success();
+    assert_eq!(fs::read_to_string(town.path("june.csv")).unwrap(), rows);
 }

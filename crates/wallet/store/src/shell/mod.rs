@@ -73,6 +73,7 @@ pub use self::{
     losses::Loss,
     options::{DeviceProver, Options},
     orders::{Placed, Submitted, Terms},
+    periods::{WEBHOOK_CURSOR, webhook_cursor},
     policies::Approved,
     recovery::{approve_recovery, request_recovery},
     refunds::Refund,

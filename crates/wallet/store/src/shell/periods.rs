@@ -1,5 +1,8 @@
 //! Closing a period of the account's books.
 
+use std::path::{Path, PathBuf};
+
+use tally_config::files::read_json;
 use tally_protocol::CLOCK_TOLERANCE_MS;
 use tokio::time::sleep;
 
@@ -7,11 +10,27 @@ use super::OpenWallet;
 use crate::{Closing, Error, OpenPeriod};
 
 const ROWS_A_READ: usize = 1024;
+/// Added to the name of a wallet's file, it names the one in which a server keeps its webhook's cursor.
+pub const WEBHOOK_CURSOR: &str = "-webhook-cursor";
+
+/// How far the wallet's webhook has come, if it has had one. It counts while it is turned off too.
+pub fn webhook_cursor(wallet: &Path) -> Result<Option<u64>, Error> {
+    let mut file = wallet.as_os_str().to_owned();
+    file.push(WEBHOOK_CURSOR);
+    let file = Path::new(&file);
+    let cursor = file.exists().then(|| read_json(file)).transpose();
+    cursor.map_err(|why| Error::Setup(format!("{why:#}")))
+}
 
 impl OpenWallet {
+    /// The wallet's file.
+    pub async fn file(&self) -> Result<PathBuf, Error> {
+        self.with(|driver| Ok(driver.store.file().to_owned())).await
+    }
+
     /// Moves the payments of the [`OpenPeriod`] up to the date `to_ms` out of the file, so save its
     /// statement first. It refuses unless that has `rows` rows. Other calls go on meanwhile, and one
-    /// that was cut off can be repeated. `delivered` is the cursor of a webhook, which must have had them all.
+    /// that was cut off can be repeated. `delivered` is the [`webhook_cursor`], which must have had them all.
     pub async fn close_period(
         &self,
         to_ms: u64,

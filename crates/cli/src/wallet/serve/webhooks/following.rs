@@ -107,7 +107,7 @@ impl Webhook {
 pub async fn hear_rewind(State(api): Shared, Body(rewind): Body<Rewind>) -> JsonResult<()> {
     let (saved, is_saved) = oneshot::channel();
     let refusal = || ErrorReport::new("invalid", "this server posts no webhooks");
-    if api.webhook_cursor.is_none() || !api.pair.as_ref().is_some_and(Pair::leads) {
+    if !api.has_webhook || !api.pair.as_ref().is_some_and(Pair::leads) {
         return Err(refusal());
     }
     api.rewinds

@@ -69,14 +69,10 @@ fn read_or_default<T: Default + DeserializeOwned>(file: &Path) -> Result<T> {
     Ok(read.transpose()?.unwrap_or_default())
 }
 
-pub fn read_cursor(file: &Path) -> Result<u64> {
-    read_or_default(file)
-}
-
 impl Place {
     pub fn read(cursor_file: PathBuf) -> Result<Self> {
         Ok(Self {
-            taken: read_cursor(&cursor_file)?,
+            taken: read_or_default(&cursor_file)?,
             posts: read_or_default(&posts_file(&cursor_file))?,
             cursor_file,
             writing: Arc::default(),

@@ -6,7 +6,7 @@
 //! What keeps later answers right stays. That is every order with its key, the payment that settled
 //! each request, and all the payments of a request that was not simply paid once.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Transaction, TransactionBehavior};
@@ -26,6 +26,8 @@ use crate::{
 
 pub(super) const CLOSED: &str = "closed";
 pub(super) const PERIOD_END: &str = "period_end";
+/// The date up to which each closing was asked for.
+const PERIOD_ENDS: &str = "period_ends";
 /// One write takes some tens of milliseconds, so that the wallet goes on claiming and paying.
 const ROWS_A_WRITE: usize = 1024;
 
@@ -85,6 +87,19 @@ impl Book {
             to_ms: closed.time_ms,
             moved_out: closed.nonce,
         }))
+    }
+
+    /// Whether a closing was asked for up to just that date, and not only past it.
+    pub fn has_period_ending(&self, to_ms: u64) -> Result<bool, Error> {
+        Ok(self.period_ends()?.contains(&to_ms))
+    }
+
+    /// Without those that a loss of blocks has opened again.
+    fn period_ends(&self) -> Result<Vec<u64>, Error> {
+        let last_ms = self.period_end()?.to_ms;
+        let mut ends: Vec<u64> = self.optional_setting(PERIOD_ENDS)?.unwrap_or_default();
+        ends.retain(|it| *it <= last_ms);
+        Ok(ends)
     }
 
     /// Refuses dates in a closed period. A start of 0 stands for the last closing.
@@ -201,6 +216,10 @@ impl Book {
 }
 
 impl Store {
+    pub(crate) fn file(&self) -> &Path {
+        self.lock.wallet()
+    }
+
     /// Refuses if the period has changed since it was found, or has a payment past the cursor `delivered`.
     pub(crate) fn end_period(
         &mut self,
@@ -223,8 +242,15 @@ impl Store {
             && place > earlier.place
             && book.place_of(delivered)? < place
         {
-            return refuse("the webhook has yet to take some of the period's payments");
+            return refuse(
+                "the webhook has yet to take some of the period's payments. If you no longer have one, delete the file beside the wallet's whose name ends in -webhook-cursor",
+            );
         }
+        put(
+            &write,
+            PERIOD_ENDS,
+            &[book.period_ends()?, vec![period.to_ms]].concat(),
+        )?;
         let closed = Closed {
             nonce: last.nonce,
             time_ms: last.time_ms,
