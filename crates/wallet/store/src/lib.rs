@@ -17,8 +17,8 @@ pub use policy::{
 pub use shell::{
     Approved, Charge, Charged, Claimed, DeviceProver, HoldRefusal, Limits, Loss, NoteStatus,
     OpenWallet, Options, Placed, Refund, Signer, Submitted, SupplyAt, Terms, WEBHOOK_CURSOR,
-    approve_recovery, as_one_call, check_not_stopped, confirm, look_up, request_recovery,
-    shows_a_later_restore, supply_at, webhook_cursor,
+    approve_recovery, as_one_call, as_one_call_after, check_not_stopped, confirm, look_up,
+    request_recovery, shows_a_later_restore, supply_at, webhook_cursor,
 };
 pub use store::{
     Arrival, Balance, Book, Closing, Commit, Copied, Entry, Fate, HistoryPage, HoldEntry,

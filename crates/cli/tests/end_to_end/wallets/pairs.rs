@@ -2,6 +2,7 @@
 
 mod faults;
 mod returns;
+mod waits;
 
 use std::collections::BTreeSet;
 

@@ -2,7 +2,7 @@
 //! start. Once a step has waited out the time-out with no answer from the network, the later ones do
 //! what they can offline, and do not wait again.
 
-use std::cell::OnceCell;
+use std::{cell::OnceCell, time::Duration};
 
 use super::SystemClocks;
 
@@ -19,6 +19,11 @@ tokio::task_local! {
 /// order among them counts from before the first.
 pub async fn as_one<T>(steps: impl Future<Output = T>) -> T {
     since(SystemClocks::now(), Box::pin(steps)).await
+}
+
+/// Like [`as_one`], for a call that has `waited` already, perhaps on another machine.
+pub async fn as_one_after<T>(waited: Duration, steps: impl Future<Output = T>) -> T {
+    since(SystemClocks::ago(waited), Box::pin(steps)).await
 }
 
 /// Like [`as_one`], for a call that `began` before its steps are run.

@@ -38,6 +38,14 @@ impl SystemClocks {
         }
     }
 
+    pub fn ago(time: Duration) -> Self {
+        let (now, micros) = (Self::now(), time.as_micros() as u64);
+        Self {
+            wall: now.wall.saturating_sub(micros),
+            uptime: now.uptime.saturating_sub(micros),
+        }
+    }
+
     /// As the wallet's own time counts it.
     pub fn elapsed(self) -> Duration {
         Clock { time: 0, at: self }.read(Self::now())

@@ -65,7 +65,7 @@ pub(crate) use self::{
     unnamed::CutOff,
 };
 pub use self::{
-    call::as_one as as_one_call,
+    call::{as_one as as_one_call, as_one_after as as_one_call_after},
     claims::Claimed,
     controls::check_not_stopped,
     holds::{Charge, Charged, HoldRefusal},

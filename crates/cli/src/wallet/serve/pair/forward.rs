@@ -1,6 +1,6 @@
 //! The follower passes its callers' calls to the leader, so both give the same answers.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::{
     body::to_bytes,
@@ -13,7 +13,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde_json::Value;
-use tally_wallet::{Error, Key};
+use tally_wallet::{Error, Key, as_one_call_after};
 use tokio::time::{sleep, timeout};
 
 use super::{CALL_EVERY, Pair, Role, election::SILENCE};
@@ -24,7 +24,7 @@ use crate::wallet::{
 
 /// Marks a call that this very server is to answer, from its own wallet file.
 pub const ANSWER_HERE: HeaderName = HeaderName::from_static("tally-answer-here");
-/// Marks one that the partner has passed on. It is never passed back.
+/// Marks one that the partner has passed on, with the ms that it has waited there. It is never passed back.
 const FORWARDED: HeaderName = HeaderName::from_static("tally-forwarded");
 
 pub async fn to_leader(
@@ -36,7 +36,9 @@ pub async fn to_leader(
     let Some(pair) = api.pair.as_ref().filter(|_| !is_local) else {
         return Ok(next.run(request).await);
     };
-    let (head, body) = request.into_parts();
+    let (came_at, (head, body)) = (Instant::now(), request.into_parts());
+    let waited_ms = (head.headers.get(FORWARDED)).and_then(|it| it.to_str().ok()?.parse().ok());
+    let waited = || came_at.elapsed() + Duration::from_millis(waited_ms.unwrap_or(0u32).into());
     let body = to_bytes(body, MAX_BODY_BYTES).await?;
     let mut election = pair.election.subscribe();
     loop {
@@ -54,7 +56,12 @@ pub async fn to_leader(
         }
         match pair.role() {
             Role::Leader | Role::Alone => {
-                return Ok(next.run(Request::from_parts(head, body.into())).await);
+                let is_read = head.method.is_safe();
+                let answer = next.run(Request::from_parts(head, body.into()));
+                return Ok(match is_read {
+                    true => answer.await,
+                    false => as_one_call_after(waited(), answer).await,
+                });
             }
             Role::Undecided => continue,
             Role::Follower if head.headers.contains_key(FORWARDED) => {
@@ -67,7 +74,7 @@ pub async fn to_leader(
             .forwarder
             .request(head.method.clone(), format!("{}{path}", pair.url)))
         .header(AUTHORIZATION, &head.headers[AUTHORIZATION])
-        .header(FORWARDED, 1)
+        .header(FORWARDED, waited().as_millis() as u64)
         .body(body.clone());
         let answer = async {
             let answer = call.send().await?;
