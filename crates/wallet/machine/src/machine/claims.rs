@@ -14,6 +14,7 @@ use super::{
     chain::{Attempt, Goal},
     clock::to_ms,
     notes::Entry,
+    paths::Inputs,
     turns::LONGEST_PAUSE,
     work::Step,
 };
@@ -205,13 +206,33 @@ impl Step<'_> {
             return None;
         }
         let inputs = self.with_paths(notes)?;
+        let deadline_ms = self.claim_deadline(&inputs);
+        Some(Plan::new(Goal::SafeNotes, Some(inputs), deadline_ms))
+    }
+
+    /// Voids go before claims, so a run of them takes the safe notes along.
+    pub fn carry_claim(&mut self, race: &mut Plan, state: AccountState) {
+        let is_run = (self.work.chain.attempts.iter()).any(|it| it.goal == Goal::Race);
+        if !is_run || race.inputs.is_some() || self.leaves_claims_to_another() {
+            return;
+        }
+        let notes = self.safe_due_notes().filter(|it| !it.is_from_receipt);
+        let notes = those_that_fit(notes, self.budget(state), self.most_notes_in_a_claim());
+        if !notes.is_empty()
+            && let Some(inputs) = self.with_paths(notes)
+        {
+            race.deadline_ms = race.deadline_ms.min(self.claim_deadline(&inputs));
+            race.inputs = Some(inputs);
+        }
+    }
+
+    fn claim_deadline(&self, inputs: &Inputs) -> u64 {
         let notes = inputs
             .positions
             .iter()
             .filter_map(|at| self.core.notes.get(*at));
         let latest_ms = self.chain_now().saturating_add(to_ms(CLAIM_LIFETIME));
-        let deadline_ms = notes.map(|it| it.reclaim_ms - 1).fold(latest_ms, u64::min);
-        Some(Plan::new(Goal::SafeNotes, Some(inputs), deadline_ms))
+        notes.map(|it| it.reclaim_ms - 1).fold(latest_ms, u64::min)
     }
 
     /// Whatever is built on it dies if it loses, and is then built again ahead of the next one.

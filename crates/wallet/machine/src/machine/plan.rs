@@ -421,7 +421,11 @@ impl Step<'_> {
                 .position;
             inputs = Some(self.with_paths(vec![note])?);
         }
-        Some(Plan::new(Goal::Race, inputs, deadline_ms))
+        let mut race = Plan::new(Goal::Race, inputs, deadline_ms);
+        if self.wants_to_void() {
+            self.carry_claim(&mut race, state);
+        }
+        Some(race)
     }
 
     /// Whether one transaction on `state` can carry it out.

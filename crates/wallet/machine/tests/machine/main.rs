@@ -29,4 +29,5 @@ mod upgrade;
 mod verdicts;
 mod versions;
 mod voids;
+mod withdrawals;
 mod world;

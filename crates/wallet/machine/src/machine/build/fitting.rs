@@ -96,7 +96,8 @@ impl Step<'_> {
             .map(|it| it.action.cost())
             .fold(0, u64::saturating_add);
         let needs_notes = cost > old.balance || old.is_unopened();
-        if !plan.orders.is_empty() && !needs_notes && plan.inputs.take().is_some() {
+        let has_a_job = !plan.orders.is_empty() || plan.goal == Goal::Race;
+        if has_a_job && !needs_notes && plan.inputs.take().is_some() {
             return true;
         }
         let list_of = |at: usize| {
