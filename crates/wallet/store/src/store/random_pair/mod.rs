@@ -457,7 +457,7 @@ impl Shop {
 #[test]
 fn no_final_answer_of_a_pair_changes_and_each_row_is_in_one_statement() {
     // Each of the others closes a period or leads on a file that is stale, restored or about to lose blocks.
-    for seed in (0..40).chain([66, 280, 311, 567, 791, 832]) {
+    for seed in (0..40).chain([66, 280, 311, 567, 791, 832, 1516]) {
         println!("seed {seed}");
         let mut shop = Shop::new(seed);
         for _ in 0..100 {

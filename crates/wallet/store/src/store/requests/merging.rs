@@ -115,9 +115,35 @@ impl Book {
         Ok(kept.map(Into::into))
     }
 
+    /// The id and the payment that settled it, if that is all that this file keeps of the request.
+    pub(super) fn closing_of(
+        &self,
+        shared: &SharedRequest,
+    ) -> Result<Option<(String, Hash)>, Error> {
+        let (id, _) = shared.read()?;
+        Ok(self.closed_by(&id)?.map(|settled_by| (id, settled_by)))
+    }
+
+    /// Gives its own form of each request whose closing it refuses.
+    pub(super) fn take_closings(
+        &self,
+        closed: &[(String, Hash)],
+        judged_to_ms: u64,
+    ) -> Result<Vec<SharedRequest>, Error> {
+        // The other file may not know of the loss yet, or be from before it.
+        let may_be_lost = !closed.is_empty() && self.has_seen_a_loss()?;
+        let mut refused = Vec::new();
+        for (id, settled_by) in closed {
+            if !may_be_lost || self.has_payment(id, *settled_by)? {
+                refused.extend(self.take_closed(id, *settled_by, judged_to_ms)?);
+            }
+        }
+        Ok(refused)
+    }
+
     /// A file that has the request as paid keeps it so, until its own closing. A sender may have closed
     /// it by a form that nobody was answered from, and is then given this file's.
-    pub(super) fn take_closed(
+    fn take_closed(
         &self,
         id: &str,
         settled_by: Hash,

@@ -72,6 +72,9 @@ pub struct Copied {
     /// The same for each of which it has refused the closing.
     #[serde(default)]
     reopened: Vec<SharedRequest>,
+    /// Each that it has closed, and so can take no change of, with the payment that settled it.
+    #[serde(default)]
+    closed: Vec<(String, Hash)>,
 }
 
 /// How far another file has this one's requests.
@@ -157,7 +160,7 @@ impl RequestSender {
 
 impl Copied {
     pub fn refuses_any(&self) -> bool {
-        !self.kept.is_empty() || !self.reopened.is_empty()
+        !self.kept.is_empty() || !self.reopened.is_empty() || !self.closed.is_empty()
     }
 }
 
@@ -254,28 +257,24 @@ impl Store {
         now_ms: u64,
     ) -> Result<Copied, Error> {
         let (book, from) = (&self.book, &changes.from);
-        let (mut kept, mut reopened) = (Vec::new(), Vec::new());
+        let (mut kept, mut reopened, mut closed) = (Vec::new(), Vec::new(), Vec::new());
         let mut cursor: RequestCursor = book.optional_setting(COPIED)?.unwrap_or_default();
         // Changes whose answer was lost come again, and what it refused is refused again.
         if from.pass == cursor.pass && *from <= cursor && *from != changes.to {
             let write =
                 Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
-            // The sender may not know of the loss yet, or run on a file from before it.
-            let may_be_lost = changes.has_closed() && book.has_seen_a_loss()?;
-            for (id, settled_by) in &changes.closed {
-                if !may_be_lost || book.has_payment(id, *settled_by)? {
-                    let judged_to_ms = if prevails {
-                        u64::MAX
-                    } else {
-                        changes.judged_to_ms
-                    };
-                    reopened.extend(book.take_closed(id, *settled_by, judged_to_ms)?);
-                }
-            }
+            let judged_to_ms = if prevails {
+                u64::MAX
+            } else {
+                changes.judged_to_ms
+            };
+            reopened = book.take_closings(&changes.closed, judged_to_ms)?;
             for request in &changes.requests {
-                match prevails {
-                    true => book.yield_to(request)?,
-                    false => kept.extend(book.consider(request, changes.judged_to_ms, now_ms)?),
+                if prevails {
+                    book.yield_to(request)?;
+                } else {
+                    kept.extend(book.consider(request, judged_to_ms, now_ms)?);
+                    closed.extend(book.closing_of(request)?);
                 }
             }
             cursor.clone_from(&changes.to);
@@ -286,6 +285,7 @@ impl Store {
             cursor,
             kept,
             reopened,
+            closed,
         })
     }
 
@@ -297,6 +297,7 @@ impl Store {
             .reopened
             .iter()
             .try_for_each(|it| book.reopen_as(it))?;
+        book.take_closings(&answer.closed, u64::MAX)?;
         Ok(write.commit()?)
     }
 }
