@@ -64,6 +64,8 @@ pub struct Business {
     sales: Vec<Arc<HeldNote>>,
     /// Nobody uses the ward's phone during the storm.
     is_phone_lost: bool,
+    /// The heir has had the ward's phone.
+    was_phone_inherited: bool,
     basis_points: u16,
     /// The caps held in these blocks.
     capped: std::ops::Range<u64>,
@@ -301,10 +303,18 @@ impl World {
     }
 
     /// What a device sets itself up with, if not its account's own phrase. A ward's phone that has been
-    /// shut out goes to the heir.
+    /// shut out goes to the heir, and back again if the heir sets a policy that the ward had ordered.
     pub fn keys_from_a_kit(&mut self, index: usize) -> Result<Option<Keys>> {
         if index == WARD && self.is_inherited() {
             self.devices[index].seed = seed_of(HEIR);
+            self.business().was_phone_inherited = true;
+        } else if index == WARD
+            && self
+                .business
+                .as_ref()
+                .is_some_and(|it| it.was_phone_inherited)
+        {
+            self.devices[index].seed = self.setting.seeds[WARD].clone();
         } else if index < TILL || self.business.is_none() {
             return Ok(None);
         } else if index == HEIR && !self.is_inherited() {
@@ -325,6 +335,11 @@ impl World {
         self.wait_until("an order has not ended", |it| {
             it.oracle.unresolved().is_none() && it.devices.iter().all(|it| it.open.is_empty())
         })?;
+        if self.business().was_phone_inherited && self.devices[WARD].wallet.check_may_pay().is_err()
+        {
+            self.restore_device(WARD)?;
+            self.poll(Node::Device(WARD))?;
+        }
         let settled = self.net.now;
         self.run_until(settled + LONGEST_HOLD)?;
         loop {

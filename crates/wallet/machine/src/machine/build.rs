@@ -93,6 +93,7 @@ impl Step<'_> {
         }
         self.end_before_its_holds(&mut plan);
         self.hurry(&mut plan);
+        self.note_short_holds(&plan);
         match self.fit(&mut plan, old, |plan| self.sign(old, plan, rng)) {
             Ok(signed) => self.start(plan, Arc::new(signed)),
             Err(KernelError::Seal(_)) if self.doom_unusable_addresses(&plan) => {}

@@ -16,10 +16,10 @@ use super::{
     chain::Goal,
     clock::to_ms,
     notes::Entry,
-    orders::{Pending, Stage},
+    orders::{Brevity, Pending, Stage},
     work::Step,
 };
-use crate::{Action, Capture, Failure, hold_id, holds::Start};
+use crate::{Action, Capture, Failure, Order, hold_id, holds::Start};
 
 /// The account's part in a hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,10 +56,36 @@ impl Step<'_> {
 
     /// No hold commits once it has expired. Its order is built again, and then counts from that time.
     pub fn end_before_its_holds(&self, plan: &mut Plan) {
+        let ends = plan.orders.iter().filter_map(|it| self.last_ms_of_hold(it));
+        plan.deadline_ms = ends.fold(plan.deadline_ms, u64::min);
+    }
+
+    fn last_ms_of_hold(&self, order: &Order) -> Option<u64> {
+        match &order.action {
+            Action::Hold(hold) => Some(self.chain_now() + hold.schedule.shortest_ms() - 1),
+            _ => None,
+        }
+    }
+
+    pub fn note_short_holds(&mut self, plan: &Plan) {
         for order in &plan.orders {
-            if let Action::Hold(hold) = &order.action {
-                let last_ms = self.chain_now() + hold.schedule.shortest_ms() - 1;
-                plan.deadline_ms = plan.deadline_ms.min(last_ms);
+            if self.last_ms_of_hold(order) == Some(plan.deadline_ms) {
+                (self.work.orders).update(&order.key, |it| it.brevity = Brevity::Tried);
+            }
+        }
+    }
+
+    /// A hold that is shorter than the way to a block spoils each attempt that holds it or is built on it.
+    /// So one that is to be built again lets all that wait go first.
+    pub fn send_short_holds_back(&mut self) {
+        let orders = &mut self.work.orders;
+        let short = orders
+            .near_the_front()
+            .filter(|it| it.brevity == Brevity::Tried && it.list.is_none());
+        for key in Vec::from_iter(short.map(|it| it.order.key.clone())) {
+            if let Some(mut pending) = orders.remove(&key) {
+                pending.brevity = Brevity::SentBack;
+                orders.push(pending);
             }
         }
     }

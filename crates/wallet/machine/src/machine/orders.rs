@@ -69,6 +69,17 @@ pub(super) struct Pending {
     pub ancestor: Exposure,
     /// The last attempt that took it from the device.
     pub sent_in: Serial,
+    pub brevity: Brevity,
+}
+
+/// Whether it is a hold whose length has cut an attempt short.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Brevity {
+    Harmless,
+    /// It set the deadline of its last attempt.
+    Tried,
+    /// That came to nothing. It has gone to the back, and joins no transaction of the orders before it.
+    SentBack,
 }
 
 type Listing = (Stage, Option<VoidTime>, Time, Option<(List, u64)>);
@@ -95,6 +106,7 @@ impl Pending {
             exposure: Exposure::default(),
             ancestor: Exposure::default(),
             sent_in: 0,
+            brevity: Brevity::Harmless,
         }
     }
 

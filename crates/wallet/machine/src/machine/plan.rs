@@ -14,7 +14,7 @@ use super::{
     chain::{Attempt, Goal, MAX_CHAIN},
     clock::to_ms,
     notes::Entry,
-    orders::Pending,
+    orders::{Brevity, Pending},
     paths::Inputs,
     turns::LONGEST_PAUSE,
     work::Step,
@@ -143,12 +143,17 @@ impl Step<'_> {
             let size = list
                 .filter(|_| begins)
                 .map_or(it.order.action.output_count(), |it| it.places.len());
-            before + size <= MAX_NOTES && (most == 1 || is_payment(it)) && it.latest_ms > seen_ms
+            let may_join = *before == 0 || it.brevity != Brevity::SentBack;
+            may_join
+                && before + size <= MAX_NOTES
+                && (most == 1 || is_payment(it))
+                && it.latest_ms > seen_ms
         });
         run.map(|(_, pending)| pending)
     }
 
     fn plan_orders(&mut self, state: AccountState) -> Option<Plan> {
+        self.send_short_holds_back();
         self.doom_overdrafts(state);
         let (first, short, deadline_ms) = loop {
             while self.doom_hopeless_captures() || self.refuse_captures_over_the_cap(state) {}

@@ -82,3 +82,29 @@ fn a_hold_that_is_built_on_the_last_block_before_an_outage_keeps_its_life() {
         assert!(left_ms > (i64::from(life_s) - 3) * 1000, "{left_ms} ms");
     }
 }
+
+#[test]
+fn a_hold_that_is_shorter_than_the_way_to_a_block_lets_payments_pass() {
+    let mut world = World::new();
+    let (mut guest, hotel) = (world.device(0), world.keys(1).address());
+    world.pay(&mut guest, "first", hotel, 1);
+    let payments = ["with it", "after it", "much later"];
+    for name in ["room", "car"] {
+        let short = hold(hotel, 50, Schedule::Firm(SECOND.into()));
+        world.order(&mut guest, name, short);
+    }
+    // Each step outlasts the holds, so no attempt with one can commit.
+    for step in 0..20 {
+        if let Some(place) = [0, 1, 8].iter().position(|it| *it == step) {
+            world.tap(&mut guest, payments[place], hotel, 5);
+        }
+        world.exchange(&mut guest);
+        world.pass(2 * SECOND);
+    }
+    for name in payments {
+        assert!(matches!(guest.outcome(name), Some(Ok(_))), "{name}");
+    }
+    assert_eq!(guest.outcome("room"), None);
+    world.finish(&mut [&mut guest]);
+    assert_eq!(holds_of(&guest).len(), 2);
+}
