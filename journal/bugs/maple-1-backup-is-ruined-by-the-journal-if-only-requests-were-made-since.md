@@ -1,24 +1,22 @@
-# maple-1: a backup is ruined by the crashed file's journal if only requests were made since (open)
+# maple-1: a copy was ruined by the crashed file's journal, if it was newer or only requests had been made since
 
-**Found by** a model that tested the fixes to wallets. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the fixes to wallets. 0.5.0 has it too. It is what the fix of [pocket-2](pocket-2-backup-is-ruined-by-the-journal-of-the-file-that-it-replaces.md) left.
 
-**Rank 3**, as pocket-2, of which this is what 24de54ce leaves. On eb5e6ec3. **0.5.0 has it too.**
+**How it showed.** A shop's wallet was copied, made 60 requests and was killed in a write. The copy was put in its place, and was then called damaged. So was a copy that had gone on elsewhere.
 
-**Promise.** W15 (an old copy catches up); wallet.md: "An old backup: use it", and "keep [the `-lock` file] after a crash".
+**Cause.** SQLite plays a journal into whatever file has the name. The wallet dropped one only if the file had had fewer writes than the `-lock` file counts. Requests count no write, and a newer copy has more.
 
-**Steps.** Copy a shop's wallet. Make 60 requests (no payment, no claim). Kill the next `request` in its write. Put the copy in
-the file's place. `balance` says "the wallet file is damaged: restore it from the recovery phrase", for kills at syncs 3 and 4 of the
-four that leave a journal. The copy is itself overwritten, so if it was moved and not copied, its requests are gone. On 9e42919a, a
-killed `pay` in place of the last `request` did the same, and `PRAGMA integrity_check` failed.
+**Fix.** SQLite draws a nonce for each journal. The layer under it now writes that into the file's header, in four bytes that SQLite never reads and no checksum covers.
+The journal's own file therefore has either that nonce, or the one in the header that the journal has saved. A journal beside any other file is dropped. A copy with the saved nonce is the file as it was, so the journal changes nothing in it.
+The counts still decide for a journal of 0.5.0, and for a write of over 32 MiB, whose journal may not have the header yet.
 
-**Control.** One payment after the backup: all four kills are harmless.
+| Considered | Why not |
+|---|---|
+| Counting every write | It does not show a newer copy |
+| SQLite's own counter of changes | A copy that has had as many writes elsewhere has the same |
+| A random mark in the `-lock` file | It must be synced before each write, and requests are written without that lock |
+| Dropping the journal if the file passes every check | A half-written file can pass, and dropping its journal is worse than this bug |
 
-**Cause (read).** `Stamp::was_replaced_by` needs `found.writes < lock.writes` or another file number. Only `Store::apply`, the outbox and
-migrations count a write. Requests are written without counting (as are `put_cancel`, `set_extending` and other settings), so the copy has the lock's stamp exactly, and
-SQLite plays pages of the later file into it.
+**Test.** `a_copy_that_has_gone_on_elsewhere_is_not_ruined_by_the_journal_of_the_file_that_it_replaces`, in the store's `damage.rs`.
 
-**Fix to try.** Count every write transaction, or at least the first one after each opening (as `count_a_write` does for a migration).
-
-**A second way (`--newer`), which counting more writes would not mend.** The file that takes the crashed one's place is a copy that has gone on elsewhere (one payment and 60 requests on a laptop). It has
-the same number and more writes, so the journal is played into it, with the same result at syncs 3 and 4. With the journal deleted (`--newer --control`) it works. I did not run this way on 0.5.0. A random mark
-for each write, with the last and the next kept in the `-lock` file, would tell both ways apart.
+**Cost.** No write, read or sync more, and no change of the format.

@@ -371,7 +371,14 @@ impl Crash {
         let pages = (1u32..).zip(before.chunks(PAGE).zip(after.chunks(PAGE)));
         let changed = Vec::from_iter(pages.filter(|(_, (old, new))| old != new));
         let mut journal = vec![0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
-        for field in [changed.len(), 0, before.len() / PAGE, Self::HEADER, PAGE] {
+        let nonce = u32::from_be_bytes(after[96..100].try_into().unwrap());
+        for field in [
+            changed.len(),
+            nonce as usize,
+            before.len() / PAGE,
+            Self::HEADER,
+            PAGE,
+        ] {
             journal.extend((field as u32).to_be_bytes());
         }
         journal.resize(Self::HEADER, 0);
@@ -382,7 +389,7 @@ impl Crash {
                 old[18] = 1;
             }
             let sampled = old.iter().rev().skip(199).step_by(200);
-            let sum: u32 = sampled.map(|it| u32::from(*it)).sum();
+            let sum = sampled.fold(nonce, |sum, it| sum.wrapping_add(u32::from(*it)));
             journal.extend([&number.to_be_bytes(), &old[..], &sum.to_be_bytes()].concat());
         }
         Self {
@@ -460,5 +467,34 @@ fn a_backup_is_not_ruined_by_the_journal_of_the_file_that_it_replaces() {
         fs::write(&lock, before_the_write).unwrap();
         copy_released("release-4/wallet-7", &path);
         assert_eq!(history(&path), expected, "{is_made_anew}");
+    }
+}
+
+/// Neither copy has had fewer writes than the `-lock` file counts.
+#[test]
+fn a_copy_that_has_gone_on_elsewhere_is_not_ruined_by_the_journal_of_the_file_that_it_replaces() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, copy) = (dir.path().join("wallet"), dir.path().join("copy"));
+    for writes in [0, 1, 60] {
+        copy_released("voids/wallet-5", &path);
+        drop(Store::open(&path, None).unwrap());
+        fs::copy(&path, &copy).unwrap();
+        let request = |file: &Path, id| {
+            let book = Book::open(file).unwrap();
+            let link = format!("tally:{}?amount=5&id={id}", book.address().unwrap());
+            book.remember_request(&link.parse().unwrap()).unwrap();
+        };
+        (0..writes).for_each(|id| request(&copy, id));
+        (100..160).for_each(|id| request(&path, id));
+        let lock = path.with_file_name("wallet-lock");
+        let before_the_write = fs::read(&lock).unwrap();
+        Crash::of(&path).leave(&path, None);
+        fs::write(&lock, before_the_write).unwrap();
+        fs::copy(&copy, &path).unwrap();
+        Book::open(&path).unwrap();
+        assert!(
+            fs::read(&path).unwrap() == fs::read(&copy).unwrap(),
+            "{writes}"
+        );
     }
 }

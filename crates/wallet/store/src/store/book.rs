@@ -1,6 +1,7 @@
 //! Reads a wallet's file. It works while another process pays.
 
 mod codec;
+mod journal;
 pub(super) mod pages;
 
 use std::{cell::Cell, fs::File, ops::Range, path::Path, sync::Arc, time::Duration};
@@ -216,9 +217,12 @@ impl Book {
             Err(Error::InUse(_)) => return Ok(()),
             lock => lock?,
         };
-        let found = Self::as_it_stands(&path, layer)?.stamp();
-        if found.is_ok_and(|it| lock.stamp().was_replaced_by(it)) {
-            let journal = File::options().write(true).truncate(true).open(journal)?;
+        let journal = File::options().read(true).write(true).open(journal)?;
+        let found = Self::as_it_stands(&path, layer)?;
+        let by_stamps = || (found.stamp()).is_ok_and(|it| lock.stamp().was_replaced_by(it));
+        let by_nonces = journal::is_foreign(&journal, || pages::header(&found.connection).ok());
+        if by_nonces.unwrap_or_else(by_stamps) {
+            journal.set_len(0)?;
             journal.sync_all()?;
         }
         Ok(())

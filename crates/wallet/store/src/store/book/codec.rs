@@ -24,6 +24,8 @@ const APPLICATION_ID: usize = 68;
 const KEY_ID: Range<usize> = 72..92;
 /// The fields that only tell a cache that it is stale, and which SQLite's online backup sets anew.
 const COUNTERS: [usize; 4] = [24, 40, 92, 96];
+/// The last of those, where SQLite puts its own version and never reads it: see [`journal`](super::journal).
+pub const LAST_WRITE: Range<usize> = 96..100;
 const HEADER_BYTES: usize = 100;
 
 pub type Header = [u8; HEADER_BYTES];

@@ -16,7 +16,10 @@ use rusqlite::{
     ffi::{self, sqlite3_file, sqlite3_filename, sqlite3_io_methods, sqlite3_vfs},
 };
 
-use super::codec::{Codec, Header};
+use super::{
+    codec::{Codec, Header, LAST_WRITE},
+    journal::{self, Nonce},
+};
 use crate::{Error, store::cipher::Cipher};
 
 /// SQLite reads less only of the header, and reads that again with the whole first page.
@@ -47,6 +50,10 @@ struct Methods {
     codec: *const Codec,
     /// In a journal: where the last page's sum stands, and what encoding that page has added to it.
     sum_change: Option<(i64, u32)>,
+    /// In a journal: the methods of its wallet's file, which stays open for longer.
+    wallet: *mut Methods,
+    /// In a wallet's file: that of the journal which is being written for it.
+    nonce: Option<Nonce>,
 }
 
 impl Layer {
@@ -194,11 +201,7 @@ unsafe extern "C" fn open(
             let changed = match is_journal {
                 true => sqlite3_io_methods {
                     xRead: Some(read_journal),
-                    xWrite: if encrypts {
-                        Some(write_journal)
-                    } else {
-                        system.xWrite
-                    },
+                    xWrite: Some(write_journal),
                     ..system
                 },
                 false => sqlite3_io_methods {
@@ -210,11 +213,21 @@ unsafe extern "C" fn open(
                     ..system
                 },
             };
+            let mut wallet = ptr::null_mut::<Methods>();
+            if is_journal {
+                wallet = (*ffi::sqlite3_database_file_object(name))
+                    .pMethods
+                    .cast_mut()
+                    .cast();
+                (*wallet).nonce = None;
+            }
             methods.write(Methods {
                 changed,
                 system,
                 codec,
                 sum_change: None,
+                wallet,
+                nonce: None,
             });
             (*file).pMethods = methods.cast();
         }
@@ -228,6 +241,8 @@ struct File<'a> {
     system: &'a sqlite3_io_methods,
     codec: &'a Codec,
     sum_change: &'a mut Option<(i64, u32)>,
+    wallet: *mut Methods,
+    nonce: Option<Nonce>,
 }
 
 impl File<'_> {
@@ -241,6 +256,8 @@ impl File<'_> {
                 system: &(*methods).system,
                 codec: &*(*methods).codec,
                 sum_change: &mut (*methods).sum_change,
+                wallet: (*methods).wallet,
+                nonce: (*methods).nonce,
             }
         }
     }
@@ -344,6 +361,9 @@ unsafe extern "C" fn write(
             slice::from_raw_parts_mut(buffer.cast_mut().cast(), length as usize),
         )
     };
+    if let Some(nonce) = file.nonce.filter(|_| offset == 0) {
+        page[LAST_WRITE].copy_from_slice(&nonce);
+    }
     file.write(&file.codec.encode(page, offset), offset)
 }
 
@@ -375,7 +395,6 @@ unsafe extern "C" fn read_journal(
     ffi::SQLITE_OK
 }
 
-/// Only for a codec that encrypts.
 unsafe extern "C" fn write_journal(
     file: *mut sqlite3_file,
     buffer: *const c_void,
@@ -389,10 +408,14 @@ unsafe extern "C" fn write_journal(
             slice::from_raw_parts(buffer.cast::<u8>(), length as usize),
         )
     };
+    if let Some(nonce) = journal::nonce(bytes).filter(|_| offset == 0) {
+        // SAFETY: `open` has set it, and SQLite makes no call on that file during this one.
+        unsafe { (*file.wallet).nonce = Some(nonce) };
+    }
     if let Some((sum, change)) = file.take_sum(bytes, offset) {
         return file.write(&sum.wrapping_add(change).to_be_bytes(), offset);
     }
-    if !is_journal_page(length, offset) {
+    if !(is_journal_page(length, offset) && matches!(file.codec, Codec::Encrypting(_))) {
         return file.write(bytes, offset);
     }
     let stored = match file.place_of_page(length, offset) {
