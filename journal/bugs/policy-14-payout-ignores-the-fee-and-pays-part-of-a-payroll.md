@@ -12,4 +12,7 @@
 
 **Test.** `wallets::fees::a_payroll_that_the_fee_makes_too_large_pays_nobody`.
 
-**Cost.** None.
+**Notes over the cap** were still counted, so a payroll of 5,060 passed with a note of 10,000 under a cap of 1,000. The check now takes the notes as a payment does, largest first, and counts those that fit under the cap plus the payroll.
+Trying every subset is a knapsack problem, and would pass payrolls for which the planner finds no notes. The test is `a_payroll_counts_a_note_only_if_the_rest_of_it_fits_under_the_balance_cap`.
+
+**Cost.** Under a balance cap, the check reads the open notes once more. It can refuse a payroll that only a luckier choice of notes would pay.

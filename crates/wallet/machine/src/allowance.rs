@@ -48,6 +48,24 @@ impl Progress {
 }
 
 impl Allowance<'_> {
+    /// What is left of the `income`, after its fees, that does not fit under the balance cap while the
+    /// account pays `cost`. A payment takes the largest notes first.
+    pub fn over_the_cap(&self, own: u64, mut income: Vec<u64>, cost: u64) -> u64 {
+        let Some(cap) = self.tier.balance_cap else {
+            return 0;
+        };
+        let (mut room, mut over) = (cap.saturating_add(cost).saturating_sub(own), 0u64);
+        income.sort_unstable();
+        for amount in income.into_iter().rev() {
+            let gain = amount - self.fee.map_or(0, |it| it.on(amount));
+            match room.checked_sub(gain) {
+                Some(left) => room = left,
+                None => over = over.saturating_add(gain),
+            }
+        }
+        over
+    }
+
     /// The sum up to which any payment is allowed, of the account's `own` money and of the payments that
     /// wait for it. Those count smallest first, after their fees, for as long as they fit under the cap.
     pub fn spendable(&self, own: u64, mut income: Vec<u64>) -> u64 {

@@ -198,7 +198,10 @@ impl<'a> Payout<'a> {
             Ok(it)
         });
         let standing = standing.await?;
-        let (needed, available) = (total(&standing.unpaid), funds.available());
+        let needed = total(&standing.unpaid);
+        let available = wallet
+            .read(move |book| funds.available_for(book, needed))
+            .await?;
         let short = (needed > available.into()).then_some(Objection::Short { needed, available });
         let summary = &mut self.summary;
         let paid = match standing.objection {

@@ -168,7 +168,8 @@ impl Driver {
             if self.wallet.unfinished().count() + new.len() > MAX_ORDERS {
                 return Err(OrderError::TooManyOrders.into());
             }
-            self.balance()?.check_covers(new.values().sum())?;
+            self.balance()?
+                .check_covers(self.store.book(), new.values().sum())?;
         }
         let placed = self.place(orders, prepared)?;
         let list = List {

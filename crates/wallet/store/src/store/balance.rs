@@ -144,15 +144,41 @@ impl Balance {
         Ok(sums)
     }
 
-    /// What new payments can spend.
+    /// What new payments can spend, if no balance cap keeps a note from them.
     pub fn available(&self) -> u64 {
         let held = self.balance.saturating_add(self.unclaimed);
         held.saturating_sub(self.fees)
             .saturating_sub(self.set_aside)
     }
 
-    pub(crate) fn check_covers(&self, needed: u128) -> Result<(), Error> {
-        match self.available() {
+    /// What new payments can spend, if they come to `needed`.
+    pub(crate) fn available_for(&self, book: &Book, needed: u128) -> Result<u64, Error> {
+        let (progress, account) = (book.progress()?, book.address()?.account);
+        let now_ms = ChainTime::from(progress.seen_clock_ms).measured_ms();
+        let allowance = progress.allowance(&book.network()?.keyring, account, now_ms);
+        let Some(allowance) = allowance.filter(|it| it.tier.balance_cap.is_some()) else {
+            return Ok(self.available());
+        };
+        let is_income =
+            |it: &&Note| it.recipient == account && it.hold().is_none() && it.change_of().is_none();
+        let notes = book.open_notes()?;
+        let income = Vec::from_iter(
+            notes
+                .iter()
+                .map(|it| &it.note)
+                .filter(is_income)
+                .map(|it| it.amount),
+        );
+        let all = self.balance.saturating_add(self.unclaimed);
+        let own = income.iter().copied().fold(all, u64::saturating_sub);
+        let cost = u64::try_from(needed)
+            .unwrap_or(u64::MAX)
+            .saturating_add(self.set_aside);
+        Ok((self.available()).saturating_sub(allowance.over_the_cap(own, income, cost)))
+    }
+
+    pub(crate) fn check_covers(&self, book: &Book, needed: u128) -> Result<(), Error> {
+        match self.available_for(book, needed)? {
             available if needed > available.into() => Err(Error::Short { needed, available }),
             _ => Ok(()),
         }
