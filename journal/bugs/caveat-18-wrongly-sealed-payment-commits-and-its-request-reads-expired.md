@@ -20,4 +20,8 @@ Whoever can change a link's key can as well change its account, and keep the mon
 **What could still be done.** The change from `expired` to `paid` is apart from that. A payment that is claimed from its receipt could be judged by the date of that claim, which every device reads, and so be `late`.
 It must not change the verdicts that earlier claims have had, so the claim's record needs a new mark for it.
 
+That was designed, and not built. The mark has room: an empty last part of the record's extension, which 0.5.0 passes over. But it would be only the claiming device's word.
+A stolen till could hold back the claim of a payment that was sealed rightly and in time, and mark it, so that every device called it late. To refuse that, a device must know that the note cannot be opened, and only the note's whole block shows it ([grocer-2](grocer-2-statement-waits-for-a-block.md)).
+And a note to a lost rotation's address opens on some devices and not on others. So it would trade `expired` turning into `paid`, with the money in hand, for devices that disagree. There was no time to find a way round that.
+
 **Test.** `test_a_wrongly_sealed_note_is_refused_or_reaches_its_payee` is expected to fail. It replaces one that asserted the bug.

@@ -30,6 +30,9 @@ A power cut can tear a free page, since SQLite does not journal one that it reus
 **What is left:** if the disk loses every page of a write, the file is its own backup, byte for byte, and a backup must open. No fix is possible for that (`a_write_of_which_the_disk_lost_every_page_is_missed` is expected to fail).
 The count of writes in the `-lock` file was weighed as a witness. But it lies on the same disk, which can lose that write too, and a backup that is put back shows the same lower count. A cancel that has its answer is in the ledger, unless the wallet is set to be alone, so what can be forgotten is one that said `unknown`.
 
+A witness elsewhere does not help either. Such a cancel is one that no gateway has heard, since the device is offline or the ledger is away. So the disk is the only place where it exists.
+After the loss, every byte that the wallet can read is what it would be had the cancel never been given, and then it must pay. Not resuming saved orders at all would break the promise that a killed payment goes on.
+
 Damage to a journal after a crash had been listed as not caught. A test showed that an opening refuses it, or finds the write whole or undone. But a reader that had the file open already played the damaged page back under a new checksum.
 The layer now checks each page that it reads from a journal. `a_changed_bit_in_the_journal_of_a_crash_is_refused_or_leaves_the_write_whole_or_undone` was seen to fail without that. It passed at first, since its journal's first page was not as SQLite writes it.
 
