@@ -10,4 +10,7 @@
 
 **Test.** `holds::ends::a_first_charge_that_a_cancel_spoils_ends_at_once`.
 
-**Cost.** None. A first payment out of a note that its sender takes back still waits for its deadline, since its attempts need not share a note.
+**A first payment** out of a note that its sender takes back waited in the same way. Its attempts need not share a note, but each line of them begins with some note that the wallet held. So all are dead once the account is still unopened and every note is proved spent.
+That leaves out the issuer, who needs no note, and attempts from before a restart, which may rest on a receipt's note that was never saved. The test is `verdicts::a_first_payment_out_of_a_note_that_its_payer_has_taken_back_ends_at_once`.
+
+**Cost.** None.

@@ -13,4 +13,7 @@ A lease that the loser renews needs a field in calls and bulletins, and this rul
 
 **Test.** `a_claim_from_before_a_leaders_pause_does_not_stop_a_successor_that_is_told_of_its_return`, whose last case demanded a stall of 100 to 130 blocks, and now allows 20.
 
-**Cost.** A phone that needs a gap of over 2 s may need one more try. One that loses twice and then leaves still stops the claims for up to 15 s.
+**Cost.** A phone that needs a gap of over 2 s may need one more try. 
+
+**What is left (open).** One that loses twice and then leaves still stops the claims for up to 15 s. A paused till makes no receipt, so it hears nothing, and a phone that has left looks like one on the slowest link.
+A shorter pause starves that phone (record-11). Only the lease would tell them apart, and there was no time to build it. `a_device_that_loses_twice_and_leaves_holds_up_no_claim` is expected to fail.

@@ -12,4 +12,7 @@
 
 **Test.** `holds::ends::a_hold_that_is_built_on_the_last_block_before_an_outage_keeps_its_life`.
 
-**Cost.** A hold that must queue is built a second time. One that is shorter than the pool's queue gives up. With an outside signer, who would be asked twice, only the last rule holds: such a hold can still be shorter by an outage.
+**Cost.** A hold that must queue is built a second time. One that is shorter than the pool's queue gives up.
+
+**With an outside signer** a short deadline would ask a person twice. There the wallet first sees a block being made: a second, higher header within 5 s of the first. That costs such a hold up to a block and a round trip.
+A read that is known to be current would not do, since as an outage ends the old header is the current one. The test is `signers::a_signers_hold_that_is_given_as_an_outage_ends_keeps_its_life`.

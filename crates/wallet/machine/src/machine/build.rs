@@ -127,14 +127,15 @@ impl Step<'_> {
     }
 
     fn hurry(&self, plan: &mut Plan) {
+        // A signer may take until the give-up time.
+        if self.core.keys.outside_key().is_some() {
+            return;
+        }
         let patience_ms = plan.deadline_ms.saturating_sub(self.chain_now());
         let window_ms = |order: &Order| match &order.action {
             Action::Pay(payment) => payment.reclaim_after.map(|it| self.reclaim_ms(it)),
-            // It counts from the wallet's guess of the clock, which this deadline then checks. A signer
-            // may take longer, and would be asked twice.
-            Action::Hold(hold) if self.core.keys.outside_key().is_none() => {
-                Some(hold.schedule.shortest_ms())
-            }
+            // It counts from the wallet's guess of the clock, which this deadline then checks.
+            Action::Hold(hold) => Some(hold.schedule.shortest_ms()),
             _ => None,
         };
         let windows = plan.orders.iter().filter_map(window_ms);

@@ -45,6 +45,8 @@ pub(super) enum Lane {
     Attempt(Serial),
     /// Whether another copy has committed, while the attempt waits to be sent again.
     Doubt(Serial),
+    /// Shows a gateway an intent that lost its nonce before it was signed.
+    Loss,
     /// A reference block for the device's proof.
     Reference(Serial),
 }

@@ -189,6 +189,8 @@ pub(super) struct Chain {
     pub shows_pass: bool,
     /// From the start of a proof on the device until it was refused as too late.
     pub slowest_proof: Duration,
+    /// When the newest header came, if it was seen to be new.
+    pub moved_at: Option<Time>,
     /// The pool's last word on its queue.
     pub quoted_wait: Duration,
 }
@@ -297,6 +299,7 @@ impl Step<'_> {
                 Some(attempt.serial)
             }
             None => {
+                self.show_unsigned_loser();
                 self.drop_attempts(0);
                 let abandoned = &mut self.work.chain.abandoned;
                 let place = abandoned.iter().position(|it| it.id == id);

@@ -8,6 +8,7 @@ use tally_timing::{READING_LIFE, RETRY_PAUSE};
 
 use super::{
     BlockMark,
+    build::FIRST_ATTEMPT,
     calls::{Lane, Question},
     work::{Step, unsound},
 };
@@ -58,6 +59,17 @@ impl Step<'_> {
         !recent
     }
 
+    /// Whether the wallet has yet to see a block being made. One header alone may be the last before an
+    /// outage. If so, it asks for another.
+    pub fn needs_moving_tip(&mut self) -> bool {
+        let is_moving = (self.work.chain.moved_at).is_some_and(|at| self.now <= at + RECENT);
+        let next_at = self.core.tip_at() + self.genesis().shortest_interval();
+        if !is_moving && self.has_reached(next_at) {
+            self.ask_once(Lane::Tip, Call::TIP);
+        }
+        !is_moving
+    }
+
     /// Whether the stored offset is missing or plainly wrong. If so, it asks for a header.
     pub fn needs_clock(&mut self) -> bool {
         let progress = &self.core.progress;
@@ -106,6 +118,7 @@ impl Step<'_> {
     /// the header is taken as new, so that deadlines err on the early side.
     pub fn saw(&mut self, header: &CheckedHeader, earliest: Time) {
         let (clock_ms, core) = (self.genesis().clock_at(header), &mut *self.core);
+        let last_tip_at = core.tip_at();
         let (progress, first) = (&mut core.progress, core.tip.is_none());
         if header.height < progress.seen.height {
             return;
@@ -122,6 +135,8 @@ impl Step<'_> {
             progress.clock_offset_ms = Some(*possible.start());
         }
         if is_new {
+            let is_fresh = !first && self.now <= last_tip_at + FIRST_ATTEMPT;
+            self.work.chain.moved_at = is_fresh.then_some(self.now);
             let set_back = before
                 .zip(progress.clock_offset_ms)
                 .filter(|(old, new)| old > new);

@@ -181,7 +181,12 @@ impl Step<'_> {
                     let is_awaited = !attempt.keys.is_empty()
                         || (attempt.goal == Goal::Funds
                             && self.work.orders.waiting().next().is_some());
-                    let until = attempt.built_at + LONGEST_SIGNING;
+                    let (until, is_claim) =
+                        (attempt.built_at + LONGEST_SIGNING, attempt.goal.is_claim());
+                    // The other device's pause is too short for a signature that comes to nothing.
+                    if !is_claim && self.work.chain.outrun > 0 {
+                        self.look_at_account();
+                    }
                     if !is_awaited && self.has_reached(until) {
                         self.decline(serial);
                     }

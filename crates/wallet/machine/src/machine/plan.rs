@@ -183,8 +183,12 @@ impl Step<'_> {
             Action::Pay(payment) => payment.reclaim_after.is_some(),
             action => matches!(action, Action::Mint(_) | Action::Hold(_)),
         };
+        // No short deadline checks the clock that a signer's hold counts from.
+        let is_unchecked = self.core.keys.outside_key().is_some()
+            && (self.front_run()).any(|it| matches!(it.order.action, Action::Hold(_)));
         // A wrong reclaim moment or expiry cannot be mended, and a mint is judged by the supply.
         if (self.front_run().any(dated) && self.needs_recent_tip())
+            || (is_unchecked && self.needs_moving_tip())
             || (matches!(first, Action::Mint(_)) && self.has_orders_under_way())
             || !self.is_time_for(false, size)
         {

@@ -4,13 +4,18 @@
 //!   device has lost to it, it makes way until that one has committed.
 //! - Of two that watch, the one that sees the other claim stands by, until notes are left waiting.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
-use tally_api::LostRace;
+use tally_api::{Call, LostRace};
 use tally_kernel::{AccountState, Salt};
 use tally_timing::PROOF;
 
-use super::{Wallet, work::Step};
+use super::{
+    Wallet,
+    calls::Lane,
+    chain::{Device, Goal},
+    work::Step,
+};
 use crate::{
     Time, Writer,
     record::{Envelope, Record},
@@ -77,6 +82,8 @@ pub(super) struct Turns {
     pub order_nonce: u64,
     /// Races up to this nonce need no more pause.
     answered_through: u64,
+    /// The signer has answered since the last loss that was shown for it.
+    pub has_signer_answered: bool,
     known: VecDeque<KnownState>,
     next_look: Time,
 }
@@ -160,6 +167,22 @@ impl Step<'_> {
         let first = self.core.notes.due(true, 0, u64::MAX).next();
         let first = first.filter(|_| self.work.mailbox.watching);
         turn.first_due = turn.first_due.or(first.map(|it| it.held.position));
+    }
+
+    /// Another device has taken the nonce of the chain's first attempt. If that still waits for its signer,
+    /// no gateway has seen it, so the wallet asks for its outcome, which needs no signature.
+    ///
+    /// A void has no give-up time. So that an absent signer does not hold up a till for ever, one asks
+    /// for a turn only as often as the signer answers.
+    pub fn show_unsigned_loser(&mut self) {
+        let first = self.work.chain.attempts.front();
+        let first = first.filter(|it| matches!(it.device, Device::Signing | Device::Signed(_)));
+        if let Some(lost) = first.filter(|it| !it.goal.is_claim())
+            && (lost.goal != Goal::Race || mem::take(&mut self.work.turn.has_signer_answered))
+        {
+            let intent = lost.signed.intent.bytes().clone();
+            self.ask(Lane::Loss, Call::Outcome { intent, wait_ms: 0 });
+        }
     }
 
     /// Call it once the receipt that `races` came with has been settled.
@@ -259,7 +282,7 @@ impl Step<'_> {
         leaves_them
     }
 
-    fn look_at_account(&mut self) {
+    pub fn look_at_account(&mut self) {
         if self.has_reached(self.work.turn.next_look) {
             self.work.turn.next_look = self.now + LOOK_EVERY;
             self.has_reached(self.now + LOOK_EVERY);

@@ -6,7 +6,7 @@ use tally_kernel::Forbidden;
 
 use super::{
     CallId, Change, Core, Event, Exposure, Limit,
-    chain::Serial,
+    chain::{EARLIER_RUN, Serial},
     clock::to_ms,
     expiry::VoidTime,
     orders::{Pending, Stage, Voiding},
@@ -194,12 +194,13 @@ impl Step<'_> {
     /// The answer to `call` showed that the wallet had read every transaction up to a block with
     /// this clock. Every later block is later on the clock too.
     pub fn give_verdicts(&mut self, call: CallId, clock_ms: u64, asked_at: Time) {
-        let nonce = self.core.nonce();
+        let (nonce, cannot_open) = (self.core.nonce(), self.has_lost_its_first_notes());
         let is_dead = |pending: &&Pending| {
             pending.since <= call
                 && (!self.is_at_large(pending.exposure, pending.sent_in)
                     || pending.attempts_end_ms(nonce) <= clock_ms
-                    || self.has_lost_its_hold(pending))
+                    || self.has_lost_its_hold(pending)
+                    || cannot_open)
         };
         let dead = self.work.orders.doomed().filter(is_dead);
         let (mut failed, mut expired) = (Vec::new(), Vec::new());
@@ -222,6 +223,17 @@ impl Step<'_> {
             let at = self.time_to_look_for(deadline_ms, asked_at);
             self.work.account.read_by(at);
         }
+    }
+
+    /// Only the issuer's account opens without a note, and the wallet lets go of a note only once it is spent.
+    /// So if it has none, no attempt of this run can commit. An earlier run may have had a receipt's note.
+    fn has_lost_its_first_notes(&self) -> bool {
+        let progress = &self.core.progress;
+        progress.state.is_some_and(|it| it.is_unopened())
+            && !progress.rereading
+            && self.core.notes.iter().next().is_none()
+            && !self.is_at_large(self.work.chain.earlier_run, EARLIER_RUN)
+            && self.core.keys.account() != self.headers.keyring().issuer_account()
     }
 
     /// Ends the order, if it is doomed.

@@ -213,6 +213,7 @@ impl<'a> Step<'a> {
             Lane::Check(height) => self.check_answer(height, answer.try_into()?),
             Lane::Attempt(serial) => self.outcome(serial, question, answer.try_into()?),
             Lane::Doubt(serial) => self.doubt_answer(serial, question, answer.try_into()?),
+            Lane::Loss => Ok(()),
             Lane::Reference(serial) => self.reference_answer(serial, question, answer),
         }
     }
@@ -227,7 +228,7 @@ impl<'a> Step<'a> {
                 if self.work.chain.get(serial).is_none() => {}
             Lane::Attempt(serial) => self.attempt_refused(serial, question, &refusal),
             Lane::Doubt(serial) => self.ask_after(serial, &question),
-            Lane::Probe => {}
+            Lane::Probe | Lane::Loss => {}
             Lane::Paths if refusal.cause() == Cause::NotFound => {
                 self.work.checks.add(self.core.progress.notes_block);
                 self.retry(question, &refusal);

@@ -21,7 +21,7 @@ use crate::{
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-fn hold(to: Address, amount: u64, schedule: Schedule) -> Action {
+pub fn hold(to: Address, amount: u64, schedule: Schedule) -> Action {
     Action::Hold(Authorisation {
         to,
         amount,
@@ -38,7 +38,7 @@ fn capture(held: &HeldNote, amount: u64) -> Action {
     })
 }
 
-fn holds_of(device: &Device) -> Vec<Arc<HeldNote>> {
+pub fn holds_of(device: &Device) -> Vec<Arc<HeldNote>> {
     device
         .notes()
         .filter(|it| it.note.hold().is_some())

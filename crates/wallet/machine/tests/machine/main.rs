@@ -20,6 +20,7 @@ mod preconditions;
 mod proving;
 mod random;
 mod server;
+mod signers;
 mod store;
 mod succession;
 mod sweeps;

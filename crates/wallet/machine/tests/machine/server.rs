@@ -172,7 +172,10 @@ impl Chain {
 
     /// Notes an intent that has lost its nonce, and gives those of its account with a receipt.
     fn lost_races_with(&self, call: &Call, answer: &Answer) -> Vec<LostRace> {
-        let (Call::Prove { intent, .. } | Call::Submit { intent, .. }) = call else {
+        let (Call::Prove { intent, .. }
+        | Call::Submit { intent, .. }
+        | Call::Outcome { intent, .. }) = call
+        else {
             return Vec::new();
         };
         let (intent, mut lost) = (self.decode(intent), self.lost_races.borrow_mut());

@@ -190,3 +190,18 @@ fn a_device_that_loses_to_claims_and_leaves_holds_up_no_payment() {
     shop.trade(4, &mut [&mut till]);
     assert!(matches!(till.outcome("supplier"), Some(Ok(_))));
 }
+
+#[test]
+#[should_panic(expected = "the claims have waited")]
+fn a_device_that_loses_twice_and_leaves_holds_up_no_claim() {
+    let mut shop = Shop::new();
+    let (mut till, mut phone) = (shop.till(), shop.world.device(0));
+    phone.network = Box::new(|_| Fate::Late(24 * BLOCK));
+    shop.trade(8, &mut [&mut till]);
+    shop.world.tap(&mut phone, "rent", till.address(), 1);
+    while phone.submissions() < 2 {
+        shop.trade(1, &mut [&mut till, &mut phone]);
+    }
+    let waited = shop.trade(160, &mut [&mut till]);
+    assert!(waited <= 24, "the claims have waited for {waited} blocks");
+}

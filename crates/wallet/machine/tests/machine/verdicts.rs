@@ -196,3 +196,23 @@ fn a_ticket_holder_who_will_not_be_back_finds_a_stray_copy_by_its_deadline() {
     world.run(24 * 8, &mut [&mut payer]);
     assert!(matches!(payer.outcome("k"), Some(Ok(_))));
 }
+
+#[test]
+fn a_first_payment_out_of_a_note_that_its_payer_has_taken_back_ends_at_once() {
+    let mut world = World::new();
+    let (mut payer, mut new) = (world.device(0), world.device(50));
+    world.tap_reclaimable(&mut payer, "gift", new.address(), 40);
+    world.finish(&mut [&mut payer]);
+    world.catch_up(&mut new);
+    new.spoil_attempts(1, || Fate::Swallow);
+    world.tap(&mut new, "tea", payer.address(), 5);
+    world.run(2, &mut [&mut new]);
+    world.pass(20 * SECOND);
+    let gift = payer.note("gift");
+    payer.reclaim(gift).unwrap();
+    world.finish(&mut [&mut payer]);
+    new.break_connection(world.now);
+    world.run(40, &mut [&mut new]);
+    assert!(new.submissions() > 0);
+    assert_eq!(new.outcome("tea"), Some(Err(Failure::Unfunded)));
+}

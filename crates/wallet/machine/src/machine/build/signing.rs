@@ -49,7 +49,9 @@ impl Wallet {
     /// The caller has checked the signature. `None` declines, which refuses the attempt's orders and
     /// leaves their keys unused. An answer for an attempt that has been dropped changes nothing.
     pub fn handle_signature(&mut self, message: Hash, signature: Option<Signature>) {
-        let mut attempts = self.work.iter_mut().flat_map(|it| &mut it.chain.attempts);
+        let Some(work) = &mut self.work else { return };
+        work.turn.has_signer_answered = signature.is_some();
+        let mut attempts = work.chain.attempts.iter_mut();
         if let Some(attempt) =
             attempts.find(|it| it.device == Device::Signing && message == it.id().into())
         {
