@@ -361,7 +361,9 @@ unsafe extern "C" fn write(
             slice::from_raw_parts_mut(buffer.cast_mut().cast(), length as usize),
         )
     };
-    if let Some(nonce) = file.nonce.filter(|_| offset == 0) {
+    // A rollback must put the header back as other processes have it. Only a commit writes the version.
+    let is_commit = offset == 0 && page[LAST_WRITE] == rusqlite::version_number().to_be_bytes();
+    if let Some(nonce) = file.nonce.filter(|_| is_commit) {
         page[LAST_WRITE].copy_from_slice(&nonce);
     }
     file.write(&file.codec.encode(page, offset), offset)
