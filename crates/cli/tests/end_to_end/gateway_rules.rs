@@ -206,6 +206,28 @@ async fn accepted_payments_outlive_a_restart_of_every_replicas_machine() {
 }
 
 #[tokio::test]
+async fn accepted_payments_outlive_that_too_if_the_only_gateway_that_ran_through_it_calls_late() {
+    let network = with_one_slot().await;
+    let payments = chain(&network, &mut network.account(), 3).await;
+    accept_before_an_outage(&network, &payments).await;
+    let [late, restarted] = [0, 1].map(Peer::gateway);
+    network.pause(late).unwrap();
+    network.kill(restarted);
+    for replica in network.nodes_of(Role::Replica) {
+        _ = std::fs::remove_file(network.folder_path(replica).join("chain-clock"));
+        network.start(replica).unwrap();
+    }
+    network.wait_for_leader().await.unwrap();
+    network.start(restarted).unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    network.resume(late).unwrap();
+    let outcome = settle(&network.gateway(0), outcome_of(&payments[2].intent)).await;
+    network.receipt(&payments[2].intent, outcome.unwrap());
+    assert_eq!(network.tip().await.clock().leaps(), 0);
+    network.finish().await;
+}
+
+#[tokio::test]
 async fn new_tiers_wait_for_the_accepted_payments_that_they_would_refuse() {
     let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;

@@ -6,7 +6,7 @@ use tally_api::{Call, Cause};
 use tally_kernel::{Draft, Moment, Note, Reclaim};
 use tally_node::{Peer, Role};
 use tally_proof::Effort;
-use tally_protocol::{ChainTime, Grant, Hash, Namespace, NeverReason, encode};
+use tally_protocol::{ChainTime, Grant, Hash, LIFETIME_BLOCKS, Namespace, NeverReason, encode};
 
 use crate::{
     harness::{Network, eventually, never, settle},
@@ -91,6 +91,27 @@ async fn an_unfinished_upgrade_makes_no_block_after_an_unmeasured_outage_until_i
     eventually("the clock leaps", leapt).await;
     network.pay(&mut payer, &payee, 1).await;
     network.finish().await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_gateways_are_all_lost_raises_an_alarm_and_leaps_when_one_is_revoked() {
+    let network = Network::start().await;
+    network.wait_for_height(LIFETIME_BLOCKS + 10).await;
+    network.kill_all();
+    for replica in network.nodes_of(Role::Replica) {
+        _ = fs::remove_file(network.folder_path(replica).join("chain-clock"));
+        network.start(replica).unwrap();
+    }
+    let waits = async || {
+        let mut reports = network.operator().reports().await.into_iter();
+        reports.find(|it| (it.status.alarm.as_ref()).is_some_and(|it| it.contains("revoke one")))
+    };
+    let leader = eventually("the leader waits for a gateway", waits).await;
+    assert_eq!(leader.status.details["clock_leaps"], 0);
+    let revoke = ["credential", "revoke", "gateway-1"];
+    network.tally(&revoke).await.success();
+    let status = network.status(leader.node).await.unwrap();
+    assert_eq!(status.details["clock_leaps"], 1);
 }
 
 #[tokio::test]

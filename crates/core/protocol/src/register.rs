@@ -282,6 +282,18 @@ impl Register {
         (self.keys.iter().filter(is_valid)).filter_map(|it| self.nodes.get(&it.name))
     }
 
+    /// The numbers of those that have a key which is not revoked.
+    pub fn gateways(&self) -> BTreeSet<u32> {
+        let is_valid =
+            |it: &&RegisteredKey| it.grant == Grant::Gateway && !self.is_revoked(&it.key);
+        let number = |it: &RegisteredKey| it.name.strip_prefix("gateway-")?.parse().ok();
+        self.keys
+            .iter()
+            .filter(is_valid)
+            .filter_map(number)
+            .collect()
+    }
+
     pub fn is_dismissed(&self, name: &str) -> bool {
         self.dismissed.contains(name)
     }

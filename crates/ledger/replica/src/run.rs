@@ -283,8 +283,7 @@ async fn start(
     let weak_driver = Arc::downgrade(&driver);
     let roster = Arc::new(tally_node::roster::Roster::new(move |gateway, block| {
         if let Some(driver) = weak_driver.upgrade() {
-            let date_ms = tally_timing::unix_ms();
-            driver.tell(|machine, now| machine.handle_last_block(now, date_ms, gateway, block));
+            driver.tell(|machine, now| machine.handle_call(now, gateway, block));
         }
     }));
     let for_relays = new_links();

@@ -26,7 +26,7 @@ const ENTRY_LIFE: Duration = RESTART.saturating_mul(2);
 const MAX_ENTRY_BYTES: usize = 1024;
 
 pub struct Roster {
-    hear_of_block: Box<dyn Fn(u32, LastBlock) + Send + Sync>,
+    hear_of_call: Box<dyn Fn(u32, Option<LastBlock>) + Send + Sync>,
     entries: Mutex<BTreeMap<u32, (RosterEntry, Instant)>>,
     leases: Mutex<BTreeMap<u32, Lease>>,
 }
@@ -48,10 +48,10 @@ impl Lease {
 }
 
 impl Roster {
-    /// Each gateway's word on its newest block is passed on as it comes.
-    pub fn new(hear_of_block: impl Fn(u32, LastBlock) + Send + Sync + 'static) -> Self {
+    /// Each call is passed on as it comes, with its gateway's word on its newest block.
+    pub fn new(hear_of_call: impl Fn(u32, Option<LastBlock>) + Send + Sync + 'static) -> Self {
         Self {
-            hear_of_block: Box::new(hear_of_block),
+            hear_of_call: Box::new(hear_of_call),
             entries: Mutex::default(),
             leases: Mutex::default(),
         }
@@ -79,9 +79,7 @@ impl roster_server::Roster for Roster {
             gateway,
             ..request.into_inner()
         };
-        if let Some(block) = entry.last_block.take() {
-            (self.hear_of_block)(gateway, block);
-        }
+        (self.hear_of_call)(gateway, entry.last_block.take());
         if let (Ok(own), Some(from)) = (entry.address.parse::<SocketAddr>(), from)
             && own.ip().is_unspecified()
         {

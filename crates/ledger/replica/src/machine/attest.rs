@@ -128,7 +128,9 @@ impl Replica {
         self.follow_members(now, &block.view);
         let (header, from) = (block.view.header().clone(), paced_from(&block.view));
         let Signed { hash, own, .. } = self.attesting.own[&header.height];
-        self.may_leap |= block.view.register().rulebook().is_some();
+        if block.has_amendment() {
+            self.follow_register(&block.view);
+        }
         (self.timeline).handle_block(block.closed.seen_at, header, from);
         (self.lead).handle_applied(block.closed.position.term, &mut self.timeline);
         (self.attesting.quorum).handle_applied(hash, own, (block, summary));

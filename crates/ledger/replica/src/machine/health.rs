@@ -9,7 +9,7 @@ use tally_timing::{HICCUP, READING_LIFE, SLOWEST_ANSWER};
 use super::{Output, Permit, Replica};
 use crate::{
     rules::{
-        Behind, Clocks, Delays, Freshness, LOOK_EVERY, PeerReport, Reading, STALLED_AFTER,
+        Behind, Callers, Clocks, Delays, Freshness, LOOK_EVERY, PeerReport, Reading, STALLED_AFTER,
         Slowness, Stall,
     },
     wire::{ProgressResponse, Reckoning},
@@ -21,9 +21,13 @@ pub const PROBE_TIMEOUT: Duration = SLOWEST_ANSWER;
 const AWAITS_UPGRADE: &str = "every replica's machine has restarted, so nothing shows how long the \
     outage was. No block is made until the upgrade is finished: run this release on every server, \
     and then `tally upgrade`";
+const AWAITS_GATEWAYS: &str = "every replica's machine has restarted, and no block is made until the \
+    gateways say how long the outage was. Start or reconnect one. If all are lost, revoke one: any order \
+    of the operator's now makes the chain clock leap, which ends the payments that they accepted";
 
 pub struct Health {
     pub clocks: Clocks,
+    pub callers: Callers,
     pub permit: Permit,
     /// The last one that the owner was given.
     issued: Permit,
@@ -49,6 +53,7 @@ impl Health {
     pub fn new(now: Duration, index: u32, height: u64) -> Self {
         Self {
             clocks: Clocks::default(),
+            callers: Callers::default(),
             permit: Permit {
                 height,
                 proved: height,
@@ -111,6 +116,7 @@ impl Replica {
     /// This replica's answer to a probe.
     pub fn progress(&self, now: Duration, date_ms: u64) -> ProgressResponse {
         let own = self.health.slowness.own_report();
+        let chain_clock = (self.timeline.reckoning(now)).or(self.health.clocks.recalled(now));
         ProgressResponse {
             serving_tip: self.serves(now).then_some(self.height()),
             attested: self.attested(),
@@ -118,7 +124,11 @@ impl Replica {
             applied: self.signed(),
             possible_voters: self.log.possible_voters.bits(),
             clock_ms: date_ms,
-            chain_clock: (self.timeline.reckoning(now)).or(self.health.clocks.recalled(now)),
+            chain_clock,
+            gateway_calls: match self.timeline.needs_outage() {
+                true => self.health.callers.own(now),
+                false => Vec::new(),
+            },
             delays_us: own.delays.0.map(|delay| delay.as_micros() as u64).into(),
             distance_us: own.distance.as_micros() as u64,
             resting: own.is_resting,
@@ -160,6 +170,9 @@ impl Replica {
             height: answer.signed.map(|_| answer.attested),
         };
         (health.clocks).handle_reading(now, peer, asked_at, reading);
+        if now < asked_at + READING_LIFE {
+            (health.callers).handle_peers(now, peer, &answer.gateway_calls);
+        }
         if let Some(reckoning) = answer.chain_clock
             && self.is_caught_up
             && now < asked_at + READING_LIFE
@@ -225,7 +238,9 @@ impl Replica {
 
     /// What `tally status` shows. The archive lacks `missing` blocks, and the stores have `alarms`.
     pub fn status(&mut self, now: Duration, missing: u64, alarms: Vec<String>) -> NodeStatus {
-        let doubt = self.lead.awaits_upgrade.then(|| AWAITS_UPGRADE.to_owned());
+        let is_overdue = self.lead.awaits_gateways && self.lead.is_overdue(now);
+        let doubt = self.lead.awaits_upgrade.then_some(AWAITS_UPGRADE);
+        let doubt = (doubt.or(is_overdue.then_some(AWAITS_GATEWAYS))).map(str::to_owned);
         let ready = self.is_ready(now);
         let stall = self.handle_missing(now, missing);
         let stall = doubt.or(stall);

@@ -5,7 +5,8 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use tally_api::pb::LastBlock;
 use tally_consensus::Position;
-use tally_protocol::{Change, Entry, Header};
+use tally_protocol::{Change, Entry, Header, LIFETIME_BLOCKS};
+use tally_timing::RESTART;
 
 use super::{Offer, Output, Replica};
 use crate::rules::{Closer, LOOK_EVERY, NoCredit, Outage, Sequencer, StreamId, Timeline};
@@ -29,11 +30,18 @@ pub struct Lead {
     resume_at: Duration,
     /// The chain clock has to leap, and some server may not know what a leap is.
     pub awaits_upgrade: bool,
+    /// It has to leap, unless a gateway that is yet to call has measured the outage.
+    pub awaits_gateways: bool,
 }
 
 impl Lead {
     pub fn term(&self) -> u64 {
         self.term
+    }
+
+    /// Every gateway that can reach the replicas has called by now.
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        now >= self.elected_at + RESTART
     }
 
     pub fn due_at(&self) -> Option<Duration> {
@@ -87,28 +95,23 @@ impl Replica {
         }
     }
 
-    /// Call it before the stream for a directive is opened: a leader that waits for the first rulebook
-    /// takes no stream until it has seen that.
+    /// Call it before the stream for a directive is opened: a leader that waits to leap takes no stream.
     pub fn handle_coming(&mut self, offer: &Offer) {
-        let amendment = |entry: &Entry| match entry {
-            Entry::Directive(signed) => signed.to_amendment(),
-            Entry::Batch(_) | Entry::Close(_) => None,
-        };
         let is_rulebook = |change: &Change| matches!(change, Change::Rulebook(_));
-        let mut amendments = offer.entries().iter().filter_map(amendment);
-        self.may_leap |=
-            amendments.any(|it| it.officer.is_none() && it.changes.iter().any(is_rulebook));
+        for entry in offer.entries() {
+            if let Entry::Directive(signed) = entry
+                && signed.directive.officer().is_none()
+            {
+                self.has_operators_order = true;
+                self.may_leap |=
+                    (signed.to_amendment()).is_some_and(|it| it.changes.iter().any(is_rulebook));
+            }
+        }
     }
 
-    /// A gateway says how long ago its newest block came.
-    pub fn handle_last_block(
-        &mut self,
-        now: Duration,
-        date_ms: u64,
-        gateway: u32,
-        block: LastBlock,
-    ) {
-        (self.health.clocks).handle_last_block(now, date_ms, gateway, block);
+    /// A gateway has called the roster, and says how long ago its newest block came.
+    pub fn handle_call(&mut self, now: Duration, gateway: u32, block: Option<LastBlock>) {
+        self.health.callers.handle_call(now, gateway, block);
     }
 
     /// The log's next entry, if this replica has checked it as leader.
@@ -117,8 +120,8 @@ impl Replica {
         (self.lead.checked).pop_front_if(|next| is_same(next.to_bytes()))
     }
 
-    pub(super) fn start_leading(&mut self, now: Duration) {
-        self.lead.awaits_upgrade = false;
+    pub(super) fn start_leading(&mut self, now: Duration, date_ms: u64) {
+        (self.lead.awaits_upgrade, self.lead.awaits_gateways) = (false, false);
         if !self.log.leading || self.lead.sequencer.is_some() {
             return;
         }
@@ -141,10 +144,15 @@ impl Replica {
         if lead.is_recalling || !knows_its_closes || now < lead.resume_at {
             return;
         }
-        let outage = (self.health.clocks).outage(now, self.timeline.last(), lead.elected_at);
+        let (last, callers) = (self.timeline.last(), &self.health.callers);
+        let outage = (self.health.clocks.outage(now, last, lead.elected_at)).map(|it| match it {
+            Outage::Unmeasured => callers.outage(now, date_ms, last),
+            measured => measured,
+        });
         let must_leap = self.timeline.needs_outage() && outage == Some(Outage::Unmeasured);
         self.lead.awaits_upgrade = must_leap && !self.may_leap;
-        if self.lead.awaits_upgrade {
+        self.lead.awaits_gateways = must_leap && self.may_spare_payments(now);
+        if self.lead.awaits_upgrade || self.lead.awaits_gateways {
             return;
         }
         if must_leap {
@@ -152,6 +160,17 @@ impl Replica {
         }
         self.lead.sequencer = Closer::new(now, &self.timeline, outage)
             .map(|closer| Sequencer::new(self.index, &self.timeline, closer));
+    }
+
+    /// Whether a gateway that has not called yet may have accepted payments, and measure the outage.
+    fn may_spare_payments(&self, now: Duration) -> bool {
+        // A resume leaps in any case. Otherwise the operator's order counts once the alarm says so.
+        let is_waived = self.has_operators_order
+            && (self.health.permit.hold.is_some() || self.lead.is_overdue(now));
+        // No gateway promises in a ledger's first blocks.
+        self.health.callers.are_awaited(now)
+            && self.timeline.height() > LIFETIME_BLOCKS
+            && !is_waived
     }
 
     pub(super) fn stop_leading(&mut self, now: Duration) {

@@ -95,6 +95,8 @@ pub struct Replica {
     timeline: Timeline,
     /// The authority has signed a rulebook, which it does only once every server can follow one.
     may_leap: bool,
+    /// The operator has given an order since this process started.
+    has_operators_order: bool,
     streams: Streams,
     lead: Lead,
     copying: Copying,
@@ -117,7 +119,8 @@ impl Replica {
             log: Status::default(),
             is_caught_up: false,
             timeline: timeline(now, tip),
-            may_leap: tip.register().rulebook().is_some(),
+            may_leap: false,
+            has_operators_order: false,
             streams: Streams::default(),
             lead: Lead::default(),
             copying: Copying::new(now),
@@ -127,6 +130,7 @@ impl Replica {
             outputs: VecDeque::new(),
             keyring: keyring.clone(),
         };
+        replica.follow_register(tip);
         replica.follow_members(now, tip);
         replica
     }
@@ -151,17 +155,22 @@ impl Replica {
     /// awaited their proofs are dropped, and fetched later like the rest of the gap.
     pub fn handle_installed(&mut self, now: Duration, view: &View) {
         self.timeline = timeline(now, view);
-        self.may_leap |= view.register().rulebook().is_some();
+        self.follow_register(view);
         self.follow_members(now, view);
         self.intake = Intake::new(view.height());
         self.attesting
             .jump_to(self.keyring.majority(), view.height());
     }
 
+    fn follow_register(&mut self, view: &View) {
+        self.may_leap |= view.register().rulebook().is_some();
+        self.health.callers.expected = view.register().gateways();
+    }
+
     /// `date_ms` is this machine's date, in ms since 1970.
     pub fn poll_output(&mut self, now: Duration, date_ms: u64) -> Option<Output> {
         if self.outputs.is_empty() {
-            self.start_leading(now);
+            self.start_leading(now, date_ms);
             self.route_streams(now);
             self.sequence(now, date_ms);
             self.hand_out_blocks();

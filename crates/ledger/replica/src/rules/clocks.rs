@@ -5,7 +5,6 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tally_api::pb::LastBlock;
 use tally_consensus::ReplicaSet;
 use tally_protocol::{CLOCK_TOLERANCE_MS, Header, LIFETIME_BLOCKS};
 use tally_timing::{READING_LIFE, SLOWEST_ANSWER, STALL};
@@ -17,8 +16,6 @@ use crate::wire::Reckoning;
 const READING_LASTS: Duration = READING_LIFE.saturating_mul(2);
 /// In a new network only the first leader may know the time, and it may have lost the lead by a stall.
 const WAIT_FOR_FIRST_LEADER: Duration = STALL.saturating_add(SLOWEST_ANSWER);
-/// A block takes less to reach a gateway, and two dates that are kept right differ by less.
-const SAME_OUTAGE: Duration = STALL;
 
 /// One replica's word on the time.
 #[derive(Clone, Copy, Debug)]
@@ -37,8 +34,6 @@ pub struct Clocks {
     readings: BTreeMap<u32, (Reading, [Duration; 2])>,
     /// From this replica's note, as of some time after its start.
     recalled: Option<(Reckoning, Duration)>,
-    /// What each gateway last said, this replica's date then, and when that was.
-    witnesses: BTreeMap<u32, (Reckoning, u64, Duration)>,
 }
 
 impl Clocks {
@@ -54,33 +49,6 @@ impl Clocks {
 
     pub fn handle_reading(&mut self, now: Duration, peer: u32, asked_at: Duration, said: Reading) {
         self.readings.insert(peer, (said, [asked_at, now]));
-    }
-
-    pub fn handle_last_block(
-        &mut self,
-        now: Duration,
-        date_ms: u64,
-        gateway: u32,
-        block: LastBlock,
-    ) {
-        let reckoning = Reckoning {
-            since_ms: block.clock_ms,
-            now_ms: block.clock_ms.saturating_add(block.age_ms),
-            is_by_date: false,
-        };
-        self.witnesses.insert(gateway, (reckoning, date_ms, now));
-    }
-
-    /// A gateway may be a thief's, and a date may be wrong. So an outage counts only if both give its length.
-    fn witnessed(&self, now: Duration, last: &Header) -> Option<Duration> {
-        let agreed = |&(reckoning, date_ms, at): &(Reckoning, u64, Duration)| {
-            let Outage::Measured(measured) = Outage::since(last.clock(), [reckoning]) else {
-                return None;
-            };
-            let by_date = Duration::from_millis(date_ms.checked_sub(last.time_ms)?);
-            (measured.abs_diff(by_date) <= SAME_OUTAGE).then(|| measured + (now - at))
-        };
-        self.witnesses.values().filter_map(agreed).max()
     }
 
     /// By the note from before the start.
@@ -112,16 +80,7 @@ impl Clocks {
             true => (self.recent(now).filter(is_final).count(), self.members),
             false => (self.recent(now).count(), self.majority),
         };
-        match outage {
-            Outage::Measured(_) => Some(outage),
-            Outage::Unmeasured if heard + 1 < quorum => None,
-            Outage::Unmeasured => match self.witnessed(now, last) {
-                Some(length) => Some(Outage::Measured(length)),
-                // A gateway that has kept running calls within this time. None promises in the first blocks.
-                None if now < elected_at + READING_LIFE && last.height > LIFETIME_BLOCKS => None,
-                None => Some(outage),
-            },
-        }
+        (outage != Outage::Unmeasured || heard + 1 >= quorum).then_some(outage)
     }
 
     fn recent(&self, now: Duration) -> impl Iterator<Item = (Reading, [Duration; 2])> {

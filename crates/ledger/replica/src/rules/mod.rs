@@ -1,6 +1,7 @@
 //! The rules of which the [machine](crate::machine) is made, each with no clock, socket or file.
 
 mod admission;
+mod callers;
 mod clocks;
 mod closer;
 mod copying;
@@ -13,6 +14,7 @@ mod stall;
 mod timeline;
 
 pub use admission::{Admission, MAX_UNPROVED_BLOCKS, NoCredit, StreamId};
+pub use callers::Callers;
 pub use clocks::{Clocks, Reading};
 pub use closer::{Closer, PoolWait};
 pub use copying::Copying;

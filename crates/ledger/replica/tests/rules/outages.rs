@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use tally_api::pb::LastBlock;
-use tally_consensus::ReplicaSet;
 use tally_protocol::{ChainTime, Header, testing::TestNetwork};
 use tally_replica::{
-    rules::{ClockNote, Clocks, Outage, Uptime},
+    rules::{Callers, ClockNote, Outage, Uptime},
     wire::Reckoning,
 };
 
@@ -72,28 +71,65 @@ fn an_older_replicas_guess_from_its_date_is_not_used() {
     assert_eq!(Outage::since(LAST_MS.into(), guess), Outage::Unmeasured);
 }
 
-#[test]
-fn a_gateway_measures_an_outage_only_if_the_date_agrees() {
-    let last = Header {
+const SECOND: Duration = Duration::from_secs(1);
+
+fn last_block() -> Header {
+    Header {
         height: 1000,
         clock_ms: LAST_MS,
         time_ms: 100 * DAY_MS,
         ..TestNetwork::default().genesis.header()
-    };
+    }
+}
+
+fn aged(age_ms: u64) -> Option<LastBlock> {
+    Some(LastBlock {
+        clock_ms: LAST_MS,
+        age_ms,
+    })
+}
+
+fn expecting(gateways: u32) -> Callers {
+    let mut callers = Callers::default();
+    callers.expected = (0..gateways).collect();
+    callers
+}
+
+#[test]
+fn a_gateway_measures_an_outage_only_if_the_date_agrees() {
+    let last = last_block();
     let outage = |age_ms, by_date_ms| {
-        let (mut clocks, now) = (Clocks::default(), Duration::from_secs(5));
-        clocks.handle_members(ReplicaSet::from_bits(1));
-        assert_eq!(clocks.outage(now, &last, now), None, "it waits for a call");
-        let block = LastBlock {
-            clock_ms: LAST_MS,
-            age_ms,
-        };
-        clocks.handle_last_block(now, last.time_ms + by_date_ms, 0, block);
-        clocks.outage(now, &last, Duration::ZERO).unwrap()
+        let mut callers = expecting(1);
+        assert!(callers.are_awaited(SECOND));
+        callers.handle_call(SECOND, 0, aged(age_ms));
+        assert!(!callers.are_awaited(SECOND));
+        callers.outage(SECOND, last.time_ms + by_date_ms, &last)
     };
-    let measured = Outage::Measured(Duration::from_secs(30));
-    assert_eq!(outage(30_000, 30_500), measured);
+    assert_eq!(outage(30_000, 30_500), Outage::Measured(30 * SECOND));
     for (age_ms, by_date_ms) in [(DAY_MS, 30_000), (1000, 30_000), (30_000, DAY_MS)] {
         assert_eq!(outage(age_ms, by_date_ms), Outage::Unmeasured);
     }
+}
+
+#[test]
+fn a_leap_waits_for_the_first_gateway_however_late_and_then_for_a_while_for_the_rest() {
+    let (mut callers, late) = (expecting(3), 3600 * SECOND);
+    assert!(callers.are_awaited(late));
+    callers.handle_call(late, 0, None);
+    callers.handle_call(late + 9 * SECOND, 1, None);
+    assert!(callers.are_awaited(late + 9 * SECOND));
+    assert!(!callers.are_awaited(late + 10 * SECOND));
+    callers.handle_call(late + 9 * SECOND, 2, None);
+    assert!(!callers.are_awaited(late + 9 * SECOND));
+}
+
+#[test]
+fn a_gateway_that_reaches_only_a_follower_counts_and_so_does_its_word_before_a_restart() {
+    let (last, mut follower, mut leader) = (last_block(), expecting(1), expecting(1));
+    follower.handle_call(SECOND, 0, aged(30_000));
+    follower.handle_call(2 * SECOND, 0, None);
+    leader.handle_peers(7 * SECOND, 1, &follower.own(3 * SECOND));
+    assert!(!leader.are_awaited(7 * SECOND) && leader.own(7 * SECOND).is_empty());
+    let outage = leader.outage(8 * SECOND, last.time_ms + 33_000, &last);
+    assert_eq!(outage, Outage::Measured(33 * SECOND));
 }
