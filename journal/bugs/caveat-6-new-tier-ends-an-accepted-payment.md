@@ -27,15 +27,22 @@ Each gateway names the others whose journals may have jobs. If one of those does
 | Announce the rulebook in the register, and check witnesses under both | A new format, a second check, and a bound on a promise's length |
 | Prove a promised job under its old rulebook | The ledger would have to trust a gateway's word on which jobs are old |
 
-## What it does not cover
+## What the first fix missed
 
-- Revoking an officer changes the rulebook at once, since that answers a theft. It can end an accepted payment that relies on that officer's certificate.
-- By reading: a dispatcher remembers a queued job's check. A copy that reaches a second gateway after the pause, while the first is still queued from before it, can be promised on the old check.
+All three were found by reading.
+
+| Gap | Fix |
+|---|---|
+| Revoking an officer changed the rulebook at once | Its key is still revoked at once, and the rulebook then waits like any other. `--now` is for a theft, where ending those payments is the point |
+| A dispatcher remembers a queued job's check, so a copy at a second gateway could be promised on it after the pause | A copy is not told of a check from before the rulebook changed. It is answered when it commits |
+| A payment from after the pause was promised with its ancestors from before it | The pause counts for every ancestor that is not promised yet |
 
 ## Test
 
 `new_tiers_wait_for_the_accepted_payments_that_they_would_refuse`, end to end, and `a_pause_tells_of_open_promises_and_no_job_from_before_its_end_is_promised` among the gateway's.
+For the gaps, `the_end_of_an_officers_certificates_waits_for_accepted_payments_too` and the dispatcher's `a_copy_is_not_told_of_a_check_that_was_made_under_an_earlier_rulebook`.
 
 ## Cost
 
 In an overload the command takes as long as the promised queue. Nobody hears `accepted` meanwhile, nor for 5 s afterwards.
+A revoked officer's certificates count for that long too, and while a gateway does not answer, unless the operator gives `--now`.

@@ -26,6 +26,8 @@ pub enum Command {
         /// The key is not in `list`, because the copy of the operator's folder that issued it was never imported.
         #[arg(long)]
         issued_elsewhere: bool,
+        #[command(flatten)]
+        timing: crate::tier::Timing,
     },
     /// Replace a key that may have been stolen, while payments go on.
     Replace(crate::replace::Args),
@@ -113,7 +115,8 @@ pub async fn run(args: Args) -> Result<()> {
         Command::Revoke {
             name_or_key,
             issued_elsewhere,
-        } => revoke(folder, name_or_key.trim(), issued_elsewhere).await,
+            timing,
+        } => revoke(folder, name_or_key.trim(), issued_elsewhere, timing).await,
     }
 }
 
@@ -239,7 +242,12 @@ async fn list(operator: &Operator) -> Result<()> {
 }
 
 /// Nothing undoes a revocation, so it does not wait for another command.
-async fn revoke(folder: &OperatorFolder, name_or_key: &str, issued_elsewhere: bool) -> Result<()> {
+async fn revoke(
+    folder: &OperatorFolder,
+    name_or_key: &str,
+    issued_elsewhere: bool,
+    timing: crate::tier::Timing,
+) -> Result<()> {
     if let Ok(node) = name_or_key.parse::<Peer>()
         && node.role == Role::Dispatcher
     {
@@ -277,7 +285,7 @@ async fn revoke(folder: &OperatorFolder, name_or_key: &str, issued_elsewhere: bo
     }
     if operator.lists_revoked_officer()? {
         let why = "the revocation holds, but the officer's certificates still count";
-        operator.mend_rulebook().await.context(why)?;
+        (timing.run(&operator, operator.mend_rulebook()).await).context(why)?;
         println!("Accounts whose certificate a revoked officer issued are now in the base tier.");
     }
     Ok(())

@@ -51,18 +51,22 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Timing {
-    /// Do not wait for the payments that gateways have called accepted. The new rules may end them.
+    /// Change the tiers or their officers without waiting for accepted payments, which that may end.
     #[arg(long)]
     now: bool,
 }
 
 impl Timing {
-    async fn run(
+    pub async fn run<T>(
         &self,
         operator: &Operator,
-        order: impl Future<Output = Result<u64>>,
-    ) -> Result<u64> {
-        let say = || eprintln!("Waiting for the payments that gateways have called accepted.");
+        order: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let say = || {
+            eprintln!(
+                "Waiting for the payments that gateways have called accepted. --now does not wait."
+            )
+        };
         match self.now {
             true => order.await,
             false => operator.between_promises(say, order).await,

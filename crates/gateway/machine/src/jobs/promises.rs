@@ -64,7 +64,12 @@ impl<C: Caller> Jobs<C> {
         // The kernel does not check the era that an approval names.
         let has_known_era =
             job.intent.newest_era <= Some(self.keyring.era_of(chain.tip().next_position()));
-        let is_from_a_pause = !job.is_promised() && Some(job.arrived) < self.paused_until;
+        // Its check, or an ancestor's, may have been of the old rules.
+        let is_from_a_pause = self.paused_until.is_some_and(|until| {
+            let line = self.line(id).map(|it| &self.table[it]);
+            line.take_while(|it| !it.is_promised())
+                .any(|it| it.arrived < until)
+        });
         let obstacle = (self.obstacle(chain, now)).or(is_from_a_pause.then_some(Obstacle::Paused));
         let is_sure =
             is_checked && is_in_time && has_known_era && !is_lone_claim && obstacle.is_none();

@@ -22,8 +22,12 @@ const WORTH_A_LATE_CHECK: Duration = SLOWEST_ANSWER.saturating_mul(2);
 impl Dispatcher {
     /// A caller wants to hear when this job has passed.
     pub fn handle_check_wanted(&mut self, now: Time, key: JobKey, caller: Call) {
-        match self.jobs.get(&key).map(|entry| entry.check) {
-            Some(Check::Passed) => self.tell_gateway(caller.link, Message::Checked(caller.job)),
+        match self.jobs.get(&key).map(|it| (it.check, it.admitted)) {
+            // Its gateway would promise what the new rules may refuse. Its proof will tell.
+            Some((Check::Passed, admitted)) if Some(admitted) <= self.rules_changed => {}
+            Some((Check::Passed, _)) => {
+                self.tell_gateway(caller.link, Message::Checked(caller.job))
+            }
             _ => self.want_check(now, key),
         }
     }

@@ -119,6 +119,8 @@ pub struct Dispatcher {
     barred: BTreeMap<String, (Time, &'static str)>,
     revoked: HashSet<PublicKey>,
     requirements: Requirements,
+    /// When their rulebook was last replaced.
+    rules_changed: Option<Time>,
     /// Theirs. A later one may have fewer amendments.
     chain_of_requirements: u64,
     others: BTreeMap<u32, wire::Address>,
@@ -204,6 +206,7 @@ impl Dispatcher {
             barred: BTreeMap::new(),
             revoked: HashSet::default(),
             requirements: Requirements::default(),
+            rules_changed: None,
             chain_of_requirements: 0,
             others: BTreeMap::new(),
             last_idle: Time::ZERO,

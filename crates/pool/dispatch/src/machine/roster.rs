@@ -189,6 +189,11 @@ impl Dispatcher {
             self.turn_away(now, link, OUTDATED, Dismissal::Unwelcome);
         }
         self.proofs.retain(|_, made| !requirements.lacks(&made.key));
+        if self.requirements.rulebook.is_some()
+            && self.requirements.rulebook != requirements.rulebook
+        {
+            self.rules_changed = Some(now);
+        }
         (self.chain_of_requirements, self.requirements) = (chain, requirements);
         self.fill_slots(now);
         true

@@ -381,3 +381,28 @@ fn promised_twins_that_come_from_a_dead_dispatcher_share_proofs_in_any_order() {
         }
     }
 }
+
+#[test]
+fn a_copy_is_not_told_of_a_check_that_was_made_under_an_earlier_rulebook() {
+    use tally_protocol::{Requirements, Rulebook};
+
+    let mut pool = Pool::new(1, 1);
+    (0..50).for_each(|number| pool.ask(payment(number)));
+    for (caller, serial) in [(100, 1), (101, 1), (102, 2)] {
+        let requirements = Requirements {
+            rulebook: Some(Rulebook {
+                serial,
+                ..Rulebook::FIRST
+            }),
+            ..Requirements::default()
+        };
+        pool.input(|machine, now| _ = machine.handle_requirements(now, 0, requirements));
+        let mut copy = payment(100);
+        (copy.caller, copy.check) = (crate::pool::call(caller), true);
+        pool.ask(copy);
+        pool.run(2 * PROOF);
+        assert_eq!(pool.checked.contains(&caller), serial == 1, "{caller}");
+    }
+    pool.run(60 * PROOF);
+    assert!(matches!(pool.answer(102), Some(Answer::Proved(_))));
+}
