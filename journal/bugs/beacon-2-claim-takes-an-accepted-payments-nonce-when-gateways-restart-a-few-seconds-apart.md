@@ -1,6 +1,6 @@
 # beacon-2: a claim took an accepted payment's nonce when gateways restarted seconds apart
 
-**This is fixed for a gateway that is back within 30 s, and open beyond that.**
+**This is fixed while the gateway or its standby is back with its disk within 30 s, or a third has kept running. It is open beyond that.**
 
 ## Found by
 
@@ -14,15 +14,26 @@ Five payments were accepted, and every gateway was killed. Theirs started 3 s af
 
 Holds are only in memory. A gateway that had started held claims back for one second, whether or not it had heard what its peers' journals held.
 
-## Fix
+## The first fix
 
 A claim with no payment on it waits while any peer's journal is unknown, in the sense of [beacon-1](beacon-1-accepted-payment-loses-to-an-earlier-rival-that-a-returning-gateway-kept.md). It also waits for a gone gateway's hold on its own nonce, unless a standby has taken that job up.
 A gateway announces the holds of its journal as it takes them up, and says until then that it has more.
 
+That wait ended after 30 s, so that one lost gateway would not stop every claim. With theirs 40 s late, the five claims won again.
+
+## The second fix
+
+[Standbys now write their copies](../standbys-on-disk.md), so the payments of one absent gateway are named, and commit, without it.
+Claims wait with no timer for a nonce whose hold is known, and for a gateway that runs behind a cut and has jobs. An alarm names the gateways to start or revoke.
+
 ## What is left
 
-The wait ends after 30 s. Without a bound, one gateway that never returns from a power cut would stop every claim in the network for an hour, to guard a race between two devices of one account.
-Nothing that runs knows which nonces the absent journal holds. Standbys that journal their copies would know, unless they are away too. That doubles the writes, and was not built.
+If every gateway restarts, and the standby is away too or has lost its disk, nothing that runs knows of the payment. After 30 s a claim can take its nonce.
+
+A rule that closed the first case was built, and passed its test: with two unknown journals, claims waited until one gateway was started or revoked, or for an hour. It was taken out again. Two spare gateways or a lost zone would have stopped every claim after a power cut,
+and a shop whose capture misses its hold's end loses money, which this race never does.
+
+The fix that is left to try is for every gateway to write every hold before it heeds it. That puts each gateway's disk on the way to every `accepted`. There was no time to build it.
 
 ## A wrong first try
 
@@ -30,8 +41,11 @@ At first claims waited for every hold of a gone gateway. `a_hold_ends_with_its_j
 
 ## Test
 
-`a_claim_waits_for_a_gateway_that_restarts_later_than_the_rest_but_not_for_ever`, in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs). The case among the known issues shows what is left.
+`a_claim_waits_for_a_gateway_that_restarts_later_than_the_rest_but_not_for_ever`, in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs). For the second fix, in [absences.rs](../../crates/gateway/machine/tests/rules/absences.rs):
+`a_payment_commits_from_its_standbys_disk_if_all_restart_and_its_gateway_stays_away` and `a_gateway_that_restarts_behind_a_cut_sends_no_claim_while_that_peer_has_promises`.
+`a_claim_takes_no_nonce_that_only_two_absent_gateways_know_to_be_promised` is expected to fail, and shows what is left.
 
 ## Cost
 
 After every gateway has restarted, claims commit only once the last is back, or after 30 s. Payments do not wait, and they take their notes along.
+A claim for a nonce that an absent gateway holds waits until that job's time is over.

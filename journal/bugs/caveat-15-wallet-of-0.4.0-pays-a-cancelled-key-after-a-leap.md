@@ -17,3 +17,5 @@
 | Do not leap | A payment then commits after its user gave up, on every wallet |
 
 So a server that lets wallets of 0.5.0 pay after a leap also lets this try through. The fix is in the wallet, and has been since 0.5.0.
+
+**It shares no cause with [juniper-4](juniper-4-clock-leaps-past-accepted-payments-if-gateways-reconnect-seconds-late.md).** That was a leap which a running gateway could have spared. Here the gateways restart too, so the leap is right, and only the old wallet's reading of it is wrong.

@@ -22,15 +22,20 @@ A promise takes a standby, which has its hold. So a gateway now keeps what it kn
 | Believe any one peer that doubted too | Two others may have gone on together |
 | Ask the rosters when the absent one last called | They forget old entries, and all of them at a restart, so a missing entry proves nothing |
 
-## What is left
+That left two cases. With two gateways away, or one away and a revoked one still listed, the wait was as before. And a journal that had outlived its hour was never told as settled, so each restart cost another hour.
 
-- With two gateways away, the wait is as before. So it is with one away and a revoked one that is still listed, since that one may have stood by before it was revoked.
-- By reading: an unknown journal that has outlived its hour is never told as settled, so a gateway that restarts later waits for its own hour. Revoking the absent gateway ends that.
+## The second fix
+
+A roster now says how long it has run, and when every gateway last called in that time. So a missing entry does prove something. A gateway promises only within a lease of a majority's answers.
+If a majority has had no call from the absent one since before this gateway lost touch, the doubt ends, however many are away. The hour counts from that last call too, and a journal that outlives it is settled.
+
+The first rule stays, for a cut in which most replicas have restarted. If they have, and two gateways are away, nothing shows whether those two ran meanwhile. Waiting is then right, and the alarm names them.
 
 ## Test
 
 In [absences.rs](../../crates/gateway/machine/tests/rules/absences.rs), `a_cut_from_the_replicas_beside_a_stopped_gateway_stops_neither_claims_nor_promises`. `gateways_that_were_cut_off_promise_nothing_if_an_absent_one_may_have_had_a_standby` guards the first two options above.
+For the second fix, `the_rosters_tell_gateways_that_were_cut_off_that_two_absent_ones_have_not_been_back` and `the_hour_for_an_absent_gateway_counts_from_its_last_call_and_is_not_waited_twice`.
 
 ## Cost
 
-One more list in a bulletin, which is empty while every gateway runs.
+One more list in a bulletin, which is empty while every gateway runs, and likewise in a roster's answer.

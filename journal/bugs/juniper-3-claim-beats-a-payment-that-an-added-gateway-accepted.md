@@ -1,7 +1,5 @@
 # juniper-3: a claim beat a payment that an added gateway had accepted
 
-**This is open. No fix was built, for lack of time to test one.**
-
 ## Found by
 
 A model that tested the fixes for `accepted`. It is a part of [beacon-2](beacon-2-claim-takes-an-accepted-payments-nonce-when-gateways-restart-a-few-seconds-apart.md) that its fix missed.
@@ -12,17 +10,23 @@ A gateway was added with `credential issue gateway`, and accepted five payments.
 
 ## Cause
 
-By reading: a gateway waits only for the journals of peers that it has met, in its `node.toml` or in a roster. Rosters are in the replicas' memory, and forget after 20 s. So the restarted gateways did not know that the added one existed. They could also say `accepted` without it.
+A gateway waited only for the journals of peers that it had met, in its `node.toml` or in a roster. Rosters are in the replicas' memory, and forget after 20 s. So the restarted gateways did not know that the added one existed. They could also say `accepted` without it.
 
-## Options
+## Fix
 
-| Option | What it needs |
+The feed of blocks now carries the numbers of the register's gateways, beside its other requirements. A gateway thus knows every other from its first block, whether or not it has an address for it.
+One that is issued while this gateway is in touch can have promised nothing, so issuing pauses no promise. One that only the register has named is forgotten when it is revoked, which also serves a drill.
+
+| Option that was not built | Why not |
 |---|---|
-| Count the charter's `added_gateways` as unknown journals | An entry has the wallets' address and a datagram key, and no index, while peers are known by index. Bulletins would have to carry the key, and those of 0.5.0 do not. Word that a journal is settled would have to name keys too, or a gateway that was issued and never started would end `accepted` for an hour after each restart |
-| Keep the peers that were met on disk, beside the journal | It reuses every rule, since a promise is made only once each running gateway has met its maker. It misses a gateway that was down meanwhile or has a new disk. Revoked gateways must leave the list, and a drill's copy must not dial the original's |
-
-The second looks smaller. The last change to these rules caused [juniper-1](juniper-1-one-gateway-that-restarts-without-the-replicas-stops-claims-and-accepted-everywhere.md) and [juniper-2](juniper-2-short-cut-while-a-gateway-is-stopped-ends-accepted-for-an-hour.md), so either needs tests of what it costs beside an absent gateway.
+| Count the charter's `added_gateways` | An entry has no number, and peers are known by number |
+| Keep the peers that were met on disk | It misses a gateway that was down meanwhile, or has a new disk |
+| Have the rosters name the register's gateways | An answer is in no order with the blocks, so "issued while in touch" could not be told |
 
 ## Test
 
-The case among the known issues.
+`a_gateway_that_only_the_register_names_is_waited_for_unless_it_was_issued_meanwhile` in [absences.rs](../../crates/gateway/machine/tests/rules/absences.rs), and end to end `a_restarted_standby_knows_of_an_unlisted_gateway_that_stays_away_and_commits_its_payments`.
+
+## Cost
+
+A gateway that was issued and never started counts as away after every other has restarted together, as one that `init` made always did. The alarm names it.

@@ -2,15 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use tally_api::pb::RosterEntry;
+use tally_api::pb::{RosterEntries, RosterEntry};
 use tally_gateway_machine::{RosterAnswer, limits::ROSTER_PERIOD};
 
 use crate::network::Node;
 use crate::setting::Time;
 use crate::world::World;
 
-/// The time of the last call, by replica and then by gateway.
-pub type Rosters = BTreeMap<usize, BTreeMap<u32, Time>>;
+/// By replica, from its first call since it started.
+pub type Rosters = BTreeMap<usize, Roster>;
+
+pub struct Roster {
+    started: Time,
+    /// By gateway: when it last called, and whether it had promises.
+    calls: BTreeMap<u32, (Time, bool)>,
+}
 
 impl World {
     pub fn keep_calling_rosters(&mut self, index: usize) {
@@ -25,18 +31,32 @@ impl World {
     fn call_roster(&mut self, index: usize, replica: usize) {
         let (from, to) = (Node::Gateway(index), Node::Replica(replica));
         let asked = self.epoch + self.net.now;
+        let has_promises = self.gateways[index].machine.figures(asked).has_promises;
         self.net.post(from, to, "", move |world| {
-            let (now, roster) = (world.net.now, world.rosters.entry(replica).or_default());
-            roster.insert(index as u32, now);
-            let entries = Vec::from_iter(roster.iter().map(|(gateway, at)| RosterEntry {
-                gateway: *gateway,
-                silent_ms: Some((now - *at).as_millis() as u32),
-                ..RosterEntry::default()
-            }));
+            let now = world.net.now;
+            let roster = world.rosters.entry(replica).or_insert(Roster {
+                started: now,
+                calls: BTreeMap::new(),
+            });
+            roster.calls.insert(index as u32, (now, has_promises));
+            let ms_since = |then: Time| Some((now - then).as_millis() as u32);
+            let entries =
+                Vec::from_iter(roster.calls.iter().map(|(&gateway, &(at, has_promises))| {
+                    RosterEntry {
+                        gateway,
+                        silent_ms: ms_since(at),
+                        has_promises,
+                        ..RosterEntry::default()
+                    }
+                }));
             let answer = RosterAnswer {
                 replica,
                 asked,
-                entries,
+                roster: RosterEntries {
+                    entries,
+                    former: Vec::new(),
+                    running_ms: ms_since(roster.started),
+                },
             };
             world.net.post(to, from, "", move |world| {
                 world.tell_gateway(index, |it, now| it.handle_roster(now, &answer))

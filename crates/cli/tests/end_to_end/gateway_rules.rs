@@ -241,6 +241,23 @@ async fn new_tiers_wait_for_the_accepted_payments_that_they_would_refuse() {
 }
 
 #[tokio::test]
+async fn a_restarted_standby_knows_of_an_unlisted_gateway_that_stays_away_and_commits_its_payments()
+{
+    let network = with_one_slot().await;
+    let payments = chain(&network, &mut network.account(), 3).await;
+    accept_before_an_outage(&network, &payments).await;
+    let [away, standby] = [0, 1].map(Peer::gateway);
+    [standby, away].into_iter().for_each(|it| network.kill(it));
+    // As if the other had been added after this folder was written.
+    let mut folder = network.folder(standby).unwrap();
+    folder.config.gateways[0].clear();
+    folder.save_config().unwrap();
+    network.start(standby).unwrap();
+    commits_after_the_outage(&network, 1, &payments[2]).await;
+    assert_eq!(network.status(standby).await.unwrap().details["peers"], 1);
+}
+
+#[tokio::test]
 async fn a_stopping_gateway_stays_until_another_has_its_accepted_payments() {
     let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;

@@ -23,6 +23,7 @@ pub struct Block {
     pub(crate) rejected: Vec<(IntentId, Rejection)>,
     pub(crate) revoked: Vec<PublicKey>,
     pub(crate) requirements: Option<Requirements>,
+    pub(crate) gateways: Vec<u32>,
     pub(crate) leader: Option<u32>,
     /// Absent if the feed left them out.
     pub(crate) notes: Option<Notes>,
@@ -49,6 +50,7 @@ impl Block {
             rejected: summary.rejected,
             revoked: summary.revoked,
             requirements: summary.requirements,
+            gateways: summary.gateways,
             leader: summary.leader,
             notes,
         })

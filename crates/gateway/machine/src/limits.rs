@@ -122,8 +122,9 @@ pub const ROSTER_MEMORY: Duration = part(ROSTER_PERIOD, 3, 1);
 pub const ORPHANED_HOLD: Duration = part(PEER_SILENCE, 3, 1);
 /// The operator renews it until a new rulebook is in a block. Every dispatcher in use has that before it ends.
 pub const PROMISES_PAUSE: Duration = part(STALL, 5, 2);
-/// Claims wait this long for an absent gateway whose journal may hold their nonces. Machines that lost
-/// power together are back within it, and one that never returns must not stop every claim.
+/// Claims wait this long for an absent gateway whose journal is unknown, in case its standby is away too.
+/// Machines that lost power together are back within it. A capture or a claim that waited for longer
+/// could miss its window.
 pub const CLAIMS_WAIT: Duration = part(tally_timing::RESTART, 3, 1);
 /// A gateway that could not say "accepted" for this long raises an alarm. Strays last for about 70 s
 /// when blocks are at their longest.

@@ -122,7 +122,7 @@ pub struct RosterAnswer {
     pub replica: usize,
     /// When the call was made.
     pub asked: Instant,
-    pub entries: Vec<pb::RosterEntry>,
+    pub roster: pb::RosterEntries,
 }
 
 /// Names one opening of a stream, so that word from an abandoned one is ignored.
@@ -191,6 +191,12 @@ pub struct Figures {
     pub lacks_standby: bool,
     /// Why nobody is told "accepted", and for how long nobody could be.
     pub obstacle: Option<(Obstacle, Duration)>,
+    /// The gateways whose journals may have jobs that this one cannot name.
+    pub unknown_journals: Vec<u32>,
+    /// Those that claims have long been waiting for.
+    pub claims_wait_for: Vec<u32>,
+    /// Its journal has jobs.
+    pub has_promises: bool,
     /// Accepted jobs would be lost if it stopped now.
     pub holds_last_copies: bool,
     /// The other gateways that it knows of.

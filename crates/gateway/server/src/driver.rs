@@ -112,7 +112,7 @@ impl Driver {
         let links = || folder.tls.replica_links(&folder.replica_places());
         let pool_inbox = inbox.clone();
         let streams = Streams::new(folder, inbox.clone())?;
-        let peers = Peers::new(folder, &inbox)?;
+        let peers = Peers::new(folder, &inbox, &watched)?;
         let home = threads::home();
         let _links_at_home = home.enter();
         let link = PoolLink::spawn(folder, move |events| {
@@ -251,7 +251,7 @@ impl Driver {
             Input::Pause(reply) => _ = reply.send(machine.pause_promises(now)),
             Input::Listed(entries) => self.meet(now, &entries),
             Input::Roster(answer) => {
-                self.meet(now, &answer.entries);
+                self.meet(now, &answer.roster.entries);
                 self.machine.handle_roster(now, &answer);
             }
             Input::Bulletin(from, bulletin, _room) => machine.handle_bulletin(now, from, bulletin),

@@ -17,10 +17,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use tally_api::pb::tally_server::SERVICE_NAME;
 use tally_gateway_machine::{
-    Figures, Unfit,
+    Figures, Obstacle, Unfit,
     limits::{LONGEST_OBSTACLE, TICK},
 };
-use tally_node::{NodeFolder, NodeStatus, serve_gateway, status, threads};
+use tally_node::{NodeFolder, NodeStatus, Peer, serve_gateway, status, threads};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::{
     sync::watch,
@@ -140,13 +140,26 @@ fn node_status(figures: &Figures, is_retired: bool) -> NodeStatus {
     let is_revoked = is_retired || figures.unfit == Some(Unfit::Revoked);
     let state = state(figures);
     let lasting = (figures.obstacle).filter(|(_, lasted)| *lasted >= LONGEST_OBSTACLE);
-    let obstacle = lasting.map(|(why, _)| format!("it can call no payment accepted: {why}"));
+    let way_out = |gateways: &[u32]| {
+        let names = Vec::from_iter(gateways.iter().map(|it| Peer::gateway(*it).to_string()));
+        format!("Start, reconnect or revoke {}", names.join(", "))
+    };
+    let obstacle = lasting.map(|(why, _)| match why {
+        Obstacle::UnknownJournal => format!("{why}. {}", way_out(&figures.unknown_journals)),
+        _ => why.to_string(),
+    });
+    let obstacle = obstacle.map(|why| format!("it can call no payment accepted: {why}"));
+    let claims = (!figures.claims_wait_for.is_empty()).then(|| {
+        let why = "claims wait, since another gateway may have accepted payments for their nonces";
+        format!("{why}. {}", way_out(&figures.claims_wait_for))
+    });
     NodeStatus {
         ready: state == SERVING && figures.usable_replicas > 0,
         state: state.to_owned(),
         height: figures.height,
         alarm: is_revoked
             .then(|| "its key is revoked".to_owned())
+            .or(claims)
             .or(obstacle),
         details: serde_json::json!({
             "refusing_because": figures.unfit.map(|why| why.to_string()),

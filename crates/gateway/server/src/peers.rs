@@ -10,7 +10,7 @@ use tally_api::pb::{
     standby_server::{self, StandbyServer},
 };
 use tally_gateway_machine::{
-    RosterAnswer,
+    Figures, RosterAnswer,
     limits::{ROSTER_PERIOD, TICK},
 };
 use tally_node::{NodeFolder, Peer, Role, Tls, threads};
@@ -50,7 +50,11 @@ pub(crate) struct Peers {
 
 impl Peers {
     /// Every gateway that is found comes to the inbox, at once if node.toml lists it.
-    pub fn new(folder: &NodeFolder, inbox: &Inbox) -> Result<Self> {
+    pub fn new(
+        folder: &NodeFolder,
+        inbox: &Inbox,
+        figures: &watch::Receiver<Figures>,
+    ) -> Result<Self> {
         let config = &folder.config;
         let entry = |(gateway, address): (u32, &String)| RosterEntry {
             gateway,
@@ -81,6 +85,7 @@ impl Peers {
                 channel,
                 own.clone(),
                 last_block.subscribe(),
+                figures.clone(),
                 inbox.clone(),
             ));
         }
@@ -140,6 +145,7 @@ async fn keep_asking(
     channel: Channel,
     mut own: RosterEntry,
     last_block: watch::Receiver<Option<(u64, Instant)>>,
+    figures: watch::Receiver<Figures>,
     inbox: Inbox,
 ) {
     let mut client = RosterClient::new(channel);
@@ -150,11 +156,12 @@ async fn keep_asking(
             clock_ms,
             age_ms: came.elapsed().as_millis() as u64,
         });
+        own.has_promises = figures.borrow().has_promises;
         if let Ok(Ok(answer)) = timeout(SLOWEST_ANSWER, client.exchange(own.clone())).await {
             _ = inbox.send(Input::Roster(RosterAnswer {
                 replica,
                 asked,
-                entries: answer.into_inner().entries,
+                roster: answer.into_inner(),
             }));
         }
         next_call.await;

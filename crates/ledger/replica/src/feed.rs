@@ -32,6 +32,7 @@ struct Recent {
     newest: u64,
     revoked: Bytes,
     requirements: Bytes,
+    gateways: Vec<u32>,
     /// Rises to end every stream.
     generation: u64,
 }
@@ -75,22 +76,29 @@ pub fn summarize(block: &AppliedBlock) -> BlockSummary {
         changes.extend_from_slice(bytemuck::bytes_of(&row));
         notes.extend_from_slice(intent.output_bytes());
     }
+    let (requirements, gateways) = match block.has_amendment() {
+        true => of_register(&block.view),
+        false => Default::default(),
+    };
     BlockSummary {
         accepted: Bytes::copy_from_slice(bytemuck::cast_slice(accepted)),
         rejected: encode(&rejected).into(),
         revoked: pack(block.revoked()),
-        requirements: match block.has_amendment() {
-            true => requirements(&block.view),
-            false => Bytes::new(),
-        },
+        requirements,
+        gateways,
         changes: changes.into(),
         notes: notes.into(),
         ..BlockSummary::default()
     }
 }
 
-fn requirements(view: &View) -> Bytes {
-    encode(&Requirements::of(view.register())).into()
+/// Its requirements, and its gateways.
+fn of_register(view: &View) -> (Bytes, Vec<u32>) {
+    let requirements = encode(&Requirements::of(view.register()));
+    (
+        requirements.into(),
+        Vec::from_iter(view.register().gateways()),
+    )
 }
 
 fn pack(keys: impl Iterator<Item = PublicKey>) -> Bytes {
@@ -105,7 +113,7 @@ impl Feed {
                 recent.revoked = pack(view.revoked().copied());
             }
             if recent.summaries.is_empty() || !summary.requirements.is_empty() {
-                recent.requirements = requirements(view);
+                (recent.requirements, recent.gateways) = of_register(view);
             }
             recent.push(view.height(), summary);
         });
@@ -121,6 +129,7 @@ impl Feed {
             }
             if !summary.requirements.is_empty() {
                 recent.requirements = Bytes::copy_from_slice(&summary.requirements);
+                recent.gateways.clone_from(&summary.gateways);
             }
             recent.push(height, summary);
         });
@@ -162,6 +171,7 @@ impl Feed {
         let first = BlockSummary {
             revoked: recent.revoked.clone(),
             requirements: recent.requirements.clone(),
+            gateways: recent.gateways.clone(),
             ..recent.get(height).ok_or_else(none)?.clone()
         };
         let next = move |(mut feed, height): (watch::Receiver<Recent>, u64)| async move {

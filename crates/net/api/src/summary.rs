@@ -54,6 +54,8 @@ pub struct BlockSummary {
     pub charter: Bytes,
     /// In a stream's first summary, and whenever they may have changed.
     pub requirements: Option<Requirements>,
+    /// The register's, beside `requirements`.
+    pub gateways: Vec<u32>,
 }
 
 impl BlockSummary {
@@ -84,6 +86,7 @@ impl From<BlockSummary> for pb::BlockSummary {
             notes: summary.notes,
             charter: summary.charter,
             requirements: (summary.requirements.as_ref().map(to_bytes)).unwrap_or_default(),
+            gateways: summary.gateways,
         }
     }
 }
@@ -123,6 +126,7 @@ impl TryFrom<pb::BlockSummary> for BlockSummary {
             requirements: (!summary.requirements.is_empty())
                 .then(|| decode("requirements", &summary.requirements))
                 .transpose()?,
+            gateways: summary.gateways,
         })
     }
 }

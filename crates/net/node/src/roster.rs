@@ -27,6 +27,7 @@ const MAX_ENTRY_BYTES: usize = 1024;
 
 pub struct Roster {
     hear_of_call: Box<dyn Fn(u32, Option<LastBlock>) + Send + Sync>,
+    started: Instant,
     entries: Mutex<BTreeMap<u32, (RosterEntry, Instant)>>,
     leases: Mutex<BTreeMap<u32, Lease>>,
 }
@@ -52,6 +53,7 @@ impl Roster {
     pub fn new(hear_of_call: impl Fn(u32, Option<LastBlock>) + Send + Sync + 'static) -> Self {
         Self {
             hear_of_call: Box::new(hear_of_call),
+            started: Instant::now(),
             entries: Mutex::default(),
             leases: Mutex::default(),
         }
@@ -89,19 +91,27 @@ impl roster_server::Roster for Roster {
             renewed: now,
             lapsed: 0,
         };
-        self.leases
-            .lock()
-            .entry(gateway)
-            .or_insert(first)
-            .renew(now);
+        let mut leases = self.leases.lock();
+        leases.entry(gateway).or_insert(first).renew(now);
         let mut known = self.entries.lock();
         known.insert(gateway, (entry, now));
         known.retain(|_, (_, heard)| now < *heard + ENTRY_LIFE);
+        let ms_since =
+            |then: Instant| Some((now - then).as_millis().try_into().unwrap_or(u32::MAX));
         let entries = known.values().map(|(entry, heard)| RosterEntry {
-            silent_ms: Some((now - *heard).as_millis() as u32),
+            silent_ms: ms_since(*heard),
             ..entry.clone()
         });
-        let entries = entries.collect();
-        Ok(Response::new(RosterEntries { entries }))
+        let former = leases.iter().filter(|(it, _)| !known.contains_key(it));
+        let former = former.map(|(&gateway, lease)| RosterEntry {
+            gateway,
+            silent_ms: ms_since(lease.renewed),
+            ..RosterEntry::default()
+        });
+        Ok(Response::new(RosterEntries {
+            entries: entries.collect(),
+            former: former.collect(),
+            running_ms: ms_since(self.started),
+        }))
     }
 }

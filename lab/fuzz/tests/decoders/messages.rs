@@ -184,6 +184,7 @@ fn a_block_summary_that_decodes_encodes_to_the_same_fields() {
     let chain = Chain::new();
     let id = chain.transaction.intent.id();
     let sample = pb::BlockSummary::from(BlockSummary {
+        gateways: vec![0, 2],
         requirements: Some(Default::default()),
         header: chain.tip(),
         accepted: vec![id.into(); 2],

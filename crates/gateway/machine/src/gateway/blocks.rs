@@ -78,6 +78,12 @@ impl<C: Caller> Gateway<C> {
         if (self.chain.as_ref()).is_some_and(|chain| chain.is_replaced_by(&block.header)) {
             return self.forget_chain();
         }
+        if let Some(requirements) = block.requirements.as_ref()
+            && !block.gateways.is_empty()
+        {
+            block.gateways.retain(|it| *it != self.index);
+            (self.jobs.peers).hear_register(now, requirements.revision, &block.gateways);
+        }
         let (header, signed) = (block.header.clone(), block.signed.clone());
         let chain = match &mut self.chain {
             // A stream's first summary lists every revoked key, even if its block is known.

@@ -35,6 +35,7 @@ use crate::{
 const ITSELF: Client = Client::Connection(u64::MAX);
 
 pub struct Gateway<C> {
+    index: u32,
     keyring: Keyring,
     /// The answer to `GetGenesis`, encoded once.
     genesis_reply: ReplyBody,
@@ -73,6 +74,7 @@ impl<C: Caller> Gateway<C> {
         } = config;
         let answer = Answer::Genesis(keyring.clone());
         Self {
+            index,
             genesis_reply: Response::new(0, answer).into(),
             key: credential.key,
             datagram_key,

@@ -1,5 +1,6 @@
 //! Promised jobs are on the gateway's disk before anyone hears "accepted", so that they outlive a
-//! restart of every gateway. No other job is written.
+//! restart of every gateway. So are the copies that it keeps for others, since their gateway may not
+//! come back from that. No other job is written.
 //!
 //! The journal is a set of numbered segments. Each is written once, with the jobs that were promised
 //! while the one before was being written, and is deleted when they have all ended.
@@ -36,11 +37,11 @@ pub struct JournalWrite {
 pub(super) struct Journal {
     /// Promised jobs that no segment has.
     unwritten: BTreeSet<JobId>,
-    /// How many jobs, in the table or in `recovered`, need each segment.
+    /// How many jobs, in the table, dormant or in `recovered`, need each segment.
     needs: BTreeMap<u64, usize>,
     /// Segments whose count has been zero. It rises again if the job was only started anew.
     emptied: BTreeSet<u64>,
-    /// The old segments of jobs that are to be written again, which need them until then.
+    /// The old segments of jobs that are to be written again, or may be, which need them until then.
     replaced: Vec<u64>,
     last_segment: u64,
     /// The last write failed, and the next is due then.
@@ -150,7 +151,11 @@ impl<C: Caller> Jobs<C> {
             {
                 self.hold_line(chain, out.now, id);
             }
-            self.journal.release(segment);
+            match id {
+                Some(_) => self.journal.release(segment),
+                // The table may have had it already, in no segment.
+                None => self.journal.replaced.push(segment),
+            }
         }
         true
     }
@@ -160,9 +165,14 @@ impl<C: Caller> Jobs<C> {
         if journal.writing.is_some() || journal.retry_at > Some(now) {
             return None;
         }
+        let mut has_copies = false;
+        for (dormant, _) in self.peers.dormant() {
+            (dormant.released.drain(..)).for_each(|it| journal.release(it));
+            has_copies |= dormant.has_unwritten();
+        }
         let obsolete = journal.take_obsolete();
         // After a failure even an empty segment is written, since nothing else shows that the disk is well.
-        let has_segment = !journal.unwritten.is_empty() || journal.retry_at.is_some();
+        let has_segment = !journal.unwritten.is_empty() || has_copies || journal.retry_at.is_some();
         if !has_segment && obsolete.is_empty() {
             return None;
         }
@@ -181,6 +191,10 @@ impl<C: Caller> Jobs<C> {
             jobs.push(copy_of(Some(chain), now, job));
             ids.push(id);
         }
+        let mut room = SEGMENT_BYTES.saturating_sub(bytes);
+        for (dormant, _) in self.peers.dormant() {
+            jobs.extend(dormant.start_write(now, &mut room));
+        }
         journal.writing = Some((now, ids));
         let clock_ms = clock_ms(chain, now);
         Some(JournalWrite {
@@ -192,6 +206,9 @@ impl<C: Caller> Jobs<C> {
     pub fn journal_written(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>) {
         let (_, ids) = self.journal.writing.take().expect("a write was asked for");
         self.journal.retry_at = None;
+        let segment = self.journal.last_segment;
+        let copies = self.peers.copies_written(out.now, segment);
+        (self.journal.needs.entry(segment)).and_modify(|it| *it += copies);
         if let Some(chain) = chain {
             ids.into_iter().for_each(|id| self.accept(chain, out, id));
         }

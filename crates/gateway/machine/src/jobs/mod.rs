@@ -165,6 +165,9 @@ impl<C: Caller> Jobs<C> {
             holds_last_copies: !self.owed_copies.is_empty()
                 || self.peers.hold_last_copies()
                 || self.journal.holds_recovered(),
+            unknown_journals: self.peers.unknown_journals(now),
+            claims_wait_for: self.peers.long_awaited(now),
+            has_promises: self.journal.has_jobs(),
             peers: self.peers.count(),
             ..self.totals
         }

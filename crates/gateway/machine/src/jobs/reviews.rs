@@ -26,6 +26,7 @@ impl<C: Caller> Jobs<C> {
         let now = out.now;
         self.blocks = blocks;
         self.note_tick(now);
+        self.peers.cannot_write = self.journal.is_stuck(now);
         if self.obstacle(chain, now).is_none() {
             self.could_promise_at = now;
         }

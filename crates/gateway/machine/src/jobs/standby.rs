@@ -39,7 +39,9 @@ impl<C: Caller> Jobs<C> {
                 }
             }
         }
+        // A standby's disk may bring a copy back, which peers expect only of this journal's jobs.
         while let Some(&id) = self.to_copy.front()
+            && self.table.get(id).is_none_or(|it| self.journal.has(it))
             && self.send_copy(chain, now, id)
         {
             self.to_copy.pop_front();

@@ -2,7 +2,7 @@
 
 use std::{
     cell::OnceCell,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -14,6 +14,7 @@ use crate::{
     accounts::{AccountKey, Accounts, State, key_of},
     jobs::JobId,
     limits::{DORMANT_OVERHEAD_BYTES, LONGEST_JOB},
+    offers::millis,
     placed::{Placed, Slot},
 };
 
@@ -28,6 +29,8 @@ pub(crate) struct Sleeper {
     deadline: OnceCell<u64>,
     /// The job that it became, unless the table had it already.
     pub job: Option<JobId>,
+    /// The journal's, which has it.
+    segment: Option<u64>,
 }
 
 impl Sleeper {
@@ -43,6 +46,7 @@ impl Sleeper {
             copy,
             deadline: OnceCell::new(),
             job: None,
+            segment: None,
         })
     }
 
@@ -75,6 +79,12 @@ pub(crate) struct Dormant {
     /// The tip's chain clock, if that has ever leapt.
     pub leapt_to: Option<u64>,
     bytes: usize,
+    /// Copies that the disk lacks: each one's `copy_number`, or 0 if of an earlier run, and its sleeper.
+    unwritten: VecDeque<(u64, u64)>,
+    /// How many of those are in the journal's last write.
+    writing: usize,
+    /// A segment for each sleeper that no longer needs it.
+    pub released: Vec<u64>,
 }
 
 pub(super) fn size(copy: &JobCopy) -> usize {
@@ -111,11 +121,13 @@ impl Dormant {
             self.by_copy.remove(&known.copy_number);
             self.by_copy.insert(copy_number, number);
             known.copy_number = copy_number;
+            self.unwritten.push_back((copy_number, number));
             return true;
         }
         self.bytes += size(copy);
         self.by_slot.insert((slot, self.next));
         self.by_copy.insert(copy_number, self.next);
+        self.unwritten.push_back((copy_number, self.next));
         self.sleepers.insert(
             self.next,
             Sleeper {
@@ -130,6 +142,48 @@ impl Dormant {
     pub(super) fn orphan_all(&mut self) {
         self.orphans_below = self.next;
         self.by_copy.clear();
+        self.unwritten.iter_mut().for_each(|it| it.0 = 0);
+    }
+
+    pub fn has_unwritten(&self) -> bool {
+        !self.unwritten.is_empty()
+    }
+
+    /// The last copy that the disk has with all before it, unless it has every one.
+    pub(super) fn written(&self) -> Option<u64> {
+        self.unwritten.front().map(|it| it.0.saturating_sub(1))
+    }
+
+    /// Copies for the journal, until they have used up the `room` for bytes.
+    pub fn start_write(&mut self, now: Instant, room: &mut usize) -> Vec<JobCopy> {
+        let mut copies = Vec::new();
+        self.writing = 0;
+        while *room > 0
+            && let Some((_, number)) = self.unwritten.get(self.writing)
+        {
+            self.writing += 1;
+            if let Some(sleeper) = self.sleepers.get(number).filter(|it| !it.has_ended()) {
+                *room = room.saturating_sub(size(&sleeper.copy));
+                copies.push(JobCopy {
+                    waited_ms: millis(now - sleeper.queued_since),
+                    time_left_ms: millis(sleeper.ends - now),
+                    ..sleeper.copy.clone()
+                });
+            }
+        }
+        copies
+    }
+
+    /// Those are on the disk. Returns how many still need their segment, if there were any.
+    pub(super) fn end_write(&mut self, segment: u64) -> Option<usize> {
+        let (count, mut kept) = (std::mem::take(&mut self.writing), 0);
+        for (_, number) in self.unwritten.drain(..count) {
+            if let Some(sleeper) = self.sleepers.get_mut(&number).filter(|it| !it.has_ended()) {
+                self.released.extend(sleeper.segment.replace(segment));
+                kept += 1;
+            }
+        }
+        (count > 0).then_some(kept)
     }
 
     /// A later copy of the same job outlives this word. Word of its descendants may be lost, so while
@@ -236,6 +290,7 @@ impl Dormant {
             return;
         };
         self.bytes -= size(&sleeper.copy);
+        self.released.extend(sleeper.segment);
         self.by_slot.remove(&(sleeper.slot, number));
         if number >= self.orphans_below {
             self.by_copy.remove(&sleeper.copy_number);

@@ -3,10 +3,14 @@
 //! A gateway that is gone returns with the jobs that it had promised. Their nonces and their room in
 //! the pool are taken, so nothing is promised by a gateway that cannot name them. A job is journaled
 //! only once every running gateway has its hold, so one that has heard a peer out can name them all.
+//!
+//! A job that was called accepted is on a standby's disk too. So claims, which must yield to no other
+//! job, can go on while one gateway is away.
 
 use std::time::{Duration, Instant};
 
 use tally_api::pb::Promised;
+use tally_timing::{GATEWAY_LEASE, RESTART};
 
 use super::{Grip, Peer, Peers, holds::Hold};
 use crate::{
@@ -24,6 +28,15 @@ pub(super) enum Journal {
     Settled,
 }
 
+/// This gateway was left out, so what it knows of a journal may miss promises.
+#[derive(Clone, Copy)]
+pub(super) struct Doubt {
+    /// It had been in touch until then.
+    from: Option<Instant>,
+    /// When it found that out.
+    until: Instant,
+}
+
 impl Peer {
     /// The hold is this peer's and in force, and no other gateway has taken its job up.
     pub(super) fn alone_answers_for(&self, now: Instant, hold: &Hold) -> bool {
@@ -31,9 +44,10 @@ impl Peer {
     }
 
     fn unknown_since(&self) -> Option<Instant> {
+        let doubted = self.doubt.map(|it| it.until);
         match self.journal {
-            Journal::Unknown(since) => self.doubted.max(Some(since)),
-            _ => self.doubted,
+            Journal::Unknown(since) => doubted.max(Some(since)),
+            _ => doubted,
         }
     }
 
@@ -67,9 +81,35 @@ impl Peers {
             let peer = &self.all[&hold.peer];
             (hold.intent != intent && hold.grip == Grip::Firm)
                 && peer.alone_answers_for(now, hold)
-                && !peer.has_been_silent(CLAIMS_WAIT, &self.calls)
+                && !peer.is_revoked
         };
-        self.all.values().any(is_unknown) || self.holds.at(slot).any(is_awaited)
+        self.all.values().any(is_unknown)
+            || self.hiding_payments(now).next().is_some()
+            || self.holds.at(slot).any(is_awaited)
+    }
+
+    /// The peers that run behind a cut, and say that they have jobs, whose nonces nothing holds here.
+    fn hiding_payments(&self, now: Instant) -> impl Iterator<Item = u32> {
+        let may_run = |it: &Peer| it.called_at.map(|at| at + RESTART) >= self.calls.by_majority;
+        let hides = move |it: &Peer| it.has_promises && it.has_unknown_journal(now) && may_run(it);
+        (self.all.iter()).filter_map(move |(index, it)| hides(it).then_some(*index))
+    }
+
+    /// The peers that some or all claims have been waiting for, for longer than a restart takes.
+    pub fn long_awaited(&self, now: Instant) -> Vec<u32> {
+        let mut awaited = Vec::from_iter(self.hiding_payments(now));
+        awaited.retain(|it| !self.all[it].is_unknown_for_less_than(CLAIMS_WAIT, now));
+        let holding = self.all.iter().filter(|(index, it)| {
+            (it.journal == Journal::Named && !it.is_revoked && !awaited.contains(index))
+                && it.has_been_silent(CLAIMS_WAIT, &self.calls)
+        });
+        let holding = Vec::from_iter(holding.map(|(index, _)| *index));
+        [awaited, holding].concat()
+    }
+
+    pub fn unknown_journals(&self, now: Instant) -> Vec<u32> {
+        let unknown = (self.all.iter()).filter(|(_, it)| it.has_unknown_journal(now));
+        unknown.map(|(index, _)| *index).collect()
     }
 
     /// A standby that takes a job up holds its nonce in turn, and will say when it has ended.
@@ -94,7 +134,7 @@ impl Peers {
         let peer = self.all.get_mut(&from).expect("it has just spoken");
         let word = peer.word.as_ref().expect("it has just spoken");
         if !word.is_recovering && peer.announcements.are_whole() {
-            (peer.journal, peer.doubted) = (Journal::Named, None);
+            (peer.journal, peer.doubt) = (Journal::Named, None);
             if std::mem::take(&mut peer.has_earlier_holds) {
                 self.holds.orphan(now, from);
             }
@@ -106,20 +146,30 @@ impl Peers {
         for index in (peer.answer(self.run)).map_or(Vec::new(), |it| it.settled.clone()) {
             let is_unknown = |it: &&mut Peer| it.has_vanished && it.unknown_since().is_some();
             if let Some(gone) = self.all.get_mut(&index).filter(is_unknown) {
-                (gone.journal, gone.doubted) = (Journal::Settled, None);
+                (gone.journal, gone.doubt) = (Journal::Settled, None);
             }
         }
     }
 
-    /// The journal of a peer that is gone is settled when its last hold here has ended.
+    /// The journal of a peer that is gone is settled when its last hold here has ended, or its last
+    /// promise has outlived every job.
     pub(super) fn settle_journals(&mut self, now: Instant) {
         if self.next_settling > Some(now) {
             return;
         }
         self.next_settling = Some(now + PEER_SILENCE);
-        for (index, peer) in &mut self.all {
-            if peer.has_vanished
-                && peer.journal == Journal::Named
+        for (index, peer) in self.all.iter_mut().filter(|(_, it)| it.has_vanished) {
+            let last_call = self.calls.last_of(now, &peer.last_calls);
+            // It was gone before it could take this gateway for gone.
+            let was_gone = |it: &mut Doubt| last_call.is_some_and(|at| Some(at) < it.from);
+            peer.doubt
+                .take_if(|it| was_gone(it) && self.touch.holds(now));
+            if let Some(since) = peer.unknown_since()
+                && now >= last_call.map_or(since, |at| since.min(at + GATEWAY_LEASE)) + LONGEST_JOB
+            {
+                (peer.journal, peer.doubt) = (Journal::Settled, None);
+            }
+            if peer.journal == Journal::Named
                 && !(self.holds.all())
                     .any(|it| it.peer == *index && peer.alone_answers_for(now, it))
             {
@@ -128,7 +178,7 @@ impl Peers {
         }
         for index in self.settled_here() {
             if self.had_no_standby(now, index) {
-                self.all.entry(index).and_modify(|it| it.doubted = None);
+                self.all.entry(index).and_modify(|it| it.doubt = None);
             }
         }
     }
@@ -138,7 +188,7 @@ impl Peers {
     fn had_no_standby(&self, now: Instant, index: u32) -> bool {
         let gone = &self.all[&index];
         let says_so = |it: &Peer| {
-            it.heard_at > gone.doubted
+            it.heard_at > gone.doubt.map(|it| it.until)
                 && (it.answer(self.run)).is_some_and(|word| word.settled_here.contains(&index))
         };
         (gone.has_vanished && self.touch.holds(now) && self.are_all_known(now))
@@ -147,20 +197,23 @@ impl Peers {
 
     /// The others may have made promises without this gateway.
     pub(super) fn doubt_journals(&mut self, now: Instant) {
-        (self.all.values_mut()).for_each(|it| it.doubted = Some(now));
+        for peer in self.all.values_mut() {
+            let from = peer.doubt.map_or(self.touch.until, |it| it.from);
+            peer.doubt = Some(Doubt { from, until: now });
+        }
     }
 
     /// Nobody can have promised anything before this gateway started.
     pub(super) fn presume_empty_journals(&mut self) {
         for peer in self.all.values_mut().filter(|it| it.heard_at.is_none()) {
-            (peer.journal, peer.doubted) = (Journal::Settled, None);
+            (peer.journal, peer.doubt) = (Journal::Settled, None);
         }
     }
 
     /// A gateway that is out of touch may have missed a peer's return.
     pub(super) fn settled(&self, now: Instant) -> Vec<u32> {
         let mut settled = self.settled_here();
-        settled.retain(|it| self.all[it].doubted.is_none() && self.touch.holds(now));
+        settled.retain(|it| self.all[it].doubt.is_none() && self.touch.holds(now));
         settled
     }
 

@@ -4,6 +4,7 @@
 mod dormant;
 mod holds;
 mod journals;
+mod membership;
 mod presence;
 
 use std::{
@@ -16,7 +17,7 @@ use tally_api::{
     pb::{Bulletin, JobCopy, Promised, bulletin::State},
 };
 use tally_health::Silence;
-use tally_protocol::{Keyring, LIFETIME_BLOCKS, NetworkId};
+use tally_protocol::{LIFETIME_BLOCKS, NetworkId};
 
 pub(crate) use self::{
     dormant::{Dormant, Sleeper},
@@ -25,11 +26,10 @@ pub(crate) use self::{
 };
 use self::{
     holds::{Announcements, Holds},
-    journals::Journal,
-    presence::{Calls, Strays, Touch},
+    journals::{Doubt, Journal},
+    presence::{Calls, LastCalls, Strays, Touch},
 };
 use crate::{
-    RosterAnswer,
     accounts::{AccountKey, Accounts},
     jobs::JobId,
     limits::{
@@ -46,6 +46,9 @@ pub(crate) struct CopyId {
     number: u64,
 }
 
+/// A peer's shortfall, whether it cannot write, and whether it is slow.
+type Rank = ((bool, bool), bool, bool);
+
 struct Peer {
     shares_zone: bool,
     /// The operator has taken it out of the network.
@@ -53,8 +56,9 @@ struct Peer {
     /// It has been found gone, and its strays are reckoned with.
     has_vanished: bool,
     journal: Journal,
-    /// When this gateway found that it had been left out, so that `journal` may have missed promises.
-    doubted: Option<Instant>,
+    doubt: Option<Doubt>,
+    /// Its address is known. Otherwise only the register has named it.
+    is_met: bool,
     /// It has restarted, and has not named its journal's jobs yet.
     has_earlier_holds: bool,
     /// Its last bulletin, without the copies. Absent while it is silent.
@@ -62,6 +66,9 @@ struct Peer {
     heard_at: Option<Instant>,
     /// When it last called a replica.
     called_at: Option<Instant>,
+    /// What it said then.
+    has_promises: bool,
+    last_calls: LastCalls,
     silence: Silence,
     /// For how long it has not said that it can finish its jobs, while this gateway could.
     absence: Silence,
@@ -79,11 +86,14 @@ struct Outgoing {
     /// Copies up to this one no longer count.
     void: u64,
     received: u64,
+    written: u64,
     /// The last copy of a job whose phone may have left already.
     owed: u64,
     unsent: VecDeque<JobCopy>,
     unconfirmed: VecDeque<(u64, JobId, usize)>,
     unconfirmed_bytes: usize,
+    /// Those that it has received, and has not written yet.
+    unwritten: VecDeque<(u64, JobId)>,
     /// For the next bulletin: copies whose jobs have ended.
     ended: Vec<u64>,
 }
@@ -132,9 +142,13 @@ impl Peer {
     }
 
     /// For new copies, lower is better. `None` if it takes none.
-    fn rank(&self, run: u64) -> Option<((bool, bool), bool)> {
+    fn rank(&self, run: u64) -> Option<Rank> {
         let word = (self.word.as_ref()).filter(|it| self.keeps_copies(run) && !it.is_full)?;
-        Some((self.shortfall(), word.state() == State::Slow))
+        Some((
+            self.shortfall(),
+            word.cannot_write,
+            word.state() == State::Slow,
+        ))
     }
 
     fn is_absent(&self) -> bool {
@@ -208,6 +222,10 @@ pub(crate) struct Peers {
     pub may_be_more: bool,
     /// This gateway's journal has jobs that hold no nonce yet.
     pub is_recovering: bool,
+    /// Its disk is full or hangs.
+    pub cannot_write: bool,
+    /// The revision of the register whose gateways are among `all`.
+    revision: Option<u64>,
 }
 
 impl Peers {
@@ -228,34 +246,15 @@ impl Peers {
             touch: Touch::default(),
             may_be_more: false,
             is_recovering: false,
+            cannot_write: false,
+            revision: None,
         }
     }
 
     /// Nothing is known of what was sent before now, since the process or the ledger's history is new.
     pub fn start_afresh(&mut self, now: Instant) {
-        (self.strays, self.touch, self.height) = Default::default();
+        (self.strays, self.touch, self.height, self.revision) = Default::default();
         self.strays.may_have_left(now);
-    }
-
-    pub fn meet(&mut self, now: Instant, peer: u32, shares_zone: bool) {
-        let known = self.all.entry(peer).or_insert_with(|| Peer {
-            shares_zone,
-            is_revoked: false,
-            has_vanished: false,
-            journal: Journal::Unknown(now),
-            doubted: None,
-            has_earlier_holds: false,
-            word: None,
-            heard_at: None,
-            called_at: None,
-            silence: Silence::default(),
-            absence: Silence::default(),
-            next_bulletin: now,
-            announcements: Announcements::default(),
-            outgoing: Outgoing::default(),
-            incoming: Incoming::default(),
-        });
-        known.shares_zone = shares_zone;
     }
 
     /// Returns the jobs whose copies it confirms. `promised` has been taken out of `word`.
@@ -315,6 +314,7 @@ impl Peers {
             peer.absence.end();
         }
         let (received, lost) = (word.received, word.lost);
+        let written = word.written.unwrap_or(received);
         peer.word = Some(word);
         self.learn_of_journals(now, from);
         let peer = self.all.get_mut(&from).expect("it was just found");
@@ -324,29 +324,25 @@ impl Peers {
             return Vec::new();
         }
         let outgoing = &mut peer.outgoing;
-        outgoing.received = received;
-        let mut confirmed = Vec::new();
-        while let Some((_, job, bytes)) = outgoing.unconfirmed.pop_front_if(|it| it.0 <= received) {
+        (outgoing.received, outgoing.written) = (received, written);
+        while let Some((number, job, bytes)) =
+            outgoing.unconfirmed.pop_front_if(|it| it.0 <= received)
+        {
             outgoing.unconfirmed_bytes -= bytes;
-            confirmed.push(job);
+            outgoing.unwritten.push_back((number, job));
         }
-        confirmed
+        let confirmed = || outgoing.unwritten.pop_front_if(|it| it.0 <= written);
+        std::iter::from_fn(confirmed).map(|(_, job)| job).collect()
     }
 
-    pub fn hear_roster(&mut self, now: Instant, answer: &RosterAnswer, keyring: &Keyring) {
-        (self.calls).answered(now, answer.replica, answer.asked, keyring.majority());
-        let charter = keyring.keys();
-        for (index, peer) in self.all.iter_mut().filter(|(_, it)| it.has_vanished) {
-            peer.is_revoked = charter.has_retired(&format!("gateway-{index}"), 0);
-        }
-        for (index, silent_ms) in answer
-            .entries
-            .iter()
-            .filter_map(|it| Some((it.gateway, it.silent_ms?)))
-        {
-            let called_at = now.checked_sub(Duration::from_millis(silent_ms.into()));
-            (self.all.entry(index)).and_modify(|it| it.called_at = it.called_at.max(called_at));
-        }
+    /// The journal has written the dormant jobs that it was given. Returns how many need that segment.
+    pub fn copies_written(&mut self, now: Instant, segment: u64) -> usize {
+        let end_write = |peer: &mut Peer| {
+            let kept = peer.incoming.dormant.end_write(segment)?;
+            peer.next_bulletin = now;
+            Some(kept)
+        };
+        self.all.values_mut().filter_map(end_write).sum()
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -365,7 +361,7 @@ impl Peers {
         for peer in self.all.values_mut() {
             let has_vanished = peer.is_out_of_touch(now, &self.calls);
             if has_vanished && !peer.has_vanished {
-                self.strays.may_have_left(now);
+                self.strays.may_have_left(self.calls.last_forgotten(now));
             }
             peer.has_vanished = has_vanished;
         }
@@ -395,7 +391,7 @@ impl Peers {
     pub fn tick(&mut self, now: Instant, network: &NetworkId, accounts: Option<&Accounts>) {
         let best = self.best_rank();
         for peer in self.all.values_mut() {
-            if best.is_some_and(|(least, _)| least < peer.shortfall()) {
+            if best.is_some_and(|(least, ..)| least < peer.shortfall()) {
                 self.has_voided |= peer.outgoing.void_all();
             }
             if peer.silence.check(TICK) >= PEER_SILENCE && peer.word.take().is_some() {
@@ -454,7 +450,7 @@ impl Peers {
         peer.has_been_silent(ORPHANED_HOLD, &self.calls)
     }
 
-    fn best_rank(&self) -> Option<((bool, bool), bool)> {
+    fn best_rank(&self) -> Option<Rank> {
         self.all.values().filter_map(|it| it.rank(self.run)).min()
     }
 
@@ -481,10 +477,12 @@ impl Peers {
     }
 
     /// Whether a copy at this peer is enough to say "accepted". One in this zone would be lost with
-    /// it, so it is only a stopgap unless the network has no other zone. So is one that is stuck.
+    /// it, so it is only a stopgap unless the network has no other zone. So is one that is stuck
+    /// or cannot write.
     fn is_enough(&self, peer: &Peer) -> bool {
         let is_elsewhere = |it: &Peer| !it.shares_zone && !it.is_revoked;
-        !peer.is_stuck() && (!peer.shares_zone || !self.all.values().any(is_elsewhere))
+        let can_write = (peer.word.as_ref()).is_some_and(|it| !it.cannot_write);
+        can_write && !peer.is_stuck() && (!peer.shares_zone || !self.all.values().any(is_elsewhere))
     }
 
     /// Not counting stopgaps.
@@ -502,7 +500,7 @@ impl Peers {
     }
 
     pub fn is_confirmed(&self, copy: CopyId) -> bool {
-        self.counts(copy) && copy.number <= self.all[&copy.peer].outgoing.received
+        self.counts(copy) && copy.number <= self.all[&copy.peer].outgoing.written
     }
 
     pub fn take_voided(&mut self) -> bool {
@@ -646,6 +644,12 @@ impl Peers {
             sent: peer.outgoing.sent - peer.outgoing.unsent.len() as u64,
             your_run: peer.word.as_ref().map_or(0, |it| it.run),
             received: peer.incoming.received,
+            written: peer
+                .incoming
+                .dormant
+                .written()
+                .or(Some(peer.incoming.received)),
+            cannot_write: self.cannot_write,
             lost: peer.incoming.lost,
             is_full,
             height: Some(self.height),

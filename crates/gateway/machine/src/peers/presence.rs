@@ -14,7 +14,10 @@ use std::{collections::BTreeMap, time::Instant};
 use tally_protocol::LIFETIME_BLOCKS;
 use tally_timing::GATEWAY_LEASE;
 
-use crate::limits::{BLOCKS_AHEAD, FAR_AHEAD, ROSTER_MEMORY};
+use crate::{
+    RosterAnswer,
+    limits::{BLOCKS_AHEAD, FAR_AHEAD, ROSTER_MEMORY},
+};
 
 /// The highest block known, once a replica that was `asked` then had answered.
 #[derive(Clone, Copy)]
@@ -22,6 +25,9 @@ pub(crate) struct Sounding {
     pub height: u64,
     pub asked: Instant,
 }
+
+/// By replica: a peer has not called it since then, as of its last answer.
+pub(super) type LastCalls = BTreeMap<usize, Instant>;
 
 /// This gateway's calls to the replicas' rosters.
 #[derive(Default)]
@@ -32,18 +38,42 @@ pub(super) struct Calls {
     pub by_majority: Option<Instant>,
     /// Since when a majority has known, with no break, that this gateway runs.
     known_since: Option<Instant>,
+    majority: usize,
+    /// When a replica last started, and forgot who had called it.
+    last_start: Option<Instant>,
 }
 
 impl Calls {
-    pub fn answered(&mut self, now: Instant, replica: usize, asked: Instant, majority: usize) {
-        let last = self.answered.entry(replica).or_insert(asked);
-        *last = asked.max(*last);
+    pub fn answered(
+        &mut self,
+        now: Instant,
+        answer: &RosterAnswer,
+        started: Option<Instant>,
+        majority: usize,
+    ) {
+        let last = self.answered.entry(answer.replica).or_insert(answer.asked);
+        *last = answer.asked.max(*last);
+        (self.majority, self.last_start) = (majority, self.last_start.max(started));
         let mut times = Vec::from_iter(self.answered.values().copied());
         times.sort();
         if self.known_until() < Some(now) {
             self.known_since = Some(now);
         }
         self.by_majority = times.into_iter().nth_back(majority - 1);
+    }
+
+    /// No majority has had a call from that peer since then, and without one it promises nothing.
+    pub fn last_of(&self, now: Instant, peer: &LastCalls) -> Option<Instant> {
+        let fresh = (self.answered.iter()).filter(|(_, asked)| now <= **asked + GATEWAY_LEASE);
+        let mut times = Vec::from_iter(fresh.filter_map(|(replica, _)| peer.get(replica).copied()));
+        times.sort();
+        times.into_iter().nth(self.majority.checked_sub(1)?)
+    }
+
+    /// Until when a peer that is found gone now may rely on a call that its replica has forgotten.
+    pub fn last_forgotten(&self, now: Instant) -> Instant {
+        self.last_start
+            .map_or(now, |at| now.max(at + ROSTER_MEMORY))
     }
 
     /// No gateway can learn from the rosters that this one is gone before then.
@@ -71,8 +101,8 @@ pub(super) struct Strays {
 }
 
 impl Strays {
-    pub fn may_have_left(&mut self, now: Instant) {
-        self.left_by = Some(now);
+    pub fn may_have_left(&mut self, by: Instant) {
+        self.left_by = self.left_by.max(Some(by));
     }
 
     pub fn sound(&mut self, ledger: Sounding) {
@@ -90,7 +120,9 @@ impl Strays {
 /// A gateway is *in touch* while no other can take it for gone.
 #[derive(Default)]
 pub(crate) struct Touch {
-    until: Option<Instant>,
+    pub until: Option<Instant>,
+    /// The ledger's height when it started or came back. The others have not gone on without it since.
+    since_height: u64,
     /// The highest block that it knew of meanwhile. Absent if the others may have waited that out.
     height: Option<u64>,
     /// Since when it would be in touch again, but for learning how far the ledger has got.
@@ -123,6 +155,10 @@ impl Touch {
         if may_resume {
             *self = Self {
                 until,
+                since_height: match self.height {
+                    Some(_) => self.since_height,
+                    None => highest.unwrap_or(0),
+                },
                 height: self.height.max(highest).or(Some(0)),
                 ..Self::default()
             };
@@ -132,6 +168,11 @@ impl Touch {
 
     pub fn holds(&self, now: Instant) -> bool {
         self.until > Some(now)
+    }
+
+    /// If it is left out just now, it will find that later.
+    pub fn has_held_since(&self, height: u64) -> bool {
+        self.height.is_some() && self.since_height <= height
     }
 
     pub fn may_send(&self, now: Instant, reference_height: u64) -> bool {

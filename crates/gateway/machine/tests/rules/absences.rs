@@ -1,6 +1,8 @@
 //! A gateway that is away, or back with no block, costs the others only what its journal may hold.
 
-use tally_gateway_machine::Obstacle;
+use std::time::Duration;
+
+use tally_gateway_machine::{Obstacle, limits::LONGEST_JOB};
 
 use crate::{network::Network, standby::claiming, world::Phone};
 
@@ -49,7 +51,7 @@ fn a_journal_keeps_its_nonces_while_its_gateway_has_had_no_block() {
     let standby = network.dormant().iter().position(|it| *it == 1).unwrap();
     let third = if standby == 1 { 2 } else { 1 };
     cut_from_replicas(&mut network, &[0], true);
-    network.restart(standby);
+    network.replace(standby);
     for _ in 0..2 {
         network.restart(0);
         network.outwait_strays();
@@ -120,4 +122,149 @@ fn gateways_that_were_cut_off_promise_nothing_if_an_absent_one_may_have_had_a_st
         let obstacles = [2, 3].map(|it| obstacle(&network, it));
         assert_eq!(obstacles, [Some(Obstacle::UnknownJournal); 2]);
     }
+}
+
+#[test]
+fn a_payment_commits_from_its_standbys_disk_if_all_restart_and_its_gateway_stays_away() {
+    let mut network = Network::new(&[0, 1, 2]);
+    let payment = network.payments(1);
+    network.accept(&payment);
+    let standby = network.dormant().iter().position(|it| *it == 1).unwrap();
+    network.worlds[standby].pool.wait = Duration::from_secs(45);
+    network.stopped = vec![0];
+    (1..3).for_each(|it| network.restart(it));
+    network.run(35_000);
+    assert!(!commits_a_claim(&mut network, 3 - standby, 0));
+    assert!(commits_a_claim(&mut network, 3 - standby, 100));
+    network.run(10_000);
+    assert_eq!(network.committed(standby, &payment), 1);
+}
+
+#[test]
+fn accepted_waits_for_a_standby_that_can_write_and_its_disk_is_freed_afterwards() {
+    let mut network = Network::new(&[0, 1]);
+    let payments = network.payments(2);
+    network.worlds[1].disk_jobs = 0;
+    let phone = network.worlds[0].prove(&payments[0]);
+    network.run(1000);
+    assert!(phone.waits());
+    assert_eq!(obstacle(&network, 0), Some(Obstacle::NoStandby));
+    network.worlds[1].disk_jobs = 10;
+    network.run(3000);
+    assert!(phone.is_accepted());
+    network.accept(&payments[1..]);
+    (payments.iter()).for_each(|it| network.worlds[1].commit_elsewhere(it));
+    network.run(1000);
+    assert!(network.worlds[1].journal.is_empty());
+}
+
+#[test]
+#[should_panic(expected = "the claim has won")]
+fn a_claim_takes_no_nonce_that_only_two_absent_gateways_know_to_be_promised() {
+    let mut network = Network::new(&[0, 1, 2]);
+    network.accept(&network.payments(1));
+    let standby = network.dormant().iter().position(|it| *it == 1).unwrap();
+    network.stopped = vec![0, standby];
+    network.restart(3 - standby);
+    network.run(35_000);
+    assert!(
+        !commits_a_claim(&mut network, 3 - standby, 0),
+        "the claim has won"
+    );
+}
+
+#[test]
+fn a_gateway_that_restarts_behind_a_cut_sends_no_claim_while_that_peer_has_promises() {
+    let mut network = Network::new(&[0, 1, 2]);
+    network.worlds[0].pool.wait = Duration::from_secs(45);
+    network.accept(&network.payments(1));
+    let third = 3 - network.dormant().iter().position(|it| *it == 1).unwrap();
+    network.cuts = vec![(0, third), (third, 0)];
+    network.restart(third);
+    network.run(35_000);
+    assert!(!commits_a_claim(&mut network, third, 0));
+    assert_eq!(network.worlds[third].figures().claims_wait_for, [0]);
+    network.run(10_000);
+    assert!(commits_a_claim(&mut network, third, 100));
+}
+
+#[test]
+fn a_gateway_that_only_the_register_names_is_waited_for_unless_it_was_issued_meanwhile() {
+    let mut network = Network::new(&[0, 1]);
+    let register = |network: &mut Network, gateways: &[u32]| {
+        (network.worlds.iter_mut()).for_each(|it| it.ledger.gateways = gateways.to_vec());
+        network.run(500);
+    };
+    register(&mut network, &[1]);
+    register(&mut network, &[1, 7]);
+    assert_eq!(obstacle(&network, 0), None);
+    network.restart(0);
+    network.outwait_strays();
+    assert_eq!(obstacle(&network, 0), None);
+
+    (0..2).for_each(|it| network.restart(it));
+    network.outwait_strays();
+    assert_eq!(obstacle(&network, 0), Some(Obstacle::UnknownJournal));
+    assert!(!commits_a_claim(&mut network, 0, 100));
+    register(&mut network, &[1]);
+    assert_eq!(obstacle(&network, 0), None);
+}
+
+#[test]
+fn the_rosters_tell_gateways_that_were_cut_off_that_two_absent_ones_have_not_been_back() {
+    for replicas_restart in [false, true] {
+        let mut network = Network::new(&[0, 1, 2, 3]);
+        network.stopped = vec![2, 3];
+        network.run(5000);
+        cut_from_replicas(&mut network, &[0, 1], true);
+        network.run(12_000);
+        if replicas_restart {
+            network.rosters_ms = network.worlds[0].clock_ms();
+        }
+        cut_from_replicas(&mut network, &[0, 1], false);
+        network.outwait_strays();
+        let unknown = replicas_restart.then_some(Obstacle::UnknownJournal);
+        assert_eq!(obstacle(&network, 0), unknown);
+        assert_eq!(commits_a_claim(&mut network, 1, 100), !replicas_restart);
+    }
+}
+
+#[test]
+fn the_hour_for_an_absent_gateway_counts_from_its_last_call_and_is_not_waited_twice() {
+    let mut network = Network::new(&[0, 1, 2]);
+    network.stopped = vec![2];
+    let most_of_it = LONGEST_JOB.as_millis() as u64 - 20_000;
+    (network.worlds.iter_mut()).for_each(|it| it.freeze(most_of_it));
+    (0..2).for_each(|it| network.restart(it));
+    network.outwait_strays();
+    assert_eq!(obstacle(&network, 0), Some(Obstacle::UnknownJournal));
+    network.run(12_000);
+    assert_eq!(obstacle(&network, 0), None);
+
+    network.rosters_ms = network.worlds[0].clock_ms();
+    network.restart(0);
+    network.outwait_strays();
+    assert_eq!(obstacle(&network, 0), None);
+}
+
+#[test]
+fn a_journal_keeps_a_job_that_was_taken_up_first_until_it_is_written_again() {
+    let mut network = Network::new(&[0, 1]);
+    let payment = network.payments(1);
+    network.accept(&payment);
+    // The standby takes the job up, and hands it back before the gateway has had a block.
+    network.worlds[0].feed_is_frozen = true;
+    network.restart(0);
+    network.run(2000);
+    network.stopped = vec![1];
+    network.run(2000);
+    let world = &mut network.worlds[0];
+    (world.feed_is_frozen, world.disk_jobs) = (false, 0);
+    network.run(1000);
+    assert!(
+        network.worlds[0]
+            .journal
+            .values()
+            .any(|it| !it.jobs.is_empty())
+    );
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tally_gateway_machine::{Obstacle, Unfit, limits::LONGEST_OBSTACLE};
-use tally_protocol::{Charter, Directive};
 
 use crate::{
     network::{Network, QUEUE},
@@ -193,12 +192,7 @@ fn a_zone_that_is_lost_raises_an_alarm_and_counts_no_longer_once_its_gateway_is_
     let (obstacle, lasted) = network.worlds[0].figures().obstacle.unwrap();
     assert!(obstacle == Obstacle::NoStandby && lasted >= LONGEST_OBSTACLE);
 
-    let keys = &network.worlds[0].ledger.network;
-    let mut charter = Charter::clone(&keys.keyring().keys());
-    charter.serial += 1;
-    charter.retire("gateway-2".to_owned());
-    let signed = Directive::Charter(charter.into()).sign(&keys.genesis.network(), &keys.authority);
-    assert!(keys.keyring().adopt(&signed.to_charter().unwrap()).unwrap());
+    network.revoke(2);
     network.run(1000);
     network.accept(&network.payments(1));
 }
@@ -242,14 +236,14 @@ fn a_payment_that_no_peer_has_heard_of_outlives_neither_a_cut_nor_a_restart() {
 
 #[test]
 fn a_nonce_is_not_promised_again_while_only_an_absent_gateways_journal_has_its_payment() {
-    // Its standby restarts with it, and the third gateway does or does not.
+    // Its standby comes back with an empty disk, and the third gateway restarts or does not.
     for all_restart in [false, true] {
         let mut network = Network::new(&[0, 1, 2]);
         let payment = network.payments(1);
         network.accept(&payment);
         let standby = network.dormant().iter().position(|it| *it == 1).unwrap();
         network.stopped = vec![0];
-        network.restart(standby);
+        network.replace(standby);
         if all_restart {
             network.restart(3 - standby);
         }
@@ -288,7 +282,7 @@ fn a_claim_waits_for_a_gateway_that_restarts_later_than_the_rest_but_not_for_eve
         let standby = network.dormant().iter().position(|it| *it == 1).unwrap();
         let third = 3 - standby;
         network.stopped = vec![0];
-        network.restart(standby);
+        network.replace(standby);
         if all_restart {
             network.restart(third);
         }
@@ -303,8 +297,20 @@ fn a_claim_waits_for_a_gateway_that_restarts_later_than_the_rest_but_not_for_eve
             network.restart(0);
         }
         network.run(if returns { 5000 } else { 20_000 });
+        // A gateway that knows the nonce to be held waits until it is told not to.
+        let is_late = !returns && !all_restart;
         let committed = network.committed(third, &claim);
-        assert_eq!(committed, usize::from(!returns), "{all_restart}");
+        assert_eq!(
+            committed,
+            usize::from(!returns && !is_late),
+            "{all_restart}"
+        );
+        if is_late {
+            assert_eq!(network.worlds[third].figures().claims_wait_for, [0]);
+            network.revoke(0);
+            network.run(2000);
+            assert_eq!(network.committed(third, &claim), 1);
+        }
     }
 }
 
@@ -326,6 +332,10 @@ fn a_pause_tells_of_open_promises_and_no_job_from_before_its_end_is_promised() {
         network.run(100);
         assert!(phone.is_only_queued());
     }
+    let child = network.worlds[0].child(&payments[1]);
+    let phone = network.worlds[0].prove(&child);
+    network.run(100);
+    assert!(!was_promised(&phone));
     network.accept(&payments[2..]);
     network.run(11_000);
     assert!(!pause(&mut network).has_any);

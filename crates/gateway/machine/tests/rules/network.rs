@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use tally_api::pb::RosterEntry;
+use tally_api::pb::{RosterEntries, RosterEntry};
 use tally_gateway_machine::{RosterAnswer, limits::ROSTER_PERIOD};
-use tally_protocol::Intent;
+use tally_protocol::{Charter, Directive, Intent};
 
 use crate::world::{STRAYS_MS, World};
 
@@ -15,6 +15,9 @@ pub struct Network {
     pub worlds: Vec<World>,
     zones: Vec<u8>,
     called_ms: Vec<u64>,
+    had_promises: Vec<bool>,
+    /// When the replicas last started.
+    pub rosters_ms: u64,
     /// They neither run nor hear.
     pub stopped: Vec<usize>,
     /// Bulletins from the first to the second are lost.
@@ -27,6 +30,8 @@ impl Network {
             worlds: zones.iter().map(|_| World::new()).collect(),
             zones: zones.to_vec(),
             called_ms: vec![0; zones.len()],
+            had_promises: vec![false; zones.len()],
+            rosters_ms: 0,
             stopped: Vec::new(),
             cuts: Vec::new(),
         };
@@ -52,17 +57,25 @@ impl Network {
         let is_due = self.called_ms[from] + ROSTER_PERIOD.as_millis() as u64 <= now;
         if is_due && !is_cut && !self.stopped.contains(&from) {
             self.called_ms[from] = now;
+            self.had_promises[from] = self.worlds[from].figures().has_promises;
             let entries = (0..).zip(&self.called_ms).map(|(gateway, at)| RosterEntry {
                 gateway,
                 silent_ms: Some(now.saturating_sub(*at) as u32),
+                has_promises: self.had_promises[gateway as usize],
                 ..RosterEntry::default()
             });
-            let (world, entries) = (&mut self.worlds[from], Vec::from_iter(entries));
+            let running_ms = Some((now - self.rosters_ms) as u32);
+            let roster = RosterEntries {
+                entries: entries.filter(|it| it.silent_ms <= running_ms).collect(),
+                former: Vec::new(),
+                running_ms,
+            };
+            let world = &mut self.worlds[from];
             for replica in (0..3).filter(|it| !world.replicas[*it].is_cut) {
                 let answer = RosterAnswer {
                     replica,
                     asked: world.now,
-                    entries: entries.clone(),
+                    roster: roster.clone(),
                 };
                 world.gateway.handle_roster(world.now, &answer);
             }
@@ -78,8 +91,11 @@ impl Network {
                 false => self.worlds[from].run(5),
             }
             for (to, bulletin) in std::mem::take(&mut self.worlds[from].bulletins) {
-                let (to, world) = (to as usize, &mut self.worlds[to as usize]);
-                if !self.stopped.contains(&to) && !self.cuts.contains(&(from, to)) {
+                let to = to as usize;
+                if let Some(world) = self.worlds.get_mut(to)
+                    && !self.stopped.contains(&to)
+                    && !self.cuts.contains(&(from, to))
+                {
                     (world.gateway).handle_bulletin(world.now, from as u32, bulletin);
                 }
             }
@@ -95,6 +111,17 @@ impl Network {
     pub fn replace(&mut self, gateway: usize) {
         self.worlds[gateway].journal.clear();
         self.restart(gateway);
+    }
+
+    pub fn revoke(&mut self, gateway: usize) {
+        for keys in self.worlds.iter().map(|it| &it.ledger.network) {
+            let mut charter = Charter::clone(&keys.keyring().keys());
+            charter.serial += 1;
+            charter.retire(format!("gateway-{gateway}"));
+            let charter = Directive::Charter(charter.into());
+            let signed = charter.sign(&keys.genesis.network(), &keys.authority);
+            assert!(keys.keyring().adopt(&signed.to_charter().unwrap()).unwrap());
+        }
     }
 
     /// Through gateway 0, by phones that leave at "accepted". A claim is promised only with its payment.

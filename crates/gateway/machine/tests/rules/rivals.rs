@@ -260,13 +260,17 @@ fn a_hold_ends_when_its_job_is_lost_with_two_gateways() {
 }
 
 #[test]
-fn a_hold_ends_when_two_gateways_are_lost_with_its_job_and_stay_down() {
+fn a_hold_ends_with_its_jobs_time_when_two_gateways_are_lost_with_it_and_stay_down() {
     let mut network = Network::new(&[0, 1, 0]);
     let payment = network.payments(1);
-    network.accept(&payment);
+    let phone = network.worlds[0].prove_with(&payment[0], crate::world::GOOD_WITNESS, 45_000);
+    network.run(100);
+    assert!(phone.is_accepted());
     network.stopped = vec![0, 1];
     // Until then either may return with the payment in its journal.
-    network.run(30_000);
+    network.run(40_000);
+    assert!(!claim_commits(&mut network, 2, &payment[0]));
+    network.run(5000);
     assert!(claim_commits(&mut network, 2, &payment[0]));
 }
 

@@ -24,6 +24,8 @@ pub struct Ledger {
     pub accounts: BTreeMap<AccountId, AccountLeaf>,
     pub spent: BTreeSet<Nullifier>,
     pub revoked: Vec<PublicKey>,
+    /// The register's.
+    pub gateways: Vec<u32>,
     pub restored_ms: u64,
     pub frozen: Option<AccountId>,
     /// Stored, and in no block yet.
@@ -41,6 +43,7 @@ impl Ledger {
             accounts: BTreeMap::new(),
             spent: BTreeSet::new(),
             revoked: Vec::new(),
+            gateways: Vec::new(),
             restored_ms: 0,
             frozen: None,
             open: Vec::new(),
@@ -165,7 +168,8 @@ impl Ledger {
         }
         let row = |it: &Intent| AccountRow::new(&it.account(), it.nonce(), &it.new_commitment());
         let summary = BlockSummary {
-            requirements: None,
+            requirements: (!self.gateways.is_empty()).then(Default::default),
+            gateways: self.gateways.clone(),
             header,
             accepted: transaction_tree(&intents).leaves().to_vec(),
             rejected,
