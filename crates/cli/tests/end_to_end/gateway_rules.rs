@@ -241,6 +241,27 @@ async fn new_tiers_wait_for_the_accepted_payments_that_they_would_refuse() {
 }
 
 #[tokio::test]
+async fn the_end_of_an_officers_certificates_waits_for_accepted_payments_too() {
+    let network = with_one_slot().await;
+    let desk = network.dir().join("desk");
+    network.operator().issue_officer(&desk).await.unwrap();
+    let base = ["tier", "base", "--balance-cap=1000000", "--now"];
+    network.tally(&base).await.success();
+    network
+        .tally(&["tier", "officers", "--now"])
+        .await
+        .success();
+    let payments = chain(&network, &mut network.account(), 1).await;
+    accept(&network, &payments).await;
+    let revoke = ["credential", "revoke", "officer-0"];
+    network.tally(&revoke).await.success();
+    let last = &payments[0].intent;
+    let call = outcome_of(last).at_least(network.tip().await.height);
+    network.receipt(last, network.gateway(1).ask(call).await.unwrap());
+    network.finish().await;
+}
+
+#[tokio::test]
 async fn a_restarted_standby_knows_of_an_unlisted_gateway_that_stays_away_and_commits_its_payments()
 {
     let network = with_one_slot().await;

@@ -10,7 +10,8 @@ use std::{
 };
 
 use rustix::io::Errno;
-use tally_node::Peer;
+use tally_api::pb::{RosterEntry, roster_client::RosterClient};
+use tally_node::{Peer, Role};
 use tally_protocol::CheckedHeader;
 use tempfile::TempDir;
 use tokio::{
@@ -256,6 +257,22 @@ async fn a_restart_while_most_dates_are_wrong_moves_the_chain_clock_by_the_outag
     }
 }
 
+/// A leap waits for their word, which is that they have measured nothing.
+async fn call_as_new_gateways(replicas: &Replicas) {
+    for gateway in replicas.nodes_of(Role::Gateway) {
+        for channel in replicas
+            .folder(gateway)
+            .unwrap()
+            .replica_channels()
+            .unwrap()
+        {
+            _ = RosterClient::new(channel)
+                .exchange(RosterEntry::default())
+                .await;
+        }
+    }
+}
+
 #[tokio::test]
 async fn on_new_machines_the_chain_clock_leaps_by_itself_and_counts_no_wrong_date() {
     let (replicas, faults) = (Replicas::start().await, Faults::new().await);
@@ -269,7 +286,10 @@ async fn on_new_machines_the_chain_clock_leaps_by_itself_and_counts_no_wrong_dat
         }
         let mut running = ALL.map(|it| faults.with_date(&replicas, it, off_by_s));
         let has_leapt = |tip: &CheckedHeader| tip.clock().leaps() > last.clock().leaps();
-        let leapt = async || replicas.reader.tip().await.ok().filter(has_leapt);
+        let leapt = async || {
+            call_as_new_gateways(&replicas).await;
+            replicas.reader.tip().await.ok().filter(has_leapt)
+        };
         eventually("the clock leaps", leapt).await;
         replicas.pay(1).await;
         last = replicas.tip().await;
