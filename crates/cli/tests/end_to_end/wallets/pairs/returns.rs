@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use serde_json::json;
-use tally_wallet::{Action, Change, Key, Limit, OpenOrder, Order, Payment, Store};
+use serde_json::{Value, json};
+use tally_wallet::{Action, Book, Change, Key, Limit, OpenOrder, Order, Payment, Store};
 
 use super::{Pair, Person, Server, Town};
 use crate::harness::eventually;
@@ -150,57 +150,77 @@ async fn a_lost_payment_that_only_the_follower_had_posted_is_taken_back() {
     assert!(history.to_string().contains(r#""lost""#), "{history}");
 }
 
-#[tokio::test]
-async fn both_servers_give_one_verdict_on_the_payment_of_a_lost_withdrawal() {
+/// Two withdrawals are lost, and their links are paid. One server had confirmed the first, and read
+/// the second from another till. Gives their statuses, which must outlast a take-over.
+async fn statuses_after_lost_withdrawals(that_server_leads: bool) -> [Value; 2] {
     let (town, issuer) = Town::start().await;
     let pair = Pair::new(&town, town.funded(&issuer, "shop", 10).await).await;
     let [leader, follower] = pair.start().await;
     let mut links = Vec::new();
-    for id in ["tea", "bun", "jam"] {
+    for id in ["tea", "jam"] {
         links.push(leader.link(json!({"amount": 250, "id": id})).await);
     }
     town.back_up().await;
-    let (withdrawer, absent) = (pair.index_of(&leader), pair.index_of(&follower));
+    let (knowing, absent) = (pair.index_of(&leader), pair.index_of(&follower));
     follower.kill().await;
-    for id in ["tea", "bun"] {
-        leader
-            .ok("POST /v1/requests/withdrawals", json!({"id": id}))
-            .await;
-    }
-    leader.kill().await;
-    // Its file only reads this one.
-    let third = town.restore("third", &pair.devices[0]).await;
-    third.json(&["request", "250", "--id=jam"]).await;
-    third.json(&["withdraw-request", "jam"]).await;
-    pair.devices[usize::from(withdrawer)]
-        .json(&["request-status", "jam"])
+    leader
+        .ok("POST /v1/requests/withdrawals", json!({"id": "tea"}))
         .await;
+    let till = town.restore("till", &pair.devices[0]).await;
+    till.json(&["request", "250", "--id=jam"]).await;
+    till.json(&["withdraw-request", "jam"]).await;
+    let is_read =
+        async || (leader.request_with("jam", 0).await["status"] == "withdrawn").then_some(());
+    eventually("it reads the other", is_read).await;
+    leader.kill().await;
     town.lose_every_disk().await;
-
-    // The server that knows of no withdrawal judges one payment before the other returns.
-    issuer.pay_link(&links[0]).await;
-    let first = Server::of(pair.spawn(absent)).await;
-    assert_eq!(first.request_with("tea", 1).await["status"], "paid");
-    first.kill().await;
-    issuer.pay_link(&links[1]).await;
-    issuer.pay_link(&links[2]).await;
-    let second = Server::of(pair.spawn(withdrawer)).await;
-    second.until_role_is("alone").await;
-    for id in ["bun", "jam"] {
-        assert_eq!(second.request_with(id, 1).await["status"], "withdrawn");
+    for link in &links {
+        issuer.pay_link(link).await;
     }
-    let first = pair.rejoin(absent).await;
+
     let story = async |server: &Server| {
         [
             server.request_with("tea", 1).await,
-            server.request_with("bun", 1).await,
             server.request_with("jam", 1).await,
         ]
     };
-    let told = story(&second).await;
-    second.kill().await;
+    let (first, second) = match that_server_leads {
+        true => (knowing, absent),
+        false => (absent, knowing),
+    };
+    let first = Server::of(pair.spawn(first)).await;
+    let told = story(&first).await;
+    let second = pair.rejoin(second).await;
+    // What a loss brings to light may come after the two have met.
+    let files = pair
+        .devices
+        .each_ref()
+        .map(|it| Book::open(&it.file).unwrap());
+    let agree = async || {
+        let status = |book: &Book, id| Some(book.requested(id).ok()??.status_at(0));
+        let [one, other] = files
+            .each_ref()
+            .map(|it| status(it, "tea").zip(status(it, "jam")));
+        (one == other).then_some(one?)
+    };
+    eventually("the files agree", agree).await;
     assert_eq!(story(&first).await, told);
-    assert_eq!([&told[1]["status"], &told[2]["status"]], ["withdrawn"; 2]);
+    first.kill().await;
+    assert_eq!(story(&second).await, told);
+    told.map(|it| it["status"].clone())
+}
+
+#[tokio::test]
+async fn a_lost_withdrawal_stands_on_both_servers_if_the_one_that_knew_it_leads() {
+    assert_eq!(
+        statuses_after_lost_withdrawals(true).await,
+        ["withdrawn"; 2]
+    );
+}
+
+#[tokio::test]
+async fn a_lost_withdrawal_is_taken_back_if_the_other_server_has_called_the_request_paid() {
+    assert_eq!(statuses_after_lost_withdrawals(false).await, ["paid"; 2]);
 }
 
 #[tokio::test]
