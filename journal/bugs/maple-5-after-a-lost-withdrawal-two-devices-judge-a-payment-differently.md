@@ -7,6 +7,7 @@
 **Cause.** Since the fix of harbor-2, a file kept the clock of a lost void. That was a second kind of withdrawal in the file alone, beside the dated one, and a pair shares only the dated one.
 
 **Fix.** A confirmed withdrawal also gets a date, which goes to the partner before the answer. A file that is about to read the chain again dates the withdrawals that it has only read, and forgets their clocks. So what outlasts a loss is a date, and the pair's usual merge applies: a server that has meanwhile called the request paid refuses it, and the other takes it back.
+A returning follower may find the loss only after the two have met. Until its leader has answered for those dates, its verdicts do not count as the pair's, or they would prevail as the first. We found that race by reading, and never saw it.
 
 **Wrong guesses.** We thought that the void's own date had to be saved with it, in a new column. Any date from the void up to the first payment after it gives the same verdicts, and every block after a restore is later than both. Sharing the clock alone would have needed a second merge, with its own refusals.
 

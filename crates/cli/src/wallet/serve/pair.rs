@@ -61,6 +61,8 @@ pub struct Pair {
     partner_led_at: AtomicU64,
     /// It ran release 0.5.0 when it last called.
     partner_is_old: AtomicBool,
+    /// See [`Self::fall_into_step`].
+    is_in_step: AtomicBool,
     /// This server's own, while it leads.
     pub delivered: Mutex<Option<Delivered>>,
     /// The leader's newest, with its [`Candidate::tenure`], until the webhook takes it.
@@ -93,6 +95,7 @@ impl Pair {
             led_at: wallet.read(Book::led_at).await?.into(),
             partner_led_at: AtomicU64::default(),
             partner_is_old: AtomicBool::default(),
+            is_in_step: AtomicBool::default(),
             delivered: Mutex::default(),
             leaders_delivered: Mutex::default(),
         })
@@ -145,8 +148,19 @@ impl Pair {
             stopped = self.send_requests(wallet) => stopped,
             stopped = self.send_losses(wallet) => stopped,
             stopped = self.date_leads(wallet) => stopped,
+            stopped = self.fall_into_step(wallet) => stopped,
             stopped = follow => stopped,
         }
+    }
+
+    /// A loss of blocks changes a file's requests. So a follower's verdicts are the pair's only once it
+    /// has caught up, and its leader has answered for what that brought.
+    async fn fall_into_step(&self, wallet: &OpenWallet) -> Result<()> {
+        while wallet.sync().await.is_err() || self.share(async || Ok(())).await.is_err() {
+            tokio::time::sleep(CALL_EVERY).await;
+        }
+        self.is_in_step.store(true, SeqCst);
+        std::future::pending().await
     }
 
     /// A partner that wakes sends the claims that it had under way, and wants no turn for them.
@@ -164,7 +178,9 @@ impl Pair {
         let mut dated = None;
         loop {
             let (until, role) = (Instant::now() + SILENCE, self.role());
-            if self.shown_role() != Role::Undecided {
+            if self.shown_role() != Role::Undecided
+                && (self.leads() || self.is_in_step.load(SeqCst))
+            {
                 wallet.set_answers_until(until).await?;
             }
             if dated.replace(role) != Some(role) && matches!(role, Role::Leader | Role::Alone) {
