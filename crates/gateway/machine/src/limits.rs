@@ -204,6 +204,11 @@ pub const NOTES_GUESS: usize = 64 << 10;
 pub const PAGE_GUESS: usize = 256 << 10;
 /// A read waits this long for a replica that can answer it, and as long again if an outage ends meanwhile.
 pub const LONGEST_READ_WAIT: Duration = part(RESTART, 4, 5);
+/// A replica has given up on its store long before this.
+pub const LONGEST_STORE_WAIT: Duration = part(LONGEST_READ_WAIT, 8, 1);
+/// A read is taken back from a server that has sat on it for so long, and others then avoid that server.
+pub const READ_STALL_TICKS: u32 = (SLOWEST_ANSWER.as_millis() / TICK.as_millis()) as u32;
+pub const READS_AVOID_TICKS: u32 = (RESTART.as_millis() / TICK.as_millis()) as u32;
 
 // Listeners.
 

@@ -300,6 +300,7 @@ impl<C: Caller> Gateway<C> {
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
         self.jobs.peers.stand(now, self.fitness.standing(now));
         self.jobs.peers.tick(now, &self.keyring.network(), accounts);
+        self.out.reads.take_back(now);
         self.end_waiting_reads(now);
         if let Some(chain) = &self.chain {
             let blocks = self.blocks(now, chain);

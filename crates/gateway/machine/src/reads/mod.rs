@@ -4,6 +4,7 @@
 //! still be dropped when their caller has gone.
 
 mod pace;
+mod stalls;
 mod window;
 
 use std::{
@@ -20,19 +21,27 @@ use tally_turns::{LastTurn, Turns};
 pub(crate) use self::{pace::Audience, window::Pressure};
 use self::{
     pace::{Line, Pace},
+    stalls::Stalls,
     window::Window,
 };
 use crate::{
     Client, FIRST_MIRROR,
     limits::{
-        CLIENT_READ_WINDOW, LONGEST_READ_WAIT, NOTES_GUESS, PAGE_GUESS, QUEUED_READ_BYTES,
-        READ_WINDOW, READS_TOGETHER, REVIEW_PERIOD, SMALL_READ,
+        CLIENT_READ_WINDOW, LONGEST_READ_WAIT, LONGEST_STORE_WAIT, NOTES_GUESS, PAGE_GUESS,
+        QUEUED_READ_BYTES, READ_WINDOW, READS_TOGETHER, REVIEW_PERIOD, SMALL_READ,
     },
     replicas::Replicas,
     shares::Shares,
 };
 
-slotmap::new_key_type! { pub struct ReadId; }
+slotmap::new_key_type! { struct Key; }
+
+/// Names one try of a read. The answer to one that was taken back then passes for no other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ReadId {
+    key: Key,
+    sent_at: u32,
+}
 
 /// Each has its own connections, so that no small answer waits behind megabytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -61,13 +70,29 @@ struct Entry<P> {
     cost: Option<usize>,
     /// A bit for each replica that could not answer, and one for all mirrors.
     tried: u64,
-    with: Option<usize>,
+    /// The server that has it, and since which tick.
+    with: Option<(usize, u32)>,
+    was_taken_back: bool,
+}
+
+impl<P> Entry<P> {
+    fn awaits(&self, id: ReadId) -> bool {
+        self.with.is_some_and(|(_, sent_at)| sent_at == id.sent_at)
+    }
+
+    /// It stays with a server that sits on it until then. So one that is slow everywhere is begun only twice.
+    fn stays_until(&self) -> Instant {
+        match self.line {
+            Line::Store => self.since + LONGEST_STORE_WAIT,
+            _ => self.since + LONGEST_READ_WAIT * u32::from(self.was_taken_back),
+        }
+    }
 }
 
 /// One client's reads in one line.
 #[derive(Default)]
 struct Reader {
-    backlog: VecDeque<ReadId>,
+    backlog: VecDeque<Key>,
     admitted: usize,
     last_turn: LastTurn,
     /// The size of its recent replies, which is the best guess at the work of the next.
@@ -76,7 +101,7 @@ struct Reader {
 
 #[derive(Default)]
 struct Queue {
-    turns: Turns<ReadId>,
+    turns: Turns<Key>,
     /// How many reads have left their clients' backlogs, and have not ended.
     live: usize,
     in_flight: usize,
@@ -90,15 +115,16 @@ struct Queue {
 /// `P` says what each answer is for.
 #[derive(SmartDefault)]
 pub(crate) struct Reads<P> {
-    entries: SlotMap<ReadId, Entry<P>>,
+    entries: SlotMap<Key, Entry<P>>,
     readers: HashMap<(Client, Line), Reader>,
     queues: [Queue; Line::ALL.len()],
     /// Oldest first, with some that have ended.
-    by_age: VecDeque<ReadId>,
+    by_age: VecDeque<Key>,
     /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
-    waiting: Vec<ReadId>,
+    waiting: Vec<Key>,
     pace: Pace,
     window: Window,
+    stalls: Stalls,
     /// The reads are not searched for those past their client's share again before then.
     next_sweep: Option<Instant>,
     #[default(Shares::new(QUEUED_READ_BYTES))]
@@ -143,6 +169,7 @@ impl<P> Reads<P> {
             cost: None,
             tried: 0,
             with: None,
+            was_taken_back: false,
         });
         self.by_age.push_back(id);
         self.readers.entry(key).or_default().backlog.push_back(id);
@@ -196,7 +223,8 @@ impl<P> Reads<P> {
                     (queue.turn, queue.turn_ends) =
                         (queue.turn.wrapping_add(1), Some(now + READS_TOGETHER));
                 }
-                let Some(replica) = choose_mirror(replicas, entry, queue.turn)
+                let Some(replica) = choose_mirror(replicas, entry, queue.turn, &self.stalls)
+                    .or_else(|| choose(replicas, entry.tried | avoided(&self.stalls), queue.turn))
                     .or_else(|| choose(replicas, entry.tried, queue.turn))
                 else {
                     self.waiting.push(id);
@@ -210,7 +238,12 @@ impl<P> Reads<P> {
                     }
                     queue.with_replicas += cost;
                 }
-                entry.with = Some(replica);
+                let id = ReadId {
+                    key: id,
+                    sent_at: self.stalls.ticks(),
+                };
+                entry.with = Some((replica, id.sent_at));
+                self.stalls.watch(id);
                 queue.in_flight += cost;
                 self.window.is_used(queue.with_replicas);
                 return Some(Read {
@@ -237,16 +270,14 @@ impl<P> Reads<P> {
         reply: &ReplyBody,
         replicas: &Replicas,
     ) -> Option<P> {
-        let entry = self.entries.get_mut(id)?;
+        let (server, sent_at) = self.entries.get(id.key).filter(|it| it.awaits(id))?.with?;
+        let id = id.key;
+        self.end_try(id, server);
+        let entry = &self.entries[id];
         let key = (entry.client, entry.line);
         let queue = &mut self.queues[key.1 as usize];
-        let server = entry.with.take()?;
-        entry.tried |= 1 << server.min(FIRST_MIRROR);
-        let cost = entry.cost.unwrap_or(0);
-        queue.in_flight -= cost;
-        if server < FIRST_MIRROR {
-            self.window.is_used(queue.with_replicas);
-            queue.with_replicas -= cost;
+        if key.1 != Line::Store {
+            self.stalls.answered(server, sent_at);
         }
         if matches!(reply, ReplyBody::Refusal(it) if it.needs_store)
             && entry.request.skips_store
@@ -273,8 +304,42 @@ impl<P> Reads<P> {
         self.remove(id)
     }
 
+    fn end_try(&mut self, id: Key, server: usize) {
+        let entry = &mut self.entries[id];
+        let queue = &mut self.queues[entry.line as usize];
+        entry.with = None;
+        entry.tried |= 1 << server.min(FIRST_MIRROR);
+        let cost = entry.cost.unwrap_or(0);
+        queue.in_flight -= cost;
+        if server < FIRST_MIRROR {
+            self.window.is_used(queue.with_replicas);
+            queue.with_replicas -= cost;
+        }
+    }
+
+    /// Call it once a tick. The reads that a server sits on go to another, and so do new ones for a while.
+    pub fn take_back(&mut self, now: Instant) {
+        let is_open = |id: ReadId| self.entries.get(id.key).is_some_and(|it| it.awaits(id));
+        for id in self.stalls.tick(is_open) {
+            let entry = &mut self.entries[id.key];
+            let Some((server, _)) = entry.with else {
+                continue;
+            };
+            if self.stalls.is_moving(server) || now < entry.stays_until() {
+                self.stalls.watch(id);
+                continue;
+            }
+            entry.was_taken_back = true;
+            if entry.line != Line::Store {
+                self.stalls.avoid(server);
+            }
+            (self.queues[entry.line as usize].turns).push(&mut LastTurn::default(), 0, id.key);
+            self.end_try(id.key, server);
+        }
+    }
+
     /// Moves the read to the line of those that a slow store may hold up.
-    fn wait_for_store(&mut self, id: ReadId) {
+    fn wait_for_store(&mut self, id: Key) {
         self.leave_line(id);
         let entry = &mut self.entries[id];
         (entry.line, entry.tried, entry.request.skips_store) = (Line::Store, 0, false);
@@ -292,7 +357,9 @@ impl<P> Reads<P> {
     pub fn tick(&mut self) {
         if self.entries.is_empty() && self.entries.capacity() > READ_WINDOW / SMALL_READ {
             // Frees the room that a flood took.
+            self.stalls.free_memory();
             *self = Self {
+                stalls: std::mem::take(&mut self.stalls),
                 window: std::mem::take(&mut self.window),
                 ..Self::default()
             };
@@ -352,14 +419,14 @@ impl<P> Reads<P> {
         }
     }
 
-    fn remove(&mut self, id: ReadId) -> Option<P> {
+    fn remove(&mut self, id: Key) -> Option<P> {
         self.leave_line(id);
         let entry = self.entries.remove(id)?;
         (self.bytes).give_back(entry.client.holder(), size(&entry.request.call));
         Some(entry.purpose)
     }
 
-    fn leave_line(&mut self, id: ReadId) {
+    fn leave_line(&mut self, id: Key) {
         let Some(entry) = self.entries.get_mut(id) else {
             return;
         };
@@ -382,10 +449,23 @@ fn may_pass(refusal: &Refusal) -> bool {
 }
 
 /// A read is given to one mirror at most, since the others would most likely lack the same block.
-fn choose_mirror<P>(replicas: &Replicas, entry: &Entry<P>, turn: usize) -> Option<usize> {
+fn choose_mirror<P>(
+    replicas: &Replicas,
+    entry: &Entry<P>,
+    turn: usize,
+    stalls: &Stalls,
+) -> Option<usize> {
     let mirrors = replicas.mirrors().for_call(&entry.request.call);
-    (entry.tried == 0 && entry.line != Line::Store && !mirrors.is_empty())
-        .then(|| mirrors[turn % mirrors.len()])
+    let mut in_turn =
+        (0..mirrors.len()).map(|step| mirrors[turn.wrapping_add(step) % mirrors.len()]);
+    (in_turn.find(|mirror| stalls.avoided().all(|it| it != *mirror)))
+        .filter(|_| entry.tried == 0 && entry.line != Line::Store)
+}
+
+/// A bit for each replica.
+fn avoided(stalls: &Stalls) -> u64 {
+    let replicas = stalls.avoided().filter(|it| *it < FIRST_MIRROR);
+    replicas.map(|it| 1 << it).sum()
 }
 
 /// A near replica in turn, or after those any that serves, since it may hold what they lack.

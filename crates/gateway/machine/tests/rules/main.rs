@@ -5,6 +5,7 @@ mod bounds;
 mod chains;
 mod chaos;
 mod crowding;
+mod disks;
 mod evidence;
 mod expiries;
 mod health;

@@ -30,6 +30,8 @@ pub struct Replica {
     pub is_old: bool,
     /// It needs its store for the blocks before this one, and the store is silent.
     pub silent_before: u64,
+    /// Added to each read of a history.
+    pub disk_time: Duration,
     pub reads: usize,
 }
 
@@ -100,6 +102,8 @@ impl World {
         let needs_store =
             matches!(request.call, Call::Transactions { block, .. } if block < silent_before);
         let store_time = STORE_TIMEOUT * u32::from(needs_store && !request.skips_store);
+        let disk_time = self.replicas[replica].disk_time
+            * u32::from(matches!(request.call, Call::Transactions { .. }));
         let answer = move |it: &mut Self, is_up: bool| {
             let height = it.height_at(replica);
             let reply = match is_up {
@@ -120,7 +124,7 @@ impl World {
         self.reads_free = self.reads_free.max(self.now) + self.read_time;
         let bytes = ANSWER_BYTES * usize::from(replica < FIRST_MIRROR);
         let on_link = self.link.carry(self.now, bytes) * u32::from(bytes > 0);
-        match self.reads_free - self.now + store_time + on_link {
+        match self.reads_free - self.now + store_time + disk_time + on_link {
             Duration::ZERO => self.answer_after(replica, answer),
             wait => self.after(wait, move |it| it.answer_after(replica, answer)),
         }
