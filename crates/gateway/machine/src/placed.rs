@@ -1,7 +1,8 @@
 //! An intent with the fields that place it in the table copied out.
 
-use std::ops::Deref;
+use std::{hash::BuildHasher, ops::Deref};
 
+use foldhash::fast::FixedState;
 use tally_protocol::{Hash, Intent, Supply};
 
 use crate::accounts::{AccountKey, key_of};
@@ -43,6 +44,14 @@ impl From<Intent> for Placed {
 }
 
 impl Placed {
+    /// It stays the same when a wallet builds the payment anew, as it does once a short deadline has passed.
+    pub fn payment_key(&self) -> u64 {
+        match self.outputs().next() {
+            Some(output) => FixedState::default().hash_one((self.slot, output.tag)),
+            None => self.short_id(),
+        }
+    }
+
     /// Enough of its id to tell it from its rivals.
     pub fn short_id(&self) -> u64 {
         u64::from_le_bytes(*self.id().0.first_chunk().expect("8 is below 32"))

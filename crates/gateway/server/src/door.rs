@@ -10,12 +10,12 @@ use tally_api::{
 };
 use tally_gateway_machine::{Caller, Client, Decoded, Figures, Gate, limits::SHED_PAUSE};
 use tally_protocol::Keyring;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::watch;
 
-use crate::metrics::Metrics;
-
-/// Calls on their way to the lanes. They pile up only if the table cannot even refuse them in time.
-const UNSEEN_CALLS: usize = 128 << 10;
+use crate::{
+    metrics::Metrics,
+    unseen::{Kind, Line, Unseen},
+};
 
 pub(crate) struct Wallet(pub Responder);
 
@@ -25,16 +25,11 @@ impl Caller for Wallet {
     }
 }
 
-pub(crate) struct Calls {
-    pub calls: Vec<(Client, Decoded, Wallet)>,
-    _room: OwnedSemaphorePermit,
-}
-
 pub(crate) struct Door {
     keyring: Keyring,
     gate: Arc<Gate>,
-    room: Arc<Semaphore>,
-    machine: mpsc::UnboundedSender<Calls>,
+    /// By kind.
+    lines: [Line; 3],
     metrics: Arc<Metrics>,
     figures: watch::Receiver<Figures>,
     directory: Vec<pb::Gateway>,
@@ -47,41 +42,21 @@ impl Door {
         gate: Arc<Gate>,
         figures: watch::Receiver<Figures>,
         metrics: Arc<Metrics>,
-    ) -> (Arc<Self>, mpsc::UnboundedReceiver<Calls>) {
-        let (machine, calls) = mpsc::unbounded_channel();
+    ) -> (Arc<Self>, Unseen) {
+        let (lines, calls) = Unseen::new();
         let door = Self {
             keyring,
             figures,
             directory,
             gate,
-            room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
-            machine,
+            lines,
             metrics,
         };
         (Arc::new(door), calls)
     }
 
-    fn refuse(&self, responder: Responder, refusal: Refusal) {
-        self.metrics.count(&refusal);
-        responder.refuse(refusal);
-    }
-}
-
-impl Handler for Door {
-    /// Far more than the table is given in a turn, so that a flood waits in the lanes, where it can be
-    /// ranked and shed, and not in its socket.
-    const CALLS_PER_TURN: u32 = 4096;
-
-    fn refusal_for(&self, connection: ConnectionId, request: &Request) -> Option<Refusal> {
-        (self.gate).refusal_for(Client::Connection(connection.0), &request.call)
-    }
-
-    fn handle(self: &Arc<Self>, incoming: Vec<Incoming>) {
-        let Ok(room) = self
-            .room
-            .clone()
-            .try_acquire_many_owned(incoming.len() as u32)
-        else {
+    fn pass_on(&self, line: &Line, incoming: Vec<Incoming>) {
+        let Some(room) = line.reserve(incoming.len()) else {
             let why = "calls are coming faster than this gateway can take them";
             let refusal = Refusal::new(Cause::Overloaded, why).with_retry_after(SHED_PAUSE);
             return (incoming.into_iter())
@@ -100,8 +75,32 @@ impl Handler for Door {
             }
         }
         if !calls.is_empty() {
-            _ = self.machine.send(Calls { calls, _room: room });
+            line.send(calls, room);
         }
+    }
+
+    fn refuse(&self, responder: Responder, refusal: Refusal) {
+        self.metrics.count(&refusal);
+        responder.refuse(refusal);
+    }
+}
+
+impl Handler for Door {
+    /// Far more than the table is given in a turn, so that a flood waits in the lanes, where it can be
+    /// ranked and shed, and not in its socket.
+    const CALLS_PER_TURN: u32 = 4096;
+
+    fn refusal_for(&self, connection: ConnectionId, request: &Request) -> Option<Refusal> {
+        (self.gate).refusal_for(Client::Connection(connection.0), &request.call)
+    }
+
+    fn handle(self: &Arc<Self>, incoming: Vec<Incoming>) {
+        let mut by_kind = Kind::ALL.map(|_| Vec::new());
+        for call in incoming {
+            by_kind[Kind::of(&call.request.call) as usize].push(call);
+        }
+        let batches = self.lines.iter().zip(by_kind);
+        (batches.filter(|it| !it.1.is_empty())).for_each(|(line, calls)| self.pass_on(line, calls));
     }
 
     fn condition(&self) -> Condition {
@@ -135,47 +134,111 @@ mod tests {
         serve::DatagramServer,
     };
     use tally_node::Peer;
-    use tally_protocol::{hpke::SealingSecret, testing::TestNetwork};
+    use tally_protocol::{
+        AccountId,
+        hpke::SealingSecret,
+        testing::{TestNetwork, opening_fields},
+    };
 
     use super::*;
-    use crate::traces::Traces;
+    use crate::{
+        traces::Traces,
+        unseen::{self, UNSEEN_CALLS},
+    };
 
-    #[tokio::test]
-    async fn a_call_that_finds_the_queue_full_is_refused_and_the_table_makes_room_by_taking() {
-        let metrics = Arc::new(Metrics::new(Traces::new(Peer::gateway(0)).unwrap()));
-        let (keyring, figures) = (
-            TestNetwork::default().keyring(),
-            watch::channel(Figures::default()),
-        );
-        let (door, mut table) = Door::new(keyring, Vec::new(), Arc::default(), figures.1, metrics);
-        let _others = door.room.try_acquire_many(UNSEEN_CALLS as u32 - 1).unwrap();
-        let secret = SealingSecret::new(&[1; 32]);
-        let (key, mut server) = (
-            secret.public(),
-            DatagramServer::new(door.clone(), secret, Duration::ZERO),
-        );
-        let mut ask = async |call| {
-            let tip = CallBody::from(Call::TIP.at_least(0)).into();
-            let (sealed, reply_key) = datagram::seal_request(&key, tip, 1).unwrap();
-            (datagram::split(Kind::Request, call, 0, &sealed))
+    struct Porch {
+        door: Arc<Door>,
+        table: Unseen,
+        server: DatagramServer<Door, ()>,
+        calls: u64,
+    }
+
+    fn secret() -> SealingSecret {
+        SealingSecret::new(&[1; 32])
+    }
+
+    impl Porch {
+        fn new() -> Self {
+            let metrics = Arc::new(Metrics::new(Traces::new(Peer::gateway(0)).unwrap()));
+            let (keyring, figures) = (
+                TestNetwork::default().keyring(),
+                watch::channel(Figures::default()),
+            );
+            let (door, table) = Door::new(keyring, Vec::new(), Arc::default(), figures.1, metrics);
+            let server = DatagramServer::new(door.clone(), secret(), Duration::ZERO);
+            Self {
+                door,
+                table,
+                server,
+                calls: 0,
+            }
+        }
+
+        /// Returns the door's own reply.
+        async fn ask(&mut self, call: Call) -> Option<ReplyBody> {
+            self.calls += 1;
+            let (server, id, body) = (
+                &mut self.server,
+                self.calls,
+                CallBody::from(call.at_least(0)),
+            );
+            let (sealed, reply_key) =
+                datagram::seal_request(&secret().public(), body.into(), 1).unwrap();
+            (datagram::split(Kind::Request, id, 0, &sealed))
                 .for_each(|packet| server.handle_packet(unix_time(), (), &packet));
             server.end_turn(unix_time());
             let packets = poll_fn(|context| server.poll_packets(context)).await;
             let packets = packets.iter().filter_map(|it| Packet::decode(&it.1));
             let reply = packets
-                .filter(|it| it.call == call)
+                .filter(|it| it.call == id)
                 .find(|it| it.kind == Kind::Reply);
             reply.map(|it| reply_key.open(it.part, drop).unwrap().0)
-        };
-        assert_eq!(ask(1).await, None);
-        let Some(ReplyBody::Refusal(refusal)) = ask(2).await else {
+        }
+    }
+
+    #[tokio::test]
+    async fn a_call_that_finds_the_queue_full_is_refused_and_the_table_makes_room_by_taking() {
+        let mut it = Porch::new();
+        let reads = &it.door.lines[unseen::Kind::Read as usize];
+        let _others = reads.reserve(UNSEEN_CALLS - 1).unwrap();
+        assert_eq!(it.ask(Call::TIP).await, None);
+        let Some(ReplyBody::Refusal(refusal)) = it.ask(Call::TIP).await else {
             panic!("the second call was not refused");
         };
         assert_eq!(refusal.cause(), Cause::Overloaded);
         assert_eq!(u128::from(refusal.retry_after_ms), SHED_PAUSE.as_millis());
-        assert_eq!(table.try_recv().unwrap().calls.len(), 1);
-        assert!(table.is_empty());
-        assert_eq!(ask(3).await, None);
-        assert_eq!(table.try_recv().unwrap().calls.len(), 1);
+        assert_eq!(it.table.take().unwrap().len(), 1);
+        assert!(it.table.is_empty());
+        assert_eq!(it.ask(Call::TIP).await, None);
+        assert_eq!(it.table.take().unwrap().len(), 1);
+    }
+
+    #[tokio::test]
+    async fn payments_pass_the_reads_and_questions_that_came_before_them_and_starve_neither() {
+        let mut it = Porch::new();
+        let intent = opening_fields(AccountId([1; 32])).encode(&it.door.keyring.network());
+        let intent = intent.unwrap().bytes().clone();
+        let question = Call::Outcome {
+            intent: intent.clone(),
+            wait_ms: 0,
+        };
+        let payment = Call::Prove {
+            intent,
+            sealed_witness: vec![0; 100].into(),
+            ticket: Default::default(),
+            own_proof_ms: 0,
+            anchor_height: None,
+            patience_ms: 0,
+        };
+        for call in [Call::TIP, question, payment] {
+            for _ in 0..40 {
+                assert_eq!(it.ask(call.clone()).await, None);
+            }
+        }
+        (0..40).for_each(|_| drop(it.table.take()));
+        let has_left = |(line, left): (&Line, usize)| {
+            [0, 1].map(|more| line.reserve(UNSEEN_CALLS - left + more).is_some()) == [true, false]
+        };
+        assert!(it.door.lines.iter().zip([8, 36, 36]).all(has_left));
     }
 }

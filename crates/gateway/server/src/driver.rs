@@ -23,12 +23,13 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    door::{Calls, Wallet},
+    door::Wallet,
     journal::Journal,
     metrics::{Metrics, show_figures},
     mirrors::Mirrors,
     peers::Peers,
     streams::Streams,
+    unseen::Unseen,
 };
 
 /// Work of up to about half a millisecond is done in place, which saves waking two threads.
@@ -153,25 +154,22 @@ impl Driver {
         self.inbox.clone()
     }
 
-    pub async fn run(
-        mut self,
-        mut calls: mpsc::UnboundedReceiver<Calls>,
-        shutdown: CancellationToken,
-    ) {
+    pub async fn run(mut self, mut calls: Unseen, shutdown: CancellationToken) {
         let mut timer = Box::pin(sleep_until(Instant::now().into()));
         let mut next_report = Instant::now();
         let mut round = pin!(Fuse::terminated());
-        let (mut sorted, most_sorted) = (0, SORTED_PER_WORK * WORK_PER_ROUND);
+        let most_sorted = SORTED_PER_WORK * WORK_PER_ROUND;
         loop {
             let (mut first_input, mut first_calls) = (None, None);
+            let may_sort = calls.taken() < most_sorted;
             tokio::select! {
                 biased;
                 () = &mut round => {
                     self.machine.allow_work(WORK_PER_ROUND);
-                    sorted = 0;
+                    calls.begin_round();
                 }
                 Some(first) = self.inputs.recv() => first_input = Some(first),
-                Some(first) = calls.recv(), if sorted < most_sorted => first_calls = Some(first),
+                first = calls.next(), if may_sort => first_calls = Some(first),
                 () = &mut timer => {}
             }
             let woke = Instant::now();
@@ -181,11 +179,10 @@ impl Driver {
                 }
             }
             let now = Instant::now();
-            while sorted < most_sorted
-                && let Some(batch) = first_calls.take().or_else(|| calls.try_recv().ok())
-            {
-                sorted += batch.calls.len();
-                self.machine.handle_calls(now, batch.calls);
+            let more =
+                std::iter::from_fn(|| (calls.taken() < most_sorted).then(|| calls.take())?);
+            for batch in first_calls.into_iter().chain(more) {
+                self.machine.handle_calls(now, batch);
             }
             self.machine.handle_timeout(now);
             if now >= next_report {
@@ -195,7 +192,7 @@ impl Driver {
             self.flush();
             // Work that has begun goes first. So where cores are short, the queue forms in the lanes.
             let is_half_spent =
-                self.machine.work_left() <= WORK_PER_ROUND / 2 || sorted >= most_sorted / 2;
+                self.machine.work_left() <= WORK_PER_ROUND / 2 || calls.taken() >= most_sorted / 2;
             if is_half_spent && round.is_terminated() {
                 round.set(threads::round().fuse());
             }

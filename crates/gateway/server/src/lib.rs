@@ -11,6 +11,7 @@ mod peers;
 mod promises;
 mod streams;
 mod traces;
+mod unseen;
 
 use std::sync::Arc;
 

@@ -164,6 +164,11 @@ impl Delivery {
         self.step(|servers, progress| {
             let copy = progress.copies.iter().position(|it| it.server == server);
             let copy = copy.map(|at| progress.copies.remove(at));
+            if self.wait == Wait::SmallPayment
+                && matches!(&reply, ReplyBody::Refusal(it) if it.cause() == Cause::Overloaded)
+            {
+                (servers.ranking.lock()).handle_shed_payment(servers.now(), server);
+            }
             match reply {
                 ReplyBody::Refusal(refusal) if refusal.cause().is_local_to_server() => {
                     if refusal.cause() == Cause::Unavailable {

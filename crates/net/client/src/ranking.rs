@@ -80,6 +80,8 @@ struct Record {
     /// Since when it has held payments well older than those that another has finished.
     behind_since: Option<Duration>,
     refused_at: Option<Duration>,
+    /// When it last shed a payment.
+    full_at: Option<Duration>,
 }
 
 impl Record {
@@ -203,6 +205,17 @@ impl Ranking {
         self.servers[server].refused_at = Some(now);
     }
 
+    pub fn handle_shed_payment(&mut self, now: Duration, server: usize) {
+        self.servers[server].full_at = Some(now);
+    }
+
+    /// Every other server sheds payments. To send them more would only add to their refusals.
+    fn others_are_full(&self, now: Duration, server: usize) -> bool {
+        let is_full = |it: &Record| it.full_at.is_some_and(|at| now < at + READING_LIFE);
+        let mut servers = self.servers.iter().enumerate();
+        self.servers.len() > 1 && servers.all(|(index, it)| index == server || is_full(it))
+    }
+
     pub fn refused_at(&self, now: Duration, server: usize) -> Option<Duration> {
         (self.servers[server].refused_at).filter(|&at| now < at + REFUSAL_LIFE)
     }
@@ -237,7 +250,7 @@ impl Ranking {
         let own = lag(&self.servers[server]).min(held);
         let is_behind =
             !self.is_in_outage(now) && BEHIND.is_exceeded(own, self.servers.iter().map(lag));
-        let can_spare = self.can_spare_one(now);
+        let can_spare = self.can_spare(now, server);
         let record = &mut self.servers[server];
         record.behind_since = is_behind.then(|| record.behind_since.unwrap_or(now));
         // As a stall of the ledger ends, one server may finish its payments a block before another.
@@ -245,13 +258,13 @@ impl Ranking {
             record.leave(now, &self.policy);
         }
         let limit = shared_delay.map_or(UNANSWERED, |it| UNANSWERED.min(OVERDUE + it));
-        is_behind || held >= limit
+        (is_behind || held >= limit) && !self.others_are_full(now, server)
     }
 
     /// Half of the servers always stay in use.
-    fn can_spare_one(&self, now: Duration) -> bool {
+    fn can_spare(&self, now: Duration, server: usize) -> bool {
         let trusted = self.servers.iter().filter(|it| it.is_trusted(now)).count();
-        2 * trusted.saturating_sub(1) >= self.servers.len()
+        2 * trusted.saturating_sub(1) >= self.servers.len() && !self.others_are_full(now, server)
     }
 
     fn add(&mut self, now: Duration, server: usize, wait: Duration) {
@@ -280,7 +293,7 @@ impl Ranking {
         // finish together, and a median falls on either side by chance.
         let distance = self.servers[server].distance;
         let is_worse = SLOWER.is_exceeded(quick + distance, others.map(|it| it + distance));
-        let can_spare = self.can_spare_one(now);
+        let can_spare = self.can_spare(now, server);
         let record = &mut self.servers[server];
         let is_slow = (record.health.evidence).observe(&self.policy, is_worse, WINDOW);
         if (is_worse && returning) || (is_slow && can_spare) {

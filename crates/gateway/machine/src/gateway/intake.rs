@@ -91,7 +91,7 @@ impl<C> Intake<C> {
     }
 
     fn has_shed(&self, payment: &Placed) -> bool {
-        self.shed.contains(payment.short_id())
+        self.shed.contains(payment.payment_key())
     }
 
     pub fn is_payers_read(&self, call: &Call) -> bool {
@@ -255,7 +255,7 @@ impl<C: Caller> Gateway<C> {
             caller,
         } = arrival;
         if let (Lane::Payments | Lane::Retries, Some(intent)) = (lane, &call.intent) {
-            self.intake.shed.insert(intent.short_id());
+            self.intake.shed.insert(intent.payment_key());
             self.intake.gate.add_payer(&intent.slot.0);
         }
         let cause = match (&call.request.call, client, lane) {

@@ -3,7 +3,7 @@
 use std::{ops::RangeFrom, time::Duration};
 
 use tally_api::{Call, Cause};
-use tally_gateway_machine::Client;
+use tally_gateway_machine::{Client, Lane};
 use tally_protocol::{Intent, Output, Tag};
 
 use crate::world::{Phone, World};
@@ -212,4 +212,24 @@ fn the_doors_refuse_most_of_a_flood_and_no_read_of_a_payer_or_of_a_modest_connec
     );
     it.world.run(100);
     assert!(spared.iter().all(|it| it.reply().is_ok()));
+}
+
+#[test]
+fn a_shed_payment_that_is_built_anew_is_still_a_retry_and_its_payers_next_one_is_not() {
+    let mut it = Narrow::new();
+    let shed = it.payment();
+    let phone = it.world.prove(&shed);
+    it.world.run(1200);
+    assert_eq!(phone.cause(), Cause::Overloaded);
+    let rebuilt = it.world.changed(&shed, |it| {
+        it.deadline -= 1;
+        it.outputs[0].commitment = it.old_commitment;
+    });
+    let to_another = (it.world).changed(&rebuilt, |it| it.outputs[0].tag = Tag([1; 8]));
+    let mut waiting_after = |intent| {
+        it.world.prove(intent);
+        [Lane::Payments, Lane::Retries].map(|lane| it.world.figures().lanes[lane as usize].waiting)
+    };
+    assert_eq!(waiting_after(&rebuilt), [0, 1]);
+    assert_eq!(waiting_after(&to_another), [1, 1]);
 }

@@ -196,3 +196,23 @@ fn a_far_server_keeps_its_share_if_it_tells_its_distance_but_can_hide_no_fault_b
     assert!(shares_at([120, 0, 0], 30, first(120)).iter().all(is_even));
     assert!(mean_of_first(&shares_at([400, 0, 0], 30, first(400))) < 0.05);
 }
+
+#[test]
+fn no_payment_is_copied_or_moved_to_a_server_that_sheds_its_own() {
+    let mut ranking = ranking(2);
+    let mut run = |seconds: std::ops::Range<u32>, is_full: bool| {
+        let mut is_copied = false;
+        for tick in seconds.start * 100..seconds.end * 100 {
+            let now = START + Duration::from_millis(10) * tick;
+            if is_full {
+                ranking.handle_shed_payment(now, 1);
+            }
+            ranking.paid(now, 0, Duration::from_millis(900));
+            ranking.paid(now, 1, Duration::from_millis(CALM_MS));
+            is_copied |= ranking.is_worth_a_copy(now, 0, UNANSWERED, None);
+        }
+        (is_copied, ranking.rests().next().unwrap().is_some())
+    };
+    assert_eq!(run(0..5, true), (false, false));
+    assert_eq!(run(5..8, false), (true, true));
+}
