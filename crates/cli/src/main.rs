@@ -129,13 +129,15 @@ enum Command {
 impl Command {
     /// A server's tasks only move bytes, and its heavy work has threads of its own. Spare threads
     /// here would be woken for every message: see `journal/lean-sessions.md`.
-    fn most_threads(&self) -> usize {
+    fn threads(&self, cores: usize) -> usize {
         match self {
             Self::Dispatcher(_) | Self::Scaler(_) => 1,
             Self::Prover { prover, .. } if !prover.host => 1,
-            Self::Wallet(_) | Self::Notices(_) => 2,
-            Self::Gateway(_) | Self::Replica(_) | Self::Mirror(_) => 4,
-            _ => usize::MAX,
+            Self::Wallet(_) | Self::Notices(_) => cores.min(2),
+            Self::Gateway(_) | Self::Mirror(_) => cores.min(4),
+            // On fewer, a heartbeat waits for every batch that came before it, and the leader is deposed.
+            Self::Replica(_) => 4,
+            _ => cores,
         }
     }
 }
@@ -196,7 +198,8 @@ async fn run(command: Command) -> Result<()> {
 fn main() {
     let command = Cli::parse().command;
     process::raise_open_file_limit();
-    let code = match process::block_on(command.most_threads(), run(command)) {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let code = match process::block_on(command.threads(cores), run(command)) {
         Ok(()) => 0,
         Err(error) => {
             logs::say(format_args!("error: {error:#}"));
@@ -205,4 +208,10 @@ fn main() {
     };
     logs::flush();
     process::exit(code)
+}
+
+#[test]
+fn a_replica_on_one_core_has_the_threads_of_one_on_many() {
+    let replica = Cli::parse_from(["tally", "replica", "--dir=folder"]).command;
+    assert_eq!(replica.threads(1), replica.threads(32));
 }

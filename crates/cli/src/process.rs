@@ -5,11 +5,11 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-/// Runs `work` with at most `most_threads` for its tasks, unless `TOKIO_WORKER_THREADS` names a number.
-pub fn block_on(most_threads: usize, work: impl Future<Output = Result<()>>) -> Result<()> {
+/// Runs `work` with so many `threads` for its tasks, unless `TOKIO_WORKER_THREADS` names a number.
+pub fn block_on(threads: usize, work: impl Future<Output = Result<()>>) -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
-        runtime.worker_threads(most_threads.min(std::thread::available_parallelism()?.get()));
+        runtime.worker_threads(threads);
     }
     let runtime = runtime.enable_all().build()?;
     let result = runtime.block_on(work);
