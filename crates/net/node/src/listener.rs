@@ -4,6 +4,7 @@ use std::{
     future::poll_fn,
     io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    os::fd::{AsRawFd, RawFd},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -139,6 +140,24 @@ pub(crate) fn accept(
     admit: Admit,
     protocols: &[&[u8]],
 ) -> Result<mpsc::Receiver<Connection>> {
+    accept_resting(
+        listener,
+        head_starts,
+        tls,
+        admit,
+        protocols,
+        threads::rest_after,
+    )
+}
+
+fn accept_resting(
+    listener: TcpListener,
+    head_starts: HeadStarts,
+    tls: &Tls,
+    admit: Admit,
+    protocols: &[&[u8]],
+    rest: fn(Duration) -> Duration,
+) -> Result<mpsc::Receiver<Connection>> {
     let mutual = matches!(admit, Admit::Roles(_));
     let (ready, connections) = mpsc::channel(READY_QUEUE);
     let (capacity, port) = match mutual {
@@ -160,6 +179,7 @@ pub(crate) fn accept(
         room_wanted: Arc::default(),
         turns: Semaphore::new(workers * if mutual { NODE_TURNS } else { 1 }).into(),
         background_turn: Semaphore::new(1),
+        rest,
         head_starts,
         admit,
         tls: tls.clone(),
@@ -182,7 +202,7 @@ pub(crate) fn accept(
     reason = "neither socket2 nor rustix wraps TCP_DEFER_ACCEPT"
 )]
 fn accept_only_with_data(listener: &TcpListener) {
-    let (socket, seconds) = (std::os::fd::AsRawFd::as_raw_fd(listener), 1 as libc::c_int);
+    let (socket, seconds) = (listener.as_raw_fd(), 1 as libc::c_int);
     let (value, length) = ((&raw const seconds).cast(), size_of_val(&seconds) as _);
     // SAFETY: the system reads `length` bytes of `seconds`.
     unsafe { libc::setsockopt(socket, libc::SOL_TCP, libc::TCP_DEFER_ACCEPT, value, length) };
@@ -190,6 +210,27 @@ fn accept_only_with_data(listener: &TcpListener) {
 
 #[cfg(not(target_os = "linux"))]
 fn accept_only_with_data(_: &TcpListener) {}
+
+/// Whether the caller has closed its end, even if its hello is still unread.
+#[cfg(target_os = "linux")]
+#[expect(
+    unsafe_code,
+    reason = "the handshake owns the socket, and lends it to nobody"
+)]
+fn has_hung_up(fd: RawFd) -> bool {
+    let mut asked = libc::pollfd {
+        fd,
+        events: libc::POLLRDHUP,
+        revents: 0,
+    };
+    // SAFETY: the system writes only to the one entry that it is given.
+    unsafe { libc::poll(&raw mut asked, 1, 0) == 1 }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn has_hung_up(_: RawFd) -> bool {
+    false
+}
 
 struct Entrance {
     config: Arc<ServerConfig>,
@@ -205,6 +246,8 @@ struct Entrance {
     /// Listeners in the background wait for a turn one at a time. So the crowd that a lost gateway
     /// leaves takes one core at most, and no payer's handshake waits behind it.
     background_turn: Semaphore,
+    /// How long to put off more of some work.
+    rest: fn(Duration) -> Duration,
     head_starts: HeadStarts,
     admit: Admit,
     tls: Tls,
@@ -229,6 +272,11 @@ async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
                 continue;
             }
         };
+        let pause = entrance.rest_after(HELLO_WORK / workers);
+        // Those who gave up in the queue must not take the turns of those who still wait.
+        if pause.is_some() && has_hung_up(socket.as_raw_fd()) {
+            continue;
+        }
         if entrance.places.free() < entrance.places.capacity / ROOM_PART / 2 {
             entrance.room_wanted.notify_one();
         }
@@ -236,7 +284,7 @@ async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
             entrance.refused.inc();
             continue;
         };
-        let (pause, entrance) = (entrance.rest_after(HELLO_WORK / workers), entrance.clone());
+        let entrance = entrance.clone();
         tokio::spawn(async move {
             if let Ok(1) = while_placed(&place, socket.peek(&mut [0])).await {
                 entrance.let_in(socket, address, place, door).await;
@@ -264,7 +312,7 @@ fn displaced() -> io::Error {
 impl Entrance {
     /// Phones answer a slow gateway with new connections, which would slow it further.
     fn rest_after(&self, work: Duration) -> Option<Sleep> {
-        let rest = threads::rest_after(work);
+        let rest = (self.rest)(work);
         (matches!(self.admit, Admit::Anyone) && !rest.is_zero()).then(|| sleep(rest))
     }
 
@@ -294,7 +342,7 @@ impl Entrance {
         socket: TcpStream,
         door: usize,
     ) -> io::Result<(TlsStream<Socket>, bool)> {
-        let socket = Socket::new(Box::new(socket));
+        let (fd, socket) = (socket.as_raw_fd(), Socket::new(Box::new(socket)));
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let taker = door
             .checked_rem(self.head_starts.len())
@@ -326,8 +374,12 @@ impl Entrance {
         } else {
             &self.config
         };
+        let pause = self.rest_after(HANDSHAKE_WORK);
+        if pause.is_some() && has_hung_up(fd) {
+            return Err(io::Error::other("the caller hung up before its turn"));
+        }
         let rest = hello.into_stream(config.clone());
-        match self.rest_after(HANDSHAKE_WORK) {
+        match pause {
             Some(pause) => _ = tokio::spawn(pause.map(|()| drop(turn))),
             None => drop(turn),
         }
@@ -494,3 +546,6 @@ impl AsyncWrite for Connection {
         self.stream(cx)?.poll_shutdown(cx)
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests;
