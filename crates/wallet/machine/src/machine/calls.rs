@@ -64,11 +64,19 @@ pub(super) struct Question {
     pub sent_at: Option<Time>,
     /// It has failed, and `ask_at` does not yet include its random pause.
     pub needs_pause: bool,
+    /// That pause is at most so much shorter, since a hint has covered it.
+    pub paused: Duration,
     /// It has failed repeatedly, and nothing has been answered since.
     pub waits_its_turn: bool,
 }
 
 impl Question {
+    /// A hint of more than the usual length counts as part of the pause, of which half is always left
+    /// to chance. With both in full, the wallet would sleep through the gap between two outages.
+    pub fn count_as_pause(&mut self, hint: Duration) {
+        self.paused = hint.saturating_sub(2 * HICCUP).min(RETRY_PAUSE / 2);
+    }
+
     /// At least the bytes that the call and its answer take, if they are many.
     fn bytes(&self) -> usize {
         match &self.call {
@@ -202,7 +210,8 @@ impl Calls {
 
     pub fn draw_pauses(&mut self, rng: &mut impl CryptoRng) {
         for question in self.open.iter_mut().filter(|it| it.needs_pause) {
-            question.ask_at += pause(question.longest_pause(), question.failures, rng);
+            let longest = question.longest_pause() - std::mem::take(&mut question.paused);
+            question.ask_at += pause(longest, question.failures, rng);
             question.needs_pause = false;
         }
     }

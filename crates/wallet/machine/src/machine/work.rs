@@ -1,6 +1,6 @@
 //! What a wallet holds only while it is busy, and the step that moves all of it along.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use rand::CryptoRng;
 use tally_api::{Answer, Call, Cause, Pass, Refusal, Response};
@@ -240,7 +240,10 @@ impl<'a> Step<'a> {
         }
     }
 
-    pub fn retry(&mut self, question: Question, refusal: &Refusal) {
+    pub fn retry(&mut self, mut question: Question, refusal: &Refusal) {
+        if refusal.cause() == Cause::Unavailable {
+            question.count_as_pause(refusal.retry_after());
+        }
         self.work
             .retry(self.core, self.now, question, refusal.retry_after());
     }
@@ -257,6 +260,7 @@ impl<'a> Step<'a> {
             ask_at: self.now,
             sent_at: None,
             needs_pause: false,
+            paused: Duration::ZERO,
             waits_its_turn: false,
         }
     }

@@ -267,3 +267,49 @@ fn after_a_restart_more_orders_than_a_record_can_void_fail_without_waiting_for_a
         assert_eq!(payer.outcome(name), Some(Err(Failure::GaveUp)), "{name}");
     }
 }
+
+/// A payment commits as the first of many outages begins, and its receipt is lost. Returns the longest
+/// that any of many wallets stays in doubt, counting only the gaps between the outages.
+fn longest_doubt(gap_blocks: u32) -> Duration {
+    const OUTAGE_BLOCKS: u32 = 80;
+    let doubt = |seed| {
+        let mut world = World::seeded(seed);
+        let mut phone = world.device(0);
+        world.pay(&mut phone, "first", world.keys(1).address(), 5);
+        phone.network = Box::new(|_| Fate::LoseReply);
+        world.order(&mut phone, "tea", tea(&world));
+        world.run(1, &mut [&mut phone]);
+        let mut doubt = Duration::ZERO;
+        loop {
+            // What a client says once it has used up its retries.
+            let refusal = Refusal::new(Cause::Unavailable, "starting").with_retry_after(SECOND);
+            phone.network = Box::new(move |_| Fate::refuse(refusal.clone()));
+            for _ in 0..OUTAGE_BLOCKS {
+                world.exchange(&mut phone);
+                world.now += BLOCK;
+            }
+            phone.network = Box::new(|_| Fate::Deliver);
+            for _ in 0..gap_blocks {
+                world.run(1, &mut [&mut phone]);
+                doubt += BLOCK;
+                if let Some(outcome) = phone.outcome("tea") {
+                    assert!(outcome.is_ok(), "{outcome:?}");
+                    return doubt;
+                }
+            }
+        }
+    };
+    (0..300).map(doubt).max().unwrap()
+}
+
+#[test]
+fn a_wallet_sleeps_through_no_gap_between_outages_that_outlasts_its_longest_pause() {
+    assert!(longest_doubt(19) <= 19 * BLOCK);
+}
+
+/// blackout-1. A wallet that asks rarely enough for a long outage can miss every short gap.
+#[test]
+#[should_panic(expected = "it missed the gaps")]
+fn short_gaps_between_outages_tell_a_wallet_within_5_s() {
+    assert!(longest_doubt(1) <= 5 * SECOND, "it missed the gaps");
+}
