@@ -17,5 +17,5 @@ and numbering the batches would still leave the copies on the followers' links.
 
 **Cost.** A gateway whose link to the leader alone is cut turns to a follower after about 0.5 s, where it took 0.2 s. A busy stream gets up to ten more grants a second. A leader or relaying follower of 0.5.0 reports nothing as taken.
 
-**Not confirmed on real processes.** The first case reached no verdict in four runs with the fix, since its generator was late on a crowded machine. In the three with one leader, the log got about as many transactions as were batched,
-and the backlog was gone within 10 s. An election still has every unstored batch sent again.
+**On real processes.** The first case reached no verdict in four runs with the fix, since its generator was late on a crowded machine. On six cores of its own it was right in three runs of three, with no tap late.
+In two of them the log got what was batched, to within ten transactions, and in the other a tenth more. An election still has every unstored batch sent again.

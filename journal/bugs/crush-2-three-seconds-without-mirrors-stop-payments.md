@@ -14,4 +14,4 @@ A model that tested overload found it, in 0.5.0. It is region-4, on one machine.
 
 **Left.** Feeds and snapshots of accounts also flee to the replicas, outside any window. So region-4 stays open until it has been run with many gateways.
 
-**Not confirmed on real processes.** The first case reached no verdict in any run with the fix, since its generator was seconds late on a crowded machine. After a dip of a few seconds, blocks went on at 6 to 8 a second in each, against under 1 without the fix.
+**On real processes.** The first case reached no verdict at first, since its generator was seconds late on a crowded machine. On six cores of its own it was right in three runs of three: no tap was late, and blocks came at 8 a second.
