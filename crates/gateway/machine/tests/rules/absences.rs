@@ -253,14 +253,17 @@ fn a_journal_keeps_a_job_that_was_taken_up_first_until_it_is_written_again() {
     let payment = network.payments(1);
     network.accept(&payment);
     // The standby takes the job up, and hands it back before the gateway has had a block.
-    network.worlds[0].feed_is_frozen = true;
+    cut_from_replicas(&mut network, &[0], true);
     network.restart(0);
     network.run(2000);
     network.stopped = vec![1];
     network.run(2000);
-    let world = &mut network.worlds[0];
-    (world.feed_is_frozen, world.disk_jobs) = (false, 0);
-    network.run(1000);
+    let figures = network.worlds[0].figures();
+    assert_eq!((figures.height, figures.jobs), (None, 1));
+    network.worlds[0].disk_jobs = 0;
+    cut_from_replicas(&mut network, &[0], false);
+    network.run(3000);
+    assert_eq!(obstacle(&network, 0), Some(Obstacle::Disk));
     assert!(
         network.worlds[0]
             .journal
