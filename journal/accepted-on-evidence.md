@@ -38,11 +38,23 @@ A new network pays the pause too, since a gateway with an empty disk cannot know
 
 The replicas keep their lease, for gateways of 0.5.0. The rule holds once every gateway is upgraded.
 
+## What later reading found
+
+A model that tested these rules left some leads that it had only read.
+
+| Lead | What became of it |
+|---|---|
+| A replica that restarts forgets who called it, so a gateway can be found gone up to 1.5 s before its own lease ends | True. A roster now says how long it has run, and the 68 blocks count from the end of any lease that it may have forgotten |
+| A gateway that restarts behind a cut has no holds, and sends claims after 30 s | True. Its peers now tell it through the rosters whether they have jobs, and its claims wait while one has |
+| A journal's segment can go before its job is written again | True, and [fixed](standbys-on-disk.md) |
+| A dead gateway's holds for jobs that it never promised count until their deadlines | True, and right. It may have promised each just after the last answer that it got |
+| A dispatcher keeps the room of a lost link's jobs until their deadlines, though they have committed through another | True, and left. It costs promises and breaks none, and the dispatcher does not see which jobs commit |
+
 ## What is left
 
 - A job that was written to the journal, and whose gateway died before any peer heard of it, came back as a rival that nobody named. That was [beacon-1](bugs/beacon-1-accepted-payment-loses-to-an-earlier-rival-that-a-returning-gateway-kept.md), since fixed.
 - Holds cover nonces and not notes. A payment that takes a revocable note along fails if the note's payer takes it back first.
-- A leap of the chain clock still ends earlier promises, but it now takes [a restart of the gateways too](bugs/caveat-20-accepted-payment-is-dropped-by-a-reboot-of-seconds.md). New tiers [wait for them](bugs/caveat-6-new-tier-ends-an-accepted-payment.md).
+- A leap of the chain clock still ends earlier promises, but it now takes [a restart of the gateways too](bugs/caveat-20-accepted-payment-is-dropped-by-a-reboot-of-seconds.md), or that [those which ran on call late](bugs/juniper-4-clock-leaps-past-accepted-payments-if-gateways-reconnect-seconds-late.md). New tiers [wait for them](bugs/caveat-6-new-tier-ends-an-accepted-payment.md).
 
 ## Two tests that the change had eased
 

@@ -271,3 +271,19 @@ fn a_journal_keeps_a_job_that_was_taken_up_first_until_it_is_written_again() {
             .any(|it| !it.jobs.is_empty())
     );
 }
+
+#[test]
+fn strays_are_outwaited_from_the_end_of_a_lease_that_restarted_replicas_have_forgotten() {
+    for replicas_restart in [false, true] {
+        let mut network = Network::new(&[0, 1, 2]);
+        network.stopped = vec![2];
+        network.outwait_strays();
+        if replicas_restart {
+            network.rosters_ms = network.worlds[0].clock_ms();
+        }
+        network.restart(0);
+        network.run(9500);
+        let strays = replicas_restart.then_some(Obstacle::Strays);
+        assert_eq!(obstacle(&network, 0), strays);
+    }
+}
