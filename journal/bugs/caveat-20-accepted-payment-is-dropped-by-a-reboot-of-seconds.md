@@ -37,4 +37,4 @@ Every disk and every clock reads the same in both, so the network does the same 
 
 ## Cost
 
-Phones stay online through an outage. A leap comes up to a second later, while the leader waits for a gateway's call. A gateway whose call comes later still is not waited for.
+Phones stay online through an outage. A leap comes up to a second later, while the leader waits for a gateway's call. One whose call came later was not waited for, which was [juniper-4](juniper-4-clock-leaps-past-accepted-payments-if-gateways-reconnect-seconds-late.md).
