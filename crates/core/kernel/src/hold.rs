@@ -76,7 +76,12 @@ pub(crate) fn check(
             require(!is_payee, HoldError::WrongChange)?;
             continue;
         };
-        require(change.amount <= note.amount, HoldError::WrongChange)?;
+        // What a sender kept back would read, on its other devices, as taken by the payee.
+        let least = if is_payee { 0 } else { note.amount };
+        require(
+            (least..=note.amount).contains(&change.amount),
+            HoldError::WrongChange,
+        )?;
         let due = note.change(position, change.amount);
         let due = due.and_then(|(change, to)| change.seal(&to).ok());
         require(due == Some(output.to_owned()), HoldError::WrongChange)?;

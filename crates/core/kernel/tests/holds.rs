@@ -161,6 +161,18 @@ fn the_sender_takes_a_firm_hold_back_only_from_its_expiry_and_a_stranger_never()
 }
 
 #[test]
+fn a_sender_cannot_make_its_cancel_look_like_a_capture() {
+    let scene = Scene::new();
+    let cancel = |rest| {
+        let hold = scene.hold(true);
+        let change = hold.change(scene.change(0)[0].0.change_of().unwrap(), rest);
+        scene.run(&scene.guest, &[hold], Vec::from_iter(change), IN_TIME)
+    };
+    assert_eq!(cancel(50), Ok(100));
+    assert_eq!(cancel(49), Err(HoldError::WrongChange.into()));
+}
+
+#[test]
 fn change_that_is_missing_or_altered_in_any_way_is_refused() {
     let scene = Scene::new();
     let refused = Err(HoldError::WrongChange.into());

@@ -9,7 +9,7 @@ use std::{cell::LazyCell, io, mem};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{Address, CheckedRecord, Condition, Moment, Note, Reclaim, RuledRecord, Salt};
-use tally_protocol::{FIRST_VERSION, Intent, Supply, Tag, VERSION, max_record_bytes};
+use tally_protocol::{FIRST_VERSION, Genesis, Intent, Supply, Tag, VERSION, max_record_bytes};
 use zeroize::Zeroizing;
 
 pub(crate) use self::extension::{ClaimedNote, Extension};
@@ -81,8 +81,13 @@ pub struct Recorded {
 
 impl Recorded {
     /// `before` is the generation that the previous transaction left. `None` if `keys` cannot read it.
-    pub fn read(keys: &Keys, before: Generation, intent: &Intent) -> Option<Self> {
-        let (envelope, record) = Envelope::open(keys, before, intent)?;
+    pub fn read(
+        genesis: &Genesis,
+        keys: &Keys,
+        before: Generation,
+        intent: &Intent,
+    ) -> Option<Self> {
+        let (envelope, record) = Envelope::open(genesis, keys, before, intent)?;
         let mut orders = envelope.orders(keys, &record);
         Some(Self {
             generation: envelope.generation,
@@ -143,31 +148,39 @@ impl Envelope {
     }
 
     /// Tries each generation that `keys` hold, from `likely` on. `None` if none opens the record.
-    pub fn open(keys: &Keys, likely: Generation, intent: &Intent) -> Option<(Self, Record)> {
+    ///
+    /// Any member can end a ruled record so that it also opens as a plain one, so the kernel's part comes first.
+    pub fn open(
+        genesis: &Genesis,
+        keys: &Keys,
+        likely: Generation,
+        intent: &Intent,
+    ) -> Option<(Self, Record)> {
         let nonce = *intent.record().first_chunk()?;
-        let mut generations = (likely..=keys.newest()).chain(0..likely);
-        generations.find_map(|generation| {
-            let envelope = Self::new(keys, generation, nonce);
-            let plain = envelope.unseal(intent).map(|record| (envelope, record));
-            plain.or_else(|| Self::open_ruled(keys, generation, intent))
+        let generations = || (likely..=keys.newest()).chain(0..likely);
+        let ruled = generations().find_map(|it| Self::open_ruled(genesis, keys, it, intent));
+        ruled.or_else(|| {
+            let mut envelopes = generations().map(|it| Self::new(keys, it, nonce));
+            envelopes.find_map(|envelope| envelope.unseal(intent).map(|it| (envelope, it)))
         })
     }
 
     /// Like [`open`](Self::open), but `keys` gain the record's generation if they can derive it.
     pub fn follow(
+        genesis: &Genesis,
         keys: &mut Keys,
         likely: Generation,
         epoch: Epoch,
         intent: &Intent,
     ) -> Option<(Self, Record)> {
-        Self::open(keys, likely, intent).or_else(|| {
+        Self::open(genesis, keys, likely, intent).or_else(|| {
             let annex = RuledRecord::split(intent.record()).map(|it| split_annex(it.annex).0);
             let found = keys.follow(epoch, |keys, it| {
                 let opens =
                     |sealed: &[u8]| Self::of_next(keys, it, *sealed.first_chunk()?).decrypt(sealed);
                 opens(intent.record()).or_else(|| opens(annex?)).is_some()
             })?;
-            Self::open(keys, found, intent)
+            Self::open(genesis, keys, found, intent)
         })
     }
 
@@ -599,13 +612,14 @@ mod tests {
             record: hex::decode(old.trim()).unwrap(),
             ..opening_fields(keys.account())
         };
-        let reference = TestNetwork::version_1().genesis.header();
+        let genesis = TestNetwork::version_1().genesis;
+        let reference = genesis.header();
         let intent = version_1_transaction(&NetworkId([1; 32]), &fields, &reference, 60).intent;
         let expected = Record {
             previous_height: Some(7),
             moments: vec![Moment::Height(240)],
             ..record
         };
-        assert!(Envelope::open(&keys, 0, &intent).is_some_and(|(_, it)| it == expected));
+        assert!(Envelope::open(&genesis, &keys, 0, &intent).is_some_and(|(_, it)| it == expected));
     }
 }

@@ -7,7 +7,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{CheckedRecord, Policy, Power, RuledRecord, SealingSecret, SignerKey};
-use tally_protocol::{AccountId, Intent, NetworkId, PublicKey, SealingKey, encode};
+use tally_protocol::{AccountId, Intent, NetworkId, PublicKey, SealingKey, encode, hpke};
 use zeroize::Zeroizing;
 
 use super::{
@@ -28,6 +28,8 @@ const SEALED_VIEW_KEY: &[u8] = b"tally1 sealed view key\n";
 const SEALED_SLOT: &[u8] = b"tally1 sealed slot\n";
 /// Ends an annex that holds a box, after the box and its length.
 const BOX_MARK: &[u8; 8] = b"key box\n";
+/// What one key takes in a policy, at least.
+const KEY_BYTES: usize = 1 + size_of::<PublicKey>();
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Debug)]
 #[debug("Kit(of {account})")]
@@ -40,6 +42,7 @@ pub struct Kit {
 /// One that the kit has unwrapped. Any member could have written it, until it is opened.
 pub struct KeyBox {
     intent: Intent,
+    kit: Kit,
     pub(super) contents: Contents,
 }
 
@@ -151,11 +154,19 @@ impl Kit {
 
     /// The box in one of the account's transactions, if it has one.
     pub fn box_in(&self, intent: &Intent) -> Option<KeyBox> {
-        let sealed = split_annex(RuledRecord::split(intent.record())?.annex).1?;
+        let record = RuledRecord::split(intent.record())?;
+        let sealed = split_annex(record.annex).1?;
         let opened = SealingSecret::new(&self.secret).open(SEALED_BOX, &self.account.0, sealed);
-        Some(KeyBox {
-            contents: borsh::from_slice(&opened.ok()?.0).ok()?,
+        let contents: Contents = borsh::from_slice(&opened.ok()?.0).ok()?;
+        // A request for a recovery carries the slots of false boxes too, so none may outgrow a true one.
+        // The kernel's part has the policy, with the key of each slot.
+        let slots = || contents.members.iter().chain(&contents.guardians);
+        let could_be_true = slots().count() * KEY_BYTES <= record.checked.len()
+            && slots().all(|it| it.sealed.len() == size_of::<Secret>() + hpke::OVERHEAD_BYTES);
+        could_be_true.then(|| KeyBox {
+            contents,
             intent: intent.clone(),
+            kit: self.clone(),
         })
     }
 
@@ -200,8 +211,9 @@ impl KeyBox {
         let view_key: ViewKey = str::from_utf8(&text).ok()?.parse().ok()?;
         let keys = view_key.keys(network).ok()?;
         let sealing = SealingSecret::new(&keys.sealing_secret(keys.newest()));
-        CheckedRecord::open(&sealing, &self.intent)?.policy?;
-        (keys.account() == account).then_some(keys)
+        let policy = CheckedRecord::open(&sealing, &self.intent)?.policy?;
+        // With another first secret or tag, a device would see no key as paid, or no income.
+        (Kit::new(&keys, *network) == self.kit && keys.tag() == policy.tag).then_some(keys)
     }
 }
 

@@ -26,6 +26,10 @@ pub(super) struct Opened {
     envelope: Arc<Envelope>,
     pub record: Record,
     first_position: Option<u64>,
+    /// The note from a receipt that it consumes, as its record tells.
+    pub claimed: Option<Arc<HeldNote>>,
+    /// Any member could have written the dates in `claimed`, and its block has yet to show them.
+    pub is_undated: bool,
 }
 
 impl Step<'_> {
@@ -55,13 +59,28 @@ impl Step<'_> {
     ) -> Option<Opened> {
         let generation = self.core.progress.generation;
         let epoch = Epoch::at(receipt.header().restored_ms, intent.deadline());
+        let genesis = self.headers.genesis();
         let Some((envelope, record)) =
-            Envelope::follow(&mut self.core.keys, generation, epoch, &intent)
+            Envelope::follow(genesis, &mut self.core.keys, generation, epoch, &intent)
         else {
             self.lock_out();
             return None;
         };
+        let block = receipt.header();
+        let claimed = match (&record.extension, &record.consumed[..]) {
+            (Some(Extension::ClaimedNote(it)), &[position]) => {
+                it.held(genesis, (&intent, block), position)
+            }
+            _ => None,
+        };
+        // One that the wallet holds has its true dates, and is saved by the time that it is consumed.
+        let claimed = claimed.filter(|it| {
+            let entry = self.core.notes.get(it.position);
+            entry.is_none_or(|entry| entry.held.commitment != it.commitment)
+        });
         Some(Opened {
+            is_undated: claimed.is_some() && record.checked.is_some(),
+            claimed: claimed.map(Arc::new),
             intent,
             receipt,
             envelope: Arc::new(envelope),
@@ -163,11 +182,8 @@ impl Step<'_> {
         self.core.show_voids_to_tries(&settled, &cancels, clock_ms);
         self.consume_notes(&settled);
         self.forget_stamped_sales(&settled);
-        if let Some(Extension::ClaimedNote(claimed)) = opened.record.extension
-            && let [position] = settled.consumed[..]
-            && let Some(held) = claimed.held(self.genesis(), &settled.intent, position)
-        {
-            self.save(Change::Note(Arc::new(held)));
+        if let Some(held) = opened.claimed.filter(|_| !opened.is_undated) {
+            self.save(Change::Note(held));
         }
         self.narrow_exposure();
         self.save_progress();

@@ -233,6 +233,7 @@ impl<'a> Step<'a> {
                 self.work.checks.add(self.core.progress.notes_block);
                 self.retry(question, &refusal);
             }
+            Lane::Account => self.account_refused(question, &refusal),
             _ => self.retry(question, &refusal),
         }
         if refusal.cause() != Cause::PoolFull {

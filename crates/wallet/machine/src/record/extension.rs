@@ -8,7 +8,7 @@ use std::{io, iter};
 use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD as BASE64};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::Note;
-use tally_protocol::{AccountId, Genesis, Intent, encode, max_record_bytes};
+use tally_protocol::{AccountId, Genesis, Header, Intent, encode, max_record_bytes};
 
 use super::{FIXED_BYTES, listed_bytes};
 use crate::{Action, HeldNote, Key, MAX_KEY_BYTES};
@@ -57,20 +57,26 @@ impl ClaimedNote {
         }
     }
 
-    /// `None` unless `intent` consumes this very note at `position`.
-    pub fn held(self, genesis: &Genesis, intent: &Intent, position: u64) -> Option<HeldNote> {
+    /// `None` unless `intent` consumes this very note at `position`. Its dates are only the writer's word,
+    /// except that it is no younger than the intent's `block`.
+    pub fn held(
+        &self,
+        genesis: &Genesis,
+        (intent, block): (&Intent, &Header),
+        position: u64,
+    ) -> Option<HeldNote> {
         let note = Note {
             recipient: intent.account(),
-            ..self.note
+            ..self.note.clone()
         };
         let is_it = intent
             .nullifiers()
             .eq(iter::once(note.nullifier(genesis, position)));
         is_it.then(|| HeldNote {
             position,
-            height: self.height,
+            height: self.height.min(block.height),
             time_ms: self.time_ms,
-            clock_ms: self.clock_ms,
+            clock_ms: self.clock_ms.min(genesis.clock_at(block)),
             commitment: note.commitment(),
             note,
         })

@@ -5,14 +5,25 @@
 
 use std::collections::HashSet;
 
-use tally_kernel::{CheckedRecord, RuledRecord, SealingSecret};
-use tally_protocol::{Hash, Intent, Supply};
+use tally_kernel::{
+    Address, CheckedRecord, DAY_MS, Note, RuledRecord, SealingSecret, map_on_cores,
+};
+use tally_protocol::{ChainTime, Genesis, Hash, Intent, Supply};
 
 use super::{Envelope, Record, extension::MARK};
 use crate::{Action, Capture, Generation, Governance, Key, Keys, governance::split_annex};
 
+/// No release has built a transaction more than an hour before its deadline, so a hold counts from no
+/// earlier. This is a part of the format: a true annex that is taken for a lie lets its keys pay again.
+const BUILT_BEFORE_MS: u64 = 2 * 3_600_000;
+/// Nor has any counted a hold or a reclaim from this far past the deadline.
+const COUNTED_PAST_MS: u64 = DAY_MS;
+/// About 4 ms of sealing.
+const NOTES_A_THREAD: usize = 64;
+
 impl Envelope {
     pub(super) fn open_ruled(
+        genesis: &Genesis,
         keys: &Keys,
         generation: Generation,
         intent: &Intent,
@@ -24,7 +35,11 @@ impl Envelope {
         let envelope = Self::new(keys, generation, nonce);
         let told = envelope.decrypt(annex);
         let told = told.and_then(|it| Record::read(&it, intent, Some(&checked)).ok());
-        let told = told.filter(|it| envelope.is_truthful(keys, it, &checked, intent));
+        let told = told.filter(|it| {
+            envelope.is_truthful(keys, it, &checked, intent)
+                && it.dates_its_reclaims_truly(genesis, intent)
+                && it.dates_its_holds_truly(intent)
+        });
         let mut record = told.unwrap_or_else(|| unexplained(&checked, intent));
         // No order may pass for one that a reader makes up.
         for (place, (key, action)) in record.orders.iter_mut().enumerate() {
@@ -50,11 +65,10 @@ impl Envelope {
         intent: &Intent,
     ) -> bool {
         let notes = self.notes(keys, annex);
-        let made = intent.outputs().map(|it| it.commitment).take(notes.len());
         let orders = || annex.orders.iter().filter(|it| it.1 != Action::Rotate);
         let cost: u128 = orders().map(|(_, action)| u128::from(action.cost())).sum();
-        let mints = orders()
-            .filter(|it| matches!(it.1, Action::Mint(_)))
+        let supply_changes = orders()
+            .filter(|it| matches!(it.1, Action::Mint(_) | Action::Redeem(_)))
             .count();
         let mut seen = HashSet::new();
         let is_borne_out = |action: &Action| match action {
@@ -63,15 +77,50 @@ impl Envelope {
             _ => true,
         };
         let captures = orders().filter_map(|(_, action)| action.capture());
-        made.eq(notes.iter().map(|(_, note, _)| note.commitment()))
-            && notes.iter().map(|(place, ..)| *place).eq(0..notes.len())
+        notes.iter().map(|(place, ..)| *place).eq(0..notes.len())
             && captures
                 .map(|it| (it.position, it.amount))
                 .eq(checked.taken.iter().copied())
             && cost == checked.sent.into()
-            && mints == usize::from(matches!(intent.supply(), Supply::Mint(_)))
+            && supply_changes == usize::from(intent.supply() != Supply::Unchanged)
             && orders().all(|(_, action)| is_borne_out(action))
             && orders().all(|(key, _)| seen.insert(key))
+            && are_delivered(&notes, intent)
+    }
+}
+
+/// A commitment names only the payee's account, and not the key and the mailbox by which it finds the note.
+fn are_delivered(notes: &[(usize, Note, Address)], intent: &Intent) -> bool {
+    let sealed = map_on_cores(notes, NOTES_A_THREAD, |(_, note, to)| note.seal(to).ok());
+    let made = intent.outputs().take(notes.len());
+    made.map(|it| Some(it.to_owned())).eq(sealed)
+}
+
+impl Record {
+    /// Each payee has the time that its order names, and the payer's turn does come.
+    fn dates_its_reclaims_truly(&self, genesis: &Genesis, intent: &Intent) -> bool {
+        let windows = (self.orders.iter()).filter_map(|(_, it)| it.payment()?.reclaim_after);
+        windows.zip(&self.moments).all(|(blocks, moment)| {
+            let window_ms = genesis.clock_of_blocks(blocks);
+            let due_ms = intent.deadline().saturating_add(window_ms);
+            let from_ms = moment.clock_ms(genesis);
+            (window_ms == 0 || due_ms <= from_ms)
+                && from_ms.saturating_sub(due_ms) <= COUNTED_PAST_MS
+        })
+    }
+
+    /// Each hold counts from about the time of its transaction, on a date that the calendar has.
+    fn dates_its_holds_truly(&self, intent: &Intent) -> bool {
+        let deadline_ms = ChainTime::from(intent.deadline()).measured_ms();
+        let about = deadline_ms.saturating_sub(BUILT_BEFORE_MS)..=deadline_ms + COUNTED_PAST_MS;
+        let schedules = self.orders.iter().filter_map(|(_, action)| match action {
+            Action::Hold(it) => Some(it.schedule),
+            _ => None,
+        });
+        schedules.zip(&self.starts).all(|(schedule, start)| {
+            about.contains(&start.clock_ms)
+                && (schedule.holds(*start)).all(|it| it.expires_ms > start.clock_ms)
+        })
     }
 }
 

@@ -1,6 +1,8 @@
 //! A ruled account at random: several devices, stolen keys that lie in their records, crashes, outages
 //! and lost blocks.
 
+mod annexes;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
@@ -17,11 +19,12 @@ use crate::{
 };
 
 /// By the recipe in `docs/wallet-rules.md`.
+fn derive(secret: [u8; 32], (purpose, context): (&str, &[u8])) -> [u8; 32] {
+    Namespace::WalletKey.hash(&(secret, purpose, context)).0
+}
+
 fn stolen_key(number: u8) -> SigningKey {
     let steps: [(&str, &[u8]); 3] = [("member", &[]), ("generation", &[0]), ("owner", &[])];
-    let derive = |secret: [u8; 32], (purpose, context)| {
-        Namespace::WalletKey.hash(&(secret, purpose, context)).0
-    };
     let key = SigningKey::from_seed(&steps.into_iter().fold([number; 32], derive));
     assert_eq!(member(number), key.public().into());
     key
@@ -62,7 +65,12 @@ fn steal(
     let annex = copied
         .filter(|_| rng.random())
         .map_or(vec![7; rng.random_range(0..40)], |it| it.annex.to_vec());
-    let signed = draft.sign(genesis, &stolen_key(number), annex).ok()?;
+    commit(world, draft.sign(genesis, &stolen_key(number), annex).ok()?)
+}
+
+/// Orders it, if an honest prover would prove it.
+fn commit(world: &mut World, signed: SignedIntent) -> Option<SignedIntent> {
+    let (genesis, tip) = (world.chain.genesis(), world.chain.tip());
     execute(
         genesis,
         &genesis.first_charter(),

@@ -112,7 +112,8 @@ impl Book {
             let intent = Intent::decode(&genesis.network(), intent.into()).ok();
             let intent = intent.filter(|it| it.nonce() == nonce + 1);
             let intent = intent.ok_or(Error::Damaged)?;
-            let recorded = Recorded::read(keys, generation, &intent).ok_or(Error::Damaged)?;
+            let recorded =
+                Recorded::read(genesis, keys, generation, &intent).ok_or(Error::Damaged)?;
             (nonce, generation) = (nonce + 1, recorded.generation);
             let transacted = Transacted {
                 intent: &intent,

@@ -55,8 +55,8 @@ impl Book {
             let intent =
                 Intent::decode(&genesis.network(), intent.into()).or(Err(Error::Damaged))?;
             // A transaction that pays is no rotation, so it began in the generation that it left.
-            let recorded = Recorded::read(keys, 0, &intent)
-                .and_then(|it| Recorded::read(keys, it.generation, &intent));
+            let recorded = Recorded::read(&genesis, keys, 0, &intent)
+                .and_then(|it| Recorded::read(&genesis, keys, it.generation, &intent));
             let Some(recorded) = recorded.filter(|it| it.orders.iter().all(|it| it.key != sum.key))
             else {
                 continue;
