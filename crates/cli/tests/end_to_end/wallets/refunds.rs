@@ -38,3 +38,16 @@ async fn no_refund_is_made_of_a_lost_payment_or_after_a_lost_part() {
     shops[2].pay(&ann, 150, &["--key", &key]).await;
     assert_eq!(shops[2].json(&["refund", &kept]).await["amount"], 100);
 }
+
+#[tokio::test]
+async fn a_payment_to_another_under_a_parts_key_does_not_shrink_the_refund() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.funded(&issuer, "ann", 250).await;
+    let shop = town.funded(&issuer, "shop", 1000).await;
+    let sale = sell(&shop, &ann).await;
+    let key = format!("refund-{sale:.32}-7");
+    shop.pay(&issuer, 249, &["--key", &key]).await;
+    let (_, refusal) = shop.refusal(&["refund", &sale]).await;
+    assert_eq!(refusal["code"], "not_refundable");
+    assert!(refusal.to_string().contains(&key), "{refusal}");
+}

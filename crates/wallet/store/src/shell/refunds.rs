@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use tally_kernel::{Condition, Forbidden, Sale};
+use tally_kernel::{Address, Condition, Forbidden, Sale};
 use tally_protocol::Hash;
 
 use super::{OpenWallet, Terms, call, driver::Driver, orders::only_outcome};
@@ -178,6 +178,20 @@ impl Driver {
         Ok(parts)
     }
 
+    /// A stolen key can put a part's key on another payment, which must not count as given back.
+    fn check_parts_went_to(&self, refund: Refund, to: &Address) -> Result<(), Error> {
+        let is_refund = |it: &Payment| it.to == *to && it.reclaim_after.is_none();
+        let parts = self.store.book().orders_under(&refund.prefix())?;
+        let mut made = (parts.iter()).filter(|it| matches!(it.fate, Fate::Committed(_)));
+        match made.find(|it| !it.action.payment().is_some_and(is_refund)) {
+            Some(other) => Err(Error::NoRefund(format!(
+                "the key {:?} was used for something other than a final payment to its return address, so use `pay` for anything that is still owed",
+                other.key
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// A closing moves a sale out of the file and leaves its refunds, so a part that is `made` repeats.
     fn plan_without_sale(
         &self,
@@ -221,6 +235,7 @@ impl Driver {
         };
         let (received, paid) = (book.amount_taken(&held)?, held.note);
         if made.is_none() {
+            self.check_parts_went_to(refund, &to)?;
             for part in 1..refund.part {
                 let earlier = refund.key(part);
                 if self.wallet.pending(&earlier).is_some() || book.fate(&earlier)?.is_none() {
