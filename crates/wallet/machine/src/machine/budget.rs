@@ -2,7 +2,7 @@
 //!
 //! The cap binds only the balance that a transaction leaves, and only if it takes in others' money.
 
-use tally_kernel::AccountState;
+use tally_kernel::{AccountState, Note};
 use tally_protocol::{AccountId, ChainTime, Fee};
 
 use super::{notes::Entry, work::Step};
@@ -59,6 +59,16 @@ impl Budget {
 }
 
 impl Step<'_> {
+    /// Whether the account is its own collector, and a claim of `note` would only sweep the same to it again.
+    pub fn would_come_round(&self, note: &Note) -> bool {
+        let is_bare = note.memo.is_empty() && note.return_address.is_none();
+        let state = self.core.progress.state.filter(|_| is_bare);
+        state.and_then(|it| self.budget(it).fee).is_some_and(|it| {
+            it.collector.0 == self.core.keys.account()
+                && it.on(note.amount) >= note.amount.max(it.sweep_at)
+        })
+    }
+
     /// For a transaction on `state`, by the rulebook that the wallet has.
     pub fn budget(&self, state: AccountState) -> Budget {
         let (progress, account) = (&self.core.progress, self.core.keys.account());

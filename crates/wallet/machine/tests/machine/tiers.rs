@@ -165,3 +165,19 @@ fn many_small_notes_come_back_a_few_at_a_time_and_none_is_refused() {
         (OPENING_BALANCE, 0)
     );
 }
+
+#[test]
+fn a_watching_collector_does_not_claim_its_own_fee_for_ever() {
+    let mut world = World::new();
+    let mut base = world.charging(100);
+    base.fee.as_mut().unwrap().sweep_at = 1;
+    world.set_tiers(base, Some(0));
+    let (mut payer, mut collector) = (world.device(0), world.device(COLLECTOR));
+    collector.set_watching(true);
+    world.pay(&mut payer, "sale", collector.address(), 500);
+    world.run(200, &mut [&mut collector]);
+    // It has paid 5 on the 500, and 1 on the 5.
+    assert_eq!(collector.progress().state.unwrap().nonce, 2);
+    assert_eq!(collector.balance(), OPENING_BALANCE + 499);
+    assert_eq!(collector.notes().count(), 1);
+}
