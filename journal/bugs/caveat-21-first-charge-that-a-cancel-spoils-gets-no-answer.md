@@ -10,6 +10,9 @@
 
 **Test.** `holds::ends::a_first_charge_that_a_cancel_spoils_ends_at_once`.
 
+A charge that had also been cancelled must not be withdrawn, or its caller would give it again for the next period while the cancel said that it had worked. A model that tested these fixes read that in the code.
+It now ends as any cancel on an unopened account does: `holds::ends::a_first_charge_that_is_cancelled_as_its_period_ends_is_not_given_again`.
+
 **A first payment** out of a note that its sender takes back waited in the same way. Its attempts need not share a note, but each line of them begins with some note that the wallet held. So all are dead once the account is still unopened and every note is proved spent.
 That leaves out the issuer, who needs no note, and attempts from before a restart, which may rest on a receipt's note that was never saved. The test is `verdicts::a_first_payment_out_of_a_note_that_its_payer_has_taken_back_ends_at_once`.
 

@@ -9,7 +9,9 @@ import pytest
 from bech32m.codecs import CHARSET, convertbits
 
 from harness.api import Caller, accounts, payment
+from harness.needs import require
 from harness.network import Network
+from harness.program import TALLY
 from harness.relay import copy, relay
 from harness.verdict import expect, known
 from harness.wallets import Device, client_file, issuer
@@ -116,3 +118,15 @@ def test_watch_finishes_a_very_slow_claim_beside_steady_commands(net: Network) -
         time.sleep(1)
         till.attempt("network", client)
     expect('"amount"' in till.log.read_text(), "it has printed nothing in two minutes")
+
+
+async def test_a_disk_that_fails_to_read_is_not_called_damage(net: Network) -> None:
+    require("strace")
+    net.init()
+    phone, errors = Device(net, "phone").new(), set()
+    for first in range(1, 17):
+        fail = f"--inject=pread64:error=EIO:when={first}+"
+        phone.program = ("strace", "-f", "-o", os.devnull, "-P", str(phone.path), fail, TALLY)
+        errors.add(phone.attempt("balance", "--offline").stdout)
+    assert any("disk I/O error" in it for it in errors), errors
+    assert not any("damaged" in it for it in errors), errors

@@ -199,8 +199,11 @@ impl Taking {
             again,
         } = self;
         let charge = Charge { key, hold, amount };
-        let capture =
-            async |open: &OpenWallet| Ok(open.capture(terms(again), charge.clone()).await?);
+        let capture = async |open: &OpenWallet| {
+            Ok(open
+                .capture(super::pay::typed(terms(again)), charge.clone())
+                .await?)
+        };
         let charged = wallet.with(capture).await?;
         let Charged { amount, commit } = &charged;
         let done = match commit.repeat {

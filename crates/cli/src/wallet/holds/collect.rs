@@ -14,6 +14,7 @@ use super::terms;
 use crate::wallet::{
     errors::{ErrorReport, OrderStatus},
     open::WalletArgs,
+    pay::typed,
 };
 
 #[derive(clap::Args)]
@@ -58,7 +59,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let rows = read(&bytes, args.total, &args.key).context("nothing was charged")?;
     let charges = Vec::from_iter(rows.iter().map(|(_, charge)| charge.clone()));
     let outcomes =
-        wallet.with(async |open| Ok(open.capture_each(terms(args.again), charges).await?));
+        wallet.with(async |open| Ok(open.capture_each(typed(terms(args.again)), charges).await?));
     let mut summary = Summary::default();
     for ((row, charge), outcome) in rows.into_iter().zip(outcomes.await?) {
         summary.add(row, charge.hold, outcome);

@@ -198,3 +198,41 @@ async fn a_run_that_an_outage_keeps_from_its_period_charges_no_later_one() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_run_under_another_spelling_of_its_name_charges_no_later_period() {
+    let (town, issuer) = Town::start().await;
+    let gym = town.funded(&issuer, "gym", 1).await;
+    let terms = ["--every=4s", "--periods=100"];
+    let made = issuer
+        .json(&[&["mandate", "create", &gym.address, "2"], &terms[..]].concat())
+        .await;
+    let id = made["hold"].as_str().unwrap();
+    let rows = town.write("may.csv", format!("mandate,amount\n{id},2\n"));
+    let collect = async |name| {
+        let ran = gym
+            .run(&["mandate", "collect", &rows, "--key", name, "--json"])
+            .await;
+        let summary: Value = serde_json::from_str(&ran.stdout()).unwrap();
+        json!([summary["charged"], summary["repeats"]])
+    };
+    // On a busy machine a period can end before its charge.
+    let first = async || {
+        let again = ["mandate", "collect", &rows, "--key=May", "--again"];
+        gym.run(&again).await.0.status.success().then_some(())
+    };
+    eventually("a period is charged", first).await;
+    let is_open = async || {
+        let periods = gym.json(&["holds", id]).await;
+        periods
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["status"] == "open")
+            .then_some(())
+    };
+    eventually("the next period opens", is_open).await;
+    for name in ["may", "May "] {
+        assert_eq!(collect(name).await, json!([0, 1]), "{name:?}");
+    }
+}

@@ -244,7 +244,11 @@ impl Step<'_> {
         {
             let failure = match voiding {
                 // Its caller looks at the hold again, and says what has become of it.
-                Voiding::Impossible if cause == Failure::HoldEnded => Failure::Withdrawn,
+                Voiding::Impossible
+                    if cause == Failure::HoldEnded && ended.limit != Limit::Cancelled =>
+                {
+                    Failure::Withdrawn
+                }
                 Voiding::Impossible => Failure::Unfunded,
                 _ => cause,
             };

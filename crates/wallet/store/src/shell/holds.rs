@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::{OpenWallet, Placed, Prepared, Terms, call, driver::Driver};
 use crate::{
-    Action, Book, Capture, Commit, Error, Failure, HoldEntry, HoldStatus, Key, OrderError,
+    Action, Book, Capture, Commit, Error, Failure, HoldEntry, HoldStatus, Key, OrderError, folded,
     store::HoldReader,
 };
 
@@ -359,11 +359,15 @@ fn open_period(periods: &[HoldEntry]) -> Result<&HoldEntry, HoldRefusal> {
 impl Driver {
     fn place_charges(
         &mut self,
-        charges: Vec<Charge>,
-        prepared: Prepared,
+        mut charges: Vec<Charge>,
+        mut prepared: Prepared,
         may_move: bool,
         unreached: Option<String>,
     ) -> Result<Vec<PlacedCharge>, Error> {
+        if prepared.terms.checks_spelling() {
+            self.take_earlier_spellings(&mut charges)?;
+        }
+        prepared.terms.is_typed = false;
         let (mut plans, mut orders) = (Vec::new(), Vec::new());
         let snapshot = self.store.book().whole_snapshot()?;
         let (reader, mut seen) = (self.store.book().hold_reader()?, HashMap::new());
@@ -394,6 +398,41 @@ impl Driver {
         let answer =
             |plan: Result<Capture, Error>| Ok((plan?.amount, placed.next().ok_or(Error::Closed)?));
         Ok(plans.into_iter().map(answer).collect())
+    }
+
+    /// Under a key that differs only in capitals or spaces, a late repeat would charge the next period.
+    /// So it takes the key under which that mandate has been charged, or is being charged.
+    fn take_earlier_spellings(&self, charges: &mut [Charge]) -> Result<(), Error> {
+        let fold = |key: &str| Vec::from_iter(key.rsplitn(2, '/').map(folded));
+        let mut spellings: HashMap<_, Vec<Key>> =
+            HashMap::from_iter(charges.iter().map(|it| (fold(it.key.as_str()), Vec::new())));
+        let mut look = |key: &str| {
+            if let Some(keys) = spellings.get_mut(&fold(key)) {
+                keys.extend(Key::new(key));
+            }
+        };
+        let book = self.store.book();
+        book.committed_keys_under("", &mut look)?;
+        self.wallet
+            .unfinished()
+            .for_each(|it| look(it.key.as_str()));
+        for charge in charges {
+            let known = &spellings[&fold(charge.key.as_str())];
+            for key in known
+                .iter()
+                .filter(|_| !known.contains(&charge.key))
+                .collect::<Vec<_>>()
+            {
+                let action = match self.wallet.pending(key) {
+                    Some(order) => Some(order.action.clone()),
+                    None => book.order(key)?.map(|it| it.action),
+                };
+                if action.is_some_and(|it| it.capture().is_some_and(|it| it.hold == charge.hold)) {
+                    charge.key = key.clone();
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A key stays with the period that it was first given for, so a late repeat charges no later one.

@@ -3,7 +3,7 @@
 use tally_wallet_machine::{Capture, Failure, Schedule, hold_id};
 
 use super::{MINUTE, capture, hold, holds_of};
-use crate::world::{Fate, GIVE_UP, SECOND, World};
+use crate::world::{BLOCK, Fate, GIVE_UP, SECOND, World, key};
 
 #[test]
 fn a_row_of_a_run_that_gives_up_leaves_its_key_unused() {
@@ -107,4 +107,22 @@ fn a_hold_that_is_shorter_than_the_way_to_a_block_lets_payments_pass() {
     assert_eq!(guest.outcome("room"), None);
     world.finish(&mut [&mut guest]);
     assert_eq!(holds_of(&guest).len(), 2);
+}
+
+#[test]
+fn a_first_charge_that_is_cancelled_as_its_period_ends_is_not_given_again() {
+    let (mut world, mut member, mut gym) =
+        World::with_hold(Schedule::Mandate((60 * MINUTE).into(), 2));
+    let period = &holds_of(&gym)[0];
+    world
+        .try_order(&mut member, "cancel", capture(period, 0))
+        .unwrap();
+    gym.network = Box::new(|_| Fate::Late(2 * BLOCK));
+    world.order(&mut gym, "may", capture(period, 25));
+    while gym.stopped_by(&key("may")).is_none() {
+        world.run(1, &mut [&mut gym]);
+    }
+    assert!(gym.cancel(&key("may")));
+    world.finish(&mut [&mut gym]);
+    assert_eq!(gym.outcome("may"), Some(Err(Failure::Unfunded)));
 }

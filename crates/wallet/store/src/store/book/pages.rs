@@ -285,7 +285,12 @@ impl File<'_> {
         // SAFETY: the caller gives `length` bytes.
         unsafe {
             let code =
-                self.system.xRead.expect("it is required")(self.file, buffer, length, offset);
+                match self.system.xRead.expect("it is required")(self.file, buffer, length, offset)
+                {
+                    // SQLite would call the file corrupt, though its disk may only be away.
+                    ffi::SQLITE_IOERR_CORRUPTFS => ffi::SQLITE_IOERR_READ,
+                    code => code,
+                };
             let is_filled = matches!(code, ffi::SQLITE_OK | ffi::SQLITE_IOERR_SHORT_READ);
             (
                 code,
