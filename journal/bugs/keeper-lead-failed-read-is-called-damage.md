@@ -7,6 +7,7 @@
 **Cause.** SQLite takes `EIO` on a read for a corrupt file system, and reports it as a corrupt database.
 
 **Fix.** The layer under SQLite turns it into a plain failure to read, so the wallet says "cannot use the wallet file: disk I/O error". The code is `storage`, as before.
+That first missed the two reads that find the file's version, which go through no layer. After an error there, the wallet reads the header again, and reports that read's failure if it has one.
 
 **Test.** `test_a_disk_that_fails_to_read_is_not_called_damage`, which fails each read in turn with strace.
 

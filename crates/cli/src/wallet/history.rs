@@ -128,7 +128,7 @@ pub fn print_balance(wallet: &WalletArgs, balance: Balance) -> Result<()> {
     }
     if let Some(count) = balance.unsearched_notes {
         text += &format!(
-            "\nNotes that may hold more: {count}. Run `restore` again on this file, to finish its search"
+            "\nNotes that may hold more: {count}. Repeat the `restore` or `join` that made this file, to finish its search"
         );
     }
     wallet.print(&balance, text)

@@ -122,6 +122,11 @@ impl Keys {
         self.account
     }
 
+    /// Whether both were set up for one account by one key of a phrase, whatever they have learnt since.
+    pub fn began_as(&self, other: &Self) -> bool {
+        (self.network, self.account, self.first) == (other.network, other.account, other.first)
+    }
+
     pub fn first_owner(&self) -> PublicKey {
         self.first_owner
     }

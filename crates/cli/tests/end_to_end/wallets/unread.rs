@@ -1,8 +1,9 @@
 //! After a loss of blocks, what a wallet has not read does not count as absent.
 
-use std::{future::poll_fn, task::Poll};
+use std::{fs, future::poll_fn, task::Poll};
 
-use tally_kernel::{Address, SealingSecret};
+use serde_json::json;
+use tally_kernel::{Address, SealingSecret, SignerKey};
 use tally_protocol::Namespace;
 use tally_wallet::{Book, Error, Keys, OpenWallet, Options, Seed};
 
@@ -131,6 +132,21 @@ async fn junk_does_not_hide_a_payment_to_an_address_that_only_the_phrase_reaches
     );
     let another = Seed::from_bytes([8; 32]);
     assert!(matches!(restore(&another).await, Err(Error::Exists(_))));
+    let shop = town.funded(&issuer, "shop", 10).await;
+    let roles = json!([
+        {"name": "owner", "power": "govern", "keys": ["self"]},
+        {"name": "till", "power": "till", "keys": [SignerKey::from(seed.member_key()).to_string()]},
+    ]);
+    let kit = fs::read_to_string(town.rule(&shop, json!({"roles": roles})).await).unwrap();
+    let joined = OpenWallet::join(
+        &file,
+        &network,
+        &kit.parse().unwrap(),
+        &seed,
+        Options::default(),
+    )
+    .await;
+    assert!(matches!(joined, Err(Error::Exists(_))));
     let whole = restore(&seed).await.unwrap().balance().await.unwrap();
     assert_eq!((whole.unclaimed, whole.unsearched_notes), (5000, None));
     assert!(matches!(restore(&seed).await, Err(Error::Exists(_))));

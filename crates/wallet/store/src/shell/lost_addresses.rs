@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, path::Path};
 use tally_api::{Call, NotesPage};
 
 use super::{OpenWallet, Options, live::unreachable};
-use crate::{Book, Error, OrderError, Seed};
+use crate::{Book, Error, Seed};
 
 /// Each takes a core about 0.6 s.
 const NOTES_AT_ONCE: usize = 16;
@@ -25,7 +25,6 @@ impl OpenWallet {
         };
         wallet.close().await;
         Err(match error {
-            Error::Refused(OrderError::WrongPhrase) => Error::Exists(path.to_owned()),
             Error::Unreachable(why) => unreachable(format!(
                 "{why}. The wallet file is made, but may lack a payment until this command is run again"
             )),

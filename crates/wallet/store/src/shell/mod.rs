@@ -132,9 +132,7 @@ impl OpenWallet {
         seed: Option<&Seed>,
         options: Options,
     ) -> Result<Self, Error> {
-        let unfinished = Book::of_unfinished_restore(path, options.passphrase());
-        let known = unfinished.map(|it| it.network()).transpose()?;
-        if seed.is_some() && known.is_some_and(|it| *it.keyring == *network.keyring) {
+        if Book::is_unfinished_restore(path, keys, options.passphrase()) {
             return Self::finish_restore(path, seed, options).await;
         }
         // Only a finished file knows which generation of keys the account is at.

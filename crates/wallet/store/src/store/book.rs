@@ -83,14 +83,16 @@ impl Book {
         let found = Self::connect(path, known)?;
         let db = &found.connection;
         let pragma = |name| db.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
+        // Without a layer of ours, SQLite calls a file corrupt if its disk fails to read.
+        let unless_unreadable = |error| pages::header(db).err().unwrap_or(error);
         match pragma("application_id") {
             Ok(APPLICATION_ID) => {}
             Err(error) if error.sqlite_error_code() != Some(ErrorCode::NotADatabase) => {
-                return Err(error.into());
+                return Err(unless_unreadable(error.into()));
             }
             _ => return Err(Error::NotAWallet(path.to_owned())),
         }
-        match found.version()? {
+        match found.version().map_err(unless_unreadable)? {
             SAME_TABLES_SINCE..=VERSION => {}
             OLDEST_VERSION..SAME_TABLES_SINCE if layer.cipher().is_some() => {
                 return Err(Error::Damaged);

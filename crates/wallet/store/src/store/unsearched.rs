@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use super::{Book, Passphrase, Store, VERSION, write::put};
-use crate::Error;
+use super::{Book, Passphrase, Store, VERSION, vault::Vault, write::put};
+use crate::{Error, Keys};
 
 const AWAIT_THE_PHRASE: &str = "await the phrase";
 
@@ -13,14 +13,18 @@ impl Book {
         Ok(self.optional_setting(AWAIT_THE_PHRASE)?.unwrap_or_default())
     }
 
-    /// `None` unless a restore has made the file at `path` and was cut off. It migrates no file.
-    pub(crate) fn of_unfinished_restore(
+    /// Whether a restore with these `keys` has made the file at `path`, and was cut off. It migrates no file.
+    pub(crate) fn is_unfinished_restore(
         path: &Path,
+        keys: &Keys,
         passphrase: Option<&Passphrase>,
-    ) -> Option<Self> {
-        Self::version_at(path).ok().filter(|it| *it == VERSION)?;
-        let book = Self::unlock(path, passphrase).ok()?;
-        (!book.notes_that_await_the_phrase().ok()?.is_empty()).then_some(book)
+    ) -> bool {
+        let is_it = || {
+            let book = Self::unlock(path, passphrase)?;
+            let own = book.setting::<Vault>("keys")?.open(passphrase)?;
+            Ok::<_, Error>(own.began_as(keys) && !book.notes_that_await_the_phrase()?.is_empty())
+        };
+        matches!(Self::version_at(path), Ok(VERSION)) && matches!(is_it(), Ok(true))
     }
 }
 
