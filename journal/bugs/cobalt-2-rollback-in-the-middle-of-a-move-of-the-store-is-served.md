@@ -1,16 +1,23 @@
-# cobalt-2: a rollback in the middle of a move of the store is served for a moment (open)
+# cobalt-2: a rollback in the middle of a move of the store is served for a moment
 
-**Found by** a model that tested the fixes to resumes and the operator's commands. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the fixes to resumes and the operator's commands. Our retirement of the former notary caused it, and no release has it.
 
-**Rank 1** (a wrong answer; I saw no second payment commit). On eb5e6ec3. **New:** 0.5.0 serves nobody in the same steps (`--old`, 1 run).
+**How it showed.** One replica had moved, retired the old notary, and died. The other two wrote a payment's block to the old place. After a rollback of every machine all three served, and a wallet read a spent balance.
 
-**Promise.** recovery.md: the network serves nobody when "the disks were rolled back to snapshots, and the notary ... knows of a later block". B5, R2.
+**Cause.** During a move there are two notaries, and either may be the further. A replica threw away what its retired place held, and took a peer's reading of the new one.
 
-**Steps.** Move the store by backups.md. replica-0 has moved, and has retired the old notary. It then dies (a minority). Every machine gets a snapshot. A payment of 500 commits, and the other two write its block to the old notary, with no alarm. All machines are rolled back and started.
+**Fix.** The rule is that each replica is held to every place that it has written to. Any majority after a rollback shares a replica with the one before, so that is enough.
 
-**Seen** (ready replicas in 4 of 4 runs that looked for them, the old balance in 2 of 2). The replicas become ready and make new blocks, for 0.3 to 2.3 s in the one run whose logs I read. A second device of the payer read `balance 500` at height 100, after the 500 were confirmed paid in block 110. Then they stop as diverged. Their new blocks have reached the new notary, so by recovery.md the later disks can no longer go on without a resume (not run).
-**Control** (no move): nobody is ever ready.
+- A retired place clears nobody, but its tip is a floor under any other reading. A peer's reading of another place counts only after that.
+- A replica that has just moved reads its former places first. Otherwise the advice of the alarm, to give it the new `node.toml`, hid the same rollback.
+- While a peer names another place, each replica writes a tip every second. The place without the leader got one only every 10 s.
 
-**Cause** (read). `Notary::head` fails for a retired place, and so drops its tips, though it "still takes writes, from the replicas that have yet to move". Those replicas then take replica-0's reading of the new place through `read_through_peers`, and are cleared. Only their first `visit` finds the later tip. While the leader has not moved, the new place gets a tip only every 10 s, so by reading a short rollback needs no dead replica.
+**Also.** The record held one former place, so a second move while the first place could not be retired left the second one live. It now holds them all, in a field that is written only then.
 
-**Fix.** A retired place must not clear a disk, but its tip should still be a floor: have a replica that reads `retired` keep that tip, and take the later of it and the peer's reading.
+**Wrong guesses.** The report's floor alone leaves the second and third holes. Refusing every reading of another place broke the test of a replica whose settings name a notary that it has never reached.
+
+**What is left.** A former place that cannot be read within 10 s is passed over, since a store is often moved with `mv`. An alarm then asks for it. A snapshot that holds the program of 0.5.0 believes a retired place, and a replica that is emptied forgets its former one. The manual says to delete the old objects in both cases.
+
+**Test.** `a_rollback_in_the_middle_of_a_move_is_noticed_at_whichever_place_has_the_block`, `in_a_move_the_place_that_has_no_leader_gets_a_tip_every_second_too`, and the recovery machine's `moves.rs`. The seeded search still moves all replicas at once.
+
+**Cost.** Up to a write a second from each replica during a move. A full restart beside a former place that hangs takes 10 s longer.

@@ -12,8 +12,11 @@ The same mistake was in the later steps: `status` passed while a revoked gateway
 **Tried and wrong guesses.** The report suggested that `publish` import the chain's revoked keys. That list is one replica's word, under no header, so a stolen replica could have any key revoked for good. The operator repeats the command instead.
 The check first covered unregistered keys too. The independent check revokes such keys with bare orders of its own, and its `status` never passed. They prove nothing once registration is required, and `list` never shows them.
 
-**What remains.** If the command is cut off, the failing `status` is ignored, blocks are lost, and another copy resumes, the key is valid again. That revocation was never confirmed. A monitor's folder cannot read the chain, and sees only the later steps.
+**The second round.** If the failing `status` was ignored, a resume from another copy still made the key valid. A replica now writes each bare revocation to the notary as it comes, with the authority's signature, and a resume takes those up. Like any order, one that the notary has missed can still be lost.
+The check of a dispatcher also passed once *any* certificate of its was retired, as after an earlier `replace`. It now needs a retirement later than those before the dismissal.
 
-**Test.** The first two in [unfinished.rs](../../crates/cli/tests/end_to_end/key_changes/unfinished.rs).
+A monitor's folder cannot read the chain, and sees only the later steps.
 
-**Cost.** A `status` that would pass makes two more reads.
+**Test.** The first three in [unfinished.rs](../../crates/cli/tests/end_to_end/key_changes/unfinished.rs), and `a_revoked_gateway_whose_certificate_still_counts_fails_the_status`.
+
+**Cost.** A `status` that would pass makes two more reads. The notary keeps one more small object for each revoked key, and no revocation waits for it.

@@ -1,6 +1,6 @@
 # sentry-3: After a gateway shows a rollback, the later disks do not go on (open)
 
-**Found by** a model that tested the fixes to the notary, to "accepted" and to the operator's folders. This is its report. No fix has been tried, and [the known issues](../../docs/known-issues.md) lead to its test.
+**Found by** a model that tested the fixes to the notary, to "accepted" and to the operator's folders. This is its report, and [the known issues](../../docs/known-issues.md) lead to its test.
 
 **Rank 3.** The promise is new: 0.5.0 served this rollback (caveat-3), and the script was not run on it. Seen once in each of two modes, on a debug build of the history branch.
 

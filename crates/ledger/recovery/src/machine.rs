@@ -7,8 +7,8 @@
 use std::{cmp::Ordering, collections::VecDeque};
 
 use crate::{
-    Contents, Decision, Head, Origin, Phase, Problem, Record, Report, Reports, Sighting, Stage,
-    Term, Terms, Tip, named_by, notary::EMPTY, sighting::Sightings,
+    Contents, Decision, Head, Origin, Phase, Problem, RETIRED, Record, Report, Reports, Sighting,
+    Stage, Term, Terms, Tip, Visit, named_by, notary::EMPTY, sighting::Sightings,
 };
 
 /// What a start finds.
@@ -85,6 +85,10 @@ pub struct Recovery {
     leave: Leave,
     /// The newest reading since the start, or why there is none.
     reading: Result<Option<Head>, String>,
+    /// The furthest that a place has come which the notary is leaving. It clears no disk.
+    left_behind: Option<Head>,
+    /// The settings name such a place.
+    is_retired: bool,
     /// Why the first start could not found the notary.
     founding_failure: Option<String>,
     /// The height of the last tip that this process has written.
@@ -97,6 +101,9 @@ pub struct Recovery {
     is_cleared: bool,
     /// The height of a tip that nothing on this disk could be compared with.
     uncompared: Option<u64>,
+    /// The last running peers that it heard with its log open were of another history. Their
+    /// checkpoint may since have covered this disk's own blocks, so the notary's tip shows nothing.
+    is_opposed: bool,
     peers: Reports,
     log: Log,
     /// Of the ledger's last block.
@@ -116,6 +123,7 @@ impl Recovery {
         if found.record.origin == Origin::Lost {
             // A backup names the notary of whoever made it, which a drill must never retire.
             found.record.notary.take_if(|it| *it != found.notary);
+            found.record.later_notaries.clear();
         }
         if found.contents == Contents::Nothing {
             found.record.terms = Terms::default();
@@ -127,12 +135,15 @@ impl Recovery {
             notary: found.notary,
             leave: Leave::None,
             reading: Err("it has not answered".to_owned()),
+            left_behind: None,
+            is_retired: false,
             founding_failure: None,
             notarized: 0,
             sightings: Sightings::default(),
             sighted_chain: 0,
             is_cleared: false,
             uncompared: None,
+            is_opposed: false,
             peers: Reports::default(),
             log: Log::Closed,
             term: 0,
@@ -146,10 +157,42 @@ impl Recovery {
     pub fn handle_notary(&mut self, reading: Result<Option<Head>, String>) {
         let place = |it: &Result<Option<Head>, _>| Some((*it.as_ref().ok()?)?.progress());
         let reading = reading.and_then(|head| self.credit(head));
+        let reading = reading.map(|head| head.map(|it| it.or_later(self.left_behind)));
         if place(&reading) >= place(&self.reading) {
             self.reading = reading;
         }
         self.advance();
+    }
+
+    /// The same for what [`Notary::look`](crate::Notary::look) gave at the place in the settings.
+    pub fn handle_look(&mut self, found: Result<Option<Visit>, String>) {
+        if let Ok(Some(found)) = found {
+            self.is_retired = found.is_retired;
+            if found.is_retired {
+                self.handle_former(found.head);
+                return self.handle_notary(Err(RETIRED.to_owned()));
+            }
+        }
+        self.handle_notary(found.map(|it| it.map(|it| it.head)));
+    }
+
+    /// What one of the [`former_notaries`](Self::former_notaries) holds. Replicas write there until
+    /// they have moved too, so it may be ahead. Call it before any other reading.
+    pub fn handle_former(&mut self, head: Head) {
+        self.left_behind = Some(head.or_later(self.left_behind));
+    }
+
+    /// What `peer` has read. If this replica has used its own place, another may lack the tips that it
+    /// wrote there, and counts only once it has read its own and found it retired.
+    pub fn handle_relayed(&mut self, peer: u32, head: Head) {
+        let report = self.peers.0.get(&peer).and_then(Option::as_ref);
+        let counts = |it: &Report| match it.notary == self.notary {
+            true => !self.is_retired,
+            false => self.is_retired || !self.record.notaries().any(|it| *it == self.notary),
+        };
+        if report.is_some_and(counts) {
+            self.handle_notary(Ok(Some(head)));
+        }
     }
 
     /// What [`Notary::begin`](crate::Notary::begin) gave, after [`would_begin`](Self::would_begin).
@@ -168,6 +211,9 @@ impl Recovery {
     /// The answers to one round of questions to the [`peers`](Self::peers).
     pub fn handle_peers(&mut self, peers: Reports) {
         self.peers = peers;
+        if self.log != Log::Closed && self.running_peers().next().is_some() {
+            self.is_opposed = self.is_contradicted_by_peers();
+        }
         if self.phase() == Phase::Running {
             self.learn_terms();
         }
@@ -321,14 +367,18 @@ impl Recovery {
         self.notarized = self.notarized.max(tip.height);
         self.record.terms.forget_old();
         self.remember_the_notary();
-    }
-
-    /// The [`former_notary`](Self::former_notary) can pass for the present one no more.
-    pub fn handle_retired(&mut self) {
-        if self.former_notary().is_some() {
-            self.record.notary = Some(self.notary.clone());
+        if !self.record.notaries().any(|it| *it == self.notary) {
+            self.record.later_notaries.push(self.notary.clone());
             self.save();
         }
+    }
+
+    /// That one of the [`former_notaries`](Self::former_notaries) can pass for the present one no more.
+    pub fn handle_retired(&mut self, place: &str) {
+        let mut left = self.record.notaries().filter(|it| *it != place).cloned();
+        let first = left.next().unwrap_or_else(|| self.notary.clone());
+        (self.record.later_notaries, self.record.notary) = (left.collect(), Some(first));
+        self.save();
     }
 
     /// The log is open, and some history of this network has committed that block.
@@ -392,9 +442,16 @@ impl Recovery {
         alike.map(|it| it.notarized).max().unwrap_or(0)
     }
 
-    /// The place that the settings named before. A snapshot from then would still ask it.
-    pub fn former_notary(&self) -> Option<String> {
-        self.record.notary.clone().filter(|it| *it != self.notary)
+    /// The places that the settings named before. A snapshot from then would still ask them.
+    pub fn former_notaries(&self) -> Vec<String> {
+        let former = self.record.notaries().filter(|it| **it != self.notary);
+        former.cloned().collect()
+    }
+
+    /// Whether a peer writes its tips elsewhere, as in a move. Each replica must then write its own,
+    /// so that any majority reads one place that is up to date.
+    pub fn writes_apart(&self) -> bool {
+        self.peers.any(|it| it.notary != self.notary)
     }
 
     /// Whom to ask, as a field of bits, if these are the members by the newest charter.
@@ -593,7 +650,8 @@ impl Recovery {
         let tip = self.tip();
         let is_contradicted = || {
             (tip.and_then(|it| it.term)).is_some_and(|it| terms.contradicts(&it))
-                || (self.running_peers()).any(|it| terms.contradicts_any(&it.terms))
+                || self.is_opposed
+                || self.is_contradicted_by_peers()
         };
         // Even with no block, a disk that was kept has seen the notary's founding.
         let has_begun = self.contents != Contents::Nothing || self.record.origin == Origin::Kept;
@@ -613,6 +671,10 @@ impl Recovery {
             Ok(_) => Verdict::Unknown(EMPTY.to_owned()),
             Err(why) => Verdict::Unknown(why.clone()),
         }
+    }
+
+    fn is_contradicted_by_peers(&self) -> bool {
+        (self.running_peers()).any(|it| self.record.terms.contradicts_any(&it.terms))
     }
 
     fn phase(&self) -> Phase {

@@ -100,13 +100,17 @@ impl Head {
         self.chain > 0 || self.tip.is_some()
     }
 
+    pub(crate) fn or_later(self, other: Option<Self>) -> Self {
+        (other.filter(|it| it.progress() > self.progress())).unwrap_or(self)
+    }
+
     /// It is greater for a later one.
     pub fn progress(&self) -> impl Ord + use<> {
         (self.chain, self.tip.map(|tip| (tip.chain, tip.height)))
     }
 }
 
-/// What a replica that serves finds there.
+/// What a replica finds there.
 #[derive(Clone, Copy, Debug)]
 pub struct Visit {
     /// It has no tip if all of those are damaged.
@@ -128,19 +132,25 @@ struct Claims {
 pub struct Notary<S>(pub S);
 
 impl<S: Objects> Notary<S> {
-    /// `None` if it knows nothing of the network. It takes four calls, however old the network is.
+    /// `None` if it knows nothing of the network. It fails for a retired place.
     pub fn head(&self) -> io::Result<Option<Head>> {
+        match self.look()? {
+            Some(found) if found.is_retired => Err(io::Error::other(RETIRED)),
+            found => Ok(found.map(|it| it.head)),
+        }
+    }
+
+    /// It writes nothing, and takes four calls however old the network is.
+    pub fn look(&self) -> io::Result<Option<Visit>> {
         let Some(claims) = self.claims()? else {
             return Ok(None);
         };
-        if claims.is_retired {
-            return Err(io::Error::other(RETIRED));
-        }
         let claimed = claims.last.ok_or_else(|| damaged("its newest chain"))?;
         let tips = self.tips(&claims)?;
         let head = self.head_of(claims.count, claimed, &tips)?;
+        let is_retired = claims.is_retired;
         match head.tip.is_some() || tips.is_empty() {
-            true => Ok(Some(head)),
+            true => Ok(Some(Visit { head, is_retired })),
             false => Err(damaged("every tip")),
         }
     }

@@ -15,6 +15,10 @@ pub struct Record {
     /// move it names the former place until that is retired.
     pub notary: Option<String>,
     pub terms: Terms,
+    /// The places that it has written to since, while that one was not retired. They follow the other
+    /// fields, if there are any.
+    #[borsh(skip)]
+    pub later_notaries: Vec<String>,
 }
 
 /// Whether the disk holds all that its replica has ever promised.
@@ -64,12 +68,25 @@ pub struct Decision {
 
 impl Record {
     pub fn encode(&self) -> Vec<u8> {
-        checked::encode(self)
+        match self.later_notaries.is_empty() {
+            true => checked::encode(self),
+            false => checked::encode(&(self, &self.later_notaries)),
+        }
     }
 
     /// `None` if the bytes are damaged.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        checked::decode(bytes)
+        checked::decode(bytes).or_else(|| {
+            let (rest, later_notaries) = checked::decode(bytes)?;
+            Some(Self {
+                later_notaries,
+                ..rest
+            })
+        })
+    }
+
+    pub(crate) fn notaries(&self) -> impl Iterator<Item = &String> {
+        self.notary.iter().chain(&self.later_notaries)
     }
 
     /// For a folder that was filled from a backup which had this record, and ends at `height`.
@@ -91,6 +108,7 @@ impl Record {
         Some(Self {
             stage: Stage::Decided(decision.clone()),
             notary: self.notary.clone(),
+            later_notaries: self.later_notaries.clone(),
             ..Self::default()
         })
     }

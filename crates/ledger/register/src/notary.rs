@@ -1,8 +1,8 @@
 //! What the replicas keep of each amendment at the notary, which outlives their snapshots.
 
 use tally_protocol::{
-    Amendment, Change, Controls, Directive, Genesis, Register, Revision, SignedAmendment,
-    SignedDirective, decode,
+    Amendment, Change, Controls, Directive, Genesis, PublicKey, Register, Revision,
+    SignedAmendment, SignedDirective, decode, encode,
 };
 
 use crate::Remembered;
@@ -68,6 +68,26 @@ pub fn read<'a>(
         }
     }
     remembered
+}
+
+/// The name and the bytes under which the notary keeps a revocation that is in no amendment.
+pub fn bare_record(order: &SignedDirective) -> Option<(String, Vec<u8>)> {
+    let Directive::Revoke(key) = order.directive else {
+        return None;
+    };
+    Some((format!("revoked-{key}"), encode(order)))
+}
+
+/// The keys of the genuine ones among such `records`.
+pub fn bare_revocations<'a>(
+    genesis: &Genesis,
+    records: impl Iterator<Item = &'a [u8]>,
+) -> impl Iterator<Item = PublicKey> {
+    let orders = records.filter_map(|it| decode::<SignedDirective>("directive", it).ok());
+    orders.filter_map(|it| match it.directive {
+        Directive::Revoke(key) if it.is_issued_by(genesis) => Some(key),
+        _ => None,
+    })
 }
 
 /// The next order that puts a restriction of the `lost` amendments back in force. It needs no key,

@@ -80,6 +80,21 @@ impl Registrar {
         self.offers.driver.tip.borrow().view.register().clone()
     }
 
+    /// The command may be cut off before its amendment, which is all that a resume would find. Nothing
+    /// waits for this.
+    pub fn notarize_bare(&self, signed: &SignedDirective) {
+        if let Some((name, bytes)) = notary::bare_record(signed)
+            && signed.is_issued_by(self.offers.driver.tip.borrow().view.genesis())
+        {
+            let restore = self.restore.clone();
+            tokio::spawn(async move {
+                restore
+                    .ask_notary(move |it| it.notarize(&name, &bytes))
+                    .await
+            });
+        }
+    }
+
     /// Orders an amendment, or an officer's permit.
     pub async fn order(self: &Arc<Self>, signed: SignedDirective) -> Result<(), Refusal> {
         let entry = self
@@ -209,6 +224,13 @@ impl Registrar {
                 "the ledger lacks {count} of the orders that the notary or a witness holds, and the \
                  replicas put back only revocations and other restrictions: run \
                  `tally credential publish`"
+            ));
+        }
+        if let Some(control) = self.restore.disowned(&self.register()) {
+            return Some(format!(
+                "a gateway or a dispatcher holds the lost order \"{control}\", which is NOT in force, \
+                 since its officer has been revoked: give it again with `tally control`, or unfreeze \
+                 that account if it is not wanted"
             ));
         }
         if let Some(name) = self.damaged.lock().first() {

@@ -86,8 +86,11 @@ impl Replica for Service {
                 Peer::require(&request, authority::ORDERERS)?;
                 self.voter()?.registrar.order(signed).await?;
             }
-            _ => {
+            entry => {
                 Peer::require(&request, CLIENTS)?;
+                if let Ok(Entry::Directive(signed)) = entry {
+                    self.voter()?.registrar.notarize_bare(&signed);
+                }
                 self.voter()?
                     .offers
                     .order(request.into_inner().entry)

@@ -279,6 +279,7 @@ impl Operator {
     }
 
     /// Every amendment that the notary or this folder holds. If it `is_forced`, the notary may be down.
+    /// The notary's other revocations go into this folder's record.
     pub(crate) async fn remembered(&self, is_forced: bool) -> Result<Remembered> {
         let records = match self.notarized("").await {
             Err(_) if is_forced => Vec::new(),
@@ -287,6 +288,9 @@ impl Operator {
         let records = records.iter().map(|(name, bytes)| (&**name, &**bytes));
         let mut remembered = notary::read(self.genesis(), records.clone());
         remembered.settled.extend(self.cached_amendments()?);
+        let changes = Vec::from_iter(remembered.settled.iter().flat_map(|it| &it.changes));
+        let bare = notary::bare_revocations(self.genesis(), records.clone().map(|it| it.1));
+        self.record_revoked(bare.filter(|key| !changes.contains(&&Change::Revoke(*key))))?;
         let is_settled = |name: &str| Record::of(name) == Some(Record::Settled);
         for (damaged, _) in records.filter(|(name, bytes)| bytes.is_empty() && is_settled(name)) {
             // The name still says which amendment was taken.

@@ -114,7 +114,7 @@ impl Operator {
         self.revoke_bare(keys).await
     }
 
-    /// The notary keeps only amendments, so this folder remembers it for a resume.
+    /// The notary may miss it, so this folder remembers it for a resume too.
     async fn revoke_bare(&self, keys: &[PublicKey]) -> Result<u64> {
         self.record_revoked(keys.iter().copied())?;
         self.order_for_good("revocation", |chain| {

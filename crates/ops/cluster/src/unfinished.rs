@@ -3,6 +3,7 @@
 
 use anyhow::{Result, ensure};
 use tally_node::{Peer, Role};
+use tally_protocol::{Change, Register};
 
 use crate::{Operator, layout::has_left};
 
@@ -40,11 +41,27 @@ impl Operator {
         for name in register.nodes().keys().filter(|_| !is_drill) {
             ensure!(
                 !(name.parse().is_ok_and(is_dialled) && has_left(&register, name))
-                    || charter.has_retired(name, 0),
+                    || charter.has_retired(name, last_certified(&register, name)),
                 "the revocation of {name} is not finished, and its certificate still counts: run \
                  `tally credential revoke {name}`"
             );
         }
         Ok(())
     }
+}
+
+/// The serial of the newest certificate that a dispatcher had got before its dismissal. A gateway's
+/// are retired only once.
+fn last_certified(register: &Register, name: &str) -> u32 {
+    let changes = register.history().iter().flat_map(|it| &it.changes);
+    let before = changes.take_while(|it| !matches!(it, Change::Dismiss(it) if it == name));
+    let retired = before.flat_map(|change| match change {
+        Change::Charter(charter) => &charter.retired[..],
+        _ => &[],
+    });
+    let is_dispatcher = name
+        .parse()
+        .is_ok_and(|it: Peer| it.role == Role::Dispatcher);
+    let own = retired.filter(|it| is_dispatcher && it.node == name);
+    own.map(|it| it.serial).max().unwrap_or(0)
 }

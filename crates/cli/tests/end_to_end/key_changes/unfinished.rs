@@ -1,9 +1,9 @@
 //! `tally status` fails, from every copy of the folder, while a change is only half made.
 
-use std::path::Path;
+use std::{fs, path::Path};
 
 use tally_cluster::{Operator, Orderer};
-use tally_node::Peer;
+use tally_node::{Peer, Role, witness};
 use tally_protocol::{Directive, Entry};
 use tally_timing::RESTART;
 
@@ -60,6 +60,100 @@ async fn a_revocation_that_only_the_ledger_holds_fails_the_status_and_outlasts_a
         .success();
     assert!(operator.revoked().await.unwrap().1.contains(&key));
     tally(copy.path(), "status --wait 60").await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_that_was_cut_off_outlasts_a_resume_from_a_copy_that_never_heard_of_it() {
+    let (network, copy) = copy_that_missed(&[]).await;
+    let (operator, desk) = (network.operator(), network.dir().join("desk"));
+    let issue = format!("issue officer --out {}", text(&desk));
+    credential(network.dir(), &issue).await.success();
+    let register = operator.known_register().unwrap();
+    let key = register.keys_of("officer-0").next().unwrap().key;
+    let cut_off = async || {
+        let bare = Entry::Directive(operator.sign(Directive::Revoke(key)).unwrap());
+        let orderer = Orderer::new(operator.folder().replica_channels().unwrap());
+        orderer.order(bare.to_bytes(), RESTART).await.unwrap();
+        let is_kept = async || {
+            let orders = operator.notarized("revoked").await.ok()?;
+            orders.into_iter().find(|it| it.0.starts_with("revoked"))
+        };
+        eventually("the notary has the revocation", is_kept).await;
+    };
+    lose(&network, cut_off).await;
+    tally(copy.path(), "backup resume --force").await.success();
+    assert!(operator.revoked().await.unwrap().1.contains(&key));
+    tally(copy.path(), "status --wait 60").await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_dispatcher_whose_second_certificate_still_counts_fails_the_status() {
+    let (network, copy) = copy_that_missed(&[]).await;
+    let (cutter, operator) = (Cutter::new(&network).await, network.operator());
+    credential(network.dir(), "replace dispatcher-1")
+        .await
+        .success();
+    let (revoke, mut steps) = (["credential", "revoke", "dispatcher-1"], 1..);
+    while !(operator.snapshot().await.unwrap().register).is_dismissed("dispatcher-1") {
+        assert!(
+            cutter
+                .kill(&revoke, "operator", steps.next().unwrap())
+                .await
+        );
+    }
+    every_replica_has_it(&network).await;
+    status_fails_with(network.dir(), "tally credential revoke dispatcher-1").await;
+    credential(network.dir(), "revoke dispatcher-1")
+        .await
+        .success();
+    tally(copy.path(), "status --wait 60").await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_freeze_of_a_revoked_officer_that_only_a_witness_holds_is_an_alarm_until_it_is_answered()
+ {
+    let network = Network::start().await;
+    let (desk, thief) = (network.dir().join("desk"), network.account().id());
+    let issue = format!("issue officer --out {}", text(&desk));
+    credential(network.dir(), &issue).await.success();
+    let witnesses = [Role::Gateway, Role::Dispatcher]
+        .map(|it| network.nodes_of(it))
+        .concat();
+    let freeze = async || {
+        tally(&desk, &format!("control freeze {thief}"))
+            .await
+            .success();
+        let file = network.folder_path(witnesses[0]).join(witness::FILE);
+        let is_saved = async || {
+            fs::read(&file)
+                .ok()?
+                .windows(32)
+                .position(|it| *it == thief.0)
+        };
+        eventually("the gateway has saved the order", is_saved).await;
+        let nodes = [network.nodes_of(Role::Replica), witnesses.clone()].concat();
+        nodes.iter().for_each(|it| network.kill(*it));
+        let notary = fs::read_dir(network.dir().join("notary")).unwrap();
+        let objects = notary.last().unwrap().unwrap().path();
+        fs::remove_dir_all(objects.join("notary/register")).unwrap();
+    };
+    lose(&network, freeze).await;
+    tally(network.dir(), "backup resume --force")
+        .await
+        .success();
+    credential(network.dir(), "revoke officer-0")
+        .await
+        .success();
+    witnesses.iter().for_each(|it| network.start(*it).unwrap());
+    let is_named = async || {
+        let alarm = network.status(Peer::replica(0)).await.ok()?.alarm;
+        alarm.filter(|it| it.contains(&thief.to_string()))
+    };
+    eventually("an alarm names the freeze", is_named).await;
+    tally(network.dir(), &format!("control unfreeze {thief}"))
+        .await
+        .success();
+    tally(network.dir(), "status --wait 60").await.success();
 }
 
 #[tokio::test(flavor = "multi_thread")]

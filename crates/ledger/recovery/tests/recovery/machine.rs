@@ -1,7 +1,7 @@
 //! One replica's machine, beside a notary that is down.
 
 use tally_recovery::{
-    Contents, Found, Head, Origin, Phase, Record, Recovery, Report, Reports, Term, Tip,
+    Contents, Found, Head, Origin, Phase, Record, Recovery, Report, Reports, Term, Terms, Tip,
 };
 
 fn start(record: Record) -> Recovery {
@@ -83,4 +83,37 @@ fn the_notarys_last_tip_is_known_by_its_term_after_any_number_of_elections() {
     machine.handle_block(1_005, None);
     assert!(machine.may_serve());
     assert!(machine.report().terms.get(1_500).is_none());
+}
+
+#[test]
+fn a_disk_of_another_history_does_not_serve_once_a_peers_checkpoint_has_covered_its_blocks() {
+    let terms_of = |history: u8| {
+        let mut terms = Terms::default();
+        terms.add(Term::starting_with(2, 5, [history; 32]));
+        terms
+    };
+    let mut machine = start(Record {
+        terms: terms_of(1),
+        ..Record::default()
+    });
+    let tip = Tip {
+        chain: 0,
+        height: 90,
+        hash: [9; 32],
+        clock_ms: 0,
+        position: (3, 90),
+        term: Some(Term::starting_with(3, 80, [8; 32])),
+    };
+    machine.handle_notary(Ok(Some(Head {
+        claims: 1,
+        chain: 0,
+        tip: Some(tip),
+    })));
+    let mut peers = running_peers();
+    (peers.0.values_mut().flatten()).for_each(|it| it.terms = terms_of(2));
+    machine.handle_peers(peers);
+    machine.handle_ledger((3, 99), 0, |_| true);
+    machine.handle_log(Some((3, 99)), 0b111, true);
+    machine.handle_block(90, Some(tip.hash));
+    assert!(!machine.may_serve() && machine.report().phase == Phase::Excluded);
 }

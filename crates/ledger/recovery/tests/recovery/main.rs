@@ -2,6 +2,7 @@ mod consensus;
 mod histories;
 mod machine;
 mod mishaps;
+mod moves;
 mod notary;
 mod operator;
 mod reports;

@@ -81,11 +81,12 @@ impl World {
     }
 
     pub fn retire_the_former(&mut self, replica: usize) {
-        let place = self.machine(replica).and_then(Recovery::former_notary);
-        let named = |it: &&Notary<Store>| Some(&it.0.location) == place.as_ref();
-        let former = self.former.iter().find(named);
-        if former.is_some_and(|it| self.lacks(Without::Retiring) || it.retire().is_ok()) {
-            self.tell(replica, Recovery::handle_retired);
+        let places = self.machine(replica).map(Recovery::former_notaries);
+        for place in places.unwrap_or_default() {
+            let former = self.former.iter().find(|it| it.0.location == place);
+            if former.is_some_and(|it| self.lacks(Without::Retiring) || it.retire().is_ok()) {
+                self.tell(replica, |it| it.handle_retired(&place));
+            }
         }
     }
 }

@@ -67,6 +67,8 @@ pub struct Restore {
     health: Mutex<tips::Health>,
     /// The amendments that witnesses have shown.
     witnessed: Mutex<Vec<SignedAmendment>>,
+    /// Some of those that revoked officers had signed.
+    disowned: Mutex<Vec<SignedAmendment>>,
     blocks: Blocks,
     /// The log's.
     bodies: Bodies,
@@ -88,6 +90,7 @@ struct Shown {
     waiting_for: Vec<u32>,
     may_serve: bool,
     would_begin: bool,
+    writes_apart: bool,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -127,6 +130,7 @@ impl Restore {
             notary: storage.notary.clone(),
             health: tips::Health::new().into(),
             witnessed: Mutex::default(),
+            disowned: Mutex::default(),
             blocks,
             bodies: storage.bodies.clone(),
             first_tip: Arc::downgrade(tip),
@@ -353,6 +357,7 @@ impl Restore {
             waiting_for: machine.waiting_for(),
             may_serve,
             would_begin: machine.would_begin(),
+            writes_apart: machine.writes_apart(),
         });
         if before.may_serve != may_serve {
             self.let_serve(may_serve);

@@ -1,11 +1,11 @@
 //! Takes up a new place for the store and the notary, and retires the notary's former one.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use anyhow::{Error, Result, ensure};
 use tally_api::pb::{AdoptStoreRequest, AdoptStoreResponse};
 use tally_history::NotaryStore;
-use tally_recovery::Recovery;
+use tally_recovery::{Notary, Recovery};
 
 use super::Restore;
 
@@ -46,24 +46,30 @@ impl Restore {
         self: &Arc<Self>,
         is_gone: bool,
     ) -> Result<Option<String>> {
-        let Some(place) = self.ask(Recovery::former_notary).await? else {
-            self.health.lock().unretired = None;
-            return Ok(None);
-        };
-        let former = NotaryStore::former(&self.folder, place.clone());
-        let retire = move |_: &_| io::Result::Ok(former.and_then(|it| Ok(it.retire()?)));
-        let retired = self.ask_notary(retire).await.map_err(Error::msg)?;
-        let failure = retired.err().filter(|_| !is_gone);
-        let (restore, failure) = (self.clone(), failure.map(|it| format!("{place}: {it:#}")));
-        // Under the machine's lock, since the operator's word may have come meanwhile.
-        self.tell(move |machine| {
-            if failure.is_none() {
-                machine.handle_retired();
+        let mut failures = BTreeMap::new();
+        for place in self.ask(Recovery::former_notaries).await? {
+            match self.ask_former(place.clone(), |it| it.retire()).await {
+                Err(why) if !is_gone => _ = failures.insert(place, why),
+                _ => self.tell(move |it| it.handle_retired(&place)).await?,
             }
-            let failure = machine.former_notary().and(failure);
+        }
+        let restore = self.clone();
+        // Under the machine's lock, since the operator's word may have come meanwhile.
+        self.ask(move |machine| {
+            let failure = (machine.former_notaries().iter()).find_map(|it| failures.remove(it));
             restore.health.lock().unretired.clone_from(&failure);
             failure
         })
         .await
+    }
+
+    pub(super) async fn ask_former<T: Send + 'static>(
+        &self,
+        place: String,
+        call: impl FnOnce(&Notary<NotaryStore>) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, String> {
+        let former = NotaryStore::former(&self.folder, place.clone());
+        let call = move |_: &_| Ok(former.and_then(|it| Ok(call(&it)?)));
+        (self.ask_notary(call).await?).map_err(|error| format!("{place}: {error:#}"))
     }
 }

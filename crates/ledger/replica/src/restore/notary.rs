@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tally_api::pb::{ReadNotaryRequest, restore_client::RestoreClient};
 use tally_history::NotaryStore;
 use tally_protocol::decode;
-use tally_recovery::{Head, Notary, Phase, Problem};
+use tally_recovery::{Head, Notary, Phase, Problem, Recovery};
 use tally_timing::{HICCUP, RESTART};
 use tokio::{
     sync::oneshot,
@@ -21,7 +21,7 @@ const READ_EVERY: Duration = HICCUP.saturating_mul(5);
 
 impl Restore {
     /// Runs `call` on a thread that no stop waits for, since the store may hang.
-    pub(super) async fn ask_notary<T: Send + 'static>(
+    pub async fn ask_notary<T: Send + 'static>(
         &self,
         call: impl FnOnce(&Notary<NotaryStore>) -> io::Result<T> + Send + 'static,
     ) -> Result<T, String> {
@@ -36,10 +36,17 @@ impl Restore {
 
     /// It ends only with an error.
     pub(super) async fn read_notary<T>(self: &Arc<Self>) -> Result<T> {
+        // One that fails is passed over, since a store that has been moved may be gone.
+        for place in self.ask(Recovery::former_notaries).await? {
+            let look = self.ask_former(place, |it| it.look());
+            if let Ok(Ok(Some(found))) = timeout(RESTART, look).await {
+                self.tell(move |it| it.handle_former(found.head)).await?;
+            }
+        }
         let directly = async {
             while self.shown.borrow().report.phase != Phase::Running {
-                let reading = self.ask_notary(Notary::head).await;
-                self.tell(|it| it.handle_notary(reading)).await?;
+                let found = self.ask_notary(Notary::look).await;
+                self.tell(|it| it.handle_look(found)).await?;
                 sleep(READ_EVERY).await;
             }
             std::future::pending().await
@@ -85,7 +92,7 @@ impl Restore {
         };
         let hear = async |peer| match ask(peer).await {
             None => Ok(()),
-            head => self.tell(move |it| it.handle_notary(Ok(head))).await,
+            Some(head) => self.tell(move |it| it.handle_relayed(peer, head)).await,
         };
         loop {
             sleep(READ_EVERY).await;

@@ -102,7 +102,9 @@ impl<'a> Writer<'a> {
         loop {
             _ = timeout(LEADER_WRITES_EVERY, tips.changed()).await;
             // Nobody else writes to a notary that is this replica's own.
-            let writes = self.log.status().borrow().leading || self.restore.notary.0.is_own;
+            let writes = self.log.status().borrow().leading
+                || self.restore.notary.0.is_own
+                || self.restore.shown.borrow().writes_apart;
             let Some(tip) = self.newest().filter(|_| writes) else {
                 health.lock().tips.end(Ok(()));
                 last = None;
@@ -170,7 +172,7 @@ impl<'a> Writer<'a> {
             return Ok(false);
         };
         // No step of a move takes a replica to a retired place.
-        let has_moved = restore.tell(|it| it.former_notary().is_some()).await?;
+        let has_moved = restore.tell(|it| !it.former_notaries().is_empty()).await?;
         let patience = if has_moved {
             Duration::ZERO
         } else {

@@ -1,7 +1,7 @@
 //! The `Witness` service, by which gateways and dispatchers keep the register's amendments, and give
 //! back those that a loss of blocks has taken.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, slice, sync::Arc};
 
 use tally_api::pb::{
     Comparison, Testimony,
@@ -9,7 +9,7 @@ use tally_api::pb::{
 };
 use tally_node::{Role, witness::genuine};
 use tally_protocol::{Change, Drafted, Register, SignedAmendment, decode, encode};
-use tally_register::Remembered;
+use tally_register::{Remembered, notary::unenforced};
 use tally_timing::{READING_LIFE, RESTART};
 use tokio::time::{sleep, timeout};
 use tonic::{Request, Response, Status};
@@ -17,6 +17,9 @@ use tonic::{Request, Response, Status};
 use super::Restore;
 
 pub const WITNESSES: &[Role] = &[Role::Gateway, Role::Dispatcher];
+
+/// The witnesses show the others again.
+const MOST_DISOWNED: usize = 16;
 
 pub struct Service(Arc<Restore>);
 
@@ -34,15 +37,37 @@ impl Restore {
         witnessed.clone()
     }
 
-    /// A revoked officer's thief could sign anything, and show it through a stolen gateway.
+    /// A lost freeze that only a witness has shown, whose officer has been revoked, and that no
+    /// later order has settled.
+    pub fn disowned(&self, register: &Register) -> Option<Change> {
+        let mut disowned = self.disowned.lock();
+        disowned.retain(|it| !unenforced(register, slice::from_ref(it)).is_empty());
+        unenforced(register, &disowned).pop()
+    }
+
+    /// A revoked officer's thief could sign anything, and show it through a stolen gateway. So its
+    /// orders only raise an alarm.
     fn take_shown(&self, register: &Register, shown: impl Iterator<Item = SignedAmendment>) {
         let shown = Vec::from_iter(shown);
-        let mut witnessed = self.witnessed.lock();
+        let chain = self.tip().map_or(0, |it| it.header.restored_ms);
         for amendment in Remembered::lacking(register, &shown) {
-            if !(amendment.officer).is_some_and(|it| register.is_revoked(&it.key))
-                && !witnessed.iter().any(|it| it.drafted == amendment.drafted)
+            let is_revoked = (amendment.officer).is_some_and(|it| register.is_revoked(&it.key));
+            let mut kept = if is_revoked {
+                &self.disowned
+            } else {
+                &self.witnessed
+            }
+            .lock();
+            // Only an order of an earlier chain is sure to be overruled by the operator's answer.
+            let is_worth_an_alarm = || {
+                kept.len() < MOST_DISOWNED
+                    && amendment.drafted.chain < chain
+                    && !unenforced(register, slice::from_ref(&amendment)).is_empty()
+            };
+            if (!is_revoked || is_worth_an_alarm())
+                && !kept.iter().any(|it| it.drafted == amendment.drafted)
             {
-                witnessed.push(amendment);
+                kept.push(amendment);
             }
         }
     }

@@ -1,10 +1,10 @@
 //! Every way in which a notary leaves a place behind, and a first start beside the wrong one.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeSet, fs, path::Path};
 
 use tally_cluster::{LocalCluster, NetworkSpec, Shape};
 use tally_history::{NotaryStore, Settings};
-use tally_node::Role;
+use tally_node::{Peer, Role};
 
 use super::{
     ALL, Replicas, bucket::Bucket, notary_faults::mount, s3::replicas_with_store_at, settings,
@@ -12,7 +12,7 @@ use super::{
 use crate::{
     harness::{Ran, TALLY, copy_folder, eventually, text, turn},
     key_changes::register::tally,
-    replicas::faults::Faults,
+    replicas::{faults::Faults, rollbacks::Snapshot},
 };
 
 impl Replicas {
@@ -34,10 +34,21 @@ impl Replicas {
         }
     }
 
+    fn name_notary(&self, replica: Peer, place: &Path) {
+        let mut folder = self.folder(replica).unwrap();
+        folder.config.settings["store"]["notary"] = text(place).into();
+        folder.save_config().unwrap();
+    }
+
     fn notary(&self) -> tally_recovery::Notary<NotaryStore> {
         let folder = self.folder(ALL[0]).unwrap();
         NotaryStore::open(&folder, &Settings::of(&folder).unwrap(), None).unwrap()
     }
+}
+
+async fn wait_until_it_has(notary: &tally_recovery::Notary<NotaryStore>, height: u64) {
+    let has_it = async || (notary.look().ok()??.head.tip).filter(|it| it.height >= height);
+    eventually("the place has the block", has_it).await;
 }
 
 async fn wait_until_retired(notary: &tally_recovery::Notary<NotaryStore>) {
@@ -91,6 +102,66 @@ async fn adopting_an_empty_place_retires_the_former_even_while_the_first_replica
     adopted.fails_with("replica-0 does not answer");
     wait_until_retired(&first).await;
     replicas.notarize_the_tip().await;
+}
+
+#[tokio::test]
+async fn a_rollback_in_the_middle_of_a_move_is_noticed_at_whichever_place_has_the_block() {
+    let volume = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|it| volume.path().join(it));
+    let replicas = Replicas::with_notary_at(&old).await;
+    let first = replicas.notary();
+    replicas.kill_all();
+    copy_folder(&old, &new);
+    replicas.name_notary(ALL[0], &new);
+    replicas.restart_all().await;
+    wait_until_retired(&first).await;
+    let snapshot = Snapshot::of(&replicas);
+    let saved = volume.path().join("saved");
+    copy_folder(&new, &saved);
+
+    // As if the first had died just before the snapshot.
+    replicas.restart_all().await;
+    replicas.kill(ALL[0]);
+    copy_folder(&saved, &new);
+    wait_until_it_has(&first, replicas.pay(1).await.1.height()).await;
+    // The second time, the two have taken the advice of their alarms.
+    for moved in [&ALL[..1], &ALL] {
+        replicas.kill_all();
+        snapshot.roll_back("");
+        moved.iter().for_each(|it| replicas.name_notary(*it, &new));
+        let newest = || replicas.notary().head().unwrap().unwrap().tip;
+        let before = newest();
+        ALL.iter().for_each(|it| replicas.start_node(*it));
+        replicas
+            .alarm_with(ALL[1], "committed blocks may be lost")
+            .await;
+        assert_eq!(newest(), before);
+        assert!(replicas.reader.tip().await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn in_a_move_the_place_that_has_no_leader_gets_a_tip_every_second_too() {
+    let volume = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|it| volume.path().join(it));
+    let replicas = Replicas::with_notary_at(&old).await;
+    let first = replicas.notary();
+    replicas.kill_all();
+    copy_folder(&old, &new);
+    replicas.restart_all().await;
+    replicas.kill(ALL[0]);
+    replicas.pay(1).await;
+    replicas.name_notary(ALL[0], &new);
+    replicas.start_node(ALL[0]);
+    wait_until_retired(&first).await;
+    // Visits alone would put 80 blocks between two tips.
+    let (second, mut heights) = (replicas.notary(), BTreeSet::new());
+    let end = replicas.tip().await.height + 60;
+    while replicas.tip().await.height < end {
+        heights.insert(second.head().unwrap().unwrap().tip.unwrap().height);
+        replicas.pass_blocks(1).await;
+    }
+    assert!(heights.len() > 2, "{heights:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
