@@ -11,6 +11,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     )?;
     tonic_prost_build::configure()
         .bytes(".")
+        .boxed(".tally.v1.Refusal.old_block")
         .compile_fds(compile(&[
             "tally/v1/public.proto",
             "tally/v1/replica.proto",

@@ -185,7 +185,7 @@ impl Archive {
         let written = store.write(index_writer, &built);
         self.fills.fetch_add(1, Ordering::SeqCst);
         let newest = built.iter().map(|(block, _)| block.header().height).max();
-        if store.gaps(newest.unwrap_or(0)).is_empty() {
+        if self.awaited(newest.unwrap_or(0)).is_empty() {
             // A segment that is still open can never leave the disk.
             (*entry_writer, *index_writer) = (store.bodies.writer(), store.indexes.writer());
         }
@@ -268,6 +268,13 @@ impl Archive {
     pub fn hash_of(&self, height: u64) -> Result<Hash, ReadError> {
         let store = &self.shared.store;
         store.chain.leaf(height, &|leaf| store.header_hash(leaf))
+    }
+
+    /// That hash, and then the block's path under a `later` one.
+    pub fn hash_with_path(&self, height: u64, later: u64) -> Result<Vec<Hash>, ReadError> {
+        let store = &self.shared.store;
+        let path = (store.chain).path(height, later, &|leaf| store.header_hash(leaf))?;
+        Ok([vec![self.hash_of(height)?], path].concat())
     }
 
     /// What a peer needs to give paths from block `height` on, without any older block.

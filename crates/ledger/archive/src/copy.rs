@@ -7,6 +7,7 @@ use std::{
     sync::atomic::Ordering,
 };
 
+use rangemap::RangeSet;
 use tally_files::Bodies;
 use tally_protocol::Header;
 
@@ -14,7 +15,7 @@ use crate::{
     Archive, StoredBlock,
     catalog::{self, Catalog, Listing},
     chain::{self, ChainTree},
-    ids, mailbox,
+    given_up, ids, mailbox,
     runs::{Row, run_files, write_start_of},
     slots::Slots,
     store::INDEXES,
@@ -51,7 +52,8 @@ pub fn finished_files(dir: &Path) -> io::Result<Vec<PathBuf>> {
 /// Makes a copy hold the blocks below `end`, which the original had synced, and no trace of a
 /// later one: the chain may go another way from there.
 pub fn cut_back(dir: &Path, end: u64) -> io::Result<()> {
-    Catalog::open(dir)?.cut_back(end, std::iter::once(0..u64::MAX).collect())?;
+    let held = given_up::read(dir)?.gaps(&(0..u64::MAX)).collect();
+    Catalog::open(dir)?.cut_back(end, held)?;
     cut_back_indexes(dir, end)
 }
 
@@ -114,17 +116,24 @@ pub struct Blocks {
     catalog: Catalog,
     indexes: Bodies,
     bodies: Bodies,
+    given_up: RangeSet<u64>,
 }
 
 impl Blocks {
-    pub const FILES: [&str; 2] = [catalog::FILE, catalog::HELD];
+    pub const FILES: [&str; 3] = [catalog::FILE, catalog::HELD, given_up::FILE];
 
     pub fn open(dir: &Path, bodies: Bodies) -> io::Result<Self> {
         Ok(Self {
             indexes: bodies.open_alike(&dir.join(INDEXES))?,
             catalog: Catalog::open(dir)?,
             bodies,
+            given_up: given_up::read(dir)?,
         })
+    }
+
+    /// Those of these heights that have not been given up.
+    pub fn wanted(&self, heights: &Range<u64>) -> Vec<Range<u64>> {
+        self.given_up.gaps(heights).collect()
     }
 
     /// The stretches of heights that were synced, oldest first.

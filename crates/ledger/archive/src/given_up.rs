@@ -18,7 +18,7 @@ use crate::{
     slots::{Slot, Slots},
 };
 
-const FILE: &str = "given-up";
+pub const FILE: &str = "given-up";
 
 pub(crate) struct GivenUp {
     path: PathBuf,
@@ -29,17 +29,21 @@ impl Slot for Range<u64> {
     const BYTES: usize = 16;
 }
 
+/// Damage only gives up less.
+pub(crate) fn read(dir: &Path) -> io::Result<RangeSet<u64>> {
+    let (path, mut heights) = (dir.join(FILE), RangeSet::new());
+    if fs::exists(&path)? {
+        let slots = Slots::<Range<u64>>::open(&path)?;
+        heights.extend((0..).map_while(|at| slots.read(at).ok().flatten()));
+    }
+    Ok(heights)
+}
+
 impl GivenUp {
-    /// Damage only gives up less.
     pub fn open(dir: &Path) -> io::Result<Self> {
-        let (path, mut heights) = (dir.join(FILE), RangeSet::new());
-        if fs::exists(&path)? {
-            let slots = Slots::<Range<u64>>::open(&path)?;
-            heights.extend((0..).map_while(|at| slots.read(at).ok().flatten()));
-        }
         Ok(Self {
-            path,
-            heights: heights.into(),
+            path: dir.join(FILE),
+            heights: read(dir)?.into(),
         })
     }
 }
@@ -54,6 +58,16 @@ impl Archive {
             slots.write(at, range)?;
         }
         slots.sync()
+    }
+
+    /// Oldest first. Some may have come after all.
+    pub fn given_up(&self) -> Vec<Range<u64>> {
+        self.given_up.heights.read().iter().cloned().collect()
+    }
+
+    /// The end of the stretch that has been given up with block `height`, if that has been.
+    pub fn given_up_until(&self, height: u64) -> Option<u64> {
+        Some(self.given_up.heights.read().get(&height)?.end)
     }
 
     /// The stretches of heights below `end` that are missing, and have not been given up.

@@ -27,6 +27,7 @@ pub use copy::{
     Blocks, IN_PLACE_FILES, blocks_lost_in, cut_back, finished_files, forget_blocks, forget_from,
     keep_mailboxes_up_to,
 };
+pub use given_up::FILE as GIVEN_UP_FILE;
 pub use ids::{Candidates, IdStart};
 pub use mailbox::LANDMARK_NONCES;
 pub use store::ReadError;

@@ -182,7 +182,7 @@ impl<H: Host> Keeper<H> {
             self.copy(&segment)?;
         }
         self.scrub.new_blocks(&archive, start.end())?;
-        if !archive.gaps(start.end()).is_empty() {
+        if !archive.awaited(start.end()).is_empty() {
             return Ok(());
         }
         self.compare_fresh()?;
@@ -256,7 +256,7 @@ impl<H: Host> Keeper<H> {
         // A peer that follows the log also asks for its blocks' proofs, which are in their indexes.
         // A replica that is being rebuilt writes the indexes of all history, and cannot keep those.
         let log_began = in_log.first().map(|id| Segment::created(*id));
-        let log_began = log_began.filter(|_| self.archive.gaps(self.host.height()).is_empty());
+        let log_began = log_began.filter(|_| self.archive.awaited(self.host.height()).is_empty());
         let is_spare = |Found {
                             segment, is_index, ..
                         }: &&Found| {

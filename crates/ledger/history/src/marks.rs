@@ -73,6 +73,15 @@ impl Store {
         Ok(mark)
     }
 
+    /// The same as [`check_mark`](Self::check_mark), but a folder with no mark needs some other's.
+    pub fn check_is_used(&self) -> Result<()> {
+        ensure!(
+            self.mark().is_some() || !self.list(MARKS)?.objects.is_empty(),
+            "no replica has used it, so it may not be mounted"
+        );
+        self.check_mark()
+    }
+
     /// An empty mount point, a wrong bucket or a balancer's page of apology must not pass for a store
     /// that has lost everything.
     pub fn check_mark(&self) -> Result<()> {

@@ -35,8 +35,7 @@ impl NotaryStore {
         settings: &Settings,
         own: Option<&Arc<Store>>,
     ) -> Result<Notary<Self>> {
-        let is_shared = |it: &&str| it.starts_with("s3://") || it.starts_with('/');
-        let shared = settings.location.as_deref().filter(is_shared);
+        let shared = settings.shared_location();
         let local = is_one_machine(&folder.config.replicas).then_some(BESIDE_THE_FOLDERS);
         let common = settings.notary.as_deref().or(shared).or(local);
         let location = common.unwrap_or(BESIDE_THE_DATA);

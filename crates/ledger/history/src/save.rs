@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use tally_archive::{Archive, IN_PLACE_FILES, blocks_lost_in};
+use tally_archive::{Archive, GIVEN_UP_FILE, IN_PLACE_FILES, blocks_lost_in};
 use tally_files::{ARCHIVE, LEDGER, RECOVERY};
 use tally_ledger::Checkpoints;
 use tally_node::{
@@ -94,7 +94,7 @@ impl Saver {
             last.chain != backup.chain
                 || last.height.abs_diff(backup.height) >= self.blocks_apart.max(1)
         });
-        if !is_named || !is_new || !archive.gaps(header.height + 1).is_empty() {
+        if !is_named || !is_new || !archive.awaited(header.height + 1).is_empty() {
             return Ok(None);
         }
         archive.sync()?;
@@ -146,9 +146,13 @@ impl Saver {
             let uploaded = upload.whole_file(&self.data.join(&name), earlier, inspect)?;
             files.insert(name, uploaded.file);
         }
-        if stored_segments(&self.data)?.is_some() {
-            let list = upload.whole_file(&self.data.join(SEGMENT_LIST), None, |_, _| {})?;
-            files.insert(SEGMENT_LIST.to_owned(), list.file);
+        let lists = [
+            stored_segments(&self.data)?.map(|_| SEGMENT_LIST.to_owned()),
+            (!archive.given_up().is_empty()).then(|| format!("{ARCHIVE}/{GIVEN_UP_FILE}")),
+        ];
+        for name in lists.into_iter().flatten() {
+            let list = upload.whole_file(&self.data.join(&name), None, |_, _| {})?;
+            files.insert(name, list.file);
         }
         // Through a link, since it may be replaced at any moment.
         let record = self.data.join(OUTGOING).join(RECOVERY);
@@ -169,10 +173,10 @@ impl Saver {
             files.insert(name.clone(), saved);
         }
         // The catalog may lead to a segment that is newer than those saved, or to one that is lost.
-        if archive.fills() != start.fills || !archive.gaps(start.end()).is_empty() {
+        if archive.fills() != start.fills || !archive.awaited(start.end()).is_empty() {
             return Ok(());
         }
-        lost.retain(|height| *height < start.end());
+        lost.retain(|height| *height < start.end() && archive.given_up_until(*height).is_none());
         if let Some(first) = lost.first() {
             // If they are damaged on the disk, a peer's copies of them are listed afresh.
             find_lost(archive, lost.iter().copied())?;

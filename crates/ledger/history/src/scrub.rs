@@ -118,7 +118,7 @@ impl Scrub {
     }
 }
 
-/// Reads these blocks' stored copies, and makes gaps of the damaged. Returns whether any is missing.
+/// Reads these blocks' stored copies, and makes gaps of the damaged. Returns whether any is awaited.
 pub fn find_lost(
     archive: &Archive,
     heights: impl IntoIterator<Item = u64>,
@@ -126,7 +126,9 @@ pub fn find_lost(
     let mut is_any_lost = false;
     for height in heights {
         match with_remote_reads(|| archive.verify(height)) {
-            Err(ReadError::NotHereYet { .. }) => is_any_lost = true,
+            Err(ReadError::NotHereYet { .. }) => {
+                is_any_lost |= archive.given_up_until(height).is_none()
+            }
             read => read?,
         }
     }

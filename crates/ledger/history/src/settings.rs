@@ -70,6 +70,11 @@ impl Settings {
         Ok(folder.settings::<Table>()?.store)
     }
 
+    /// Unless it is in each replica's folder.
+    pub fn shared_location(&self) -> Option<&str> {
+        (self.location.as_deref()).filter(|it| it.starts_with("s3://") || it.starts_with('/'))
+    }
+
     pub fn segment_bytes(&self) -> u32 {
         (self.local_bytes / SEGMENTS_IN_LIMIT).clamp(MIN_SEGMENT_BYTES, SEGMENT_BYTES.into()) as u32
     }

@@ -2,6 +2,7 @@
 //! checkpoint, and those found damaged. Where no peer has them, it tries its own copies again.
 
 use std::{
+    collections::BTreeSet,
     mem,
     ops::Range,
     sync::{
@@ -12,7 +13,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tally_archive::{Archive, NewBlock};
+use futures::future::join_all;
+use tally_archive::{Archive, NewBlock, ReadError};
 use tally_node::{
     metrics,
     progress::{Job, Unit},
@@ -21,7 +23,7 @@ use tally_proof::Verifier;
 use tally_protocol::{
     Block, CheckedHeader, Hash, Header, JudgedEntry, MAX_BATCH_BYTES, SignedHeader, decode,
 };
-use tally_timing::{HICCUP, READING_LIFE, SLOWEST_BYTES_PER_SECOND};
+use tally_timing::{HICCUP, READING_LIFE, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND};
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -33,11 +35,14 @@ use crate::{
     salvage::SetAside,
     serving::Serving,
     wire::{
-        BlockEnd, BlockPart, Entry, FetchRequest, block_part::Part, blocks_client::BlocksClient,
+        BlockEnd, BlockPart, Entry, FetchRequest, GivenUpRequest, block_part::Part,
+        blocks_client::BlocksClient,
     },
 };
 
 const LOOK_EVERY: Duration = HICCUP;
+/// How often it asks for the blocks that were given up, and whether those that it awaits are.
+const DOUBT_EVERY: Duration = SLOWEST_ANSWER;
 /// The largest part on the slowest link. It is the link that notices a peer that has gone.
 const PART_TIMEOUT: Duration =
     Duration::from_secs(MAX_BATCH_BYTES as u64 / SLOWEST_BYTES_PER_SECOND);
@@ -81,19 +86,29 @@ impl Backfill {
         let damage = metrics::counter("archive_damage", "Damaged blocks and index files found");
         let (mut failures, mut damage_counted) = (0, 0);
         let mut unfinished = Unfinished::default();
+        let (mut doubted_at, mut tries_given_up) = (Instant::now(), false);
         loop {
-            let mut gaps = self.archive.gaps(self.serving.height() + 1);
-            let oldest = self.oldest_wanted.load(Relaxed);
-            gaps.iter_mut()
-                .for_each(|gap| gap.start = gap.start.max(oldest));
-            gaps.retain(|gap| !gap.is_empty());
+            let end = self.serving.height() + 1;
+            let mut gaps = self.wanted(self.archive.awaited(end));
             missing.set(count(&gaps) as i64);
+            let is_waiting = !gaps.is_empty();
+            if tries_given_up {
+                // Somebody may have found a backup of them since.
+                gaps = self.wanted(self.archive.gaps(end));
+            }
             let found = self.archive.damage_count();
             damage.inc_by(found - mem::replace(&mut damage_counted, found));
             let mut peers = Vec::from_iter(links.peers().iter());
             // A gap that no peer can fill must not hold up the others.
             let Some(gap) = gaps.iter().rev().nth(failures / peers.len()) else {
                 failures = 0;
+                tries_given_up = !tries_given_up && doubted_at.elapsed() >= DOUBT_EVERY;
+                if tries_given_up {
+                    if is_waiting {
+                        self.learn_given_up(&links).await?;
+                    }
+                    doubted_at = Instant::now();
+                }
                 sleep(LOOK_EVERY).await;
                 continue;
             };
@@ -120,6 +135,35 @@ impl Backfill {
         }
     }
 
+    fn wanted(&self, mut gaps: Vec<Range<u64>>) -> Vec<Range<u64>> {
+        let oldest = self.oldest_wanted.load(Relaxed);
+        (gaps.iter_mut()).for_each(|gap| gap.start = gap.start.max(oldest));
+        gaps.retain(|gap| !gap.is_empty());
+        gaps
+    }
+
+    /// A resume tells only the replicas of its time. One peer's word is not enough, or a stolen
+    /// replica could have this one leave notes out.
+    async fn learn_given_up(&self, links: &Links) -> Result<()> {
+        let ask = async |peer| {
+            let mut client = tally_node::client!(BlocksClient, links.to(peer).ok()?);
+            let answer = timeout(SLOWEST_ANSWER, client.given_up(GivenUpRequest {})).await;
+            let blocks = answer.ok()?.ok()?.into_inner().blocks.into_iter();
+            Some(Vec::from_iter(blocks.map(|it| it.start..it.end)))
+        };
+        let answers = join_all(links.peers().iter().map(ask)).await;
+        let agreed = named_by_most(&Vec::from_iter(
+            answers.into_iter().map(Option::unwrap_or_default),
+        ));
+        let is_known = |it: &Range<u64>| self.archive.given_up_until(it.start) >= Some(it.end);
+        if !agreed.iter().all(is_known) {
+            tracing::warn!(?agreed, "a resume has given these blocks up");
+            let archive = self.archive.clone();
+            spawn_blocking(move || archive.give_up(agreed.into_iter())).await??;
+        }
+        Ok(())
+    }
+
     /// One fault of a store that they share can make every replica miss the same blocks. Returns
     /// whether any at the top of `gap` reads again.
     async fn take_back(&self, gap: &Range<u64>) -> Result<bool> {
@@ -142,8 +186,13 @@ impl Backfill {
     async fn salvage(self: &Arc<Self>, gap: &Range<u64>) -> Result<bool> {
         let mut top = gap.start.max(gap.end.saturating_sub(TAKEN_BACK_BLOCKS))..gap.end;
         let (this, asked) = (self.clone(), top.clone());
-        let read =
-            move || tally_files::with_remote_reads(|| this.set_aside.as_ref()?.blocks(asked).ok());
+        let read = move || {
+            tally_files::with_remote_reads(|| {
+                // That data may be of another history, which only the block above can show.
+                this.archive.read(asked.end, |_| Ok(())).ok()?;
+                this.set_aside.as_ref()?.blocks(asked).ok()
+            })
+        };
         let found = spawn_blocking(read).await?.unwrap_or_default();
         match self.store(&mut top, found).await {
             Err(error) if error.is::<NotStored>() => Err(error),
@@ -242,10 +291,10 @@ impl Backfill {
             let signed: SignedHeader = decode("header", &end.header)?;
             let header = signed.clone().check(&self.serving.keyring)?;
             ensure!(
-                header.height == height && header.hash() == expected,
+                header.height == height && expected.is_none_or(|it| it == header.hash()),
                 "what came for block {height} is not in this chain"
             );
-            expected = header.parent;
+            expected = Some(header.parent);
             let entries = entries.into_iter().map(|entry| self.check_entry(entry));
             let entries = entries.collect::<Result<_>>()?;
             let block = Block { signed, entries };
@@ -281,12 +330,30 @@ impl Backfill {
 }
 
 /// The hash of this chain's block under `height`. While that is unknown no fetched block will do,
-/// since a lost chain's has a proof too.
-fn hash_below(height: u64, tip: &Header, archive: &Archive) -> Result<Hash> {
-    match height == tip.height + 1 {
-        true => Ok(tip.hash()),
-        false => Ok(archive.read(height, |block| Ok(block.header().parent))?),
+/// since a lost chain's has a proof too. `None` under a block that was given up, unless the chain tree
+/// has it. It never will be known there, and the peer's block with a proof must do.
+fn hash_below(height: u64, tip: &Header, archive: &Archive) -> Result<Option<Hash>> {
+    if height == tip.height + 1 {
+        return Ok(Some(tip.hash()));
     }
+    match archive.read(height, |block| Ok(block.header().parent)) {
+        Err(ReadError::NotHereYet { .. }) if archive.given_up_until(height).is_some() => {
+            Ok(archive.hash_of(height - 1).ok())
+        }
+        parent => Ok(Some(parent?)),
+    }
+}
+
+/// The heights that are in more than half of the `lists`.
+fn named_by_most(lists: &[Vec<Range<u64>>]) -> Vec<Range<u64>> {
+    let edges = lists.iter().flatten().flat_map(|it| [it.start, it.end]);
+    let edges = Vec::from_iter(BTreeSet::from_iter(edges));
+    let is_agreed = |part: &Range<u64>| {
+        let names_it = |list: &&Vec<Range<u64>>| list.iter().any(|it| it.contains(&part.start));
+        2 * lists.iter().filter(names_it).count() > lists.len()
+    };
+    let parts = edges.windows(2).map(|it| it[0]..it[1]);
+    parts.filter(is_agreed).collect()
 }
 
 /// What a peer has at `height`, unchecked.
@@ -333,7 +400,7 @@ mod tests {
         machine::Tip,
         rules::STALLED_AFTER,
         wire::{
-            AttestRequest, Attested, ProgressRequest, ProgressResponse,
+            AttestRequest, Attested, GivenUpResponse, ProgressRequest, ProgressResponse,
             blocks_server::{Blocks, BlocksServer},
         },
     };
@@ -354,6 +421,10 @@ mod tests {
 
         async fn progress(&self, _: Request<ProgressRequest>) -> Reply<ProgressResponse> {
             Err(Status::unimplemented("it only has old blocks"))
+        }
+
+        async fn given_up(&self, _: Request<GivenUpRequest>) -> Reply<GivenUpResponse> {
+            Ok(GivenUpResponse::default().into())
         }
 
         async fn fetch(&self, _: Request<FetchRequest>) -> Reply<Self::FetchStream> {
@@ -428,6 +499,15 @@ mod tests {
     }
 
     #[test]
+    fn blocks_are_given_up_only_on_the_word_of_most_peers() {
+        let (honest, stolen) = (vec![3..9, 20..30], vec![0..25, 0..25]);
+        let lists = [honest.clone(), stolen.clone(), Vec::new()];
+        assert_eq!(named_by_most(&lists), [3..9, 20..25]);
+        assert_eq!(named_by_most(&[stolen, Vec::new()]), []);
+        assert_eq!(named_by_most(&[honest.clone(), honest.clone()]), honest);
+    }
+
+    #[test]
     fn no_block_is_taken_until_the_one_above_can_be_read() {
         let dir = std::env::temp_dir().join(format!("tally-{:x}", rand::random::<u64>()));
         fs::create_dir(&dir).unwrap();
@@ -440,7 +520,7 @@ mod tests {
         let tip = child(&above);
         assert_eq!(
             hash_below(tip.height + 1, &tip, &archive).unwrap(),
-            tip.hash()
+            Some(tip.hash())
         );
         assert!(hash_below(above.height, &tip, &archive).is_err());
 
@@ -453,7 +533,7 @@ mod tests {
         archive.restore(vec![(header, block, Vec::new())]).unwrap();
         assert_eq!(
             hash_below(above.height, &tip, &archive).unwrap(),
-            wanted.hash()
+            Some(wanted.hash())
         );
         drop(archive);
         fs::remove_dir_all(&dir).unwrap();

@@ -183,9 +183,9 @@ impl Driver {
         Instant::now() + wait
     }
 
-    /// How many blocks up to the tip `archive` lacks.
+    /// How many blocks up to the tip `archive` lacks, and has not given up.
     pub fn missing(&self, archive: &Archive) -> u64 {
-        backfill::count(&archive.gaps(self.height() + 1))
+        backfill::count(&archive.awaited(self.height() + 1))
     }
 
     /// `alarm` is shown with those of the archive and the store.

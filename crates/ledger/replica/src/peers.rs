@@ -1,6 +1,6 @@
 //! Both ends of the `Blocks` service, which replicas call on each other.
 
-use std::{io, sync::Arc, time::Instant};
+use std::{io, ops::Range, sync::Arc, time::Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -25,8 +25,8 @@ use crate::{
         ATTESTATIONS_PER_STREAM, Attestations, EARLY_BLOCKS, REOPEN_ATTESTATIONS_AFTER, Replica,
     },
     wire::{
-        AttestRequest, Attested, BlockEnd, BlockPart, Entry, FetchRequest, ProgressRequest,
-        ProgressResponse,
+        AttestRequest, Attested, BlockEnd, BlockPart, Entry, FetchRequest, GivenUpRequest,
+        GivenUpResponse, ProgressRequest, ProgressResponse, Stretch,
         block_part::Part,
         blocks_client::BlocksClient,
         blocks_server::{Blocks, BlocksServer},
@@ -188,6 +188,17 @@ impl Blocks for Service {
             padding: request.into_inner().padding,
             ..(self.driver).tell(|machine, now| machine.progress(now, unix_ms()))
         }))
+    }
+
+    async fn given_up(
+        &self,
+        _: Request<GivenUpRequest>,
+    ) -> Result<Response<GivenUpResponse>, Status> {
+        let stretches = self.archive.given_up().into_iter();
+        let blocks = stretches
+            .map(|Range { start, end }| Stretch { start, end })
+            .collect();
+        Ok(GivenUpResponse { blocks }.into())
     }
 
     async fn fetch(

@@ -20,6 +20,7 @@ pub struct Request {
     /// Only with `Notes`: that field of the newest header that the client has seen.
     pub restored_ms: Option<u64>,
     /// A replica is to refuse it rather than wait for its object store. Only with reads of old blocks.
+    /// A gateway takes it from a client only with `Header`.
     pub skips_store: bool,
 }
 

@@ -237,21 +237,31 @@ fn read_blocks(
         Instant::now(),
         Job::begin("reading the backup's blocks", Unit::Blocks, end),
     );
+    let count = |heights| {
+        blocks
+            .wanted(&heights)
+            .iter()
+            .map(|it| it.end - it.start)
+            .sum::<u64>()
+    };
     let read_stretch = |start: u64| {
-        let (stop, mut parent) = (end.min(start + STRETCH_BLOCKS), None);
+        let stop = end.min(start + STRETCH_BLOCKS);
         if start >= end || limit.is_some_and(|limit| began.elapsed() > limit) {
             return Ok(0);
         }
-        for height in start.saturating_sub(1)..stop {
-            let read = with_remote_reads(|| read_patiently(height, parent));
-            let is_lost = read.as_ref().is_err_and(is_damage);
-            parent = Some(read.with_context(|| match is_lost {
-                true => format!("block {height} is damaged or gone"),
-                false => format!("cannot read block {height} for now"),
-            })?);
+        for wanted in blocks.wanted(&(start.saturating_sub(1)..stop)) {
+            let mut parent = None;
+            for height in wanted {
+                let read = with_remote_reads(|| read_patiently(height, parent));
+                let is_lost = read.as_ref().is_err_and(is_damage);
+                parent = Some(read.with_context(|| match is_lost {
+                    true => format!("block {height} is damaged or gone"),
+                    false => format!("cannot read block {height} for now"),
+                })?);
+            }
         }
         job.add(stop - start);
-        anyhow::Ok(stop - start)
+        anyhow::Ok(count(start..stop))
     };
     // With their numbers' bits reversed, any first few are spread evenly.
     let stretches = end.div_ceil(STRETCH_BLOCKS).next_power_of_two().max(2);
@@ -259,6 +269,6 @@ fn read_blocks(
     let read = (0..stretches).par_bridge().map(start).map(read_stretch);
     Ok(Coverage {
         read: read.sum::<Result<u64>>()?,
-        blocks: end,
+        blocks: count(0..end),
     })
 }

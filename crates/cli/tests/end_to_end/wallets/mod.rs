@@ -22,6 +22,7 @@ mod migrated;
 mod names;
 mod notices;
 mod offices;
+mod old_blocks;
 mod pairs;
 mod payments;
 mod payouts;

@@ -100,6 +100,11 @@ impl<C: Caller> Gateway<C> {
                 }
                 out.reply(asker.caller, reply);
             }
+            (call @ Call::Header { .. }, ..) if request.skips_store => {
+                let mut request = call.at_least(min_height);
+                request.skips_store = true;
+                out.forward(asker.caller, client, request);
+            }
             (call, ..) if self.intake.is_payers_read(&call) => {
                 let purpose = Purpose::RelayToPayer(asker.caller, client);
                 out.ask(client, call.at_least(min_height), purpose);

@@ -62,6 +62,8 @@ pub struct Read {
 
 struct Entry<P> {
     request: Request,
+    /// In place of a header that is in the store.
+    takes_hash: bool,
     purpose: P,
     client: Client,
     line: Line,
@@ -158,10 +160,11 @@ impl<P> Reads<P> {
             return Some(purpose);
         }
         let line = self.pace.line_for(kind_of(&request.call), audience);
-        request.skips_store = true;
+        let takes_hash = std::mem::replace(&mut request.skips_store, true);
         let key = (client, line);
         let id = self.entries.insert(Entry {
             request,
+            takes_hash,
             purpose,
             client,
             line,
@@ -278,6 +281,12 @@ impl<P> Reads<P> {
         let queue = &mut self.queues[key.1 as usize];
         if key.1 != Line::Store {
             self.stalls.answered(server, sent_at);
+        }
+        if entry.takes_hash
+            && let ReplyBody::Refusal(refusal) = reply
+            && (refusal.old_block.as_ref()).is_some_and(|it| !it.hashes.is_empty())
+        {
+            return self.remove(id);
         }
         if matches!(reply, ReplyBody::Refusal(it) if it.needs_store)
             && entry.request.skips_store

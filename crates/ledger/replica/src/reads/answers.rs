@@ -6,12 +6,13 @@ use bytes::Bytes;
 use tally_api::{
     AccountAnswer, AccountControl, Answer, BlockPage, BlockPathAnswer, Call, Cause, LedgerNote,
     MAX_ITEMS, NotesPage, NullifiersAnswer, PAGE_BYTES, PositionsPage, Refusal, Request, Response,
-    pb::BlockEntry,
+    pb::BlockEntry, pb::OldBlock,
 };
 use tally_archive::{Archive, LANDMARK_NONCES, ReadError, StoredBlock};
 use tally_ledger::{Outlook, StorageError};
 use tally_protocol::{
     Intent, NeverReason, NotePath, Nullifier, Outcome, Rejection, Rulebook, SignedHeader, Tag,
+    encode,
 };
 
 use super::{
@@ -165,7 +166,28 @@ impl Answers<'_> {
         if height == self.tip.header.height {
             return Ok(self.tip.header.signed().clone());
         }
-        Ok((self.archive).read(height, |block| Ok(block.signed().clone()))?)
+        match self
+            .archive
+            .read(height, |block| Ok(block.signed().clone()))
+        {
+            Err(error @ ReadError::NotHereYet { .. }) => Err(Failure::Refused(Refusal {
+                old_block: Some(self.old_block(height)),
+                ..Refusal::new(Cause::NotHereYet, error)
+            })),
+            read => Ok(read?),
+        }
+    }
+
+    /// It needs only the chain tree, which never leaves the disk.
+    pub(super) fn old_block(&self, height: u64) -> Box<OldBlock> {
+        let tip = &self.tip.header;
+        let hashes = self.archive.hash_with_path(height, tip.height);
+        let hashes = hashes.into_iter().flatten();
+        Box::new(OldBlock {
+            hashes: hashes.map(|it| Bytes::copy_from_slice(&it.0)).collect(),
+            tip: encode(tip.signed()).into(),
+            given_up_until: self.archive.given_up_until(height).unwrap_or(0),
+        })
     }
 
     fn block(&self, height: u64, from_entry: u32) -> Result<BlockPage, Failure> {
@@ -186,7 +208,13 @@ impl Answers<'_> {
                 entry_count: block.entry_count() as u32,
             })
         };
-        Ok(self.archive.read(height, page)?)
+        match self.archive.read(height, page) {
+            Err(ReadError::NotHereYet { .. }) if self.archive.given_up_until(height).is_some() => {
+                let why = format!("block {height} is lost, and the operator has given it up");
+                Err(Refusal::new(Cause::NotHereYet, why).into())
+            }
+            read => Ok(read?),
+        }
     }
 
     fn nullifiers(

@@ -233,8 +233,13 @@ impl Reads {
         match self.answers(&tip).answer(&call.request.call, &mut budget) {
             Err(Failure::Costly) => self.queue(&self.slow, vec![call]),
             Err(Failure::Remote) if call.request.skips_store => {
+                let old_block = match call.request.call {
+                    Call::Header { block } => block.map(|it| self.answers(&tip).old_block(it)),
+                    _ => None,
+                };
                 call.responder.refuse(Refusal {
                     needs_store: true,
+                    old_block,
                     ..Refusal::new(Cause::Unavailable, "the answer is in the store")
                 });
             }

@@ -1,6 +1,9 @@
 //! Which blocks a disk holds, so that a resume can compare it with the others.
 
-use std::sync::{Arc, Weak};
+use std::{
+    ops::Range,
+    sync::{Arc, Weak},
+};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -57,12 +60,16 @@ impl Blocks {
                 None => unread.extend(self.unread(height)),
             }
         }
-        let awaited = self.archive.upgrade()?.awaited(self.checkpoint.height + 1);
+        let archive = self.archive.upgrade()?;
+        // A replay goes on without a block whose proof is lost, so there may be gaps above the checkpoint.
+        let end = archive.gaps(u64::MAX).last()?.start;
+        let listed = |stretches: Vec<_>| {
+            let heights = |Range { start, end }| Heights { start, end };
+            stretches.into_iter().map(heights).collect()
+        };
         Some(HeldBlocks {
-            awaited: Vec::from_iter(awaited.iter().map(|it| Heights {
-                start: it.start,
-                end: it.end,
-            })),
+            awaited: listed(archive.awaited(end.max(self.checkpoint.height + 1))),
+            given_up: listed(archive.given_up()),
             found,
             unread,
             newest: Some(id_of(&newest)),

@@ -74,10 +74,17 @@ impl Restore {
 
     /// The newest of each chain from `least_chain` on. Blocks on the store.
     pub(super) fn stored_backups(&self, least_chain: u64) -> Result<Vec<StoredBackup>> {
-        let Some(store) = Store::of(&self.folder, &Settings::of(&self.folder)?)? else {
+        let settings = Settings::of(&self.folder)?;
+        let Some(store) = Store::of(&self.folder, &settings)? else {
             return Ok(Vec::new());
         };
-        let all = Backup::all(&store).with_context(|| format!("cannot read {}", store.name()))?;
+        // A store in the replica's folder is new if that is.
+        let is_right = match settings.shared_location() {
+            Some(_) => store.check_is_used(),
+            None => store.check_mark(),
+        };
+        let all = is_right.and_then(|()| Backup::all(&store));
+        let all = all.with_context(|| format!("cannot read {}", store.name()))?;
         let newest = BTreeMap::from_iter(all.into_iter().map(|it| (it.chain, it)));
         let describe = |(_, backup): (_, &Backup)| {
             let header = backup.header(&store, self.folder.path()).ok();

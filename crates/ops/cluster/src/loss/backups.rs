@@ -3,34 +3,43 @@
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use tally_api::pb::{GetBackupsRequest, StoredBackup};
-use tally_node::NodeFolder;
+use tally_node::{NodeFolder, Peer};
 use tally_recovery::{Holdings, Plan, Reports};
 
 use super::disks;
+use crate::Operator;
 
 /// Each with a replica whose store has it.
 pub struct Backups(Vec<(u32, StoredBackup)>);
 
 impl Backups {
     /// Ask before the disks are compared, since those of a running network get ahead of their backups.
-    /// If the resume `is_forced`, a store may be down.
-    pub async fn of(folder: &NodeFolder, disks: &Reports, is_forced: bool) -> Result<Self> {
+    /// If the resume `is_forced`, a store may be down along with the notary, which it usually holds.
+    pub async fn of(operator: &Operator, disks: &Reports, is_forced: bool) -> Result<Self> {
         let least_chain = disks.answers().map(|(_, it)| it.chain).max().unwrap_or(0);
         let ask = async |replica| {
-            let request = GetBackupsRequest { least_chain };
-            let get = disks::call(folder, replica, async |mut it| {
-                it.get_backups(request).await
+            let location = store_of(operator, replica);
+            let request = GetBackupsRequest {
+                least_chain,
+                location,
+            };
+            let get = disks::call(operator.folder(), replica, async |mut it| {
+                it.get_backups(request.clone()).await
             });
             (replica, get.await)
         };
         let mut backups = Vec::new();
-        for (replica, answer) in join_all(disks.0.keys().copied().map(ask)).await {
-            if answer.is_err() && is_forced {
+        let answers = join_all(disks.0.keys().copied().map(ask)).await;
+        let is_excused = is_forced
+            && answers.iter().any(|it| it.1.is_err())
+            && operator.read_founded_notary().await.is_err();
+        for (replica, answer) in answers {
+            if answer.is_err() && is_excused {
                 continue;
             }
             let stored = answer.context(
                 "a store may hold a backup that is newer than the disks, so nothing was done. Bring \
-                 it back, or add --give-up-backups",
+                 it back, give each replica its newest node.toml, or add --give-up-backups",
             )?;
             backups.extend(stored.backups.into_iter().map(|it| (replica, it)));
         }
@@ -61,4 +70,11 @@ impl Backups {
         }
         Ok(())
     }
+}
+
+/// A replica that was rolled back may name the store from before a move.
+fn store_of(operator: &Operator, replica: u32) -> Option<String> {
+    let folder = NodeFolder::inspect(operator.folder_of(Peer::replica(replica))).ok()?;
+    let location = folder.config.settings.get("store")?.get("location")?;
+    location.as_str().map(str::to_owned)
 }

@@ -123,6 +123,11 @@ impl Operator {
         );
         let resume = async || self.resume_once(others, waived).await;
         let replaced = self.among_rivals(resume).await?;
+        let mut given_up = self.read_file::<Record>(RECORD)?.given_up;
+        if waived.old_blocks {
+            given_up.extend(old_blocks::lost_once_running(self.folder()).await?);
+        }
+        old_blocks::give_up(self.folder(), &given_up).await?;
         self.finish_resume(others, replaced).await
     }
 
@@ -155,7 +160,7 @@ impl Operator {
         let disks = self.ask_every_replica().await?;
         let backups = match waived.backups {
             true => None,
-            false => Some(Backups::of(folder, &disks, is_forced).await?),
+            false => Some(Backups::of(self, &disks, is_forced).await?),
         };
         let holdings = disks::holdings(folder, &disks).await?;
         let first_plan = plan(&holdings)?;
@@ -280,7 +285,6 @@ impl Operator {
     }
 
     async fn finish_resume(&self, others: &[PublicKey], replaced: u32) -> Result<Resumed> {
-        old_blocks::give_up(self.folder(), &self.read_file::<Record>(RECORD)?.given_up).await?;
         self.share_charter()?;
         self.write_client_file()?;
         self.lift_again().await?;

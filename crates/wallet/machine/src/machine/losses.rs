@@ -2,8 +2,8 @@
 
 use std::{cmp::Ordering, mem, time::Duration};
 
-use tally_api::{Call, Cause, Refusal};
-use tally_protocol::{ChainTime, CheckedHeader, SignedHeader};
+use tally_api::{Call, Cause, Refusal, pb::OldBlock};
+use tally_protocol::{ChainTime, CheckedHeader, Hash, SignedHeader, decode, list_tree};
 use tally_timing::SLOWEST_ANSWER;
 
 use super::{
@@ -49,6 +49,10 @@ impl Checks {
 
     pub fn are_open(&self) -> bool {
         !self.open.is_empty()
+    }
+
+    pub fn are_for_a_loss(&self, progress: &Progress) -> bool {
+        self.restored_ms > progress.restored_ms
     }
 
     pub fn voids(&self, call: CallId) -> bool {
@@ -147,20 +151,57 @@ impl Step<'_> {
         }
     }
 
-    pub fn check_answer(&mut self, height: u64, header: SignedHeader) -> Result<(), Refusal> {
+    pub fn check_answer(
+        &mut self,
+        height: u64,
+        question: &Question,
+        header: SignedHeader,
+    ) -> Result<(), Refusal> {
         let header = self.headers.check(header).map_err(unsound)?;
-        if header.height != height {
+        if !matches!(question.call, Call::Header { block } if block == Some(header.height)) {
             return Err(unsound("it gives another block than was asked for"));
         }
+        // If the first block after those that were given up records no new loss, none was replaced.
+        let stands_in =
+            header.height > height && header.restored_ms <= self.core.progress.restored_ms;
+        self.close_checks(height, |mark| stands_in || *mark == BlockMark::of(&header))
+    }
+
+    /// What to ask next, unless the refusal proves the block's hash.
+    pub fn check_refused(&mut self, height: u64, refusal: &Refusal) -> Option<Call> {
+        let old = refusal.old_block.as_deref();
+        if let Some(hash) = old.and_then(|it| self.proved_hash(height, it)) {
+            _ = self.close_checks(height, |mark| mark.hash_prefix == hash.0[..8]);
+            return None;
+        }
+        let block = Some(height.max(old.map_or(0, |it| it.given_up_until)));
+        Some(Call::Header { block })
+    }
+
+    fn proved_hash(&self, height: u64, old: &OldBlock) -> Option<Hash> {
+        let tip = self.headers.check(decode("tip", &old.tip).ok()?).ok()?;
+        let hashes = old.hashes.iter().map(|it| decode("hash", it).ok());
+        let hashes = hashes.collect::<Option<Vec<Hash>>>()?;
+        let (hash, path) = hashes.split_first()?;
+        list_tree::includes(&tip.chain_root, tip.height, height, hash, path).then_some(*hash)
+    }
+
+    /// The wallet starts over unless each of its marks at `height` `is_in_chain`.
+    fn close_checks(
+        &mut self,
+        height: u64,
+        is_in_chain: impl Fn(&BlockMark) -> bool,
+    ) -> Result<(), Refusal> {
+        let is_found = |mark: &BlockMark| mark.height == height && is_in_chain(mark);
         let checks = &mut self.work.checks;
-        if BlockMark::of(&header) == self.core.progress.notes_block {
+        if is_found(&self.core.progress.notes_block) {
             checks.notes_found_at = Some(self.now);
         }
-        checks.open.retain(|mark| *mark != BlockMark::of(&header));
+        checks.open.retain(|mark| !is_found(mark));
         if checks.open.iter().any(|mark| mark.height == height) {
             return Err(self.start_over());
         }
-        if !checks.are_open() && checks.restored_ms > self.core.progress.restored_ms {
+        if !checks.are_open() && checks.are_for_a_loss(&self.core.progress) {
             self.core.progress.restored_ms = checks.restored_ms;
             self.save_progress();
         }

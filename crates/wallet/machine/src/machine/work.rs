@@ -151,6 +151,10 @@ impl<'a> Step<'a> {
                 _ => core.progress.seen.height,
             };
             let (call, mut request) = (question.id, question.call.clone().at_least(min_height));
+            // The store may be down. A gateway of release 0.5.0 takes no notice of this.
+            request.skips_store = (question.failures > 0
+                || work.checks.are_for_a_loss(&core.progress))
+                && matches!((question.lane, &question.call), (Lane::Check(it), Call::Header { block }) if *block == Some(it));
             if question.lane == Lane::Subscription {
                 request.restored_ms = Some(core.progress.restored_ms);
             }
@@ -210,7 +214,7 @@ impl<'a> Step<'a> {
             Lane::Tip => self.check_tip(question, answer.try_into()?).map(drop),
             Lane::Rulebook => self.rulebook_answer(question.id, answer),
             Lane::Probe => self.probe_answer(answer.try_into()?),
-            Lane::Check(height) => self.check_answer(height, answer.try_into()?),
+            Lane::Check(height) => self.check_answer(height, question, answer.try_into()?),
             Lane::Attempt(serial) => self.outcome(serial, question, answer.try_into()?),
             Lane::Doubt(serial) => self.doubt_answer(serial, question, answer.try_into()?),
             Lane::Loss => Ok(()),
@@ -229,6 +233,10 @@ impl<'a> Step<'a> {
             Lane::Attempt(serial) => self.attempt_refused(serial, question, &refusal),
             Lane::Doubt(serial) => self.ask_after(serial, &question),
             Lane::Probe | Lane::Loss => {}
+            Lane::Check(height) => match self.check_refused(height, &refusal) {
+                Some(call) => self.retry(Question { call, ..question }, &refusal),
+                None => return,
+            },
             Lane::Paths if refusal.cause() == Cause::NotFound => {
                 self.work.checks.add(self.core.progress.notes_block);
                 self.retry(question, &refusal);
