@@ -114,3 +114,8 @@ Block 9 was committed, and a kill kept it from being served. A rollback took eve
 | Let them meet only at an unserved block whose last copies a rollback took | Chosen. The faults and draws are the same, served blocks are checked as before, and the run must still heal |
 
 Only a run in which that has happened may heal by a forced resume, as runs with unnoticed rollbacks do.
+
+## The alarm after old blocks were given up
+
+`a_resume_over_old_blocks_that_nobody_has_raises_an_alarm` demanded an alarm that could never end, which was part of [caveat-25](bugs/caveat-25-resume-from-a-replica-that-lacks-old-blocks-strands-new-payments.md).
+`a_resume_goes_on_without_old_blocks_only_when_it_is_told_to` now demands that alarm of every replica until the blocks are given up. The first test, under a new name, demands that each lists a new payment afterwards, and has no alarm.

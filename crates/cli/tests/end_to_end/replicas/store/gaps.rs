@@ -11,7 +11,7 @@ use crate::{
 };
 
 #[tokio::test]
-async fn a_resume_over_old_blocks_that_nobody_has_raises_an_alarm() {
+async fn a_resume_of_rolled_back_disks_gives_up_the_old_blocks_that_nobody_has() {
     let mut replicas = Replicas::start_with(settings(None)).await;
     replicas.pay_often().await;
     replicas.pass_blocks(25).await;
@@ -29,9 +29,8 @@ async fn a_resume_over_old_blocks_that_nobody_has_raises_an_alarm() {
     let waive = ["--force", "--give-up-backups", "--give-up-old-blocks"];
     let resume = ["backup", "resume", "--dir", text(replicas.dir())];
     run(resume.into_iter().chain(waive)).await.success();
-    for replica in ALL {
-        replicas.alarm_with(replica, "old blocks").await;
-    }
+    replicas.assert_all_keep(&[replicas.pay(1).await]).await;
+    replicas.wait_until_no_alarm().await;
 }
 
 #[tokio::test]

@@ -46,6 +46,9 @@ async fn a_resume_goes_on_without_old_blocks_only_when_it_is_told_to() {
     replicas.pass_blocks(40).await;
     replicas.delete_archives();
     replicas.restart_all().await;
+    for replica in ALL {
+        replicas.alarm_with(replica, "old blocks").await;
+    }
     let refused = tally(replicas.dir(), "backup resume --force").await;
     refused.fails_with("no disk has blocks 1 to");
     let resume = "backup resume --force --give-up-old-blocks";
