@@ -6,6 +6,8 @@ use tokio_rustls::TlsConnector;
 use super::*;
 use crate::testing::{TestAuthority, loopback_listener};
 
+const AN_HOUR: Duration = Duration::from_secs(3600);
+
 struct RationedPort {
     address: String,
     tls: Tls,
@@ -49,16 +51,14 @@ impl RationedPort {
 
 #[tokio::test]
 async fn those_who_left_the_queue_take_no_rest() {
-    let port = RationedPort::new(|_| Duration::from_secs(3600));
+    let port = RationedPort::new(|_| AN_HOUR);
     (0..20).for_each(|_| drop(port.say_hello()));
     port.lets_a_phone_in().await;
 }
 
 #[tokio::test]
-async fn nor_do_those_who_left_while_they_waited_for_a_handshake() {
-    let port = RationedPort::new(|work| Duration::from_secs(1) * u32::from(work == HANDSHAKE_WORK));
-    let gave_up = Vec::from_iter((0..20).map(|_| port.say_hello()));
-    sleep(Duration::from_millis(100)).await;
-    drop(gave_up);
+async fn nor_do_those_who_are_found_gone_when_their_handshakes_turn_comes() {
+    let port = RationedPort::new(|work| AN_HOUR * u32::from(work == HANDSHAKE_WORK));
+    (0..20).for_each(|_| drop(port.say_hello()));
     port.lets_a_phone_in().await;
 }
