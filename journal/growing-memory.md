@@ -51,3 +51,16 @@ We suspected huge pages of the growth. They cost 80 to 120 MB a process, but the
 
 A replica still gained 1 MB a minute between minutes 20 and 40, which is later than the profile reaches. No whole network ran for an hour at the peak.
 We did not shrink the spares, since they exist to save cache misses in large blocks and cost little in small ones.
+
+## Seventy minutes
+
+9177c209 ran with its default settings at 200 transactions a second, from 5,000 wallets. A second network had twice that load, and 16 MiB of `recent_block_bytes` in place of 256. These are anonymous resident MB, for the mean of three replicas and for a mirror.
+
+| Transactions so far | 120,000 | 240,000 | 360,000 | 480,000 | 600,000 | 840,000 |
+|---|---|---|---|---|---|---|
+| Default: a replica; the mirror | 277; 123 | 356; 162 | 410; 200 | 444; 246 | 487; 284 | 568; 360 |
+| Small cache | 249; 114 | 310; 133 | 331; 138 | 343; 163 | | |
+
+So a replica had **not levelled off** after 70 minutes, and still gained about 330 bytes for each transaction. With the small cache it gained about 140 from 240,000 on, while the log's cache may still have been filling.
+Most of the growth is therefore the cache of recent blocks, which at this load needs well over an hour to fill. The newest nullifier tree also grows until its era ends, by up to 100 bytes a claim.
+That leaves little room for a leak, but does not rule out a small one. In the long run, gateways, the dispatcher and the prover stayed within 7 MB of their first reading.

@@ -31,6 +31,8 @@ Each row is one run of the case. The machine's other cores were overloaded, and 
 Only knowing a rebuilt payment made the gateways recover within the run. The queues were not tried without it afterwards, so their own gain is not known.
 The longer pauses were left out. With the other changes the lanes stayed too short for them to apply.
 
+`twice-the-limit.toml` had no valid run. At a quarter of its load, with both gateways on one core, commits fell from 8,000 a second to 4,000 late in the overload. All was calm 4.9 s after the fall, and 9 outcomes came late, but so did the generator.
+
 ## Not built
 
 | Option | Why not |

@@ -12,6 +12,6 @@ A model that tested overload found it, in 0.5.0. It is region-4, on one machine.
 
 **Cost.** Reads wait, and after 8 s are refused, while the replicas have no room for them.
 
-**Left.** Feeds and snapshots of accounts also flee to the replicas, outside any window. So region-4 stays open until it has been run with many gateways.
+**Left.** Feeds and snapshots of accounts also flee to the replicas, outside any window. So [region-4](region-4-feeds-of-many-gateways-keep-the-mirrors-behind.md) stays open.
 
 **On real processes.** The first case reached no verdict at first, since its generator was seconds late on a crowded machine. On six cores of its own it was right in three runs of three: no tap was late, and blocks came at 8 a second.

@@ -72,3 +72,8 @@ Saying `accepted` to nobody during one would keep every phone online through the
 ## Cost
 
 In an outage of over about 3 s at the peak, further reads are refused. Their wallets ask again about every 2 s, where they did every 8 s. The benchmark's extra reads are not repeated, so it understates that load.
+
+## A try at a smaller case
+
+Two gateways shared half a core, under 1,000 taps a second with a tenth cold, and every replica was killed for 45 s. In one run with [crush-4's changes](../refusals.md), no outcome was late, and no tap from 7 s after the restart waited over 5 s.
+So it still has no test below the full peak. That has not been run again.
