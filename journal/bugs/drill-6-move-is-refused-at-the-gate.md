@@ -6,7 +6,7 @@
 
 **Cause.** A move is ordered through the ledger, which is what waits.
 
-**Not fixed.** The manual, and the refusal of a move or a removal, name the step that works: start an empty replica at the old address, and move it afterwards.
+**Not fixed.** The manual, `tally status`, and the refusal of any change of the replicas name the step that works: start an empty replica at the old address, and move it afterwards.
 
 **Tried, and undone: an early move.** If no replica served and some waited for that one, the command signed a charter with the very next serial, gave it straight to the waiting replicas, and wrote the new folder. A repeat of the command ordered the charter later.
 It ended the wait, and passed three tests. But the gate assumes that one process runs as each replica, and only that charter kept the old one out. Until the ledger had it, nothing made it last:

@@ -21,6 +21,9 @@ The two that run hold the same bytes in both, so if they go on in the second the
 It does not settle one afterwards, since a move could first take the replica's vote away. `replicas remove` and then `add` do just that, and `nobody_waits_for_a_replica_that_is_removed_and_added_in_place_of_a_move` shows that nobody waits. The manual names that way.
 Building it into `move` was weighed and not tried. It needs a charter that keeps a member's key without its vote, which 0.5.0 would ignore. And the old machine must stay in until the log has dropped it, so a thief who leads could put off its own eviction.
 
-**Test.** `a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_new_folder` fails without it.
+**A restart after the command has ended** left nothing that named the way out, since no command was there to fail. `tally status` now names the awaited replica, its new address, and that it may start there with no data. So do `replicas add`, `remove` and `move`, whichever replica they are about.
+They say so only while a minority is awaited, since most disks empty is a loss of blocks. No rule of the gate changed.
+
+**Test.** `a_move_that_took_hold_unconfirmed_names_the_way_out_and_shuts_out_no_new_folder` fails without it. `the_status_names_the_step_that_ends_the_wait_for_a_moved_replica` takes the step, and pays on from a payment made before the move.
 
 **Cost.** None.

@@ -124,11 +124,7 @@ async fn publish(folder: &OperatorFolder) -> Result<()> {
     let (mut operator, _turn) = folder.open_in_turn()?;
     operator.catch_up_with_nodes().await?;
     let published = operator.publish().await;
-    for node in operator.shut_out().await {
-        println!(
-            "{node} runs with a retired certificate, and is shut out. Run `tally credential renew {node}`, and copy its folder over the running one."
-        );
-    }
+    operator.name_shut_out().await;
     published?;
     println!("Wallets now learn the present gateways.");
     if operator.end_outgrown_sets().await? {
@@ -254,7 +250,8 @@ async fn revoke(
         let (operator, _turn) = folder.open_up_to_date().await?;
         operator.dismiss_dispatcher(node).await?;
         println!(
-            "Revoked {node}. Before a gateway, prover, dispatcher or scaler restarts, its node.toml must list another dispatcher."
+            "Revoked {node}. Before a gateway, prover, dispatcher or scaler restarts, its node.toml must list another dispatcher. Those in {} do: copy them over the running ones.",
+            operator.network_dir().display()
         );
         return Ok(());
     }

@@ -61,6 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
     let named_page = args.page.map(tally_node::bind).transpose()?;
     let cluster = open_or_create(&args)?;
     cluster.operator().renew_expiring()?;
+    cluster.operator().update_all_contacts()?;
     let page = named_page.map_or_else(|| bind_page(&args.dir), Ok)?;
     expose_gateways(&cluster, args.public_host.as_deref())?;
     let pool = start_pool(&args, &cluster).await?;

@@ -24,10 +24,10 @@ pub async fn run(args: Args) -> Result<()> {
     let operator = args.folder.open()?;
     operator.check_none_is_shut_out(&operator.reports().await)?;
     operator.check_no_key_is_contested()?;
-    for prover in operator.name_gateways_to_provers()? {
-        let folder = operator.folder_of(prover);
+    for node in operator.update_all_contacts()? {
+        let folder = operator.folder_of(node);
         println!(
-            "Copy node.toml in {} over the running one: it now names the gateways.",
+            "Copy node.toml in {} over the running one: it now names the gateways and dispatchers that are in use.",
             folder.display()
         );
     }

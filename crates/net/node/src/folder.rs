@@ -1,6 +1,7 @@
 //! A node's folder: its settings, the network's genesis, its own secrets and its data.
 
 use std::{
+    collections::BTreeMap,
     fs::{File, TryLockError},
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -21,6 +22,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     Certificate, NodeConfig, Peer, ProverConfig, Role, Secret, SecretName, Tls, files, funded,
+    status::StoreKeysDigest,
 };
 
 const CONFIG: &str = "node.toml";
@@ -292,6 +294,25 @@ impl NodeFolder {
         let signing = hmac::Key::new(hmac::HMAC_SHA256, &**signing);
         let secret = hmac::sign(&signing, b"tally datagram key");
         SealingSecret::new(secret.as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+    }
+
+    /// The keys to a replica's object store.
+    pub fn store_keys_path(&self) -> PathBuf {
+        self.secret_path("store.toml")
+    }
+
+    /// `None` if the folder lacks those keys or its signing key.
+    pub fn store_keys_digest(&self) -> Option<StoreKeysDigest> {
+        let text = Zeroizing::new(files::read_text(&self.store_keys_path()).ok()?);
+        // Comments, spacing and order make no difference.
+        let keys: BTreeMap<String, String> = toml::from_str(&text).ok()?;
+        let signing = self.secret(SecretName::Signing).ok()?;
+        let message = Zeroizing::new(borsh::to_vec(&("tally store keys", keys)).ok()?);
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &*signing), &message);
+        Some(StoreKeysDigest {
+            under: signing.signing_key().public(),
+            digest: u32::from_le_bytes(*tag.as_ref().first_chunk()?),
+        })
     }
 
     /// The key that all dispatchers share, so that each honours the others' tickets.

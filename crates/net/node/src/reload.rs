@@ -73,6 +73,8 @@ impl NodeFolder {
             .then(zone_key)
             .transpose()?;
         let store = (self.config.role == Role::Replica).then(|| self.config.store_places());
+        let store_keys = || self.keep_reading(|it| Ok(it.store_keys_digest()));
+        let store_keys = store.is_some().then(store_keys).transpose()?;
         status::publish_keys(move |status| {
             let certificate = folder.tls.certificate();
             let seconds = certificate.seconds_left();
@@ -81,6 +83,7 @@ impl NodeFolder {
             status.charter = folder.keyring().charter_serial();
             status.zone_key = zone_key.as_ref().and_then(|it| *it.get());
             status.store.clone_from(&store);
+            status.store_keys = store_keys.as_ref().and_then(|it| *it.get());
             status.certificate = certificate.serial;
             if certificate.is_due() && status.alarm.is_none() {
                 let when = match seconds {

@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tally_protocol::{NetworkId, SealingKey};
+use tally_protocol::{NetworkId, PublicKey, SealingKey};
 
 use crate::progress::{self, Progress};
 
@@ -46,10 +46,21 @@ pub struct NodeStatus {
     /// The [`store_places`](crate::NodeConfig::store_places) that a replica has started with.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub store: Option<String>,
+    /// Of the keys to the store that are now in a replica's folder.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub store_keys: Option<StoreKeysDigest>,
     /// Drawn at each start of the process, so that a watcher notices even a quick restart.
     pub run: u32,
     /// Anything else that the role reports, as a JSON object.
     pub details: serde_json::Value,
+}
+
+/// It is keyed by the replica's signing secret, so that a monitor cannot test a guess at a weak password.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreKeysDigest {
+    /// Only digests under the same key can be compared.
+    pub under: PublicKey,
+    pub digest: u32,
 }
 
 const WATCH_PERIOD: Duration = Duration::from_millis(250);

@@ -238,6 +238,7 @@ pub async fn run(args: Args) -> Result<()> {
                  records that. Keys that stay revoked: {}.",
                 resumed.revoked.len()
             );
+            operator.name_shut_out().await;
         }
     }
     Ok(())

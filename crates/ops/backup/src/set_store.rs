@@ -52,9 +52,15 @@ pub fn run(args: Args) -> Result<()> {
         .as_deref()
         .map(files::read_text)
         .transpose()?;
-    let mut folders = Vec::new();
+    let (mut folders, mut elsewhere) = (Vec::new(), Vec::new());
     for place in operator.layout().of(Role::Replica) {
-        let mut folder = NodeFolder::inspect(args.dir.join(place.node.to_string()))?;
+        let path = operator.folder_of(place.node);
+        // Another copy of the operator's folder may have added it. A renewal writes no settings.
+        if !path.join("node.toml").try_exists()? {
+            elsewhere.push(place.node);
+            continue;
+        }
+        let mut folder = NodeFolder::inspect(path)?;
         let table = folder.config.settings.entry("store");
         let table = table.or_insert(toml::Table::new().into()).as_table_mut();
         let table = table.context("`store` in node.toml is not a table")?;
@@ -68,7 +74,8 @@ pub fn run(args: Args) -> Result<()> {
         Settings::of(&folder)?.check(folder.path(), keys.as_deref())?;
         folders.push(folder);
     }
-    let settings = Settings::of(folders.first().context("the network has no replica")?)?;
+    let first = folders.first();
+    let settings = Settings::of(first.context("no replica's folder is beside the operator's")?)?;
     // Only now, so that a refusal changes nothing.
     for folder in folders {
         if let Some(keys) = &keys {
@@ -77,10 +84,13 @@ pub fn run(args: Args) -> Result<()> {
         folder.save_config()?;
     }
     println!(
-        "Every replica's folder now names that store. For a replica that has run: stop it, copy \
+        "Every replica's folder here now names that store. For a replica that has run: stop it, copy \
          what its old store holds to the new one, copy node.toml and {KEYS} to its machine, and \
          start it."
     );
+    for node in elsewhere {
+        println!("The folder of {node} is not here: run this also in the copy that has it.");
+    }
     match settings.notary {
         Some(place) => println!("The notary is at {place}."),
         None => println!("The notary has no place of its own."),

@@ -85,11 +85,15 @@ impl Operator {
         }
     }
 
-    /// The running nodes whose certificates are retired.
-    pub async fn shut_out(&self) -> Vec<Peer> {
+    /// Prints a line for each running node whose certificate is retired.
+    pub async fn name_shut_out(&self) {
         let (reports, retirements) = (self.reports().await, self.retirements());
-        let shut_out = reports.iter().filter(|it| retirements.shut_out(it));
-        shut_out.map(|it| it.node).collect()
+        for NodeReport { node, .. } in reports.iter().filter(|it| retirements.shut_out(it)) {
+            anstream::println!(
+                "{node} runs with a retired certificate, and is shut out. Run `tally credential \
+                 renew {node}`, and copy its folder over the running one."
+            );
+        }
     }
 
     pub(crate) fn key_record<T>(&self, change: impl FnOnce(&mut KeyRecord) -> T) -> Result<T> {

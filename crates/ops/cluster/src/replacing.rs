@@ -152,7 +152,9 @@ impl Operator {
             charter.retire(name.clone());
             Ok(())
         })
-        .await
+        .await?;
+        let without_it = Self::open(self.folder().path())?;
+        without_it.update_all_contacts().map(drop)
     }
 
     pub async fn replace_ticket_key(&mut self) -> Result<()> {
@@ -160,9 +162,10 @@ impl Operator {
         self.catch_up_with_nodes().await?;
         self.check_certificates_in_folders(&self.holders_of(Role::Dispatcher)?)?;
         let secret = Secret::generate();
-        self.share_secret(Role::Dispatcher, SecretName::Ticket.file_name(), &secret)?;
         let change = |_: &Register| Ok(vec![Change::TicketKey(secret.signing_key().public())]);
-        self.amend_register("change", change).await.map(drop)
+        // First, since only the register tells which key is in force. A repeat makes another.
+        self.amend_register("change", change).await?;
+        self.share_secret(Role::Dispatcher, SecretName::Ticket.file_name(), &secret)
     }
 
     fn share_secret(&self, role: Role, name: &str, secret: &Secret) -> Result<()> {
@@ -178,7 +181,7 @@ impl Operator {
         let provers = self.holders_of(Role::Prover)?;
         self.check_own_keys_in_folders(&provers)?;
         self.check_certificates_in_folders(&provers)?;
-        self.name_gateways_to_provers()?;
+        self.update_all_contacts()?;
         let mut secrets = self.folder().pool_secrets()?;
         secrets.push(Secret::generate());
         self.key_record(|it| it.half_made.insert(POOL.to_owned()))?;

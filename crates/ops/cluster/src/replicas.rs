@@ -12,14 +12,11 @@ use tally_protocol::{Charter, MAX_REPLICAS, MIN_REPLICAS, Member};
 use self::sparing::Serving;
 use crate::{NodeReport, Operator, directives::ORDER_TIMEOUT};
 
-/// The keys to a replica's object store.
-const STORE_KEYS: &str = "store.toml";
-
 impl Operator {
     /// Writes a folder for a replica on each of `hosts`, and makes it a member. Each votes once it
     /// runs and has caught up.
     pub async fn add_replicas(&mut self, hosts: &[String], first_port: u16) -> Result<Vec<Peer>> {
-        self.prepare_to_amend().await?;
+        self.prepare_to_change_replicas().await?;
         let before = self.keyring().keys();
         let is_member = |node: &Peer| before.member(node.index).is_some();
         let (added, serving) = match self.read_key_record()?.adding.unwrap_or_default() {
@@ -99,7 +96,7 @@ impl Operator {
 
     /// Returns once no log counts them and their keys are worth nothing. They may be stopped then.
     pub async fn remove_replicas(&mut self, nodes: &[Peer]) -> Result<()> {
-        self.prepare_to_go_without(nodes).await?;
+        self.prepare_to_change_replicas().await?;
         let before = self.keyring().keys();
         let is_named = |it: &Member| nodes.contains(&Peer::replica(it.index));
         let (_, adding) = self.read_key_record()?.adding.unwrap_or_default();
@@ -234,9 +231,9 @@ impl Operator {
             .map(|it| it.config.settings.clone())
             .unwrap_or_default();
         let folder = self.write_folder(&self.folder_of(node), config, None)?;
-        let keys = model.map(|it| it.secret_path(STORE_KEYS));
+        let keys = model.map(|it| it.store_keys_path());
         match keys.filter(|path| path.exists()) {
-            Some(keys) => files::write_secret(&folder.secret_path(STORE_KEYS), fs::read(keys)?),
+            Some(keys) => files::write_secret(&folder.store_keys_path(), fs::read(keys)?),
             None => Ok(()),
         }
     }

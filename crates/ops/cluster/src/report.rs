@@ -4,6 +4,8 @@ use anyhow::Result;
 use serde::Serialize;
 use tally_node::{NodeStatus, Peer, Role};
 
+use crate::Layout;
+
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeReport {
     pub node: Peer,
@@ -54,6 +56,24 @@ impl NodeReport {
     pub fn leader(reports: &[Self]) -> Option<Peer> {
         let leaders = reports.iter().filter(|it| it.status.leader);
         Some(leaders.max_by_key(|it| it.status.height)?.node)
+    }
+
+    /// Names the step that ends the others' wait for a replica that does not answer.
+    pub(crate) fn way_out_of_wait(reports: &[Self], layout: &Layout) -> Option<String> {
+        let is_awaited = |node: Peer| {
+            (reports.iter()).any(|it| it.status.waiting_for.contains(&node.index))
+                && !(reports.iter()).any(|it| it.node == node && it.has_answered())
+        };
+        let awaited = Vec::from_iter(layout.of(Role::Replica).filter(|it| is_awaited(it.node)));
+        // With most disks empty, blocks are lost.
+        let is_minority = 2 * awaited.len() < layout.of(Role::Replica).count();
+        let place = awaited.first().filter(|_| is_minority)?;
+        Some(format!(
+            "the other replicas wait for {} at {}. Start it at its present address, with no data \
+             if its machine is gone for good",
+            place.node,
+            place.address()?
+        ))
     }
 
     pub fn has_answered(&self) -> bool {

@@ -99,10 +99,13 @@ impl Survey {
         if ready <= replicas / 2 || !leads {
             // A replica that has lost its majority is not ready either, though nothing is wrong with it.
             let silent = self.of(Role::Replica).filter(|it| !it.has_answered());
-            let detail = match Vec::from_iter(silent.map(|it| it.node.to_string())).join(", ") {
+            let mut detail = match Vec::from_iter(silent.map(|it| it.node.to_string())).join(", ") {
                 names if names.is_empty() => format!(", with {ready} of {replicas} replicas ready"),
                 names => format!(", with no answer from {names}"),
             };
+            if let Some(step) = NodeReport::way_out_of_wait(&self.reports, &self.layout) {
+                detail = format!(", since {step}");
+            }
             return Some(Reason::new("the chain has stalled", detail));
         }
         // No witness of their rollback would talk to them.

@@ -108,6 +108,22 @@ async fn the_copy_that_made_a_lost_charter_hands_it_to_nobody_and_can_publish() 
         .success();
 }
 
+/// A known issue, ember-4: only the ledger can say that the charter's block was lost.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it hands out the lost charter")]
+async fn the_copy_that_made_a_lost_charter_renews_while_every_replica_is_down() {
+    let network = Network::start().await;
+    let _resumed = lose_a_change_of_issuer(&network).await;
+    (network.nodes_of(Role::Replica).into_iter()).for_each(|it| network.kill(it));
+    let renewed = credential(network.dir(), "renew dispatcher-1").await;
+    let handed_out = network.folder(Peer::dispatcher(1)).unwrap();
+    let is_lost = handed_out.keyring().keys().issuer == issuer_in(network.dir());
+    assert!(
+        !(renewed.0.status.success() && is_lost),
+        "it hands out the lost charter"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lost_change_of_issuer_is_made_again_by_the_publish_that_the_alarm_asks_for() {
     let network = Network::start().await;

@@ -2,6 +2,7 @@
 
 mod blind;
 mod copies;
+mod handouts;
 pub mod least_release;
 mod lost_orders;
 mod moves;

@@ -124,6 +124,26 @@ async fn a_replica_of_three_restarts_before_a_moved_one_runs_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_status_names_the_step_that_ends_the_wait_for_a_moved_replica() {
+    let (network, port) = (Network::start().await, free_ports().to_string());
+    let ([moved, restarted], mut payer) = ([1, 2].map(Peer::replica), network.account());
+    network.pay(&mut payer, &network.issuer(), 1).await;
+    network.tally(&move_to("replica-1", &port)).await.success();
+    network.kill(moved);
+    network.kill(restarted);
+    network.start(restarted).unwrap();
+    let waits = async || (network.status(restarted).await.ok()).filter(|it| it.waiting_for == [1]);
+    eventually("it waits at the gate", waits).await;
+    let step = format!("wait for replica-1 at 127.0.0.1:{port}. Start it at its present address");
+    network.tally(&["status"]).await.fails_with(&step);
+
+    network.wipe(moved).unwrap();
+    network.start(moved).unwrap();
+    super::is_well(&network).await;
+    network.pay(&mut payer, &network.issuer(), 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_dies_before_newcomers_vote_is_moved_while_payments_go_on() {
     let (network, dead) = (Network::start().await, Peer::replica(2));
     let add = format!(
@@ -194,7 +214,7 @@ async fn a_copy_that_missed_a_move_of_the_store_hands_out_no_replicas_folder() {
 }
 
 /// With the replicas' folders as they were before their first start.
-fn copy_with_replicas(network: &Network) -> TempDir {
+pub fn copy_with_replicas(network: &Network) -> TempDir {
     let copy = copy_of_operator(network.dir());
     let mut cp = std::process::Command::new("sh");
     let script = "tar -c --exclude=data --exclude=store replica-? | tar -x -C \"$0\"";

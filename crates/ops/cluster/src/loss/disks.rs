@@ -10,7 +10,7 @@ use tally_node::{NodeFolder, Peer};
 use tally_recovery::{Contents, Holdings, Phase, Report, Reports, disputed_heights, named_by};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::timeout;
-use tonic::{Code, transport::Channel};
+use tonic::{Code, Status, transport::Channel};
 
 use super::START_TIMEOUT;
 use crate::retry;
@@ -110,6 +110,9 @@ pub async fn call<T>(
     {
         Ok(Ok(answer)) => Ok(Ok(answer.into_inner())),
         Ok(Err(status)) if status.code() == Code::FailedPrecondition => Ok(Err(status)),
+        Ok(Err(status)) if status.code() == Code::Unimplemented => Ok(Err(Status::unimplemented(
+            "it runs an older program, so restart it with this one first",
+        ))),
         _ => Err(silence_of(replica)),
     };
     let answer = retry(RESTART, HICCUP, attempt).await?;

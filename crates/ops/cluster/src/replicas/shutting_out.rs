@@ -172,7 +172,7 @@ impl Operator {
     }
 
     async fn check_can_spare(&self, node: Peer, kept_key: Option<PublicKey>) -> Result<Serving> {
-        self.prepare_to_go_without(&[node]).await?;
+        self.prepare_to_change_replicas().await?;
         self.check_has_newest_authority()?;
         let mut members = self.keyring().replicas().into_iter();
         ensure!(

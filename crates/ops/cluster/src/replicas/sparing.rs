@@ -74,23 +74,13 @@ impl Serving {
 
 impl Operator {
     /// The ledger orders every change, and may be waiting for just the replica that is to go.
-    pub(super) async fn prepare_to_go_without(&self, going: &[Peer]) -> Result<()> {
+    pub(super) async fn prepare_to_change_replicas(&self) -> Result<()> {
         let Err(error) = self.prepare_to_amend().await else {
             return Ok(());
         };
         let reports = self.reports_of_members().await;
-        let is_awaited = |node: &&Peer| {
-            let waits = |it: &NodeReport| it.status.waiting_for.contains(&node.index);
-            reports.iter().any(waits)
-                && !reports
-                    .iter()
-                    .any(|it| it.node == **node && it.has_answered())
-        };
-        Err(match going.iter().find(is_awaited) {
-            Some(node) => error.context(format!(
-                "the other replicas wait for {node}. Start it at its present address, with no data \
-                 if its machine is gone for good, and run this again"
-            )),
+        Err(match NodeReport::way_out_of_wait(&reports, self.layout()) {
+            Some(step) => error.context(format!("{step}, and run this again")),
             None => error,
         })
     }
