@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Book, Error, HeldNote, Store, StoredOrder,
-    store::{rows::pack, write::run},
+    store::{rows::pack, statement::reopening::VoidRows, write::run},
 };
 
 /// One page of them. Each is in its stored form, in hex.
@@ -22,7 +22,7 @@ pub struct LostPayments {
     notes: Vec<String>,
     /// On the last page, which names none.
     count: Option<LostCount>,
-    statements_void_after: Option<u64>,
+    void_rows: Option<VoidRows>,
 }
 
 impl LostPayments {
@@ -70,7 +70,7 @@ impl Book {
             count: (orders.is_empty() && notes.is_empty())
                 .then(|| LostCount::of(self))
                 .transpose()?,
-            statements_void_after: self.statements_void_after()?,
+            void_rows: self.void_rows()?,
         };
         for held in notes {
             // Of one that is still there, only a claim was lost, which each file sees for itself.
@@ -113,8 +113,8 @@ impl Store {
         if let Some(count) = &page.count {
             count.add_to(book)?;
         }
-        if let Some(height) = page.statements_void_after {
-            book.hear_of_void_statements(height)?;
+        if let Some(void) = page.void_rows {
+            book.hear_of_void_rows(void)?;
         }
         Ok(write.commit()?)
     }

@@ -491,3 +491,39 @@ fn bare_cursors_hold_only_for_an_account_on_which_release_0_4_0_has_claimed() {
         assert_eq!(left.map(|it| Some(it?.len())), expected, "{earlier:?}");
     }
 }
+
+#[test]
+fn both_files_name_the_void_rows_of_the_last_loss() {
+    let mut ledger = Ledger::new(keys().account());
+    let [mut closer, mut other] = [(); 2].map(|()| Server::start(None));
+    // The last loss goes back past the others.
+    for kept in [2, 4, 1] {
+        for _ in 0..2 {
+            ledger.pay(5, String::new());
+            ledger.claim(0);
+        }
+        closer.read(&ledger);
+        closer.close(ledger.now_ms, false);
+        ledger.lose_all_after(kept);
+        closer.read_again(&ledger);
+        other.read_again(&ledger);
+        let stale = other.store.book.lost_payments(Default::default(), 0);
+        closer.store.copy_lost_payments(&stale.unwrap().0).unwrap();
+        other.learn_losses_of(&closer);
+        for server in [&closer, &other] {
+            let void_after = server.store.book.statements_void_after().unwrap();
+            assert_eq!(void_after, Some(kept as u64 / 2 * 2));
+        }
+    }
+}
+
+#[test]
+fn a_closing_names_the_webhook_whose_cursor_the_account_lacks() {
+    let (mut ledger, mut server) = (Ledger::new(keys().account()), Server::start(None));
+    ledger.pay(5, String::new());
+    ledger.claim(0);
+    server.read(&ledger);
+    let period = server.store.book.period(ledger.now_ms).unwrap();
+    let refusal = server.store.end_period(period, Some(7777)).unwrap_err();
+    assert!(refusal.to_string().contains("-webhook-cursor"), "{refusal}");
+}

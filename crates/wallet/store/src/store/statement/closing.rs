@@ -240,7 +240,10 @@ impl Store {
         let place = book.last_payment_through(&last)?.max(earlier.place);
         if let Some(delivered) = delivered
             && place > earlier.place
-            && book.place_of(delivered)? < place
+            && match book.place_of(delivered) {
+                Err(Error::UnknownCursor { .. } | Error::PeriodClosed { .. }) => true,
+                taken => taken? < place,
+            }
         {
             return refuse(
                 "the webhook has yet to take some of the period's payments. If you no longer have one, delete the file beside the wallet's whose name ends in -webhook-cursor",

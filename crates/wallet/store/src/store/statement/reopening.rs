@@ -2,6 +2,7 @@
 //! them, so that no later statement repeats their rows.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 
 use super::{
     StatementRow,
@@ -13,7 +14,15 @@ use crate::{
 };
 
 const REOPENED: &str = "reopened";
-const VOID_AFTER: &str = "statements_void_after";
+const VOID_ROWS: &str = "void_rows";
+
+/// What the last loss of a closed period did to the saved statements.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub(in crate::store) struct VoidRows {
+    after_height: u64,
+    /// Higher for a later loss: the place of the last lost transaction, or more than any turn before.
+    turn: u64,
+}
 
 /// Where they ended, while the chain is read again.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -58,7 +67,11 @@ pub(in crate::store) fn close_again(book: &Book) -> Result<(), Error> {
         .as_ref()
         .is_some_and(|it| it.transaction == was.last.transaction);
     if !is_whole {
-        put(db, VOID_AFTER, &survivor.as_ref().map_or(0, |it| it.height))?;
+        let void = VoidRows {
+            after_height: survivor.as_ref().map_or(0, |it| it.height),
+            turn: (book.void_rows()?.map_or(0, |it| it.turn + 1)).max(was.last.cursors.0),
+        };
+        put(db, VOID_ROWS, &void)?;
     }
     let Some(last) = survivor else {
         return Ok(());
@@ -101,14 +114,18 @@ impl Book {
     /// If the network has lost blocks of a closed period: the rows after this height are void in the
     /// statements that were saved before that. The file no longer has them, so [`lost`](Self::lost) does not.
     pub fn statements_void_after(&self) -> Result<Option<u64>, Error> {
-        self.optional_setting(VOID_AFTER)
+        Ok(self.void_rows()?.map(|it| it.after_height))
     }
 
-    /// From another file of the account. What this one has found for itself stands.
-    pub(in crate::store) fn hear_of_void_statements(&self, after: u64) -> Result<(), Error> {
-        match self.statements_void_after()? {
-            Some(_) => Ok(()),
-            None => put(&self.connection, VOID_AFTER, &after),
+    pub(in crate::store) fn void_rows(&self) -> Result<Option<VoidRows>, Error> {
+        self.optional_setting(VOID_ROWS)
+    }
+
+    /// From another file of the account.
+    pub(in crate::store) fn hear_of_void_rows(&self, heard: VoidRows) -> Result<(), Error> {
+        match self.void_rows()?.is_some_and(|it| it.turn >= heard.turn) {
+            true => Ok(()),
+            false => put(&self.connection, VOID_ROWS, &heard),
         }
     }
 }
