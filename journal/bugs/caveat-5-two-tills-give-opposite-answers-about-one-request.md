@@ -13,6 +13,7 @@
 **What is left, and why no fix exists.** A request is made with no network, so two tills that are no pair share nothing but the ledger. Take till F with a link that expires at 3 s, and till S, which gives the same id 900 s. That link is paid at 10 s.
 Up to then, F sees just what it would see if S did not exist, and S what it would see without F. Alone, F must say `expired` at 6 s, and S must say `paid`. So together, either F's answer changes or they disagree.
 Amounts go the same way. F asks 900 and S asks 100, and a payment of 100 with no stamp looks alike whichever link it came from. Alone, F must call it underpaid, and S must not.
+So does a withdrawal by an account that has never had money, which [cannot write to the ledger](../withdrawals-on-the-ledger.md#what-it-cannot-do).
 
 The argument fails only if a till writes to the ledger before it answers, or the payment names its link. Neither can be had:
 
