@@ -30,6 +30,8 @@ The rotation needs no phrase, since the file holds both generations. Its label i
 
 The first two harm accounts that the old bug left alone, and the attempt never stopped a thief who was quicker than the owner's device. So "taking power away is safe" was a wrong guess.
 
-**What a next attempt needs.** An order for a policy must be bound to the policy that it was made from. A rotation must be told apart from a removal, and a redo from an owner's own change. Only a resume that holds such accounts could stop a quick thief, and that needs a public mark on every change of keys, kept outside the lost blocks.
+**The part that is fixed: a lost veto.** A wallet remembers each recovery that it has seen a governing key end, and keeps that list when it starts over. If one of those very recoveries is pending again, a governing device orders a veto. This has none of the faults above. It sets no policy, so it can overwrite none, and it waits behind no other redo. A recovery that the device never saw ended is left alone. A file of 0.5.0 has no list of its earlier vetoes, and a restored wallet has none of the lost ones. The test is `a_lost_veto_is_made_again_even_on_a_frozen_account`, in [safeguards.rs](../../crates/cli/tests/end_to_end/wallets/safeguards.rs).
+
+**What a next attempt at the rest needs.** An order for a policy must be bound to the policy that it was made from. A rotation must be told apart from a removal, and a redo from an owner's own change. Only a resume that holds such accounts could stop a quick thief, and that needs a public mark on every change of keys, kept outside the lost blocks.
 
 **Test.** A case among [the known issues](../../docs/known-issues.md).

@@ -7,13 +7,14 @@ use super::{Person, Town};
 impl Town {
     /// Gives the owner a guardian, who starts a recovery. Returns the heir.
     async fn start_a_recovery(&self, owner: &Person) -> Person {
-        let (guardian, key) = self.member("guardian", owner).await;
+        let name = &owner.address[10..20];
+        let (guardian, key) = self.member(&format!("guardian {name}"), owner).await;
         let policy = json!({"roles": [
             {"name": "me", "power": "govern", "keys": ["self"]},
             {"name": "guardian", "power": "recover", "keys": [key]},
         ]});
         let kit = self.rule(owner, policy).await;
-        let (heir, key) = self.member("heir", owner).await;
+        let (heir, key) = self.member(&format!("heir {name}"), owner).await;
         let request = self.with_phrase(&heir, &["recover", "request", &kit]).await;
         let request = self.keep(&request, "request", "request");
         let approve = [
@@ -53,4 +54,30 @@ async fn a_frozen_account_vetoes_ahead_of_its_stuck_payment_and_does_nothing_els
     assert_eq!(owner.refusal(&rent).await.0, 3);
     assert_eq!(owner.money().await, [500, 7, 0]);
     town.network.tally(&["audit"]).await.success();
+}
+
+#[tokio::test]
+async fn a_lost_veto_is_made_again_even_on_a_frozen_account() {
+    let (town, bank) = Town::start().await;
+    let mut families = Vec::new();
+    for name in ["ann", "bo", "cy"] {
+        let owner = town.funded(&bank, name, 100).await;
+        families.push((town.start_a_recovery(&owner).await, owner));
+    }
+    town.back_up().await;
+    // Any transaction of a governing key is a veto. Cy makes none.
+    families[0].1.pay(&bank, 1, &[]).await;
+    families[1].1.json(&["recover", "veto"]).await;
+    families[2].1.json(&["balance"]).await;
+    town.lose_every_disk().await;
+    let freeze = ["control", "freeze", &families[1].1.address];
+    town.network.tally(&freeze).await.success();
+
+    for ((_, owner), is_pending) in families.iter().zip([false, false, true]) {
+        owner.json(&["balance"]).await;
+        let shown = owner.json(&["policy", "show"]).await;
+        assert_eq!(shown["recovery"].is_object(), is_pending, "{shown}");
+    }
+    let finish = families[0].0.answer_to_phrase(&["recover", "finish"]).await;
+    assert_eq!(finish["code"], "vetoed");
 }

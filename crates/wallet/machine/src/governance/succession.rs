@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_kernel::{CheckedRecord, SignerKey};
+use tally_kernel::{CheckedRecord, Recovery, SignerKey};
 use tally_protocol::PublicKey;
 
 use crate::{Action, Governance, Keys, Progress};
@@ -17,12 +17,15 @@ pub struct Succession {
     retired: BTreeSet<PublicKey>,
     /// The last heir who took the account, unless it has started another recovery since.
     heir: Option<SignerKey>,
+    /// The recoveries that a governing key has ended, even in blocks that were lost.
+    vetoed: Vec<Recovery>,
 }
 
 pub(crate) static UNCHANGED: Succession = Succession {
     policy_set_ms: 0,
     retired: BTreeSet::new(),
     heir: None,
+    vetoed: Vec::new(),
 };
 
 impl Progress {
@@ -52,11 +55,11 @@ impl Succession {
         match acting.filter(|_| progress.generation > 0) {
             None => Self::default(),
             Some(acting) => Self {
-                policy_set_ms: 0,
                 retired: own.difference(&named).copied().collect(),
                 heir: Some((*acting).into()).filter(|heir| {
                     (progress.rules.as_ref()).is_some_and(|it| it.policy.is_governed_by(heir))
                 }),
+                ..Self::default()
             },
         }
     }
@@ -91,9 +94,16 @@ impl Succession {
         checked: Option<&CheckedRecord>,
         clock_ms: u64,
     ) {
-        let heir_in = |it: &Progress| Some(it.rules.as_ref()?.counters.recovery?.heir);
+        let recovery_in = |it: &Progress| it.rules.as_ref()?.counters.recovery;
+        let heir_in = |it| Some(recovery_in(it)?.heir);
         let sets_policy = checked.is_some_and(|it| it.policy.is_some());
         let is_members = checked.is_some_and(|it| it.role.is_some());
+        if is_members
+            && recovery_in(after).is_none()
+            && let Some(ended) = recovery_in(before).filter(|it| !self.has_vetoed(it))
+        {
+            self.vetoed.push(ended);
+        }
         if sets_policy {
             self.policy_set_ms = clock_ms;
         }
@@ -106,6 +116,18 @@ impl Succession {
         } else if self.heir == heir_in(after) {
             self.heir = None;
         }
+    }
+
+    /// What still holds when the wallet forgets the chain that it has read.
+    pub(crate) fn after_a_loss(&self) -> Self {
+        Self {
+            vetoed: self.vetoed.clone(),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn has_vetoed(&self, recovery: &Recovery) -> bool {
+        self.vetoed.contains(recovery)
     }
 
     pub(crate) fn policy_set_ms(&self) -> u64 {

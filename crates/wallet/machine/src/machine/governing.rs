@@ -165,6 +165,16 @@ impl Wallet {
         })
     }
 
+    /// Whether a loss of blocks has brought back a recovery that this device saw vetoed, and can veto.
+    pub fn has_lost_a_veto(&self) -> bool {
+        let own = self.own_keys();
+        self.rules().is_some_and(|rules| {
+            let is_back = |it| self.core.succession().has_vetoed(&it) && !own.contains(&it.heir);
+            rules.counters.recovery.is_some_and(is_back)
+                && own.iter().any(|it| rules.policy.is_governed_by(it))
+        })
+    }
+
     /// Refuses a device of a ruled account that has at most a till's power.
     pub fn check_may_pay(&self) -> Result<(), Forbidden> {
         self.core.may_pay().then_some(()).ok_or(Forbidden::NoPower)

@@ -91,12 +91,12 @@ impl Driver {
                 self.waiters.progress();
                 self.soon(|it| _ = it.make_good());
             }
+            Event::RecoveryPending(_) => self.soon(|it| _ = it.veto_again()),
             Event::NoteFound(held) => self.expecting.note_found(&held),
             Event::LockedOut => return Err(Error::LockedOut),
             Event::TooSlow { .. }
             | Event::HoldExpired(_)
             | Event::Outrun
-            | Event::RecoveryPending(_)
             | Event::ClaimForbidden(_)
             | Event::ProofMissed
             | Event::ProofRefused(_)
