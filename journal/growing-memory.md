@@ -61,6 +61,6 @@ We did not shrink the spares, since they exist to save cache misses in large blo
 | Default: a replica; the mirror | 277; 123 | 356; 162 | 410; 200 | 444; 246 | 487; 284 | 568; 360 |
 | Small cache | 249; 114 | 310; 133 | 331; 138 | 343; 163 | | |
 
-So a replica had **not levelled off** after 70 minutes, and still gained about 330 bytes for each transaction. With the small cache it gained about 140 from 240,000 on, while the log's cache may still have been filling.
-Most of the growth is therefore the cache of recent blocks, which at this load needs well over an hour to fill. The newest nullifier tree also grows until its era ends, by up to 100 bytes a claim.
-That leaves little room for a leak, but does not rule out a small one. In the long run, gateways, the dispatcher and the prover stayed within 7 MB of their first reading.
+So a replica had **not levelled off** after 70 minutes, and still gained about 330 bytes for each transaction. With the small cache it gained about 150 from 240,000 on, and had 387 MB at 760,000, after 32 minutes.
+A little over half of the growth is therefore the cache of recent blocks, which at this load needs well over an hour to fill. The newest nullifier tree also grows until its era ends, by up to 100 bytes a claim.
+That and the spares may explain the rest, but we took no profile, so a leak is not ruled out. The next run should have small eras too. In the long run, gateways, the dispatcher and the prover stayed within 7 MB of their first reading.
