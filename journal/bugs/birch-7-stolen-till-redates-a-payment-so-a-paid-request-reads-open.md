@@ -15,3 +15,5 @@
 **Test.** `every_device_believes_exactly_the_true_annexes` and the two tests of a claimed note, in [members/annexes.rs](../../crates/wallet/machine/tests/machine/members/annexes.rs).
 
 **Cost.** One round trip for each 64 such notes, on a ruled account's other devices. It waits for the object store if the note's block is only there.
+
+**The open part, on real processes.** A hand-made claim dated a timely payment an hour later, and a resume then gave up the payment's block. The owner's device called the request `open`. With the same lie and no hole it read `paid`. That is the known issue's case. There was no time for another fix, such as marking the payment's date as unknown.

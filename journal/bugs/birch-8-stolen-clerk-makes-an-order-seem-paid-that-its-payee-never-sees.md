@@ -29,3 +29,5 @@ The bounds on dates come from what 0.5.0 could write: no attempt lives over an h
 **Test.** [members/annexes.rs](../../crates/wallet/machine/tests/machine/members/annexes.rs), and `a_sender_cannot_make_its_cancel_look_like_a_capture` in [the kernel's tests](../../crates/core/kernel/tests/holds.rs). The refund's is in [refunds.rs](../../crates/cli/tests/end_to_end/wallets/refunds.rs). The checks of a redemption and of a view key have none.
 
 **Cost.** A ruled account's devices seal each note once more, on all cores from 128 notes.
+
+**The open parts, on real processes.** A hand-made hold under the owner's coming key lasted 1,210 minutes, and the owner's order of 10 minutes answered `committed`. With a true start it lasted 10. That is the known issue's case. A tester also moved a hold of two months by 72 hours, with a false date in the annex (heron-3). No tighter bound was tried, for lack of time and because a true annex that is taken for a lie pays twice. `unstamped_until` is [approver-1](approver-1-last-approver-of-an-upgrade-stops-tills-refunds.md).
