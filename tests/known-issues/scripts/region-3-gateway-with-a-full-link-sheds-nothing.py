@@ -27,7 +27,7 @@ def case(net):
     )
     shed, late = net.rate("gateway", "gateway_calls_shed.*", 16, 26), net.late_share(16, 26)
     after = net.late_share(31, 39)
-    return late > 0.9 or after > 0.05, (
+    return (late > 0.05 and shed < 1) or late > 0.9 or after > 0.05, (
         f"with {peak:.0%} of a link in use, {late:.0%} of the taps had no receipt within 5 s, and "
         f"the gateways shed {shed:.0f} calls a second; 5 to 13 s after the fall, "
         f"{after:.0%} had none"

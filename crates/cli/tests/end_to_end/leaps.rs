@@ -110,8 +110,10 @@ async fn a_leader_whose_gateways_are_all_lost_raises_an_alarm_and_leaps_when_one
     assert_eq!(leader.status.details["clock_leaps"], 0);
     let revoke = ["credential", "revoke", "gateway-1"];
     network.tally(&revoke).await.success();
-    let status = network.status(leader.node).await.unwrap();
-    assert_eq!(status.details["clock_leaps"], 1);
+    let leaps = async || {
+        (network.status(leader.node).await.ok()).filter(|it| it.details["clock_leaps"] == 1)
+    };
+    eventually("it leaps", leaps).await;
 }
 
 #[tokio::test]

@@ -335,7 +335,11 @@ impl World {
         self.wait_until("an order has not ended", |it| {
             it.oracle.unresolved().is_none() && it.devices.iter().all(|it| it.open.is_empty())
         })?;
-        if self.business().was_phone_inherited && self.devices[WARD].wallet.check_may_pay().is_err()
+        if self.business().was_phone_inherited
+            && self.devices[WARD].wallet.check_may_pay().is_err()
+            && self
+                .keys_in_newest_box(WARD, &self.devices[WARD].seed)
+                .is_none()
         {
             self.restore_device(WARD)?;
             self.poll(Node::Device(WARD))?;

@@ -166,12 +166,10 @@ async fn restore(network: &Network, members: &[u32], store: &Path) {
     start(network, members);
 }
 
-async fn restore_and_resume(network: &Network, members: &[u32], store: &Path) {
+async fn restore_and_resume(network: &Network, members: &[u32], store: &Path, options: &[&str]) {
     restore(network, members, store).await;
-    let resume = tokio::time::timeout(
-        PATIENCE,
-        network.tally(&["backup", "resume", "--give-up-backups"]),
-    );
+    let resume = [&["backup", "resume"], options].concat();
+    let resume = tokio::time::timeout(PATIENCE, network.tally(&resume));
     resume.await.expect("the resume ends").success();
     settles_on(network, members).await;
 }
@@ -206,7 +204,7 @@ async fn assert_resumes_from_before(
     save(&network, store.path()).await;
     change(&network).await;
 
-    restore_and_resume(&network, members, store.path()).await;
+    restore_and_resume(&network, members, store.path(), &[]).await;
     let height = paid.receipt.height();
     let read = async || network.operator().reader().ok()?.block(height).await.ok();
     let kept = eventually("it is served", read).await.signed.header;
@@ -520,7 +518,8 @@ async fn assert_replaced_keys_end_at_the_tip(resume: impl AsyncFnOnce(&Network, 
 
 #[tokio::test]
 async fn keys_that_were_replaced_in_lost_blocks_prove_nothing_above_the_resumed_tip() {
-    let resume = async |it: &Network, store: &Path| restore_and_resume(it, &[0, 1, 2], store).await;
+    let resume =
+        async |it: &Network, store: &Path| restore_and_resume(it, &[0, 1, 2], store, &[]).await;
     assert_replaced_keys_end_at_the_tip(resume).await;
 }
 
@@ -537,7 +536,7 @@ async fn a_second_resume_from_a_newer_backup_keeps_the_proofs_of_its_blocks() {
     (network.tally(&["credential", "replace", "replica-2"]).await).success();
     settles_on(&network, &[0, 1, 2]).await;
     for store in [old.path(), new.path()] {
-        restore_and_resume(&network, &[0, 1, 2], store).await;
+        restore_and_resume(&network, &[0, 1, 2], store, &["--give-up-backups"]).await;
     }
     assert!(last_height_of_the_first_keys(&network) >= paid.receipt.block.header.height);
     assert_audits(&network).await;

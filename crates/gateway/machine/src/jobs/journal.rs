@@ -162,13 +162,13 @@ impl<C: Caller> Jobs<C> {
 
     pub fn poll_journal(&mut self, chain: &Chain, now: Instant) -> Option<JournalWrite> {
         let journal = &mut self.journal;
-        if journal.writing.is_some() || journal.retry_at > Some(now) {
-            return None;
-        }
         let mut has_copies = false;
         for (dormant, _) in self.peers.dormant() {
             (dormant.released.drain(..)).for_each(|it| journal.release(it));
             has_copies |= dormant.has_unwritten();
+        }
+        if journal.writing.is_some() || journal.retry_at > Some(now) {
+            return None;
         }
         let obsolete = journal.take_obsolete();
         // After a failure even an empty segment is written, since nothing else shows that the disk is well.

@@ -159,6 +159,20 @@ fn accepted_waits_for_a_standby_that_can_write_and_its_disk_is_freed_afterwards(
 }
 
 #[test]
+fn a_standby_whose_disk_hangs_has_no_promises_once_they_have_committed() {
+    let mut network = Network::new(&[0, 1]);
+    let payments = network.payments(2);
+    network.accept(&payments[..1]);
+    network.worlds[1].disk_hangs = true;
+    network.worlds[0].prove(&payments[1]);
+    network.run(500);
+    assert!(network.worlds[1].figures().has_promises);
+    (payments.iter()).for_each(|it| network.worlds[1].commit_elsewhere(it));
+    network.run(1000);
+    assert!(!network.worlds[1].figures().has_promises);
+}
+
+#[test]
 #[should_panic(expected = "the claim has won")]
 fn a_claim_takes_no_nonce_that_only_two_absent_gateways_know_to_be_promised() {
     let mut network = Network::new(&[0, 1, 2]);

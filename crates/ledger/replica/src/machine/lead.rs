@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use tally_api::pb::LastBlock;
 use tally_consensus::Position;
-use tally_protocol::{Change, Entry, Header, LIFETIME_BLOCKS};
+use tally_protocol::{Change, Directive, Entry, Header, LIFETIME_BLOCKS};
 use tally_timing::RESTART;
 
 use super::{Offer, Output, Replica};
@@ -102,9 +102,12 @@ impl Replica {
             if let Entry::Directive(signed) = entry
                 && signed.directive.officer().is_none()
             {
-                self.has_operators_order = true;
-                self.may_leap |=
-                    (signed.to_amendment()).is_some_and(|it| it.changes.iter().any(is_rulebook));
+                let amendment = signed.to_amendment();
+                // A replica gives these by itself: the register's opening, and a lost order.
+                let is_own = amendment.as_ref().is_some_and(|it| it.expects.number == 0)
+                    || matches!(signed.directive, Directive::Reinstate { .. });
+                self.has_operators_order |= !is_own;
+                self.may_leap |= amendment.is_some_and(|it| it.changes.iter().any(is_rulebook));
             }
         }
     }

@@ -112,18 +112,10 @@ impl restore_server::Restore for Service {
 
     async fn get_backups(&self, request: Request<GetBackupsRequest>) -> Served<StoredBackups> {
         let (asked, restore) = (from_operator(request)?, self.0.clone());
-        let own = Settings::of(&restore.folder)
-            .ok()
-            .and_then(|it| it.location);
-        if (asked.location.as_ref()).is_some_and(|it| Some(it) != own.as_ref()) {
-            return Err(Status::failed_precondition(format!(
-                "its node.toml names another store than {}, which the operator's folder gives it",
-                asked.location()
-            )));
-        }
+        let location = (Settings::of(&restore.folder).ok()).and_then(|it| it.location);
         let backups = spawn_blocking(move || restore.stored_backups(asked.least_chain)).await;
         let backups = backups.map_err(Error::from).flatten();
-        respond(backups.map(|backups| StoredBackups { backups }))
+        respond(backups.map(|backups| StoredBackups { backups, location }))
     }
 
     async fn give_up(&self, request: Request<GiveUpRequest>) -> Served<GiveUpResponse> {

@@ -9,8 +9,12 @@ use tally_recovery::{Holdings, Plan, Reports};
 use super::disks;
 use crate::Operator;
 
-/// Each with a replica whose store has it.
-pub struct Backups(Vec<(u32, StoredBackup)>);
+pub struct Backups {
+    /// Each with a replica whose store has it.
+    stored: Vec<(u32, StoredBackup)>,
+    /// A replica, and the store that the operator's folder gives it but that it does not use.
+    unread: Option<(u32, String)>,
+}
 
 impl Backups {
     /// Ask before the disks are compared, since those of a running network get ahead of their backups.
@@ -18,17 +22,13 @@ impl Backups {
     pub async fn of(operator: &Operator, disks: &Reports, is_forced: bool) -> Result<Self> {
         let least_chain = disks.answers().map(|(_, it)| it.chain).max().unwrap_or(0);
         let ask = async |replica| {
-            let location = store_of(operator, replica);
-            let request = GetBackupsRequest {
-                least_chain,
-                location,
-            };
+            let request = GetBackupsRequest { least_chain };
             let get = disks::call(operator.folder(), replica, async |mut it| {
-                it.get_backups(request.clone()).await
+                it.get_backups(request).await
             });
             (replica, get.await)
         };
-        let mut backups = Vec::new();
+        let (mut backups, mut unread) = (Vec::new(), None);
         let answers = join_all(disks.0.keys().copied().map(ask)).await;
         let is_excused = is_forced
             && answers.iter().any(|it| it.1.is_err())
@@ -39,11 +39,17 @@ impl Backups {
             }
             let stored = answer.context(
                 "a store may hold a backup that is newer than the disks, so nothing was done. Bring \
-                 it back, give each replica its newest node.toml, or add --give-up-backups",
+                 it back, or add --give-up-backups",
             )?;
+            let other =
+                store_of(operator, replica).filter(|it| Some(it) != stored.location.as_ref());
+            unread = unread.or(other.map(|it| (replica, it)));
             backups.extend(stored.backups.into_iter().map(|it| (replica, it)));
         }
-        Ok(Self(backups))
+        Ok(Self {
+            stored: backups,
+            unread,
+        })
     }
 
     /// Every transaction raises a nonce, so a later backup with the same accounts has only empty blocks.
@@ -58,7 +64,7 @@ impl Backups {
                     && backup.account_root != kept.blocks.account_root
             })
         };
-        let lost = self.0.iter().filter(|it| holds_more(&it.1));
+        let lost = self.stored.iter().filter(|it| holds_more(&it.1));
         if let Some((replica, backup)) = lost.max_by_key(|it| (it.1.chain, it.1.height)) {
             let StoredBackup { chain, height, .. } = backup;
             bail!(
@@ -66,6 +72,13 @@ impl Backups {
                  done. Stop replica-{replica}, move its data away, run `tally backup restore --chain \
                  {chain}` on its folder, start it, and run this again. To lose those payments for good, \
                  add --give-up-backups"
+            );
+        }
+        if let Some((replica, store)) = &self.unread {
+            bail!(
+                "replica-{replica}'s node.toml names another store than {store}, which may hold a newer \
+                 backup, so nothing was done. If this copy of the operator's folder is the outdated one, \
+                 use the newest. Otherwise give each replica its newest node.toml, or add --give-up-backups"
             );
         }
         Ok(())

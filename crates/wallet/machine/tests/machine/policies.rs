@@ -305,20 +305,25 @@ fn a_till_claims_and_refunds_until_its_daily_count_and_pays_nobody_else() {
 
 #[test]
 fn an_overdraft_is_refused_if_the_role_has_no_transaction_left_to_void_it() {
-    let mut world = World::new();
-    let ((mut owner, kit), mut terms) = (world.open_shop(), shop());
-    terms.roles.remove(3);
-    (
-        terms.roles[2].daily_transactions,
-        terms.roles[2].daily_amount,
-    ) = (Some(1), None);
-    world.try_order(&mut owner, "count", set(terms)).unwrap();
-    let mut clerk = world.join(&kit, CLERK);
-    world.try_pay(&mut clerk, "pens", 1).unwrap();
-    assert_eq!(
-        world.try_pay(&mut clerk, "van", OPENING_BALANCE),
-        forbidden(Forbidden::RoleTransactions)
-    );
+    for (most, why) in [
+        (Some(CLERKS_LIMIT), Forbidden::RoleAmount),
+        (None, Forbidden::RoleTransactions),
+    ] {
+        let mut world = World::new();
+        let ((mut owner, kit), mut terms) = (world.open_shop(), shop());
+        terms.roles.remove(3);
+        (
+            terms.roles[2].daily_transactions,
+            terms.roles[2].daily_amount,
+        ) = (Some(1), most);
+        world.try_order(&mut owner, "count", set(terms)).unwrap();
+        let mut clerk = world.join(&kit, CLERK);
+        world.try_pay(&mut clerk, "pens", 1).unwrap();
+        assert_eq!(
+            world.try_pay(&mut clerk, "van", OPENING_BALANCE),
+            forbidden(why)
+        );
+    }
 }
 
 #[test]

@@ -219,7 +219,11 @@ impl Book {
             Err(Error::InUse(_)) => return Ok(()),
             lock => lock?,
         };
-        let journal = File::options().read(true).write(true).open(journal)?;
+        let journal = match File::options().read(true).write(true).open(journal) {
+            // Another process has played it back.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+            opened => opened?,
+        };
         let found = Self::as_it_stands(&path, layer)?;
         let by_stamps = || (found.stamp()).is_ok_and(|it| lock.stamp().was_replaced_by(it));
         let by_nonces = journal::is_foreign(&journal, || pages::header(&found.connection).ok());

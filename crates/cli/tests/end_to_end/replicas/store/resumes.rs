@@ -127,3 +127,23 @@ async fn a_resume_takes_neither_a_bare_mount_point_nor_a_former_store_for_one_wi
     let refused = tally(replicas.dir(), "backup resume").await;
     refused.fails_with("names another store");
 }
+
+#[tokio::test]
+async fn a_resume_names_the_backup_in_the_replicas_own_store_though_the_folder_names_another() {
+    let volume = tempfile::tempdir().unwrap();
+    let [store, other] = ["store", "other"].map(|it| volume.path().join(it));
+    fs::create_dir(&store).unwrap();
+    let replicas = Replicas::start_with(settings(Some(text(&store)))).await;
+    let snapshot = Snapshot::of(&replicas);
+    replicas.restart_all().await;
+    replicas.pay_and_back_up().await;
+    replicas.kill_all();
+    snapshot.roll_back("");
+    ALL.iter().for_each(|it| replicas.start_node(*it));
+    replicas
+        .alarm_with(ALL[1], "committed blocks may be lost")
+        .await;
+    replicas.edit_store_settings(|it| it["location"] = text(&other).into());
+    let refused = tally(replicas.dir(), "backup resume --force").await;
+    refused.fails_with("holds payments that the disks lack");
+}
