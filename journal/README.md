@@ -134,6 +134,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Key agreements and signatures, eight at a time](curve-in-lanes.md)
 - [A gateway that is short of cores](short-of-cores.md)
 - ["Accepted" rests on evidence, and never on time](accepted-on-evidence.md)
+- [A standby writes its copies to its disk](standbys-on-disk.md)
 - [A window on reads](read-window.md)
 - [The lines share the pool](lines-share-the-pool.md)
 
@@ -255,6 +256,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Tests that changed after 844fb97e](changed-tests-6.md)
 - [Tests that changed after 8614a585](changed-tests-7.md)
 - [Tests that changed after 07ea9217](changed-tests-8.md)
+- [Tests that changed after 9177c209](changed-tests-9.md)
 - [The verdicts on tests that were eased before 0.5.0](eased-tests.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.md)
 - [Fresh tests of the fixes](fresh-tests/README.md)

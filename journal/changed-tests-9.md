@@ -57,3 +57,8 @@ Neither was seen to fail.
 | `a_resume_over_old_blocks…`, the witnesses' rollback, the shop's lab | Right. Each means to lose what it waives |
 | `accounts_move_to_version_2_in_a_storm…` | As strict. Its six seeds still run, each added one is judged in full, and it fails if 60 meet no refund |
 | The tests of fe2ae320 | Right. They tested only what was undone, and caveat-2 keeps its case |
+
+## What was mended afterwards
+
+The four that are marked as eased were then changed as proposed here: region-3's case, `wind_up`, the test of an overdraft, and `restore_and_resume`. The test of a leader whose gateways are lost now waits for the leap.
+The Rust tests passed. region-3's case was not run again, and nobody else has read these changes.

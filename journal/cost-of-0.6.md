@@ -182,3 +182,17 @@ A page of arrivals now reads the account first, but no fix was timed by itself, 
 ### Not timed
 
 The full-length workloads, the surge with its own `give_up_s` of 120, real proofs, ruled accounts, holds, payrolls, backups, restores and resumes were not timed. Nor was any fault but the kill of the shop's leader, so no replica or mirror was made to fall behind. The shop's CPU and memory were not measured, and all its calls stayed on one machine, where an extra read costs little.
+
+## Standbys that write to disk
+
+Gateways take about 8% more CPU in the surge, and as many payments hear `accepted`. The old program is 9177c209 and the new one 9dfa9e1e, on the same kind of machine and with the same short surge as above.
+They took turns for three runs each. All six were valid and had a clean audit, and every accepted payment committed. The CPUs waited 0.4 to 1.3 s for the host in each. The time until `accepted` was not measured.
+
+| | 9177c209 | 9dfa9e1e |
+|---|---|---|
+| Transactions a second | 5,291; 5,296; 5,312 | 5,328; 5,332; 5,262 |
+| Unpaid, % | 7.95; 8.01; 7.96 | 7.91; 8.01; 8.04 |
+| Ordinary p50, ms | 6,413; 6,404; 6,411 | 6,416; 6,411; 6,424 |
+| Gateways' CPU, s | 56.8; 59.9; 61.8 | 64.6; 62.8; 69.7 |
+| Servers' µs for a transaction | 588; 602; 603 | 651; 610; 688 |
+| Told `accepted` | 73,339; 73,370; 72,801 | 73,179; 73,142; 72,862 |

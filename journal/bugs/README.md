@@ -3,6 +3,7 @@
 One file for each bug that was fixed or tried: who found it, its cause, the fix, the wrong guesses, its test and its cost. Each is named for the test that found it.
 [The known issues](../../docs/known-issues.md) lists those that are still open, and [the journal's index](../README.md#bugs) has the tests and reviews of the fixes.
 
+- accept-1: [A starved gateway accepted connections slowly, even closed ones](accept-1-starved-gateway-accepts-connections-slowly.md)
 - admin-1: [A repeated `replicas move` writes a folder that cannot start](admin-1-repeated-move-keeps-an-unnamed-key.md)
 - admin-2: [After a resume that was cut off, replaced keys proved blocks above the tip](admin-2-cut-off-resume-leaves-replaced-keys-valid.md)
 - admin-3: [A repeated `replace issuer` names the wrong account to freeze](admin-3-repeated-replace-issuer-names-the-wrong-account.md)
@@ -11,11 +12,14 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - admin-6: [A second resume, from a newer backup, voids the proofs of committed blocks](admin-6-second-resume-voids-proofs.md)
 - admin-7: [A cut-off `credential replace replica-N` destroys the spare key](admin-7-cut-off-replace-destroys-the-spare-key.md)
 - admin-8: [A killed `credential issue` cannot be repeated](admin-8-cut-off-issue-cannot-be-repeated.md)
+- alder-1: [After a hole is given up, rebuilt replicas lose every block before it](alder-1-rebuilt-replicas-lose-every-block-before-a-given-up-hole.md)
+- alder-2: [One hung disk stopped a gateway's mailbox reads](alder-2-one-hung-disk-stops-a-gateways-mailbox-reads.md)
 - annal-1: [A passing read error on `high-water` or `last-block` lets a rollback be served](annal-1-passing-error-silences-a-witness.md)
 - anvil-1: [Dates that come back right at a reboot move the chain clock by their old error](anvil-1-dates-that-are-put-right-move-the-chain-clock.md)
 - anvil-2: [A replica with no recent note has no say in an outage](anvil-2-replica-with-no-note-has-no-say.md)
 - anvil-3: [One passing error in listing the log's index sets a sound log aside](anvil-3-passing-error-sets-a-sound-log-aside.md)
 - anvil-4: [A damaged checkpoint is mended only after more blocks, which wait for it](anvil-4-damaged-checkpoint-waits-for-blocks.md)
+- approver-1: [The last approver of an upgrade can stop tills' refunds (open)](approver-1-last-approver-of-an-upgrade-stops-tills-refunds.md)
 - apps-1: [A request with U+FFFD in its memo made a till call its file damaged](apps-1-odd-memo-damages-the-till.md)
 - apps-2: [Steady reads starved a till](apps-2-reads-starve-the-till.md)
 - apps-3: [More connections than `serve` had open files for stopped its wallet](apps-3-many-connections-stop-the-till.md)
@@ -30,9 +34,10 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - apps-12: [A payout with `--again` overrode a later cancel](apps-12-again-payout-overrides-a-later-cancel.md)
 - archive-1: [A replica waits for ever for proofs that no peer has kept](archive-1-replay-waits-for-lost-proofs.md)
 - assay-1: [An old wallet's veto waited behind a payment that new provers refused](assay-1-old-wallets-veto-waits-behind-a-payment-that-new-provers-refuse.md)
-- assay-2: [An heir who has rotated as a member cannot recover the account (open)](assay-2-heir-who-has-rotated-as-a-member-cannot-recover.md)
+- assay-2: [An heir who had rotated as a member could not recover the account](assay-2-heir-who-has-rotated-as-a-member-cannot-recover.md)
 - assay-3: [The upgrade's first step stops old wallets' claims](assay-3-first-step-of-the-upgrade-stops-old-wallets-claims.md)
 - assay-4: [Updated files of 0.5.0 still have policy-3 and policy-16 (open)](assay-4-updated-files-still-have-policy-3-and-policy-16.md)
+- audit-1: [The audit fails for good after old blocks are given up (open)](audit-1-audit-fails-for-good-after-old-blocks-are-given-up.md)
 - backup-1: [A disk from before a loss joined the new chain](backup-1-disk-from-before-a-loss.md)
 - backup-2: [`backup save` said "Saved" without the old blocks, and deleted the good backup](backup-2-save-without-old-blocks.md)
 - backup-3: [A confirmed freeze is missing from the operator's record](backup-3-freeze-forgotten-by-resume.md)
@@ -65,6 +70,16 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - beacon-1: [An accepted payment lost to an earlier rival that a returning gateway had kept](beacon-1-accepted-payment-loses-to-an-earlier-rival-that-a-returning-gateway-kept.md)
 - beacon-2: [A claim took an accepted payment's nonce when gateways restarted seconds apart](beacon-2-claim-takes-an-accepted-payments-nonce-when-gateways-restart-a-few-seconds-apart.md)
 - bench-1: [The benchmark's generator was late after an outage, beside idle cores](bench-1-generator-is-late-after-an-outage.md)
+- birch-1: [A busy till kept an owner with an outside signer from paying or vetoing (open for slow signers)](birch-1-busy-till-keeps-an-owner-with-a-signer-from-paying-or-vetoing.md)
+- birch-2: [A payment that can be taken back never committed if its signer took over 30 s](birch-2-reclaimable-payment-never-commits-if-its-signer-takes-30-s.md)
+- birch-3: [An heir whose device had a signer was told that it was vetoed](birch-3-heir-with-a-signer-is-told-that-its-recovery-was-vetoed.md)
+- birch-4: [A stall across the network's midnight refused holds as `forbidden`](birch-4-stall-over-midnight-refuses-a-hold-as-forbidden.md)
+- birch-5: [After one refusal, a wallet said `declined` for a minute without asking its signer](birch-5-claim-is-declined-for-a-minute-without-asking-the-signer.md)
+- birch-6: [One allowed transaction of a stolen till locked every device out of the account](birch-6-stolen-till-locks-every-device-out-of-the-account-for-good.md)
+- birch-7: [A stolen till gave a payment another date, so a paid request read `open`](birch-7-stolen-till-redates-a-payment-so-a-paid-request-reads-open.md)
+- birch-8: [A stolen `pay` key made an order seem paid whose payee never saw it](birch-8-stolen-clerk-makes-an-order-seem-paid-that-its-payee-never-sees.md)
+- birch-9: [A watching collector claimed its own fee for ever](birch-9-collector-claims-its-own-fee-for-ever.md)
+- blackout-1: [A wallet missed the gaps between several outages](blackout-1-wallet-misses-the-gaps-between-outages.md)
 - bolt-1: [On a slow link, each sync waits for a marked note's block](bolt-1-sync-waits-for-a-marked-notes-block.md)
 - books-1: [After a closing, the repeat of a committed refund says "nothing was refunded", and the manual's next step pays it twice](books-1-repeated-refund-is-refused-after-a-closing.md)
 - books-2: [Requests and withdrawals that a server makes on a backup never reach its partner](books-2-pair-never-shares-requests-made-on-a-backup.md)
@@ -86,6 +101,10 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - books-18: [A pair denies, and cannot cancel, a payment that its former leader then makes](books-18-pair-cannot-cancel-a-payment-of-its-former-leader.md)
 - books-19: [A restored partner is not sent closed requests, so a paid one reads unsettled and a new order reads `paid` for nothing](books-19-restored-partner-is-not-sent-closed-requests.md)
 - books-20: [A program that closes a period as the manual says can drop payments that are in no statement](books-20-program-that-closes-a-period-misses-its-last-payments.md)
+- canal-1: [Giving up old blocks freezes every account that used them (partly open)](canal-1-giving-up-old-blocks-freezes-every-account-that-used-them.md)
+- canal-2: [After a lost store is replaced, no replica makes a backup again (open)](canal-2-after-a-lost-store-is-replaced-no-backup-is-ever-made.md)
+- canal-3: [After a forced resume, wallets cannot pay while the store is down](canal-3-after-a-forced-resume-wallets-cannot-pay-while-the-store-is-down.md)
+- canal-4: [A resume beside an unmounted or a former store loses payments that a backup holds](canal-4-resume-beside-an-unmounted-or-former-store-loses-payments-that-a-backup-holds.md)
 - cancel-1: [A payout that had checked its rows paid a cancelled row that had moved](cancel-1-checked-payout-pays-a-moved-cancelled-row.md)
 - cancel-2: [A cancel was answered before its mark was in the ledger](cancel-2-cancel-answers-before-its-mark.md)
 - cancel-3: [A payout called a row cancelled that another device could pay](cancel-3-payout-calls-an-unvoided-row-cancelled.md)
@@ -95,7 +114,10 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - caveat-4: [Snapshots from before the upgrade serve their old history, and go on when the notary is back](caveat-4-snapshots-from-before-the-upgrade-serve-their-old-history.md)
 - caveat-5: [Two tills give opposite answers about one payment, and `expired` turns into `paid`](caveat-5-two-tills-give-opposite-answers-about-one-request.md)
 - caveat-6: [A new base tier ended a payment that was accepted](caveat-6-new-tier-ends-an-accepted-payment.md)
+- caveat-7: [Another account's cursor from 0.4.0 is accepted, and `watch` skips payments](caveat-7-another-accounts-bare-cursor-skips-payments.md)
+- caveat-8: [A till that may pay nobody can cancel the owner's payroll (open)](caveat-8-till-cancels-the-owners-payroll.md)
 - caveat-9: [A revoked officer's certificate still lifted an account's caps](caveat-9-revoked-officer-lifts-caps-and-fees.md)
+- caveat-10: [A plain account sends the daily cap again and again (open)](caveat-10-plain-account-passes-the-daily-cap.md)
 - caveat-11: [A test payment from a drill moves real money, long after its give-up time](caveat-11-payment-from-a-drill-commits-in-production-after-its-give-up-time.md)
 - caveat-12: [A till's key refunded a sale that the owner had refunded](caveat-12-till-refunds-a-sale-that-the-owner-has-refunded.md)
 - caveat-13: [A role sent twice its daily amount within one day](caveat-13-role-sends-twice-its-daily-amount-in-one-day.md)
@@ -111,9 +133,12 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - caveat-23: [Dates that are 20 minutes off keep a restarted network down, if its notary is on S3](caveat-23-dates-20-minutes-off-keep-a-network-with-a-notary-on-s3-down.md)
 - caveat-24: [After `replicas add`, two keys of five forge a receipt, and `status` says that all is well](caveat-24-two-keys-of-five-forge-a-receipt-after-replicas-add.md)
 - caveat-25: [After a resume with a hole in the old blocks, new wallets never see their payments](caveat-25-resume-from-a-replica-that-lacks-old-blocks-strands-new-payments.md)
+- caveat-26: [`Reinstate` freezes an account again that a later lost order had thawed (open)](caveat-26-reinstate-freezes-an-account-that-was-thawed.md)
 - caveat-27: [One lost call from the owner's phone stopped a till's claims for 15 s](caveat-27-phone-that-loses-a-race-and-leaves-stops-a-tills-claims.md)
 - caveat-28: [A notary's tip that no replica can check keeps a sound network down](caveat-28-notarys-tip-that-no-replica-can-check-stops-the-network.md)
+- caveat-29: [A role at its daily count could not cancel, and the command hung (open in part)](caveat-29-role-at-its-daily-count-cannot-cancel-and-hangs.md)
 - caveat-30: [After a leap, a hold was captured past the expiry that the payer's wallet listed](caveat-30-hold-is-captured-after-its-listed-expiry.md)
+- caveat-31: [A rotation can draw the keys that a stolen device holds (open)](caveat-31-rotation-draws-keys-that-a-stolen-device-holds.md)
 - caveat-32: [A parted pair gives opposite verdicts on one payment, and `paid` later turns into `withdrawn`](caveat-32-parted-pair-gives-opposite-verdicts-and-one-changes.md)
 - caveat-33: [While the notary is down, a rolling restart can stop the whole network](caveat-33-rolling-restart-stops-the-network-while-the-notary-is-down.md)
 - cellar-1: [A silent store stopped reads that needed no store](cellar-1-silent-store-stops-reads-that-need-no-store.md)
@@ -153,6 +178,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - charge-14: [A released hold keeps a period from closing, and the webhook is blamed](charge-14-released-hold-keeps-a-period-from-closing.md)
 - charge-15: [Charges over a cap were refused one at a time, and stopped payments](charge-15-charges-over-a-cap-are-refused-one-at-a-time-and-stop-payments.md)
 - check-1: [An accepted job loses its nonce to an earlier rival that a peer holds unchecked](check-1-accepted-loses-to-an-unchecked-rival.md)
+- check-2: [The independent check fails on the limit of 5 s](check-2-independent-check-fails-on-time.md)
+- claims-1: [Sales wait behind thousands of withdrawals](claims-1-sales-wait-behind-thousands-of-withdrawals.md)
 - clerk-1: [A cancelled row that had moved was paid once its old key had paid another](clerk-1-old-key-uncancels-a-moved-row.md)
 - clerk-2: [A payout's row that had given up could not be cancelled](clerk-2-row-that-gave-up-cannot-be-cancelled.md)
 - clerk-3: [25,000月薪 paid 25](clerk-3-thousands-before-a-month-sign.md)
@@ -174,9 +201,12 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - client-13: [A restored wallet called 1 a full payment of 900](client-13-restored-wallet-passes-an-underpayment.md)
 - client-14: [`--on-device` sent witnesses to the pool in silence](client-14-on-device-sends-witnesses-silently.md)
 - client-15: [A history cursor from before a loss of blocks skipped payments that survived](client-15-history-cursor-across-a-loss.md)
+- closing-1: [A closing passes a stopped webhook, or gives rows a second time](closing-1-closing-passes-a-stopped-webhook-or-repeats-rows.md)
 - cobalt-1: [Witnesses never call added replicas, and a resume undoes a freeze](cobalt-1-witnesses-never-call-added-replicas.md)
-- cobalt-2: [A rollback in the middle of a move of the store is served for a moment (open)](cobalt-2-rollback-in-the-middle-of-a-move-of-the-store-is-served.md)
-- cobalt-3: [A witnessed freeze is dropped with no alarm if its officer has been revoked (open)](cobalt-3-witnessed-freeze-of-a-revoked-officer-is-dropped-with-no-alarm.md)
+- cobalt-2: [A rollback in the middle of a move of the store is served for a moment](cobalt-2-rollback-in-the-middle-of-a-move-of-the-store-is-served.md)
+- cobalt-3: [A witnessed freeze is dropped with no alarm if its officer has been revoked](cobalt-3-witnessed-freeze-of-a-revoked-officer-is-dropped-with-no-alarm.md)
+- cobalt-4: [A snapshot that holds 0.5.0 believes a retired notary (open)](cobalt-4-snapshot-with-0.5.0-believes-a-retired-notary.md)
+- cobalt-5: [A move in which every replica is emptied retires no notary (open)](cobalt-5-move-by-emptying-every-replica-retires-no-notary.md)
 - coda-1: [A gateway with no backlog promises while another's is moving](coda-1-a-gateway-with-no-backlog-still-promises.md)
 - core-1: [One flipped bit in the leader's checkpoint kept every other replica from being rebuilt](core-1-damaged-checkpoint-is-sent.md)
 - core-2: [One replica's wrong date, and then a restart, set the chain clock wrong for good](core-2-one-wrong-date-moves-the-chain-clock.md)
@@ -193,8 +223,11 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - crane-3: [A resume sets aside the only disks that have an old block](crane-3-resume-sets-aside-the-only-old-blocks.md)
 - crush-1: [After a backlog, gateways filled the log with copies of their batches](crush-1-backlog-makes-gateways-fill-the-log-with-copies.md)
 - crush-2: [Three seconds without mirrors stopped payments for good](crush-2-three-seconds-without-mirrors-stop-payments.md)
+- crush-3: [Busy replicas lost their leader again and again](crush-3-reads-cost-busy-replicas-their-leader-again-and-again.md)
+- crush-4: [Refusals crowded out payments at a full gateway, long after the load had fallen](crush-4-refusals-crowd-out-payments-at-a-full-gateway.md)
 - crush-5: [A journal that had filled its disk never freed it](crush-5-journal-that-fills-its-disk-is-never-emptied.md)
 - crush-6: [Gateways fetched a large block again and again](crush-6-gateways-fetch-a-large-block-again-and-again.md)
+- crush-7: [Beside a flood of reads, a short pool made outcomes late](crush-7-flood-of-reads-makes-outcomes-late-after-a-short-pool.md)
 - drill-1: [A rollback to before a resume is served while the leader waits for the date](drill-1-rollback-before-a-resume-is-served.md)
 - drill-2: [A silent disk from before a loss chooses the chain of a restore](drill-2-stale-disk-chooses-the-chain-of-a-restore.md)
 - drill-3: [After whole folders go back to before a removal, nothing names the resume](drill-3-rollback-before-a-removal-names-no-way-out.md)
@@ -202,6 +235,9 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - drill-5: [An upgrade just after an old resume splits the replicas into two chains](drill-5-upgrade-just-after-an-old-resume.md)
 - drill-6: [`replicas move` is refused while the others wait for that replica (open)](drill-6-move-is-refused-at-the-gate.md)
 - drill-7: [No witness was heard after a rollback to before a change of replicas' keys](drill-7-witness-is-deaf-across-a-change-of-keys.md)
+- dune-1: [After a second loss of blocks, a pair disagrees on which statement rows are void](dune-1-after-a-second-loss-a-pair-disagrees-on-which-statement-rows-are-void.md)
+- dune-2: [`join` on an unfinished file succeeded for another account](dune-2-join-on-an-unfinished-file-succeeds-for-another-account.md)
+- dune-3: [The lost cursor of a stopped webhook blocks every closing, and nothing names it](dune-3-lost-cursor-of-a-stopped-webhook-blocks-every-closing.md)
 - ember-1: [Adopt-store leaves the old notary live, and a rollback is served](ember-1-adopt-store-leaves-the-old-notary-live-and-a-rollback-is-served.md)
 - ember-2: [Moving the store back leaves the wrong notary live](ember-2-moving-the-store-back-leaves-the-wrong-notary-live.md)
 - ember-3: [A move to another S3 server retires nothing](ember-3-move-to-another-s3-server-retires-nothing.md)
@@ -210,6 +246,11 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - ember-6: [A revoke that was cut off reads `revoked`, and a resume undoes it](ember-6-revoke-that-was-cut-off-reads-revoked-and-a-resume-undoes-it.md)
 - ember-7: [Status passes beside a dispatcher that is shut out](ember-7-status-passes-beside-a-dispatcher-that-is-shut-out.md)
 - ember-8: [Publish fails in the copy that made the lost charter](ember-8-publish-fails-in-the-copy-that-made-the-lost-charter.md)
+- ember-9: [The operator's folders go on listing revoked dispatchers](ember-9-folders-list-only-revoked-dispatchers.md)
+- ember-10: [A first `replace ticket` that fails leaves a key which `renew` hands out](ember-10-failed-first-ticket-key-is-handed-out.md)
+- ember-11: [`set-store` fails in a copy that lacks an added replica's folder](ember-11-set-store-fails-without-an-added-replicas-folder.md)
+- ember-12: [`adopt-store` says that a replica of 0.5.0 does not answer](ember-12-older-replica-is-called-silent.md)
+- ember-13: [A resume shuts out a rolled-back dispatcher and does not say so](ember-13-resume-shuts-a-dispatcher-out-in-silence.md)
 - ferry-1: [Later long chains passed accepted payments](ferry-1-later-chains-pass-accepted-payments.md)
 - ferry-2: [One wrong date of the operator's, long put right, ends reclaim windows early at a later reboot](ferry-2-one-wrong-date-of-the-operator-is-kept.md)
 - ferry-3: [A payment whose patience was raised was promised on an old quote](ferry-3-raised-patience-is-promised-on-an-old-quote.md)
@@ -226,6 +267,10 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - file-1: [Version 6 of the wallet file was changed in place](file-1-version-6-changed-in-place.md)
 - finale-1: [Naming most replicas splits the chain if they have gone back to 447d41e](finale-1-named-replicas-that-went-back.md)
 - finale-2: [Removing two named replicas of 447d41e out of five stopped sound ones](finale-2-removing-named-replicas-stops-sound-ones.md)
+- fjord-1: [A standby's hung disk keeps `credential revoke officer-N` and `tier base` waiting without end](fjord-1-standbys-hung-disk-keeps-an-officers-revocation-waiting-for-ever.md)
+- fjord-2: [After every machine restarts, one gateway that stays down delays all receipts by 10 s (open)](fjord-2-one-dead-gateway-delays-receipts-10-s-after-a-power-cut.md)
+- fjord-3: [A read that takes about 5 s to cross a slow link is refused every time (open)](fjord-3-read-that-takes-5-s-on-a-slow-link-is-always-refused.md)
+- fjord-4: [With no checkpoint yet, a replica's own first amendment counts as the operator's order, and the clock leaps past accepted payments](fjord-4-replicas-own-first-amendment-counts-as-the-operators-order-and-the-clock-leaps.md)
 - flow-1: [A payment was accepted while a sent ancestor had a rival](flow-1-sent-child-forgets-its-parents-rival.md)
 - flow-2: [A standby kept the descendants of a job that had lost](flow-2-standby-keeps-the-descendants-of-a-lost-job.md)
 - gateway-1: [Any account holder could abort a quiet gateway](gateway-1-late-jobs-abort-the-gateway.md)
@@ -241,6 +286,9 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - gateway-11: [After one kill or restart, the whole pool proved an accepted chain's tail for ever](gateway-11-chain-livelocks-the-pool.md)
 - gateway-12: [A burst passed the limit on bad witnesses](gateway-12-burst-passes-the-limit-on-bad-witnesses.md)
 - gateway-13: [When a queue moved, an account's first payment was put behind its second](gateway-13-first-tap-loses-its-place.md)
+- gorse-1: [A forced resume passes over a healthy store, and loses what its backup holds](gorse-1-forced-resume-passes-over-a-healthy-store-and-loses-what-its-backup-holds.md)
+- gorse-2: [Going back to 0.5.0 after a move of the store reads every disk as lost (open)](gorse-2-going-back-to-0-5-0-after-a-move-reads-every-disk-as-lost.md)
+- gorse-3: [A snapshot from before a replaced store resumes only by giving up the backups (open)](gorse-3-snapshot-from-before-a-replaced-store-resumes-only-by-giving-up-backups.md)
 - grocer-1: [`history --csv` read the passphrase twice](grocer-1-statement-reads-the-passphrase-twice.md)
 - grocer-2: [On a slow link, the statement failed while it waited for a note's block](grocer-2-statement-waits-for-a-block.md)
 - grocer-3: [`pay_request` made a new try under the link's key, not the caller's](grocer-3-pay-request-still-drops-the-key.md)
@@ -252,11 +300,21 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - harbor-4: [A closed payment whose claim is lost is not in `lost_payments`](harbor-4-lost-claim-of-a-closed-payment-is-not-counted.md)
 - harbor-5: [A payroll leaves out a payee with no address whose memo is `Total due`](harbor-5-payroll-drops-a-payee-whose-memo-is-total-due.md)
 - harbor-6: [A file that read a withdrawal under 0.5.0 dates it by its last void](harbor-6-second-void-moves-a-withdrawal-in-a-file-of-0.5.0.md)
-- harbor-7: [The two servers of a pair disagree on `lost_payments`, if only one had read and closed the period (open)](harbor-7-pair-disagrees-on-lost-payments-of-a-closed-period.md)
+- harbor-7: [The two servers of a pair disagree on `lost_payments`, if only one had read and closed the period](harbor-7-pair-disagrees-on-lost-payments-of-a-closed-period.md)
 - harbor-8: [On a pair, a key reads `failed` while its cancel waits, and the payment then commits](harbor-8-key-reads-failed-while-its-cancel-waits.md)
+- health-1: [`/health` failed while the ledger was only slow](health-1-health-fails-while-the-ledger-is-only-slow.md)
+- heron-1: [A claim from a receipt stops a ruled account's other devices while the store is down (open)](heron-1-receipt-claim-stops-other-devices-payments-while-the-store-is-down.md)
+- heron-2: [A lost veto of a frozen account is tried only once, and the vetoed heir takes the money](heron-2-lost-veto-is-not-made-again-after-one-try-expires.md)
+- heron-3: [A stolen `pay` key's monthly hold passes for the owner's order though it is days off (open)](heron-3-stolen-clerks-monthly-hold-is-days-off-what-was-ordered.md)
 - history-1: [Catching up from a peer's checkpoint spoilt the trees of spent notes](history-1-twin-checkpoint-file.md)
 - history-2: [A rolling restart during a backlog dropped accepted payments](history-2-rolling-restart-drops-accepted.md)
+- holds-offline-new-hold-is-not-found.md: [A new hold was `not_found` on a busy machine](holds-offline-new-hold-is-not-found.md)
 - inputs-1: [A search for inputs that make a server panic](inputs-1-search-for-panics.md)
+- ivory-1: [`payout` refuses a payroll that it used to pay (open)](ivory-1-payout-refuses-a-payroll-that-it-can-pay.md)
+- ivory-2: [A long payroll still passes the check of funds, and stops after its first rows (open)](ivory-2-long-payroll-passes-the-check-and-stops-at-the-cap.md)
+- ivory-3: [Of two commands that start together after a crash, one fails with "No such file or directory"](ivory-3-second-command-after-a-crash-finds-no-journal.md)
+- ivory-4: [Two commands that start together play a crashed file's journal into the backup (open)](ivory-4-two-commands-at-once-play-the-journal-into-a-backup.md)
+- ivory-5: [Maple-1 remains for a file of 0.5.0 that the new release has only made requests with (open)](ivory-5-backup-of-a-file-of-0.5.0-is-still-ruined-by-the-journal.md)
 - jolt-1: [An accepted payment lost to a claim that its gateway had taken back](jolt-1-accepted-payment-loses-to-a-claim-that-its-gateway-took-back.md)
 - jolt-2: [A payment was accepted though its nonce was already taken](jolt-2-payment-is-accepted-though-its-nonce-is-already-taken.md)
 - jolt-3: [A leader whose link dropped large packets kept the lead](jolt-3-leader-whose-link-drops-large-packets-stops-every-payment.md)
@@ -277,6 +335,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - keeper-8: [A pair confirms a later expiry as its link fails, and then drops it](keeper-8-pair-drops-a-later-expiry-that-it-confirmed.md)
 - keeper-9: [One capture over the balance cap stopped a busy shop's payments for its whole give-up time](keeper-9-capture-over-the-cap-stops-a-busy-shops-payments.md)
 - keeper-10: [An issuer that kept being paid never built a mint](keeper-10-busy-issuer-cannot-mint.md)
+- keeper-lead-failed-read-is-called-damage.md: [A disk that failed to read was called a damaged wallet](keeper-lead-failed-read-is-called-damage.md)
+- keeper-lead-misspelt-run-charges-the-next-period.md: [A repeat of `mandate collect` under another spelling charged the next period](keeper-lead-misspelt-run-charges-the-next-period.md)
 - keys-1: [Two copies of the operator's folder disagree on certificates](keys-1-certificates-across-two-folders.md)
 - keys-3: [A repeated `credential issue` hands out a revoked key](keys-3-issue-hands-out-a-revoked-folder.md)
 - keys-4: [A restart late in a change of a replica's keys names a dead end](keys-4-late-restart-names-a-dead-end.md)
@@ -310,6 +370,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - ledger-11: [Two replicas of five served their old tip as fresh](ledger-11-stale-tip-during-an-add.md)
 - ledger-12: [Losing two replicas within one step of an addition stopped the chain](ledger-12-add-stalls-with-a-majority-up.md)
 - ledger-13: [A second `replace replica-N` passes the majority guard](ledger-13-majority-guard-passes-a-second-change.md)
+- limit-1: [At its limit, the ledger refuses more and answers later than that of 0.4.0](limit-1-ledger-refuses-more-at-its-limit.md)
 - limping-1: [A follower that was cut from the leader answered](limping-1-cut-follower-answered.md)
 - load-1: [A standby gave back a job that its gateway had dropped](load-1-standby-gives-back-a-job-that-its-gateway-dropped.md)
 - load-2: [After one pause, a dispatcher dropped every payment with a short deadline](load-2-paused-dispatcher-refuses-short-deadlines-for-good.md)
@@ -317,11 +378,11 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - load-4: [A phone that can prove is never sent away from a dead pool](load-4-phone-is-never-told-to-prove.md)
 - locks-1: [`--finish`, `renew` and `replace ticket` refuse wrongly, or miss a node](locks-1-finish-and-renew-refuse-or-miss.md)
 - mailbox-1: [A wallet's only gateway can hide a note from it (open)](mailbox-1-only-gateway-hides-a-note.md)
-- maple-1: [A backup is ruined by the crashed file's journal if only requests were made since (open)](maple-1-backup-is-ruined-by-the-journal-if-only-requests-were-made-since.md)
+- maple-1: [A copy was ruined by the crashed file's journal, if it was newer or only requests had been made since](maple-1-backup-is-ruined-by-the-journal-if-only-requests-were-made-since.md)
 - maple-2: [A late repeat of a run charged the next period, and that period's own run was refused](maple-2-late-repeat-of-a-run-charges-the-next-period.md)
 - maple-3: [Unfinished refunds took memory and writes by the square of their number](maple-3-unfinished-refunds-take-gigabytes-at-the-next-start.md)
-- maple-4: [A hold that is shorter than the way to a block makes the payments behind it fail (open)](maple-4-short-hold-on-a-slow-link-makes-the-payments-behind-it-fail.md)
-- maple-5: [After a lost withdrawal, a pair's two servers judge a payment differently (open)](maple-5-after-a-lost-withdrawal-two-devices-judge-a-payment-differently.md)
+- maple-4: [A hold that was shorter than the way to a block made the payments behind it fail](maple-4-short-hold-on-a-slow-link-makes-the-payments-behind-it-fail.md)
+- maple-5: [After a lost withdrawal, a pair's two servers judge a payment differently](maple-5-after-a-lost-withdrawal-two-devices-judge-a-payment-differently.md)
 - maple-6: [A look-up gave the link of a later expiry that the pair then dropped](maple-6-look-up-gives-the-link-of-a-later-expiry-that-the-pair-drops.md)
 - market-1: [A pool that is down for 10 s fails a shop's `/health`, which blames a sound signer](market-1-slow-pool-fails-health-and-blames-a-sound-signer.md)
 - market-2: [A payroll still silently leaves out a payee whose name looks like a total](market-2-payroll-still-drops-a-payee-called-total-fitness.md)
@@ -372,6 +433,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - operator-14: [Gateways that 447d41e issued or revoked are never published](operator-14-gateways-changed-under-447d41e-are-never-published.md)
 - operator-15: [A replaced dispatcher keeps its links](operator-15-replaced-dispatcher-keeps-its-links.md)
 - outage-1: [A payment that is accepted just as an outage begins can expire in it](outage-1-payment-accepted-as-an-outage-begins-expires-in-it.md)
+- pair-1: [A pair's old file drops a confirmed expiry, or misses a closing](pair-1-old-file-drops-a-confirmed-expiry-or-misses-a-closing.md)
+- pair-2: [A server that leads on a backup drops a confirmed expiry (open)](pair-2-leader-on-a-backup-drops-a-confirmed-expiry.md)
 - payer-1: [After the upgrade, a cut-off payout's rows were called cancelled](payer-1-upgrade-cancels-withdrawn-rows.md)
 - payer-2: [A payroll was refused for a month in its memo](payer-2-month-in-the-memo.md)
 - peak-1: [A claim that falls due gives the whole pool to the chain below it](peak-1-due-claim-lets-its-chain-starve-payments.md)
@@ -384,6 +447,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - phone-4: [Another device paid a cancelled row that had moved](phone-4-other-device-pays-a-cancelled-row.md)
 - phone-5: [The cancel of another key dropped an accepted payment](phone-5-cancel-drops-an-accepted-payment.md)
 - phone-6: [A void got no time for the pool's quote](phone-6-cancel-ignores-the-quote.md)
+- pings-1: [An overload of listeners' pings does not end](pings-1-listeners-alone-overload-a-starved-gateway.md)
 - pocket-1: [A cancel that answered `unknown` never ended, and each command voided the key again](pocket-1-cancel-never-ends-and-each-command-voids-the-key-again.md)
 - pocket-2: [A sound backup was ruined by the journal of the upgraded or restored file that it replaced](pocket-2-backup-is-ruined-by-the-journal-of-the-file-that-it-replaces.md)
 - pocket-3: [A list, a dated request or a new try committed long after its give-up time](pocket-3-payment-commits-long-after-its-give-up-time.md)
@@ -404,6 +468,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - policy-5: [One note over the cap stopped a server's claims and reclaims](policy-5-one-large-note-stops-a-servers-claims-and-reclaims.md)
 - policy-6: [Under a balance cap, a cancel left a new account unable to claim](policy-6-a-cancel-locks-a-new-account-under-a-balance-cap.md)
 - policy-7: [`spendable` ignored the tier, and kept to a cap that had been lifted](policy-7-spendable-ignores-the-tier.md)
+- policy-8: [One approval voided a proposal while money was short](policy-8-one-approval-voids-a-proposal-while-money-is-short.md)
 - policy-9: [`rotate --signer` moves the HSM's power into the wallet's file](policy-9-rotate-moves-the-hsms-power-into-the-file.md)
 - policy-10: [A restored wallet writes a key box that nobody can use](policy-10-restored-wallet-writes-a-key-box-that-nobody-can-use.md)
 - policy-11: [A ruled account paid one key at every repeat, and then called it failed](policy-11-ruled-account-pays-one-key-again-and-calls-it-failed.md)
@@ -454,6 +519,9 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - record-13: [Four answers that broke the gateway's own rules](record-13-accepted-and-refused-untruly.md)
 - record-14: [Replacing the TLS authority failed a second of reads](record-14-new-tls-authority-fails-reads.md)
 - region-1: [A returning dispatcher takes every prover](region-1-a-returning-dispatcher-takes-every-prover.md)
+- region-3: [A gateway whose link is full sheds nothing](region-3-gateway-with-a-full-link-sheds-nothing.md)
+- region-4: [With many gateways, a flight from the mirrors does not end](region-4-feeds-of-many-gateways-keep-the-mirrors-behind.md)
+- region-5: [A starved gateway wavered before it sent its wallets away](region-5-starved-gateway-wavers.md)
 - relapse-1: [With a short time-out, a phone whose larger requests were lost never tried a session](relapse-1-short-timeout-keeps-a-phone-from-ever-trying-a-session.md)
 - relapse-2: [An idle pool did not accept most of a chain with one deadline](relapse-2-chain-with-one-deadline-is-not-accepted.md)
 - relic-1: [A move beside a waiting replica of 71001ba makes two majorities](relic-1-early-move-beside-an-old-replica.md)
@@ -485,6 +553,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - rescue-12: [A lost base tier comes back over a newer one, at an unrelated command](rescue-12-an-older-lost-tier-overrules-a-newer-one.md)
 - rescue-13: [A drill from the running replicas' store fails if its restores outlast seven backups](rescue-13-a-drill-from-a-live-store-fails-once-its-backup-is-pruned.md)
 - rescue-14: [A freeze or ceiling that the leader puts back is shown as in force, but stops nothing](rescue-14-a-reinstated-freeze-is-listed-but-not-enforced.md)
+- restart-1: [A voided order is called cancelled after a restart (open)](restart-1-voided-order-is-called-cancelled.md)
 - return-1: [A returning dispatcher promises new payments before its backlog has come](return-1-a-returning-dispatcher-promises-before-its-backlog-comes.md)
 - revive-1: [Rolled-back replicas serve while the leader waits for the operator's date](revive-1-rollback-served-during-the-wait-for-the-date.md)
 - revive-2: [After a rollback to busy snapshots, the resume refuses a newer backup](revive-2-resume-refuses-a-backup-after-busy-snapshots.md)
@@ -515,6 +584,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - seeds-2: [A rebuilt disk kept the terms of its lost history, and a resume dropped a payment](seeds-2-a-rebuilt-disk-keeps-the-terms-of-its-lost-history.md)
 - seeds-3: [One excluded replica took sound ones along](seeds-3-one-excluded-replica-takes-sound-ones-along.md)
 - seeds-4: [After a rollback to before a removal, the alarm asked for a resume that was refused](seeds-4-the-alarm-asks-for-a-resume-that-is-refused.md)
+- seeds-5: [A disk of another history can serve once a peer's checkpoint covers its blocks](seeds-5-a-disk-of-another-history-serves-after-a-peers-checkpoint.md)
 - sentry-1: [An old notary that is unmounted counts as retired, with no alarm, and a rollback is served](sentry-1-old-notary-that-is-unmounted-is-never-retired-and-a-rollback-is-served.md)
 - sentry-2: [One start with an old node.toml retires the live notary](sentry-2-one-start-with-an-old-node-toml-retires-the-live-notary.md)
 - sentry-3: [After a gateway shows a rollback, the later disks do not go on (open)](sentry-3-later-disks-that-are-put-back-do-not-serve.md)
@@ -536,6 +606,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - shop-9: [Overdrafts made a batch's affordable payments give up](shop-9-overdrafts-starve-a-batch.md)
 - shop-10: [Another account's cursor is accepted](shop-10-another-accounts-cursor.md)
 - shop-11: [`receipt` printed a lost payment's receipt](shop-11-receipt-of-a-lost-payment.md)
+- starved-1: [On a busy machine, a gateway did not serve for 6.9 s](starved-1-gateway-did-not-serve-for-7-s.md)
 - steward-1: [A prover whose new key is revoked keeps taking jobs](steward-1-revoked-prover-keeps-taking-jobs.md)
 - steward-2: [A stale copy hands out old keys, or leaves nodes out](steward-2-a-stale-copy-hands-out-old-keys.md)
 - steward-6: [A drill that changes no key still signs a charter](steward-6-a-drills-resume-signs-a-charter.md)
@@ -615,7 +686,13 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - trail-28: [Saving a rolled-back replica that waits for a resume deletes older backups](trail-28-save-of-a-replica-that-waits-for-a-resume-deletes-older-backups.md)
 - trail-29: [A replica that dies just after `replicas add` can be neither removed nor moved](trail-29-replica-that-dies-just-after-replicas-add-can-be-neither-removed-nor-moved.md)
 - trail-30: [A slow notary refuses every unfreeze, and raises no alarm](trail-30-slow-notary-refuses-every-unfreeze-and-raises-no-alarm.md)
+- trail-31: [An heir's server could not recover an account that had rotated since its first try](trail-31-heirs-server-can-never-recover-an-account-that-has-rotated-since-its-first-try.md)
+- trail-32: [A fully approved proposal over the daily amount needed approval for ever](trail-32-fully-approved-proposal-over-a-daily-amount-needs-approval-for-ever.md)
+- trail-33: [`tier add` said `committed` for a certificate that no longer counted](trail-33-tier-add-says-committed-for-a-certificate-that-does-not-count.md)
+- trail-34: [A later certificate was refused as older](trail-34-later-tier-certificate-is-refused-as-older.md)
+- trail-35: [An account that had used its 255 rotations could not be recovered](trail-35-account-that-has-used-its-rotations-cannot-be-recovered.md)
 - turns-1: [A payment waited over 3 s before it was even built](turns-1-payment-waits-seconds-to-be-built.md)
+- turns-2: [A claim puts off a payment's turn (open)](turns-2-claim-puts-off-a-payments-turn.md)
 - twins-1: [A job hears `accepted` while its own gateway holds the rival that beats it](twins-1-accepted-beside-a-later-unchecked-rival.md)
 - twins-2: [A payment on many claims hears `accepted` before the pool has spaced them out](twins-2-payment-on-claims-is-accepted-before-their-quotes.md)
 - twins-3: [Accepted twins are charged apart again after their dispatcher is killed](twins-3-twins-part-again-when-their-dispatcher-dies.md)
@@ -649,3 +726,4 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - walnut-5: [A device redoes a removal that its owner had since undone](walnut-5-device-redoes-a-removal-that-its-owner-had-undone.md)
 - warden-1: [`--finish` after a cut-off first step, and stolen nodes that lie](warden-1-finish-and-stolen-nodes.md)
 - watch-1: [A watcher passed over a note that came before its rotation](watch-1-note-before-its-rotation.md)
+- withdraw-1: [A new account whose only note is over its cap cannot withdraw a request (open)](withdraw-1-new-account-over-its-cap-cannot-withdraw.md)

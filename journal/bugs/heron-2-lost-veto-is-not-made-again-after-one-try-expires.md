@@ -1,0 +1,21 @@
+# heron-2: a lost veto of a frozen account is tried only once, and the vetoed heir takes the money
+
+**Found by** a model that tested the fixes to ruled accounts' records. Its report comes first.
+
+**Rank 1**, but narrow. It is a gap in 21251864 (caveat-2), and no regression: 9177c209 has no code to veto again (not run there).
+
+**Promise.** policies (Limits): "A governing device that had seen the veto makes it again when it is next online, if the heir has not been quicker." PO17.
+
+**Steps.** A veto is lost with its block. The operator freezes the account, as the fix's own test does. The owner runs `watch` while the provers are away for longer than its give-up time (5 s here, 120 s by default). The provers return, and `watch` runs for 20 s more on a sound network. It is stopped, the account is thawed, and the heir's `recover finish` commits. The heir pays out all 20.
+
+**Seen.** In 2 of 2 runs the recovery stayed pending; the second went on to the thaw. With `--control` (provers stay) the heir gets `vetoed`. Without the freeze it is right, by luck: the void of the expired key is itself a veto.
+
+**Cause** (read). The veto is an ordinary order with `give_up_after`. When it expires, only its void is left, and a void does not pass a freeze ("the operator has frozen this account"). Nothing orders another: `RecoveryPending` is told once for each recovery (`told_of`), and `veto_again` does nothing while the doomed veto counts as `unfinished_veto()`.
+
+**Fix, suggested.** Give this veto no give-up time, or order a new one whenever the last is doomed and `has_lost_a_veto()` still holds. A signer that declines it once probably ends the same way (not run).
+
+**Later.** Two more runs gave the heir the money. In one the owner also ran `balance` in a new process before the thaw, which did not help.
+
+## The fix
+
+A veto that has expired no longer counts as under way, and each expiry makes the wallet look again. No give-up time was the other option, but a command could then wait for ever on a hung signer. `a_frozen_accounts_lost_veto_is_tried_again_after_it_has_expired` tests it, and the script then found the product right.
