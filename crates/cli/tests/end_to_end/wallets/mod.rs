@@ -35,6 +35,7 @@ mod refunds;
 mod refused_roles;
 mod resumed;
 mod rulebooks;
+mod safeguards;
 mod served_jobs;
 mod serving;
 mod slow_links;
