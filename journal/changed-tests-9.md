@@ -64,4 +64,4 @@ The four that are marked as eased were then changed as proposed here: region-3's
 The Rust tests passed. region-3's case was not run again, and nobody else has read these changes.
 
 `wallets/safeguards.rs` was in no build from 54791795 on, since undoing fe2ae320 also took out the line that names it. So the test of a frozen account's veto did not run at 9177c209, and the test of a lost veto had never run when its fix landed.
-Counting the tests that a filter chose showed that. The line is back, and both pass. No other file of tests is left out.
+Counting the tests that a filter chose showed that. The line is back, and both pass. No other file of tests is left out. The test that came with the attempt at heron-2 failed, and went out with that attempt.

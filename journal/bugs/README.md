@@ -304,7 +304,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - harbor-8: [On a pair, a key reads `failed` while its cancel waits, and the payment then commits](harbor-8-key-reads-failed-while-its-cancel-waits.md)
 - health-1: [`/health` failed while the ledger was only slow](health-1-health-fails-while-the-ledger-is-only-slow.md)
 - heron-1: [A claim from a receipt stops a ruled account's other devices while the store is down (open)](heron-1-receipt-claim-stops-other-devices-payments-while-the-store-is-down.md)
-- heron-2: [A lost veto of a frozen account is tried only once, and the vetoed heir takes the money](heron-2-lost-veto-is-not-made-again-after-one-try-expires.md)
+- heron-2: [A lost veto of a frozen account is tried only once, and the vetoed heir takes the money (open)](heron-2-lost-veto-is-not-made-again-after-one-try-expires.md)
 - heron-3: [A stolen `pay` key's monthly hold passes for the owner's order though it is days off (open)](heron-3-stolen-clerks-monthly-hold-is-days-off-what-was-ordered.md)
 - history-1: [Catching up from a peer's checkpoint spoilt the trees of spent notes](history-1-twin-checkpoint-file.md)
 - history-2: [A rolling restart during a backlog dropped accepted payments](history-2-rolling-restart-drops-accepted.md)

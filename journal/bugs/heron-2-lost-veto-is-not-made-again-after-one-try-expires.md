@@ -1,4 +1,4 @@
-# heron-2: a lost veto of a frozen account is tried only once, and the vetoed heir takes the money
+# heron-2: a lost veto of a frozen account is tried only once, and the vetoed heir takes the money (open)
 
 **Found by** a model that tested the fixes to ruled accounts' records. Its report comes first.
 
@@ -16,6 +16,10 @@
 
 **Later.** Two more runs gave the heir the money. In one the owner also ran `balance` in a new process before the thaw, which did not help.
 
-## The fix
+## An attempt, 67f5af36, which was undone
 
-A veto that has expired no longer counts as under way, and each expiry makes the wallet look again. No give-up time was the other option, but a command could then wait for ever on a hung signer. `a_frozen_accounts_lost_veto_is_tried_again_after_it_has_expired` tests it, and the script then found the product right.
+A veto that had expired no longer counted as under way, and each expiry made the wallet look again. The script, which keeps `watch` running, then found the product right.
+But a new test failed. It let the veto expire in one `balance`, brought the prover back, and ran `balance` again and again, and the recovery stayed pending. The cause was not traced, so the attempt stayed out.
+A guess is that the loaded veto does not yet count as stopped when a new process hears of the recovery. That commit has the test.
+
+No give-up time was the other option, but a command could then wait for ever on a hung signer. [The known issues](../../docs/known-issues.md) lead to the test.

@@ -1,10 +1,8 @@
 //! A veto, a removed key and a rotation keep a thief out, whatever the operator does meanwhile.
 
 use serde_json::json;
-use tally_node::Role;
 
 use super::{Person, Town};
-use crate::harness::eventually;
 
 impl Town {
     /// Gives the owner a guardian, who starts a recovery. Returns the heir.
@@ -82,25 +80,4 @@ async fn a_lost_veto_is_made_again_even_on_a_frozen_account() {
     }
     let finish = families[0].0.answer_to_phrase(&["recover", "finish"]).await;
     assert_eq!(finish["code"], "vetoed");
-}
-
-#[tokio::test]
-async fn a_frozen_accounts_lost_veto_is_tried_again_after_it_has_expired() {
-    let (town, bank) = Town::start_with(|shape, _| shape.provers = 1).await;
-    let owner = town.funded(&bank, "owner", 100).await;
-    town.start_a_recovery(&owner).await;
-    town.back_up().await;
-    owner.json(&["recover", "veto"]).await;
-    town.lose_every_disk().await;
-    let freeze = ["control", "freeze", &owner.address];
-    town.network.tally(&freeze).await.success();
-    let prover = town.network.nodes_of(Role::Prover)[0];
-    town.network.kill(prover);
-    owner.run(&["--give-up=2", "--timeout=5", "balance"]).await;
-    town.network.start(prover).unwrap();
-    let is_vetoed = async || {
-        owner.run(&["balance"]).await;
-        (owner.json(&["policy", "show"]).await["recovery"].is_null()).then_some(())
-    };
-    eventually("the recovery is vetoed", is_vetoed).await;
 }

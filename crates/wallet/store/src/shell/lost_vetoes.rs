@@ -24,12 +24,11 @@ impl OpenWallet {
 
 impl Driver {
     fn unfinished_veto(&self) -> Option<Key> {
-        let is_live = |it: &&Order| it.action == VETO && self.wallet.stopped_by(&it.key).is_none();
-        let veto = self.wallet.unfinished().find(is_live);
+        let veto = self.wallet.unfinished().find(|it| it.action == VETO);
         veto.map(|it| it.key.clone())
     }
 
-    /// Call it when the wallet has read the account, and found a recovery pending or an order expired.
+    /// Call it when the wallet has read the account, and found a recovery pending.
     pub(super) fn veto_again(&mut self) -> Result<(), Error> {
         if !self.wallet.has_lost_a_veto() || self.unfinished_veto().is_some() {
             return Ok(());

@@ -48,7 +48,6 @@ impl Driver {
                 let void_at = self.wallet.voids_wait_until().unwrap_or(now);
                 self.waiters
                     .expired(now, &key, void_at.saturating_add(self.patience));
-                self.soon(|it| _ = it.veto_again());
             }
             // A capture, a release or a cancel is an order, and no part of a claim.
             Event::NoteConsumed { note, transaction } if is_captured(&note, &transaction) => {}
