@@ -1,11 +1,16 @@
 //! Resumes that have more to do than to record a loss.
 
+use futures::future::join_all;
+use tally_api::pb::{GetDiskRequest, Loss, restore_client::RestoreClient};
 use tally_cluster::Operator;
 use tally_node::{ClientFile, Peer};
+use tally_recovery::{Phase, Report};
+use tokio::net::TcpListener;
+use tonic::{Code, transport::Channel};
 
 use super::register::{lose, tally};
 use crate::{
-    harness::{Network, copy_of_operator, settle},
+    harness::{Network, copy_of_operator, eventually, settle},
     replicas::rollbacks::wait_until_notarized,
 };
 
@@ -27,6 +32,62 @@ async fn two_resumes_at_once_both_end_with_the_network_serving() {
     let resume = async |dir| tally(dir, "backup resume --force --give-up-backups").await;
     let (first, second) = tokio::join!(resume(network.dir()), resume(copy.path()));
     _ = (first.success(), second.success());
+    tally(network.dir(), "status --wait 120").await.success();
+}
+
+fn restore_client(network: &Network, replica: u32) -> RestoreClient<Channel> {
+    let folder = network.operator().folder();
+    let address = &folder.config.replicas[replica as usize];
+    RestoreClient::new(folder.tls.channel(Peer::replica(replica), address).unwrap())
+}
+
+async fn report_of(replica: &RestoreClient<Channel>) -> Option<Report> {
+    let disk = replica.clone().get_disk(GetDiskRequest::default()).await;
+    Some(Report::from(&disk.ok()?.into_inner()))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_that_began_before_any_replica_answered_gives_way_to_a_later_one() {
+    let network = Network::start().await;
+    let (copy, nodes) = (copy_of_operator(network.dir()), network.nodes());
+    lose_some_blocks(&network).await;
+    network.kill_all();
+    let resume = async |dir| tally(dir, "backup resume --force --give-up-backups").await;
+    // The first resume's call is taken and dropped, so it has surely found them silent.
+    let address = &network.operator().folder().config.replicas[0];
+    let listener = TcpListener::bind(address).await.unwrap();
+    let overtake = async {
+        drop((listener.accept().await.unwrap(), listener));
+        nodes.iter().for_each(|it| network.start(*it).unwrap());
+        let client = restore_client(&network, 0);
+        let has_begun =
+            async || (report_of(&client).await).filter(|it| it.resume_ms().unwrap_or(it.chain) > 0);
+        eventually("the first resume stops the replicas", has_begun).await;
+        resume(copy.path()).await
+    };
+    let (first, second) = tokio::join!(resume(network.dir()), overtake);
+    _ = (first.success(), second.success());
+    tally(network.dir(), "status --wait 120").await.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_one_resume_restarts_does_not_refuse_another() {
+    let network = Network::start().await;
+    let client = restore_client(&network, 2);
+    let stop = Loss {
+        time_ms: tally_timing::unix_ms(),
+        members: 0b111,
+        is_undecided: true,
+        ..Loss::default()
+    };
+    // All but the first find it closing its log.
+    let stops = (0..8).map(async |_| client.clone().announce(stop.clone()).await);
+    for status in join_all(stops).await.into_iter().filter_map(Result::err) {
+        assert_ne!(status.code(), Code::FailedPrecondition, "{status}");
+    }
+    let report = eventually("it answers again", async || report_of(&client).await).await;
+    assert_eq!(report.phase, Phase::Stopped { at: stop.time_ms });
+    tally(network.dir(), "backup resume").await.success();
     tally(network.dir(), "status --wait 120").await.success();
 }
 

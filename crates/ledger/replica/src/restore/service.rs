@@ -1,6 +1,6 @@
 //! The `Restore` service, which the other replicas and the operator call.
 
-use std::{fmt::Display, io, sync::Arc, time::Instant};
+use std::{io, sync::Arc, time::Instant};
 
 use anyhow::{Error, Result, ensure};
 use tally_api::{
@@ -24,7 +24,7 @@ use tally_timing::SLOWEST_ANSWER;
 use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 
-use super::Restore;
+use super::{Restore, StartOver, Step};
 
 const ORDERS_PER_PAGE: usize = 1024;
 
@@ -76,8 +76,15 @@ fn from_operator<T>(request: Request<T>) -> Result<T, Status> {
     Ok(request.into_inner())
 }
 
-fn respond<T>(answer: Result<T, impl Display>) -> Served<T> {
-    (answer.map(Response::new)).map_err(|error| Status::failed_precondition(format!("{error:#}")))
+/// A refusal is final, whereas the next process answers a call that meets a restart.
+fn respond<T>(answer: Result<T>) -> Served<T> {
+    answer.map(Response::new).map_err(|error| {
+        let why = format!("{error:#}");
+        match error.is::<StartOver>() {
+            true => Status::unavailable(why),
+            false => Status::failed_precondition(why),
+        }
+    })
 }
 
 #[tonic::async_trait]
@@ -85,7 +92,12 @@ impl restore_server::Restore for Service {
     async fn get_disk(&self, request: Request<GetDiskRequest>) -> Served<Disk> {
         // A false one changes nothing.
         _ = adopt_charter(self.0.folder.keyring(), &request.get_ref().charter);
-        Ok(self.0.describe().into())
+        // A stop shows only once the log is closed, so until then the disk would seem to have none.
+        let disk = self.0.describe();
+        if self.0.shown.borrow().step == Step::Restarting {
+            return respond(Err(StartOver.into()));
+        }
+        Ok(disk.into())
     }
 
     async fn read_notary(&self, _: Request<ReadNotaryRequest>) -> Served<NotaryHead> {
@@ -94,7 +106,8 @@ impl restore_server::Restore for Service {
 
     async fn meet(&self, request: Request<MeetRequest>) -> Served<MeetResponse> {
         from_operator(request)?;
-        respond(self.0.meet_peers().await.map(|()| MeetResponse {}))
+        let met = self.0.meet_peers().await.map_err(Error::msg);
+        respond(met.map(|()| MeetResponse {}))
     }
 
     async fn begin(&self, request: Request<BeginRequest>) -> Served<Disk> {
@@ -164,6 +177,6 @@ impl restore_server::Restore for Service {
             }
             Ok(NotarizedOrders { orders })
         });
-        respond(page.await)
+        respond(page.await.map_err(Error::msg))
     }
 }

@@ -121,6 +121,7 @@ impl Operator {
             "a key of genesis or the charter cannot be revoked, so nothing was done: see `tally \
              credential replace`"
         );
+        (self.authority()).context("a resume needs the operator's folder, so nothing was done")?;
         let resume = async || self.resume_once(others, waived).await;
         let replaced = self.among_rivals(resume).await?;
         let mut given_up = self.read_file::<Record>(RECORD)?.given_up;
@@ -134,7 +135,6 @@ impl Operator {
     /// Returns a bit for each replica whose disk it has replaced.
     async fn resume_once(&self, others: &[PublicKey], waived: Waived) -> Result<u32> {
         let (folder, is_forced) = (self.folder(), waived.notary);
-        (self.authority()).context("a resume needs the operator's folder, so nothing was done")?;
         let disks = self.ask_every_replica().await?;
         for (replica, disk) in disks::describe_members(folder).await {
             ensure!(

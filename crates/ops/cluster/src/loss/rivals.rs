@@ -29,7 +29,7 @@ impl Operator {
         resume: impl AsyncFn() -> Result<T>,
     ) -> Result<T> {
         let folder = self.folder();
-        let first = disks::ask_members(folder).await;
+        let first = self.ask_every_replica().await?;
         let first_ms = first.answers().map(|(_, it)| loss_ms(it)).max();
         let first_chain = first.answers().map(|(_, it)| it.chain).max();
         let has_resumed = async || {
@@ -39,7 +39,7 @@ impl Operator {
         };
         for _ in 1..ATTEMPTS {
             let error = match resume().await {
-                Err(error) if first_ms.is_some() => error,
+                Err(error) => error,
                 ended => return ended,
             };
             let Record {
