@@ -9,7 +9,8 @@ use tally_proof::Effort;
 use tally_protocol::{ChainTime, Grant, Hash, LIFETIME_BLOCKS, Namespace, NeverReason, encode};
 
 use crate::{
-    harness::{Network, eventually, never, settle},
+    harness::{Network, copy_of_operator, eventually, never, settle},
+    key_changes::register::tally,
     replicas::rollbacks::{Snapshot, wait_until_notarized},
 };
 
@@ -114,6 +115,34 @@ async fn a_leader_whose_gateways_are_all_lost_raises_an_alarm_and_leaps_when_one
         (network.status(leader.node).await.ok()).filter(|it| it.details["clock_leaps"] == 1)
     };
     eventually("it leaps", leaps).await;
+}
+
+#[tokio::test]
+async fn a_freeze_that_is_ordered_before_any_new_block_outranks_a_lost_thaw() {
+    let network = Network::start().await;
+    let (account, copy) = (network.account().id(), copy_of_operator(network.dir()));
+    let give = async |dir, order| {
+        _ = tally(dir, &format!("control {order} {account}"))
+            .await
+            .success()
+    };
+    network.wait_for_height(LIFETIME_BLOCKS + 10).await;
+    let snapshot = Snapshot::of(&network);
+    network.start_all().await.unwrap();
+    give(network.dir(), "freeze").await;
+    give(network.dir(), "unfreeze").await;
+    network.kill_all();
+    snapshot.roll_back_unnoticed();
+    // With no gateway and no uptimes, the leader makes no block until it has an order.
+    for replica in network.nodes_of(Role::Replica) {
+        _ = fs::remove_file(network.folder_path(replica).join("chain-clock"));
+        network.start(replica).unwrap();
+    }
+    give(copy.path(), "freeze").await;
+    let resume = "backup resume --force --give-up-backups";
+    tally(network.dir(), resume).await.success();
+    let rules = network.operator().rules(&[]).await.unwrap();
+    assert_eq!(rules.frozen, account.0[..]);
 }
 
 #[tokio::test]

@@ -19,8 +19,9 @@ pub struct Snapshot {
     /// These three are from the replica's newest header.
     pub height: u64,
     pub chain: u64,
-    pub time_ms: u64,
     pub clock_ms: u64,
+    /// The replicas' present date. After a rollback the header's may be older than a lost amendment.
+    pub time_ms: u64,
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -11,6 +11,7 @@ use tally_api::pb::{
 use tally_archive::Archive;
 use tally_node::Role;
 use tally_protocol::{AccountId, Revision, decode, encode};
+use tally_timing::unix_ms;
 use tonic::{Request, Response, Status};
 
 use crate::{driver::Driver, register::Registrar};
@@ -47,7 +48,7 @@ impl Authority for Service {
             height: header.height,
             restored_ms: header.restored_ms,
             clock_ms: header.clock_ms,
-            time_ms: header.time_ms,
+            time_ms: (self.0).tell(|it, now| it.agreed_ms(now, unix_ms())),
         }))
     }
 

@@ -136,6 +136,11 @@ impl Replica {
         }
     }
 
+    /// The date that a block would have if it closed now. `date_ms` is this machine's.
+    pub fn agreed_ms(&self, now: Duration, date_ms: u64) -> u64 {
+        (self.health.clocks).agreed_ms(now, date_ms, self.timeline.date_ms())
+    }
+
     /// What the chain clock reads now, by this replica's note from before its start.
     pub fn handle_reckoning(&mut self, now: Duration, reckoning: Reckoning) {
         self.health.clocks.handle_reckoning(now, reckoning);
