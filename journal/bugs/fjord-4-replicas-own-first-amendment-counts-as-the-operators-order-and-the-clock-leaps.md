@@ -16,4 +16,4 @@ A test on a young network may therefore leap for this reason, and not for the on
 
 ## The fix
 
-The register's opening and a reinstated order no longer count as the operator's. The script then found the product right in four runs of four. No test in CI is known to fail without it. An order that the operator gives before the alarm still counts once the alarm is due.
+The register's opening and a reinstated order no longer count as the operator's. The script then found the product right in four runs of four. `only_the_operators_own_order_ends_the_wait_for_a_gateway`, in the replica's `leading.rs`, runs in virtual time. Without the fix, either order made the leader leap after 10.1 s. An order that the operator gives before the alarm still counts once the alarm is due.
