@@ -10,8 +10,9 @@
 
 **Wrong guesses.** For 791, the list of extensions under way seemed to tell the confirmed ones. But a first request that was never answered is not in it, and would have reopened an expired one. For 1516, a whole new pass at each meeting would have done, at the price of sending every request again.
 
-**What is left.** How far the partner has come is saved once a second, so an expiry that was confirmed in the last second before both servers stopped counts as unconfirmed ([pair-2](pair-2-leader-on-a-backup-drops-a-confirmed-expiry.md)). And a server that leads on a backup may say `expired` before its partner is back, as [any separate device](caveat-5-two-tills-give-opposite-answers-about-one-request.md) may.
+**What is left.** How far the partner has come is saved once a second, so an expiry that was confirmed in the last second before both servers stopped counted as unconfirmed, until a later fix ([pair-2](pair-2-leader-on-a-backup-drops-a-confirmed-expiry.md)). And a server that leads on a backup may say `expired` before its partner is back, as [any separate device](caveat-5-two-tills-give-opposite-answers-about-one-request.md) may.
 Of 4,000 seeds, 1404 and 2882 still fail. In both the test's leader renews a request while its partner is away, which a real server refuses, and they pass once the test refuses that too. CI keeps the harsher workload.
+Traces bore that out. In each, the request that reads `expired` was renewed and answered while the two were parted, and the file that had the renewal then met an old one. Both seeds are now in the run that renews as a server does.
 
 **Test.** Those seeds, in `no_final_answer_of_a_pair_changes_and_each_row_is_in_one_statement`.
 

@@ -242,8 +242,8 @@ pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> Js
         // A partner that is away would call it expired. A repeat after a take-over still needs its link.
         match pair.check_is_not_parted().await {
             Ok(()) => {
-                api.wallet.set_extending(&id, Some(first)).await?;
-                extended_in = Some((pair, id));
+                api.wallet.begin_extension(&id, first).await?;
+                extended_in = Some(pair);
             }
             Err(parted) if first.has_expired_by(unix_time().as_millis() as u64) => {
                 return Err(parted.into());
@@ -254,9 +254,9 @@ pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> Js
     let request = api
         .change_request(|| api.wallet.remember_request(request.clone()))
         .await?;
-    if let Some((pair, id)) = extended_in {
+    if let Some(pair) = extended_in {
         pair.check_is_not_parted().await?;
-        api.wallet.set_extending(&id, None).await?;
+        api.wallet.end_extension(request.clone()).await?;
     }
     Ok(Json(request_json(&request)))
 }

@@ -221,7 +221,7 @@ async fn a_later_expiry_that_the_partner_may_lack_is_not_confirmed_by_a_repeat()
         .await
         .unwrap();
     let first = link.parse::<PaymentRequest>().unwrap().terms();
-    wallet.set_extending("tea", Some(first)).await.unwrap();
+    wallet.begin_extension("tea", first).await.unwrap();
     wallet.close().await;
     request("1800").await;
 

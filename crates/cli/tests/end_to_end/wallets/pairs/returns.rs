@@ -49,6 +49,37 @@ async fn a_withdrawal_that_a_killed_leader_never_shared_leaves_a_paid_request_pa
 }
 
 #[tokio::test]
+async fn a_later_expiry_outlasts_a_kill_of_both_servers_and_either_leading_on_a_backup() {
+    let (town, _) = Town::start().await;
+    let pair = Pair::new(&town, town.person("shop").await).await;
+    let mut servers = pair.start().await;
+    for (id, loses_its_file) in [("tea", 0), ("jam", 1)] {
+        let order = |seconds| json!({"amount": 250, "id": id, "expires_in": seconds});
+        servers[0].link(order(1)).await;
+        let status = async |server: &Server| server.request_with(id, 0).await["status"].take();
+        let has_expired = async || (status(&servers[0]).await == "expired").then_some(());
+        eventually("it expires", has_expired).await;
+        let index = pair.index_of(&servers[loses_its_file]);
+        let file = &pair.devices[usize::from(index)].file;
+        let reader = rusqlite::Connection::open(file).unwrap();
+        let lock = "BEGIN; SELECT count(*) FROM settings";
+        reader.execute_batch(lock).unwrap();
+        let backup = fs::read(file).unwrap();
+        drop(reader);
+
+        servers[0].link(order(900)).await;
+        futures::future::join_all(servers.map(Server::kill)).await;
+        fs::write(file, backup).unwrap();
+        let old = Server::of(pair.spawn(index)).await;
+        old.until_role_is("alone").await;
+        let whole = pair.rejoin(1 - index).await;
+        old.until_role_is("leader").await;
+        assert_eq!(status(&old).await, "open", "{id}");
+        servers = [old, whole];
+    }
+}
+
+#[tokio::test]
 async fn the_survivor_never_denies_an_order_of_its_killed_leader_and_can_cancel_it() {
     let (town, issuer) = Town::start().await;
     let pair = Pair::new(&town, town.funded(&issuer, "shop", 1000).await).await;

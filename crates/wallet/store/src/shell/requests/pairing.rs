@@ -79,10 +79,16 @@ impl OpenWallet {
             .await
     }
 
-    /// Keeps `from` as that request's [`Book::shared_terms`], until this is called with `None`.
-    pub async fn set_extending(&self, id: &str, from: Option<RequestTerms>) -> Result<(), Error> {
+    /// Keeps `from` as that request's [`Book::shared_terms`], until the extension ends.
+    pub async fn begin_extension(&self, id: &str, from: RequestTerms) -> Result<(), Error> {
         let id = id.to_owned();
-        self.with(move |driver| driver.store.set_extending(id, from))
+        self.with(move |driver| driver.store.begin_extension(id, from))
+            .await
+    }
+
+    /// Saves that the partner has taken the later expiry of `request`.
+    pub async fn end_extension(&self, request: PaymentRequest) -> Result<(), Error> {
+        self.with(move |driver| driver.store.end_extension(request))
             .await
     }
 

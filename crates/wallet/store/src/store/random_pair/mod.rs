@@ -29,6 +29,8 @@ struct Server {
     height: usize,
     /// The statements of the periods that this file has closed.
     saved: Vec<Movement>,
+    /// Whether it gets round to saving how far its partner has come.
+    notes_agreed: bool,
     _dir: TempDir,
 }
 
@@ -65,6 +67,7 @@ impl Server {
             sender: RequestSender::default(),
             height,
             saved,
+            notes_agreed: true,
             _dir: dir,
         }
     }
@@ -121,7 +124,7 @@ impl Server {
         self.store.take_back_refused(&answer).unwrap();
         let is_done = changes.were_the_last(&answer);
         self.sender.handle_answer(&changes, answer);
-        if is_done {
+        if is_done && self.notes_agreed {
             self.store.note_agreed(&changes).unwrap();
         }
         is_done
@@ -190,6 +193,8 @@ struct Shop {
     leader: Server,
     follower: Server,
     is_paired: bool,
+    /// It extends a request as a real server does, only while paired, and seldom saves what is agreed.
+    is_as_served: bool,
     never_closed: Server,
     backups: Vec<Backup>,
     ids: usize,
@@ -201,13 +206,14 @@ struct Shop {
 }
 
 impl Shop {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, is_as_served: bool) -> Self {
         let mut shop = Self {
             rng: StdRng::seed_from_u64(seed),
             ledger: Ledger::new(keys().account()),
             leader: Server::start(None),
             follower: Server::start(None),
             is_paired: false,
+            is_as_served,
             never_closed: Server::start(None),
             backups: Vec::new(),
             ids: 0,
@@ -220,6 +226,8 @@ impl Shop {
     }
 
     fn meet(&mut self) {
+        let notes_agreed = !self.is_as_served || self.ledger.now_ms.is_multiple_of(16_000);
+        (self.leader.notes_agreed, self.follower.notes_agreed) = (notes_agreed, notes_agreed);
         let Self {
             leader,
             follower,
@@ -240,16 +248,28 @@ impl Shop {
         self.is_paired = true;
     }
 
-    fn request(&mut self, id: usize) -> Option<PaymentRequest> {
-        let store = &mut self.leader.store;
-        let request = store.add_request(&PaymentRequest {
-            id: Some(id.to_string()),
+    fn request(&mut self, id: usize, is_answered: bool) -> Option<PaymentRequest> {
+        let (store, id) = (&mut self.leader.store, id.to_string());
+        let request = PaymentRequest {
+            id: Some(id.clone()),
             amount: Some(if self.rng.random_ratio(1, 8) { 90 } else { 250 }),
             expires: Some(self.ledger.now_ms / 1000 + self.rng.random_range(1..12)),
             ..PaymentRequest::new(store.book.address().unwrap())
-        });
+        };
+        let first = store.book.shared_terms(&id).unwrap();
+        let extended = first.filter(|it| self.is_as_served && request.terms().outlasts(it));
+        if let Some(first) = extended {
+            self.is_paired.then_some(())?;
+            store.begin_extension(id, first).unwrap();
+        }
+        let request = store.add_request(&request);
         store.apply(&[]).unwrap();
-        request.ok()
+        let request = request.ok()?;
+        if extended.is_some() && is_answered {
+            self.meet();
+            self.leader.store.end_extension(request.clone()).unwrap();
+        }
+        Some(request)
     }
 
     fn change_a_request(&mut self, is_answered: bool) {
@@ -268,7 +288,7 @@ impl Shop {
                     .is_ok()
             }
             false => {
-                let link = self.request(id);
+                let link = self.request(id, is_answered);
                 self.links.extend(link.clone().filter(|_| is_answered));
                 link.is_some()
             }
@@ -325,7 +345,7 @@ impl Shop {
                 self.leader = self.old_file();
                 self.leader.set_answering(true);
                 self.leader.read(&self.ledger);
-                let link = self.request(self.ids);
+                let link = self.request(self.ids, true);
                 self.links.extend(link);
                 self.ids += 1;
                 self.meet();
@@ -458,12 +478,23 @@ impl Shop {
 fn no_final_answer_of_a_pair_changes_and_each_row_is_in_one_statement() {
     // Each of the others closes a period or leads on a file that is stale, restored or about to lose blocks.
     for seed in (0..40).chain([66, 280, 311, 567, 791, 832, 1516]) {
-        println!("seed {seed}");
-        let mut shop = Shop::new(seed);
-        for _ in 0..100 {
-            shop.step();
-            shop.check();
-        }
+        run(seed, false);
+    }
+}
+
+#[test]
+fn a_later_expiry_stands_from_the_moment_that_it_is_confirmed() {
+    for seed in (0..40).chain([791, 1404, 2882]) {
+        run(seed, true);
+    }
+}
+
+fn run(seed: u64, is_as_served: bool) {
+    println!("seed {seed}");
+    let mut shop = Shop::new(seed, is_as_served);
+    for _ in 0..100 {
+        shop.step();
+        shop.check();
     }
 }
 

@@ -18,6 +18,9 @@ pub(super) struct SharedRequest {
     /// The sender's partner has taken this form before, so a file that lacks it is an old one.
     #[serde(default)]
     pub was_agreed: bool,
+    /// Of a request that has been extended: the latest expiry that the sender's partner is known to have had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub agreed_expiry: Option<u64>,
 }
 
 /// All that a file holds of a request apart from the ledger.
@@ -36,6 +39,12 @@ impl SharedRequest {
         let id = form.request.id.clone().ok_or(crate::RequestError::Id)?;
         Ok((id, form))
     }
+
+    /// Whether to take the expiry of `request`, which is this one's, even where an earlier one has passed.
+    fn reopens(&self, request: &PaymentRequest, now_ms: u64) -> bool {
+        let holds = |agreed| agreed > now_ms / 1000 || request.expires == Some(agreed);
+        self.was_agreed || self.agreed_expiry.is_some_and(holds)
+    }
 }
 
 impl From<Form> for SharedRequest {
@@ -44,6 +53,7 @@ impl From<Form> for SharedRequest {
             uri: form.request.to_string(),
             withdrawn_ms: form.withdrawn_ms,
             was_agreed: false,
+            agreed_expiry: None,
         }
     }
 }
@@ -103,7 +113,8 @@ impl Book {
         if disputed.is_some_and(|it| it.clock_ms <= judged_to_ms) {
             self.put_form(&id, &wanted)?;
         } else if wanted.request != own.request
-            && (shared.was_agreed || !own.request.terms().has_expired_by(now_ms))
+            && (shared.reopens(&theirs.request, now_ms)
+                || !own.request.terms().has_expired_by(now_ms))
             && passes(self.check_request(&wanted.request))?
         {
             self.replace_request(&wanted.request)?;
@@ -113,6 +124,19 @@ impl Book {
         }
         let kept = self.form(&id)?.filter(|it| theirs.joined(it) != *it);
         Ok(kept.map(Into::into))
+    }
+
+    /// The request, if the sender has extended it and this file has that expiry too.
+    pub(super) fn taken_extension(
+        &self,
+        shared: &SharedRequest,
+    ) -> Result<Option<PaymentRequest>, Error> {
+        if shared.agreed_expiry.is_none() {
+            return Ok(None);
+        }
+        let (id, theirs) = shared.read()?;
+        let own = self.made_request(&id)?;
+        Ok(own.filter(|it| it.terms() == theirs.request.terms()))
     }
 
     /// The id and the payment that settled it, if that is all that this file keeps of the request.

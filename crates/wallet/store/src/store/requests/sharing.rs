@@ -24,6 +24,8 @@ const AGREED_ROW: &str = "agreed_request_row";
 const LED_AT: &str = "led_at";
 /// The requests whose extension the partner may lack, each with the expiry that it has.
 const EXTENDING: &str = "extending";
+/// The later expiries that both files have had, until [`AGREED_ROW`] covers them. That is saved only now and then.
+const EXTENDED: &str = "extended";
 
 /// A place in one pass.
 #[derive(
@@ -128,17 +130,21 @@ impl RequestSender {
             }
         }
         let mut query = book.connection.prepare_cached(
-            "SELECT made.rowid, body, time_ms FROM made_requests made LEFT JOIN withdrawn_requests USING (id)
+            "SELECT made.rowid, body, time_ms, id FROM made_requests made LEFT JOIN withdrawn_requests USING (id)
             WHERE made.rowid > ? ORDER BY made.rowid LIMIT ?",
         )?;
         let agreed_row: i64 = book.optional_setting(AGREED_ROW)?.unwrap_or_default();
+        let (extending, extended) = (book.extending()?, book.extended()?);
         let mut rows = query.query((to.row, limit - closed.len()))?;
         while let Some(row) = rows.next()? {
             to.row = row.get(0)?;
+            let id: String = row.get(3)?;
+            let before = extending.get(&id).copied().flatten();
             requests.push(SharedRequest {
                 uri: column(row, 1)?,
                 withdrawn_ms: row.get(2)?,
                 was_agreed: to.row <= agreed_row,
+                agreed_expiry: before.max(extended.get(&id).copied()),
             });
         }
         Ok(RequestChanges {
@@ -176,6 +182,24 @@ impl Book {
 
     fn extending(&self) -> Result<BTreeMap<String, Option<u64>>, Error> {
         Ok(self.optional_setting(EXTENDING)?.unwrap_or_default())
+    }
+
+    fn extended(&self) -> Result<BTreeMap<String, u64>, Error> {
+        Ok(self.optional_setting(EXTENDED)?.unwrap_or_default())
+    }
+
+    /// Both files have had these requests.
+    fn note_extended(&self, requests: &[PaymentRequest]) -> Result<(), Error> {
+        if requests.is_empty() {
+            return Ok(());
+        }
+        let mut extended = self.extended()?;
+        for request in requests {
+            let known = extended.entry(request.id.clone().unwrap_or_default());
+            let known = known.or_default();
+            *known = request.expires.unwrap_or(u64::MAX).max(*known);
+        }
+        put(&self.connection, EXTENDED, &extended)
     }
 
     /// Makes the sender begin a new pass.
@@ -224,25 +248,37 @@ impl Store {
         Ok((own.expires != expires).then(|| stamped(&PaymentRequest { expires, ..own }, keys)))
     }
 
-    pub(crate) fn set_extending(
-        &mut self,
-        id: String,
-        from: Option<RequestTerms>,
-    ) -> Result<(), Error> {
+    pub(crate) fn begin_extension(&mut self, id: String, from: RequestTerms) -> Result<(), Error> {
         let mut extending = self.book.extending()?;
-        match from {
-            Some(terms) => extending.insert(id, terms.expires),
-            None => extending.remove(&id),
-        };
+        extending.insert(id, from.expires);
         put(&self.book.connection, EXTENDING, &extending)
+    }
+
+    pub(crate) fn end_extension(&mut self, request: PaymentRequest) -> Result<(), Error> {
+        let book = &self.book;
+        let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
+        let mut extending = book.extending()?;
+        extending.retain(|id, _| Some(id) != request.id.as_ref());
+        put(&write, EXTENDING, &extending)?;
+        book.note_extended(&[request])?;
+        Ok(write.commit()?)
     }
 
     /// The partner has taken these, and this file has taken back what that refused.
     pub(crate) fn note_agreed(&mut self, changes: &RequestChanges) -> Result<(), Error> {
-        match self.book.optional_setting(AGREED_ROW)?.unwrap_or(0) < changes.to.row {
-            true => put(&self.book.connection, AGREED_ROW, &changes.to.row),
-            false => Ok(()),
+        let (book, row) = (&self.book, changes.to.row);
+        if book.optional_setting(AGREED_ROW)?.unwrap_or(0) >= row {
+            return Ok(());
         }
+        let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
+        let mut later = BTreeMap::new();
+        for (id, expiry) in book.extended()? {
+            let sql = "SELECT 1 FROM made_requests WHERE id = ? AND rowid > ?";
+            later.extend(book.exists(sql, (&id, row))?.then_some((id, expiry)));
+        }
+        put(&write, EXTENDED, &later)?;
+        put(&write, AGREED_ROW, &row)?;
+        Ok(write.commit()?)
     }
 
     pub(crate) fn set_led_at(&mut self, time_ms: u64) -> Result<(), Error> {
@@ -269,6 +305,7 @@ impl Store {
                 changes.judged_to_ms
             };
             reopened = book.take_closings(&changes.closed, judged_to_ms)?;
+            let mut extensions = Vec::new();
             for request in &changes.requests {
                 if prevails {
                     book.yield_to(request)?;
@@ -276,7 +313,9 @@ impl Store {
                     kept.extend(book.consider(request, judged_to_ms, now_ms)?);
                     closed.extend(book.closing_of(request)?);
                 }
+                extensions.extend(book.taken_extension(request)?);
             }
+            book.note_extended(&extensions)?;
             cursor.clone_from(&changes.to);
             put(&write, COPIED, &cursor)?;
             write.commit()?;
