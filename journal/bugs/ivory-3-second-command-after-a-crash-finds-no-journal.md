@@ -16,4 +16,5 @@
 
 ## The fix
 
-A journal that is gone counts as none. The script then found the product right. It has no test in CI, since it needs a pause between two system calls.
+A journal that is gone counts as none. The script then found the product right. No test can be sure to fail without that, since it needs a pause between two system calls.
+[ivory-4](ivory-4-two-commands-at-once-play-the-journal-into-a-backup.md)'s test runs the race 100 times, and its fix opens the journal before it waits for any lock.

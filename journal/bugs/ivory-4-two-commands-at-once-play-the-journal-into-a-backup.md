@@ -1,4 +1,4 @@
-# ivory-4: two commands that start together play a crashed file's journal into the backup (open)
+# ivory-4: two commands that start together play a crashed file's journal into the backup
 
 **Found by** a model that tested the fixes to the wallet's file and to payrolls. Its report comes first.
 
@@ -15,6 +15,10 @@ With no delay injected, three `address` at once ruined it in 3 of 975 rounds. On
 
 **Fix to try.** Give the check a lock of its own that others wait for. That would not cover a process that holds `-lock` for a long time, but such a one has already passed the check.
 
-## What became of it
+## The fix
 
-There was no time for a fix. [The known issues](../../docs/known-issues.md) lead to its test.
+The check first locks the journal itself, and waits for that. So a process that then finds the wallet's lock taken knows that its holder has been through the check. It needs no new file.
+
+`readers_that_start_together_after_a_crash_all_open_the_file_and_spare_a_backup`, in the store's `damage.rs`, starts four readers together 200 times. Without the fix it changed the backup in round 84.
+
+**Cost.** One `flock` at an opening that finds a journal.

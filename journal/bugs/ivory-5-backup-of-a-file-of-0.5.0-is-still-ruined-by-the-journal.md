@@ -1,4 +1,4 @@
-# ivory-5: maple-1 remains for a file of 0.5.0 that the new release has only made requests with (open)
+# ivory-5: maple-1 remains for a file of 0.5.0 that the new release has only made requests with
 
 **Found by** a model that tested the fixes to the wallet's file and to payrolls. Its report comes first.
 
@@ -14,6 +14,11 @@
 
 **Fix to try.** Raise the version at the first write of any kind, or count that write. Otherwise name the case in maple-1's entry.
 
-## What became of it
+## The fix
 
-There was no time for a fix. [The known issues](../../docs/known-issues.md) lead to its test.
+In a file that an earlier release can write, the journal is also foreign if the file's count of changes, which SQLite keeps in its header, is below the one that the journal has saved. The journal's own file has that count or the next.
+This holds for a journal of 0.5.0 too. For a copy of such a file that is no older, the `-lock` file still decides.
+
+Raising the version at a request was not tried: it would lock out a server of 0.5.0 that has the file open. Trusting the nonces would drop the journal of a crash of 0.5.0, which leaves none.
+
+`a_backup_of_0_5_0_is_not_ruined_by_the_journal_of_a_request`, in the store's `damage.rs`, failed without the fix. It costs no read or write.

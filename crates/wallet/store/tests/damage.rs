@@ -367,7 +367,10 @@ impl Crash {
             list: None,
         };
         store.apply(&[Change::Ordered(order)]).unwrap();
-        let after = fs::read(path).unwrap();
+        Self::between(before, fs::read(path).unwrap())
+    }
+
+    fn between(before: Vec<u8>, after: Vec<u8>) -> Self {
         let pages = (1u32..).zip(before.chunks(PAGE).zip(after.chunks(PAGE)));
         let changed = Vec::from_iter(pages.filter(|(_, (old, new))| old != new));
         let mut journal = vec![0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
@@ -495,6 +498,68 @@ fn a_copy_that_has_gone_on_elsewhere_is_not_ruined_by_the_journal_of_the_file_th
         assert!(
             fs::read(&path).unwrap() == fs::read(&copy).unwrap(),
             "{writes}"
+        );
+    }
+}
+
+/// Makes 60 requests, and dies in the write of one more.
+fn crash_among_requests(path: &Path) -> Crash {
+    let book = Book::open(path).unwrap();
+    let request = |id| {
+        let link = format!("tally:{}?amount=5&id={id}", book.address().unwrap());
+        book.remember_request(&link.parse().unwrap()).unwrap();
+    };
+    (0..60).for_each(request);
+    let before = fs::read(path).unwrap();
+    request(60);
+    Crash::between(before, fs::read(path).unwrap())
+}
+
+/// Requests leave such a file at its version, and the `-lock` file does not count them.
+#[test]
+fn a_backup_of_0_5_0_is_not_ruined_by_the_journal_of_a_request() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    copy_released("release-5/claimant", &path);
+    let backup = fs::read(&path).unwrap();
+    let crash = crash_among_requests(&path);
+    assert_eq!(crash.after[60..64], 8u32.to_be_bytes());
+    for (found, left) in [
+        (&crash.after, &crash.before),
+        (&crash.before, &crash.before),
+        (&backup, &backup),
+    ] {
+        crash.leave(&path, None);
+        fs::write(&path, found).unwrap();
+        Book::open(&path).unwrap();
+        assert!(fs::read(&path).unwrap()[100..] == left[100..]);
+    }
+}
+
+#[test]
+fn readers_that_start_together_after_a_crash_all_open_the_file_and_spare_a_backup() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    copy_released("voids/wallet-5", &path);
+    drop(Store::open(&path, None).unwrap());
+    let backup = fs::read(&path).unwrap();
+    let crash = crash_among_requests(&path);
+    for round in 0..200 {
+        let (found, left) = [(&backup, &backup), (&crash.after, &crash.before)][round % 2];
+        crash.leave(&path, None);
+        fs::write(&path, found).unwrap();
+        let start = std::sync::Barrier::new(4);
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| {
+                    start.wait();
+                    Book::open(&path).unwrap();
+                });
+            }
+        });
+        assert!(
+            fs::read(&path).unwrap()[100..] == left[100..],
+            "round {round}"
         );
     }
 }

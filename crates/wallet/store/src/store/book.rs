@@ -4,7 +4,14 @@ mod codec;
 mod journal;
 pub(super) mod pages;
 
-use std::{cell::Cell, fs::File, ops::Range, path::Path, sync::Arc, time::Duration};
+use std::{
+    cell::Cell,
+    fs::File,
+    ops::Range,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
@@ -25,7 +32,7 @@ use super::{
     cipher::{Cipher, Passphrase},
     counts,
     forks::AtWork,
-    lock::{LONGEST_WAIT, Lock, Stamp},
+    lock::{LONGEST_WAIT, Lock, Stamp, wait_to_lock},
     migrate::{OLDEST_VERSION, migrate},
     outbox,
     rows::{Mark, Memory, StoredTransaction, column, pack, unpack},
@@ -215,14 +222,16 @@ impl Book {
         if !journal.metadata().is_ok_and(|it| it.len() > 0) {
             return Ok(());
         }
-        let lock = match Lock::take(&path, Duration::ZERO) {
-            Err(Error::InUse(_)) => return Ok(()),
-            lock => lock?,
-        };
         let journal = match File::options().read(true).write(true).open(journal) {
             // Another process has played it back.
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
             opened => opened?,
+        };
+        // One process judges it at a time. So any other that has the wallet's lock has judged it already.
+        wait_to_lock(&journal, &path, Instant::now() + LONGEST_WAIT)?;
+        let lock = match Lock::take(&path, Duration::ZERO) {
+            Err(Error::InUse(_)) => return Ok(()),
+            lock => lock?,
         };
         let found = Self::as_it_stands(&path, layer)?;
         let by_stamps = || (found.stamp()).is_ok_and(|it| lock.stamp().was_replaced_by(it));

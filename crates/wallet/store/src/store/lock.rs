@@ -92,14 +92,7 @@ impl Lock {
         };
         let lock = |suffix| {
             let file = open(suffix)?;
-            loop {
-                match try_lock(&file) {
-                    Ok(()) => return Ok(file),
-                    Err(Errno::WOULDBLOCK) if Instant::now() < deadline => sleep(POLL),
-                    Err(Errno::WOULDBLOCK) => return Err(Error::InUse(wallet.to_owned())),
-                    Err(error) => return Err(io::Error::from(error).into()),
-                }
-            }
+            wait_to_lock(&file, wallet, deadline).map(|()| file)
         };
         let next = lock("-next")?;
         let (locked, held) = (lock("-lock")?, open("-lock")?);
@@ -159,6 +152,16 @@ impl Drop for Lock {
         let is_own = |it: &mut (u32, PathBuf, File)| it.0 == process::id() && it.1 == self.wallet;
         let locked = all_held().extract_if(.., is_own).next();
         locked.inspect(|(.., file)| _ = unlock(file));
+    }
+}
+
+pub(super) fn wait_to_lock(file: &File, wallet: &Path, deadline: Instant) -> Result<(), Error> {
+    loop {
+        match try_lock(file) {
+            Err(Errno::WOULDBLOCK) if Instant::now() < deadline => sleep(POLL),
+            Err(Errno::WOULDBLOCK) => return Err(Error::InUse(wallet.to_owned())),
+            locked => return Ok(locked.map_err(io::Error::from)?),
+        }
     }
 }
 

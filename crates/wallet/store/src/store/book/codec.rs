@@ -18,12 +18,13 @@ const SUM_BYTES: usize = 4;
 const WRITE_VERSION: usize = 18;
 const ROLLBACK_JOURNAL: u8 = 1;
 const READ_ONLY: u8 = 3;
+const CHANGES: usize = 24;
 const USER_VERSION: usize = 60;
 const APPLICATION_ID: usize = 68;
 /// SQLite keeps these bytes zero, and never looks at them.
 const KEY_ID: Range<usize> = 72..92;
 /// The fields that only tell a cache that it is stale, and which SQLite's online backup sets anew.
-const COUNTERS: [usize; 4] = [24, 40, 92, 96];
+const COUNTERS: [usize; 4] = [CHANGES, 40, 92, 96];
 /// The last of those, where SQLite puts its own version and never reads it: see [`journal`](super::journal).
 pub const LAST_WRITE: Range<usize> = 96..100;
 const HEADER_BYTES: usize = 100;
@@ -39,6 +40,11 @@ pub fn key_id(header: &Header) -> Option<&KeyId> {
 
 pub fn version(header: &Header) -> u32 {
     u32::from_be_bytes(*header[USER_VERSION..].first_chunk().expect("it is a field"))
+}
+
+/// Each commit raises it, and it wraps around.
+pub fn changes(header: &Header) -> u32 {
+    u32::from_be_bytes(*header[CHANGES..].first_chunk().expect("it is a field"))
 }
 
 pub(in crate::store) enum Codec {

@@ -2,6 +2,7 @@
 //!
 //! SQLite draws a nonce for each journal, and each write leaves that in the file's header. So the journal's
 //! own file has either its nonce, or the one in the header that the journal has saved.
+//! An earlier release leaves no nonce. In a file that it can write, SQLite's count of changes shows an older copy.
 
 use std::{fs::File, os::unix::fs::FileExt};
 
@@ -24,7 +25,8 @@ pub fn nonce(journals_header: &[u8]) -> Option<Nonce> {
 }
 
 /// Whether the journal is another file's than the one whose header `found` reads. `None` if it does
-/// not show: it is unfinished, of an earlier release, or of a write too large for SQLite's cache.
+/// not show: it is unfinished, or of a write too large for SQLite's cache, or of an earlier release's
+/// file and `found` is no older.
 pub fn is_foreign(journal: &File, found: impl FnOnce() -> Option<Header>) -> Option<bool> {
     let start = || read::<16>(journal, 0).filter(|it| it.starts_with(&MAGIC));
     let number = |at| read(journal, at).map(|it| u64::from(u32::from_be_bytes(it)));
@@ -34,11 +36,14 @@ pub fn is_foreign(journal: &File, found: impl FnOnce() -> Option<Header>) -> Opt
     let places = (0..number(PAGES)?).map(|it| first + it * step);
     let mut pages = places.map_while(|at| Some((number(at)?, at + 4)));
     let saved: Header = read(journal, pages.find(|it| it.0 == 1)?.1)?;
-    let last = &found()?[LAST_WRITE];
+    let found = found()?;
     // A writer that is alive may have gone on meanwhile.
-    let is_same = nonce(&start()?)? == own;
-    (is_same && codec::version(&saved) >= MARKED_SINCE)
-        .then(|| *last != own && *last != saved[LAST_WRITE])
+    (nonce(&start()?)? == own).then_some(())?;
+    if codec::version(&saved) < MARKED_SINCE {
+        let behind = codec::changes(&saved).wrapping_sub(codec::changes(&found));
+        return (behind.cast_signed() > 0).then_some(true);
+    }
+    Some(found[LAST_WRITE] != own && found[LAST_WRITE] != saved[LAST_WRITE])
 }
 
 fn read<const N: usize>(file: &File, at: u64) -> Option<[u8; N]> {
