@@ -1,4 +1,4 @@
-# ivory-1: `payout` refuses a payroll that it used to pay (open)
+# ivory-1: `payout` refuses a payroll that it used to pay
 
 **Found by** a model that tested the fixes to the wallet's file and to payrolls. Its report comes first.
 
@@ -14,6 +14,11 @@
 
 **Fix to try.** For `payout`, run the rows through the planner's own choice, transaction by transaction. That would mend ivory-2 too.
 
-## What became of it
+## The fix
 
-There was no time for a fix. The change that caused it stays, since a refusal is better than a payroll that stops half-way. [The known issues](../../docs/known-issues.md) lead to its test.
+The check goes through the rows as the planner would, a transaction at a time. One that lacks money for its first row takes the largest notes that fit: for all of its up to 1,024 rows if it can, and else for the first. A list is the same check with one row.
+The planner may also take small notes along, and may build before all the rows are placed. The check leaves both out, so it can still be wrong about a payroll that only just fits.
+
+`under_a_balance_cap_a_payroll_is_checked_transaction_by_transaction` has this case and [ivory-2](ivory-2-long-payroll-passes-the-check-and-stops-at-the-cap.md)'s.
+
+**Cost.** Under a cap, the check sorts the waiting notes once, and looks at up to 1,024 rows and notes for each transaction.

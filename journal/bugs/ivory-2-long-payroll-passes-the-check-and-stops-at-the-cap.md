@@ -1,4 +1,4 @@
-# ivory-2: a long payroll still passes the check of funds, and stops after its first rows (open)
+# ivory-2: a long payroll still passes the check of funds, and stops after its first rows
 
 **Found by** a model that tested the fixes to the wallet's file and to payrolls. Its report comes first.
 
@@ -14,6 +14,6 @@
 
 **Fix to try.** Count the room for each transaction. See ivory-1.
 
-## What became of it
+## The fix
 
-There was no time for a fix. [The known issues](../../docs/known-issues.md) lead to its test.
+That of [ivory-1](ivory-1-payout-refuses-a-payroll-that-it-can-pay.md), with the same test. Such a payroll is refused before any money moves.

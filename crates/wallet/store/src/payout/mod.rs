@@ -199,8 +199,9 @@ impl<'a> Payout<'a> {
         });
         let standing = standing.await?;
         let needed = total(&standing.unpaid);
+        let costs = Vec::from_iter(standing.unpaid.iter().map(|(_, row)| row.payment.amount));
         let available = wallet
-            .read(move |book| funds.available_for(book, needed))
+            .read(move |book| funds.available_for(book, &costs))
             .await?;
         let short = (needed > available.into()).then_some(Objection::Short { needed, available });
         let summary = &mut self.summary;

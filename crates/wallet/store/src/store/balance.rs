@@ -151,8 +151,8 @@ impl Balance {
             .saturating_sub(self.set_aside)
     }
 
-    /// What new payments can spend, if they come to `needed`.
-    pub(crate) fn available_for(&self, book: &Book, needed: u128) -> Result<u64, Error> {
+    /// What new payments can spend, if they are made in the order of these `costs`.
+    pub(crate) fn available_for(&self, book: &Book, costs: &[u64]) -> Result<u64, Error> {
         let (progress, account) = (book.progress()?, book.address()?.account);
         let now_ms = ChainTime::from(progress.seen_clock_ms).measured_ms();
         let allowance = progress.allowance(&book.network()?.keyring, account, now_ms);
@@ -171,14 +171,14 @@ impl Balance {
         );
         let all = self.balance.saturating_add(self.unclaimed);
         let own = income.iter().copied().fold(all, u64::saturating_sub);
-        let cost = u64::try_from(needed)
-            .unwrap_or(u64::MAX)
-            .saturating_add(self.set_aside);
-        Ok((self.available()).saturating_sub(allowance.over_the_cap(own, income, cost)))
+        let stop = allowance.stops_at(own, &income, &[&[self.set_aside], costs].concat());
+        let at_hand = stop.map_or(u64::MAX, |it| it.saturating_sub(self.set_aside));
+        Ok(self.available().min(at_hand))
     }
 
+    /// For payments that share one transaction.
     pub(crate) fn check_covers(&self, book: &Book, needed: u128) -> Result<(), Error> {
-        match self.available_for(book, needed)? {
+        match self.available_for(book, &[needed.try_into().unwrap_or(u64::MAX)])? {
             available if needed > available.into() => Err(Error::Short { needed, available }),
             _ => Ok(()),
         }
